@@ -1,0 +1,51 @@
+# How Keel declares its targets. Guests and the runner are static and cannot be sanitized, so they use
+# plain add_executable instead.
+
+function(keel_configure target)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
+  if(KEEL_SANITIZE)
+    target_compile_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE} -fno-sanitize-recover=all -g)
+    target_link_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE})
+  endif()
+  if(KEEL_FUZZ)
+    target_compile_options(${target} PRIVATE -fsanitize=fuzzer-no-link)
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer-no-link)
+  endif()
+endfunction()
+
+# keel_library(NAME SOURCES ... DEPS ...)
+function(keel_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
+  add_library(${name} STATIC ${ARG_SOURCES})
+  target_link_libraries(${name} PUBLIC ${ARG_DEPS})
+  keel_configure(${name})
+endfunction()
+
+# keel_program(NAME SOURCES ... DEPS ...)
+function(keel_program name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPS" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_link_libraries(${name} PRIVATE ${ARG_DEPS})
+  keel_configure(${name})
+endfunction()
+
+# keel_test(NAME SOURCES ... DEPS ...): a GoogleTest program, with each case known to CTest.
+function(keel_test name)
+  keel_program(${name} ${ARGN} GTest::gtest_main GTest::gmock)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+  target_compile_definitions(${name} PRIVATE KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}"
+                                             KEEL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+endfunction()
+
+# keel_fuzzer(NAME SOURCES ... DEPS ...): a libFuzzer program. Other builds compile it without linking,
+# so that it cannot rot.
+function(keel_fuzzer name)
+  if(KEEL_FUZZ)
+    keel_program(${name} ${ARGN})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzz)
+  else()
+    keel_library(${name} ${ARGN})
+  endif()
+endfunction()

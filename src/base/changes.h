@@ -1,0 +1,77 @@
+// "Changes" are the body of a checkpoint: a run of patches, each to one page of one of a VM's images.
+// A patch stores bytes, never XORs, so applying it twice is harmless. It carries the checksum of the
+// whole page as its author saw it, so a page is checked end to end and a replica never blesses damage.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace keel {
+
+inline constexpr size_t kPageSize = 4096;  // A memory page, and a disk block.
+
+enum class Space : uint8_t { memory, disk, state };  // `state` holds the inbox and the output stream.
+inline constexpr std::array kSpaces{Space::memory, Space::disk, Space::state};
+
+struct ImageSizes {
+  uint32_t memory_pages = 0;
+  uint32_t disk_pages = 0;
+
+  static constexpr uint32_t kStatePages = 64 * MiB / kPageSize;
+
+  uint32_t pages(Space space) const {
+    return std::array{memory_pages, disk_pages, kStatePages}[static_cast<size_t>(space)];
+  }
+  bool operator==(const ImageSizes&) const = default;
+};
+
+// Zero for a page of zeros, so that a table of sums is as sparse as its image.
+uint64_t page_sum(const char* page);
+
+enum class PatchKind : uint8_t {
+  whole,   // The payload is the page.
+  zero,    // No payload: the page becomes zeros.
+  ranges,  // The payload is a run of (u16 offset, u16 size, bytes).
+  lz4,     // The payload is the page, as one LZ4 block.
+  clear,   // No payload: the whole image becomes zeros.
+};
+
+struct PatchHeader {
+  Space space = Space::memory;
+  PatchKind kind = PatchKind::whole;
+  uint16_t payload_size = 0;
+  uint32_t page = 0;
+  uint64_t sum = 0;  // page_sum of the page after this patch.
+};
+
+struct Patch {
+  PatchHeader header;
+  std::string_view payload;
+};
+
+inline constexpr size_t kMaxPatchSize = sizeof(PatchHeader) + kPageSize;
+
+// Each writes one patch at `out`, which has room for kMaxPatchSize, and returns its end. None allocates.
+// `content` is the whole page after the change.
+char* write_page_patch(char* out, Space space, uint32_t page, const char* content);
+char* write_range_patch(char* out, Space space, uint32_t page, const char* content, size_t offset,
+                        size_t size);
+char* write_clear_patch(char* out, Space space);
+
+// Takes the first patch off `changes`; nothing if it is empty or cut short.
+std::optional<Patch> take_patch(std::string_view& changes);
+
+// Whether every patch is complete and stays inside its page and its image. The state image is the
+// daemon's, so changes from a guest may not touch it.
+enum class Author : uint8_t { guest, daemon };
+bool valid_changes(std::string_view changes, const ImageSizes& sizes, Author author);
+
+// Applies a valid patch, other than `clear`, to its page. An LZ4 block that does not expand leaves zeros,
+// which the page's sum then exposes.
+void apply_patch(const Patch& patch, char* page);
+
+}  // namespace keel

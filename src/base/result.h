@@ -1,0 +1,60 @@
+// Outside input gives an error value; only a broken invariant asserts.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <functional>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace keel {
+
+enum class Errc : uint8_t {
+  invalid,      // The request or file is malformed.
+  not_found,    // There is no such VM, host or key.
+  conflict,     // It contradicts the present state.
+  too_old,      // An inbox number below the client's floor.
+  too_large,    // Past a stated limit of size or count.
+  busy,         // A queue or the cluster is full; nothing was done.
+  forbidden,    // The caller's certificate does not allow it.
+  fenced,       // A higher generation or token exists.
+  unavailable,  // No quorum, or no connection; nothing was done.
+  unknown,      // No answer: it may have taken effect, or may yet.
+  corrupt,      // Stored data failed its checksum.
+  io,           // The operating system refused.
+};
+
+struct Error {
+  Errc code = Errc::invalid;
+  std::string message;
+};
+
+template <class T = void>
+using Result = tl::expected<T, Error>;
+
+template <class T = void>
+using Callback = std::function<void(Result<T>)>;
+
+template <class... Args>
+tl::unexpected<Error> fail(Errc code, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Error{code, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <class T>
+tl::unexpected<Error> pass_on(const Result<T>& failed) {
+  return tl::unexpected(failed.error());
+}
+
+[[noreturn]] inline void invariant_broken(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "%s:%d: invariant broken: %s\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace keel
+
+// Checked in release builds too: stopping a host is safe, and going on may not be.
+#define KEEL_ASSERT(condition) \
+  ((condition) ? void() : ::keel::invariant_broken(#condition, __FILE__, __LINE__))

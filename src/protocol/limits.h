@@ -1,0 +1,39 @@
+// The limits that users meet. docs/limits.md lists them.
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace keel::limits {
+
+inline constexpr size_t kName = 63;  // Of a VM, host, rack or client.
+inline constexpr size_t kMemory = 64 * GiB;
+inline constexpr size_t kDisk = 256 * GiB;
+inline constexpr size_t kProgram = 64 * MiB;
+
+inline constexpr size_t kRequest = 64 * KiB;
+inline constexpr size_t kReply = 16 * KiB;
+inline constexpr size_t kOpenRequests = 2048;  // Admitted to a VM's inbox and not yet answered.
+inline constexpr size_t kQueuedRequestBytes = 8 * MiB;
+inline constexpr size_t kRememberedReplies = 8192;
+inline constexpr size_t kRememberedReplyBytes = 4 * MiB;
+inline constexpr size_t kClients = 4096;
+
+inline constexpr size_t kKey = 256;
+inline constexpr size_t kValue = 4 * KiB;
+inline constexpr size_t kOpenSwaps = 1024;  // Issued by a guest that has not yet taken their outcomes.
+
+inline constexpr size_t kConsole = 64 * KiB;  // Kept for each VM, and the most in one epoch.
+
+// Names appear in paths, URLs, labels and certificates, so they need no escaping anywhere.
+inline constexpr std::string_view kNameRule =
+    "1 to 63 letters, digits, dots, dashes or underscores, starting with a letter or digit";
+
+constexpr bool valid_name(std::string_view name) {
+  constexpr std::string_view kAllowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
+  return !name.empty() && name.size() <= kName &&
+         name.find_first_not_of(kAllowed) == std::string_view::npos && name.find_first_of("._-") != 0;
+}
+
+}  // namespace keel::limits

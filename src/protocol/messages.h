@@ -1,0 +1,240 @@
+// What hosts say to each other. docs/replica-protocol.md describes the exchanges.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/ports/store.h"
+#include "protocol/record.h"
+#include "protocol/status.h"
+
+namespace keel {
+
+// Heads every request to a replica, and its answer.
+struct Route {
+  VmId vm;
+  ReplicaId replica;
+  BootId boot;  // The life of the replica's host that the exchange belongs to.
+  Generation generation;
+
+  bool operator==(const Route&) const = default;
+};
+
+// How much a replica's log is worth in a takeover.
+struct Freshness {
+  Generation stamp;
+  CheckpointNumber last = 0;
+  bool whole = false;  // Not in mid-copy, so it can be a source.
+
+  auto operator<=>(const Freshness&) const = default;
+};
+
+// Enough of a log to find where it parts from another.
+struct LogShape {
+  CheckpointNumber committed = 0;
+  std::vector<Position> run_ends;  // The last checkpoint of each generation in it, oldest first.
+  bool needs_copy = false;
+};
+
+// How far a disk had got in one life of its host.
+struct DiskMark {
+  DiskId disk;
+  BootId boot;
+  uint64_t position = 0;
+};
+
+// Leases.
+
+struct Renewal {
+  VmId vm;
+  ReplicaId replica;
+  Generation generation;
+};
+
+struct Heartbeat {
+  Time sent_at;
+  std::vector<Renewal> renewals;
+  DiskMark mine;
+  std::vector<DiskMark> yours;  // What the sender remembers of the receiver, to expose a rollback.
+  bool check_outlet = false;
+};
+
+struct HeartbeatAnswer {
+  Time sent_at;
+  std::vector<Renewal> granted;
+  DiskMark mine;
+  std::vector<DiskMark> yours;
+  bool able = false;  // It could take a VM over: its disk is prompt, and it is not leaving.
+  bool outlet_reachable = false;
+};
+
+// Shows that the data path works. Its echo returns on the control path.
+struct DataProbe {};
+struct DataEcho {};
+
+// Takeover.
+
+struct Ask {
+  VmId vm;
+  Time asked_at;
+};
+
+struct AskAnswer {
+  VmId vm;
+  Time asked_at;
+  ReplicaId replica;
+  bool holder_silent = false;
+  bool able = false;
+  Freshness freshness;
+};
+
+// Asks for a promise of the record's generation. A host with no replica of the VM makes an empty one,
+// whose new id counts for nothing until it is a member.
+struct Fence {
+  VmRecord record;
+  Time sent_at;
+  Generation released;  // A generation whose holder has stopped its guest and given up its lease.
+};
+
+// Also grants a lease, from the fence's `sent_at`.
+struct Promise {
+  Route route;
+  Time sent_at;
+  Freshness freshness;
+  LogShape log;
+  Duration earlier_leases{};  // What is left of those that it granted to earlier generations.
+};
+
+// The answer to any request below the replica's promise.
+struct Refusal {
+  Route route;
+  Generation promised;
+};
+
+// Asks the freshest replica to bring the claimant's own up to its log.
+struct Fetch {
+  Route route;
+  VmRecord record;
+};
+
+// A holder that has stopped its guest for good invites the receiver to claim at once.
+struct Handover {
+  VmRecord record;
+};
+
+// The log.
+
+struct Append {
+  Route route;
+  uint64_t round = 0;            // Rises when the sender goes back, so that it can ignore older rejections.
+  CheckpointNumber adopted = 0;  // A replica that holds this much takes the generation's stamp.
+  Position previous;
+  std::vector<Checkpoint> checkpoints;
+  CheckpointNumber committed = 0;
+  CheckpointNumber keep_after = 0;  // Another replica may yet need the later ones from this one.
+  bool wants_answer = true;
+};
+
+struct Appended {
+  Route route;
+  CheckpointNumber durable = 0;  // It holds the sender's log up to here.
+  CheckpointNumber applied = 0;
+  bool stamped = false;  // Without the stamp it counts towards no commit.
+};
+
+// The replica cannot follow on from `previous`.
+struct Rejected {
+  Route route;
+  uint64_t round = 0;
+  LogShape log;
+};
+
+// Catching up by copy. Each pass compares sums, and sends the pages that differ.
+
+struct CopyBegin {
+  Route route;
+  uint64_t pass = 0;
+  Position last;  // The replica's, as the sender knows it: a late message must not undo a catch-up.
+};
+
+struct CopyCompare {
+  Route route;
+  uint64_t pass = 0;
+  PageRange range;
+  uint64_t digest = 0;  // Of the sender's sums.
+};
+
+struct CopySums {
+  Route route;
+  uint64_t pass = 0;
+  PageRange range;
+  std::vector<uint64_t> sums;  // Empty if they match the digest.
+};
+
+struct CopyPages {
+  Route route;
+  uint64_t pass = 0;
+  uint64_t step = 0;
+  Bytes changes;
+};
+
+// Every page is now at least as new as `applied`. The log from there to `whole_at` makes them one instant.
+struct CopyEnd {
+  Route route;
+  uint64_t pass = 0;
+  Position applied;
+  CheckpointNumber whole_at = 0;
+};
+
+inline constexpr uint64_t kCopyBeginStep = 0;
+inline constexpr uint64_t kCopyEndStep = UINT64_MAX;
+
+struct CopyDone {
+  Route route;
+  uint64_t pass = 0;
+  uint64_t step = 0;
+};
+
+// Finding a VM, and reaching it through another host.
+
+struct Where {
+  std::string name;
+};
+
+struct Announce {
+  VmRecord record;
+};
+
+struct Submission {
+  std::string vm;
+  std::string client;
+  uint64_t number = 0;
+  std::string body;
+};
+
+struct Submit {
+  uint64_t call = 0;
+  Submission submission;
+};
+
+struct Submitted {
+  uint64_t call = 0;
+  std::variant<std::string, Error> answer;
+};
+
+struct Survey {
+  uint64_t call = 0;
+  std::string only_vm;  // Empty for all.
+};
+
+struct Surveyed {
+  uint64_t call = 0;
+  HostReport report;
+};
+
+using Message =
+    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
+                 Fetch, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare, CopySums, CopyPages,
+                 CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed>;
+
+}  // namespace keel

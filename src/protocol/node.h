@@ -1,0 +1,73 @@
+// One host's part in the protocol. It has no clock, socket or file of its own (ports/ports.h).
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "protocol/ports/ports.h"
+
+namespace keel {
+
+struct NodeConfig {
+  HostId self;
+  uint64_t copy_bytes_per_s = 400 * MiB;  // For all catch-ups from this host that no commit waits for.
+};
+
+struct NewVm {
+  std::string name;
+  ImageSizes sizes;
+  std::vector<HostId> hosts;  // Three, this host among them.
+  Bytes image;                // Changes that turn images of zeros into the loaded program.
+};
+
+struct Answer {
+  std::string reply;
+  HostId primary;  // Where the client could have gone directly.
+};
+
+// Callbacks given to a Node may run before the call returns. Destroying it drops those still pending.
+class Node {
+ public:
+  Node(NodeConfig config, Ports ports, Recovered recovered);
+  ~Node();
+
+  // From the world.
+  void tick();  // Every timing::kTick.
+  void receive(const HostId& from, Message message);
+  void disk_failed(const std::string& why);
+  void replica_damaged(VmId vm, const std::string& why);  // It is repaired from its holder.
+
+  // On any host.
+  // Gets the guest's committed reply, following the VM through moves and failovers. Safe to repeat.
+  void submit(Submission submission, Callback<Answer> done);
+  void read_record(const std::string& name, Callback<VmRecord> done);  // From the lease store.
+  // Swaps in the goal that `change` gives, and tells the VM's hosts. `change` runs again after a conflict.
+  // An unchanged goal writes nothing and only tells them, which is how to repeat a lost announcement.
+  void change_goal(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
+                   Callback<VmRecord> done);
+  // Reports from those of `hosts` that answer within `wait`.
+  void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
+              std::function<void(std::map<HostId, HostReport>)> done);
+  // The newest record that this host has seen, if any. For when the lease store is down.
+  const VmRecord* known_record(const std::string& name) const;
+
+  // About this host.
+  HostReport report(const std::string& only_vm = {}) const;
+  // Makes this host the first holder. `done` runs once the record exists; the VM runs when it has three
+  // members, which needs nothing more from the caller.
+  void create(NewVm vm, Callback<VmRecord> done);
+  // Hands each primary to a current backup, where there is one, and takes no more unless no other host can.
+  void leave();
+
+  // On the VM's holder; Errc::not_found elsewhere. Each answers from committed state.
+  void read_console(const std::string& name, Callback<std::string> done);
+  void forget_client(const std::string& name, const std::string& client, Callback<> done);
+  // Replaces the guest's memory with a newly loaded program. The disk, stream and inbox stay.
+  void restart(const std::string& name, Bytes image, Callback<> done);
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace keel

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace keel {
+
+using Revision = int64_t;  // Rises with every write to the store; 0 stands for a missing key.
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision revision = 0;
+};
+
+struct Swapped {
+  bool done = false;
+  Entry now;  // What the key holds after the attempt, whether or not it was done.
+};
+
+// A linearizable key-value store. Every call is answered within about two seconds, perhaps with an error.
+// Calls made together are batched into few requests.
+class LeaseStore {
+ public:
+  virtual ~LeaseStore() = default;
+
+  virtual void get(std::string key, Callback<Entry> done) = 0;
+  virtual void list(std::string prefix, Callback<std::vector<Entry>> done) = 0;
+  // Writes `value` (or deletes the key) if the key's revision is `expected`. After an error the write may
+  // still land, at any later time. So may an attempt that the store's client made and gave up on: then
+  // `done` is false and `now` holds the caller's own value.
+  virtual void swap(std::string key, Revision expected, std::optional<std::string> value,
+                    Callback<Swapped> done) = 0;
+};
+
+}  // namespace keel

@@ -1,0 +1,93 @@
+// A running guest, as the protocol sees it: inputs go in, and epochs come out.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "base/changes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/ports/outlet.h"
+
+namespace keel {
+
+struct GuestRequest {
+  uint64_t ticket = 0;  // Names the request in its reply, on this host or a later one.
+  std::string client;
+  uint64_t number = 0;
+  std::string body;
+};
+
+using GuestInput = std::variant<GuestRequest, Outcome>;
+
+struct GuestReply {
+  uint64_t ticket = 0;
+  std::string body;
+};
+
+struct GuestExit {
+  int32_t code = 0;
+  int32_t signal = 0;  // Not 0 if it crashed.
+
+  bool operator==(const GuestExit&) const = default;
+};
+
+// What a guest did between two instants. Its changes are valid (Author::guest), and each string is within
+// its limit. The protocol checks the rest: counts and tickets.
+struct Epoch {
+  Bytes changes;
+  uint32_t inputs_taken = 0;       // How many more of the delivered inputs the images now reflect.
+  std::vector<SwapRequest> swaps;  // Numbered on from the stream's last.
+  std::vector<GuestReply> replies;
+  std::string console;
+  std::optional<GuestExit> exit;
+  bool last = false;  // The guest runs no more: it exited, or `finish` was called.
+};
+
+// How far a guest may run ahead of its replicas. Epochs and bytes (of `changes`) count from the machine's
+// start. It may cut while it has cut fewer than `epochs` and fewer than `bytes`.
+struct Pace {
+  uint64_t epochs = 0;
+  uint64_t bytes = 0;
+  uint64_t epoch_bytes = 0;  // A guest with about this much uncut is held until it may cut.
+  uint64_t applied = 0;      // Epochs that the local image files reflect. Later ones may be partly there.
+
+  bool operator==(const Pace&) const = default;
+};
+
+// Destroying it ends the guest at once, and no callback follows. That is allowed inside a callback.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  // Inputs reach the guest in order. The protocol bounds how many are untaken (limits.h).
+  virtual void deliver(const GuestInput& input) = 0;
+  // The guest runs only before this time, which never falls. The runner enforces it by itself.
+  virtual void lease_until(Time deadline) = 0;
+  virtual void pace(const Pace& pace) = 0;
+  // Stops the guest for good and cuts a last epoch, whatever the pace and the lease.
+  virtual void finish() = 0;
+};
+
+struct MachineStart {
+  VmId vm;
+  std::string name;
+  ImageSizes sizes;
+  uint64_t next_swap = 1;  // The number that the guest's next swap will have.
+  std::function<void(Epoch)> on_epoch;
+  // The host's failure, not the guest's: the runner was killed or could not start (Errc::io), or a page
+  // could not be read or failed its checksum (Errc::corrupt). Nothing follows it.
+  std::function<void(Error)> on_failure;
+};
+
+class Machines {
+ public:
+  virtual ~Machines() = default;
+
+  // Resumes the guest from the local replica's images, which from now on take only this machine's own
+  // epochs. It does not run before its first `lease_until`.
+  virtual std::unique_ptr<Machine> start(MachineStart start) = 0;
+};
+
+}  // namespace keel

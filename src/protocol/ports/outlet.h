@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace keel {
+
+// Keys and values are any bytes.
+struct SwapRequest {
+  std::string key;
+  std::optional<std::string> expected;  // Nothing: the key must be absent.
+  std::string value;
+
+  bool operator==(const SwapRequest&) const = default;
+};
+
+struct Outcome {
+  uint64_t number = 0;  // A stream's requests count from 1, without gaps.
+  bool swapped = false;
+  std::optional<std::string> found;  // When refused: what the key held, if anything.
+
+  bool operator==(const Outcome&) const = default;
+};
+
+struct Token {
+  Generation generation;
+  uint64_t attempt = 0;
+
+  auto operator<=>(const Token&) const = default;
+};
+
+struct Opened {
+  uint64_t last_applied = 0;
+  std::vector<Outcome> outcomes;  // Those not yet settled: consecutive, and ending at `last_applied`.
+};
+
+struct Batch {
+  uint64_t first = 0;  // The number of requests[0].
+  std::vector<SwapRequest> requests;
+  uint64_t settled = 0;  // Outcomes up to here are in a committed checkpoint, and may be dropped.
+};
+
+inline constexpr size_t kMaxBatchRequests = 32;
+inline constexpr size_t kMaxBatchesInFlight = 32;  // For one stream.
+
+// The external compare-and-swap service. Every call is answered within a few seconds, and is never
+// repeated by the outlet itself. `Errc::fenced` means that the stream has a higher token; after any other
+// error the call may still take effect.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  // Durably refuses lower tokens from now on.
+  virtual void open(const std::string& stream, Token token, Callback<Opened> done) = 0;
+  // Applies each request once, in order, and returns their outcomes. Needs the very token that opened the
+  // stream. Batches overlap in time, so that a slow answer delays no later decision: one that arrives
+  // ahead of its turn waits briefly for it, and answers may come in any order.
+  virtual void send(const std::string& stream, Token token, Batch batch,
+                    Callback<std::vector<Outcome>> done) = 0;
+  // Whether this host can reach the service.
+  virtual void ping(Callback<> done) = 0;
+};
+
+}  // namespace keel

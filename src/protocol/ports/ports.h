@@ -1,0 +1,52 @@
+// Everything that the protocol needs from the world. The daemon supplies the real thing, and the
+// simulator a fake. All calls and callbacks are on one thread, no call blocks, and no callback runs from
+// inside the call that was given it.
+#pragma once
+
+#include "protocol/event.h"
+#include "protocol/messages.h"
+#include "protocol/ports/lease_store.h"
+#include "protocol/ports/machine.h"
+#include "protocol/ports/outlet.h"
+#include "protocol/ports/store.h"
+
+namespace keel {
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  virtual Time now() = 0;
+  virtual uint64_t random() = 0;
+};
+
+// Messages may be lost, repeated, delayed or reordered, though the protocol is fast only when those of
+// one flow (wire.h) arrive in order. A host may send to itself.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual void send(const HostId& to, Message message) = 0;
+  virtual std::vector<HostId> hosts() const = 0;  // All that it has an address for.
+};
+
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  virtual void event(const Event& event) = 0;
+  // For metrics: a checkpoint of this size was committed, this long after it was cut.
+  virtual void committed(size_t bytes, Duration took) = 0;
+};
+
+struct Ports {
+  Clock& clock;
+  Network& network;
+  Store& store;
+  LeaseStore& leases;
+  Machines& machines;
+  Outlet& outlet;
+  Observer& observer;
+};
+
+}  // namespace keel

@@ -1,0 +1,96 @@
+// A host's durable state: for each replica its votes, its log and its three images.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/checkpoint.h"
+
+namespace keel {
+
+struct DiskIdentity {
+  DiskId id;  // 0 on a disk that has never been used.
+  uint64_t boots = 0;
+
+  bool operator==(const DiskIdentity&) const = default;
+};
+
+struct ReplicaMeta {
+  VmId vm;
+  std::string name;
+  ImageSizes sizes;
+  uint64_t salt = 0;  // With the disk's id, gives the replica's id.
+  Generation promised;
+  Generation stamp;
+  // Set while the images are being overwritten by a copy, or are damaged: the last checkpoint that the
+  // replica held before. It still votes with that, but is no source.
+  std::optional<CheckpointNumber> copying_over;
+
+  bool operator==(const ReplicaMeta&) const = default;
+};
+
+struct RecoveredReplica {
+  ReplicaMeta meta;
+  Position applied;             // The images hold this checkpoint, and perhaps parts of later ones.
+  std::vector<Checkpoint> log;  // Those after `applied`, without gaps.
+};
+
+struct Recovered {
+  DiskIdentity identity;
+  std::vector<RecoveredReplica> replicas;
+  // Not empty if something acknowledged was damaged or is missing. The replicas are then what could be
+  // saved, and vote only under new ids.
+  std::string damage;
+};
+
+struct PageRange {
+  Space space = Space::memory;
+  uint32_t first = 0;
+  uint32_t count = 0;
+
+  bool operator==(const PageRange&) const = default;
+};
+
+// Calls for one VM take effect in the order made. After a failed sync or write, no `Done` ever runs
+// again, and the owner tells the Node. A full disk only delays them.
+class Store {
+ public:
+  using Done = std::function<void()>;
+
+  virtual ~Store() = default;
+
+  // The log. `done` runs once the call, and every earlier one of these for the same VM, is durable.
+  virtual void save_identity(const DiskIdentity& identity, Done done) = 0;
+  virtual void save(const ReplicaMeta& meta, Done done) = 0;  // The first one creates images of zeros.
+  virtual void append(VmId vm, const Checkpoint& checkpoint, Done done) = 0;
+  virtual void cut(VmId vm, CheckpointNumber last_kept, Done done) = 0;
+  virtual void remove(VmId vm, Done done) = 0;  // A later `save` creates the replica anew.
+
+  // Writes the next durable, committed checkpoint to the images. After `done`, readers of the files see
+  // it. A crash may undo that, and then the checkpoint is back in the recovered log.
+  virtual void apply(VmId vm, const Checkpoint& checkpoint, Done done) = 0;
+
+  // Reading. Pages are checked against their sums (Errc::corrupt), except any that a logged checkpoint
+  // not yet applied will patch: after a crash or a copy those may be a mix of versions.
+  // The state image, up to its last page that is not zeros.
+  virtual void read_state(VmId vm, Callback<Bytes> done) = 0;
+  // Changes that set each of these pages, whole.
+  virtual void read_pages(VmId vm, Space space, std::vector<uint32_t> pages, Callback<Bytes> done) = 0;
+  // One page_sum for each page. Between `begin_copy` and `end_copy` they are true to the bytes in the
+  // file, whatever crash or damage came before.
+  virtual void read_sums(VmId vm, PageRange range, std::function<void(std::vector<uint64_t>)> done) = 0;
+
+  // Catching up by copy, with `copying_over` saved first. `begin_copy` drops the log, and may be repeated.
+  // `end_copy` makes the pages durable, and starts an empty log after `applied`.
+  virtual void begin_copy(VmId vm, Done done) = 0;
+  virtual void write_pages(VmId vm, Bytes changes, Done done) = 0;
+  virtual void end_copy(VmId vm, Position applied, Done done) = 0;
+
+  // Rises with each durable call on the log and at no other time. Only a rolled-back disk reopens lower.
+  virtual uint64_t position() const = 0;
+  virtual uint64_t free_bytes() const = 0;
+};
+
+}  // namespace keel

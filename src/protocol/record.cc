@@ -1,0 +1,97 @@
+#include "protocol/record.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace keel {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kFormat = 1;
+
+// Ids are text because many readers of JSON round 64-bit numbers.
+std::string hex(uint64_t id) { return fmt::format("{:016x}", id); }
+uint64_t unhex(const json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
+
+VmRecord parse(const json& in) {
+  const json& goal = in.at("goal");
+  VmRecord record{.name = in.at("name"),
+                  .id = {unhex(in.at("id"))},
+                  .sizes = {in.at("memory_pages"), in.at("disk_pages")},
+                  .generation = {in.at("generation")},
+                  .holder = {in.at("holder")},
+                  .holder_boot = {unhex(in.at("holder_boot"))},
+                  .goal = {.run = goal.at("run"), .deleted = goal.at("deleted")}};
+  for (const json& member : in.at("members")) {
+    record.members.push_back({{member.at("host")}, {unhex(member.at("replica"))}});
+  }
+  for (const json& host : goal.at("hosts")) record.goal.hosts.push_back({host});
+  if (goal.contains("primary")) record.goal.primary = HostId{goal.at("primary")};
+  return record;
+}
+
+}  // namespace
+
+const Member* VmRecord::member_on(const HostId& host) const {
+  const auto found = std::ranges::find(members, host, &Member::host);
+  return found == members.end() ? nullptr : &*found;
+}
+
+std::vector<HostId> VmRecord::hosts() const {
+  std::vector<HostId> all = goal.hosts;
+  all.push_back(holder);
+  for (const Member& member : members) all.push_back(member.host);
+  std::ranges::sort(all);
+  all.erase(std::unique(all.begin(), all.end()), all.end());
+  return all;
+}
+
+bool VmRecord::involves(const HostId& host) const {
+  return holder == host || member_on(host) != nullptr || std::ranges::count(goal.hosts, host) > 0;
+}
+
+std::string vm_key(std::string_view name) { return std::string(kVmKeyPrefix).append(name); }
+
+std::string stream_name(VmId id) { return hex(id.value); }
+
+std::string encode_record(const VmRecord& record) {
+  json members = json::array();
+  for (const Member& member : record.members) {
+    members.push_back({{"host", member.host.value}, {"replica", hex(member.replica.value)}});
+  }
+  json goal{{"hosts", json::array()}, {"run", record.goal.run}, {"deleted", record.goal.deleted}};
+  for (const HostId& host : record.goal.hosts) goal["hosts"].push_back(host.value);
+  if (record.goal.primary) goal["primary"] = record.goal.primary->value;
+  return json{{"format", kFormat},
+              {"name", record.name},
+              {"id", hex(record.id.value)},
+              {"memory_pages", record.sizes.memory_pages},
+              {"disk_pages", record.sizes.disk_pages},
+              {"generation", record.generation.value},
+              {"holder", record.holder.value},
+              {"holder_boot", hex(record.holder_boot.value)},
+              {"members", std::move(members)},
+              {"goal", std::move(goal)}}
+      .dump();
+}
+
+Result<VmRecord> decode_record(const Entry& entry) {
+  if (entry.revision == 0) {
+    return fail(Errc::not_found, "there is no VM named {}", entry.key.substr(entry.key.rfind('/') + 1));
+  }
+  try {
+    const json in = json::parse(entry.value);
+    if (in.at("format") != kFormat) {
+      return fail(Errc::corrupt, "{} has format {}, which this version cannot read", entry.key,
+                  in.at("format").dump());
+    }
+    VmRecord record = parse(in);
+    record.revision = entry.revision;
+    return record;
+  } catch (const std::exception& error) {
+    return fail(Errc::corrupt, "{} is not a VM record: {}", entry.key, error.what());
+  }
+}
+
+}  // namespace keel

@@ -1,0 +1,63 @@
+// A VM's record in the lease store. It changes only by compare-and-swap.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/changes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "protocol/ports/lease_store.h"
+
+namespace keel {
+
+inline constexpr size_t kReplicas = 3;
+
+struct Member {
+  HostId host;
+  ReplicaId replica;
+
+  bool operator==(const Member&) const = default;
+};
+
+// What operators and the controller want. The holder works towards it, so no operation depends on the
+// host that asked for it staying alive.
+struct Goal {
+  std::vector<HostId> hosts;  // Where the three replicas belong.
+  // A planned move, to one of `hosts`. Any claim clears it. While it names a host that is not a member,
+  // the members do not change, so restoring `hosts` and clearing this cancels the move.
+  std::optional<HostId> primary;
+  bool run = true;       // False suspends the guest; its state is kept.
+  bool deleted = false;  // The record stays as a tombstone: a missing record never deletes data.
+
+  bool operator==(const Goal&) const = default;
+};
+
+struct VmRecord {
+  std::string name;
+  VmId id;
+  ImageSizes sizes;
+  Generation generation;
+  HostId holder;
+  BootId holder_boot;           // Tells a claimant its own claim from that of its earlier life.
+  std::vector<Member> members;  // One while the VM is being created, then three.
+  Goal goal;
+  Revision revision = 0;  // The store's revision of this value; not itself stored.
+
+  const Member* member_on(const HostId& host) const;
+  // Every host with a part in the VM: the members, the holder and the goal's hosts.
+  std::vector<HostId> hosts() const;
+  bool involves(const HostId& host) const;
+  bool operator==(const VmRecord&) const = default;
+};
+
+inline constexpr std::string_view kVmKeyPrefix = "/keel/vms/";
+std::string vm_key(std::string_view name);
+// The name of the VM's stream at the external service.
+std::string stream_name(VmId id);
+
+std::string encode_record(const VmRecord& record);
+Result<VmRecord> decode_record(const Entry& entry);
+
+}  // namespace keel

@@ -1,0 +1,82 @@
+// What a host says about itself, for operators and the controller.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/ports/machine.h"
+
+namespace keel {
+
+enum class VmState : uint8_t {
+  starting,  // Being created, taken over or handed over.
+  running,
+  paused,   // Waiting for a quorum.
+  stopped,  // By an operator.
+  exited,   // The guest ended or crashed.
+  halted,   // Going on could lose or repeat an instruction.
+};
+
+enum class ReplicaState : uint8_t {
+  current,      // Within half a second of the holder, applying included.
+  behind,       // Following the log, but too slowly to be waited for.
+  copying,      // Catching up page by page.
+  unreachable,  // Silent, or its disk is out of service.
+};
+
+std::string_view to_string(VmState state);
+std::string_view to_string(ReplicaState state);
+
+// One replica, as its VM's holder sees it.
+struct FollowerStatus {
+  HostId host;
+  bool member = false;  // False for a replica that is joining.
+  ReplicaState state = ReplicaState::unreachable;
+  CheckpointNumber durable = 0;
+  CheckpointNumber applied = 0;
+  uint32_t copy_pass = 0;     // Of the present or the latest catch-up; 0 if there was none.
+  double copy_share = 0;      // How much of that pass is done.
+  uint64_t copied_bytes = 0;  // By all passes.
+};
+
+// A VM, as its holder sees it.
+struct VmStatus {
+  std::string name;
+  VmId id;
+  Generation generation;
+  VmState state = VmState::starting;
+  std::string reason;  // Why it is not running, or why its output waits.
+  std::optional<GuestExit> exit;
+  bool fully_protected = false;  // Three members, all current.
+  CheckpointNumber last = 0;
+  CheckpointNumber committed = 0;
+  std::vector<FollowerStatus> replicas;
+  uint64_t swaps_issued = 0;
+  uint64_t swaps_answered = 0;
+  uint64_t open_requests = 0;
+};
+
+// A replica, as its own host sees it.
+struct ReplicaStatus {
+  std::string name;
+  VmId vm;
+  ReplicaId id;
+  Generation promised;
+  Generation stamp;
+  Position last;
+  CheckpointNumber applied = 0;
+  bool copying = false;
+  std::string waiting;  // When its holder is silent: why this host has not taken over.
+};
+
+struct HostReport {
+  std::string trouble;  // Empty while the host votes; otherwise why it does not.
+  bool leaving = false;
+  uint64_t free_disk_bytes = 0;
+  std::vector<VmStatus> vms;
+  std::vector<ReplicaStatus> replicas;
+};
+
+}  // namespace keel

@@ -1,0 +1,43 @@
+#include "protocol/wire.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace keel {
+
+Flow flow_of(const Message& message) {
+  // VM ids are random, so these small numbers name no VM's flow.
+  enum : uint64_t { kProbes = 1, kInbox, kReports };
+  const auto copy = [](const Route& route) { return Flow{Lane::data, ~route.vm.value, true}; };
+  return std::visit(Overloaded{
+                        [](const Append& append) {
+                          return Flow{Lane::data, append.route.vm.value};
+                        },
+                        [](const DataProbe&) {
+                          return Flow{Lane::data, kProbes};
+                        },
+                        [](const Submit&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Submitted&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Surveyed&) {
+                          return Flow{Lane::data, kReports};
+                        },
+                        [&](const CopySums& sums) { return copy(sums.route); },
+                        [&](const CopyPages& pages) { return copy(pages.route); },
+                        [](const auto&) { return Flow{}; },
+                    },
+                    message);
+}
+
+std::vector<Bytes> encode_message(const Message& message) {
+  Encoder encoder;
+  encoder.put(message);
+  return std::move(encoder).pieces();
+}
+
+Result<Message> decode_message(Bytes bytes) { return decode<Message>(std::move(bytes)); }
+
+}  // namespace keel

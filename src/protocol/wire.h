@@ -1,0 +1,25 @@
+// Messages as bytes, and the path that each one takes.
+#pragma once
+
+#include "protocol/messages.h"
+
+namespace keel {
+
+// Hosts compare this when they connect.
+inline constexpr uint32_t kWireVersion = 1;
+
+// Each lane is its own connection, so that heartbeats and acknowledgements never wait behind data.
+enum class Lane : uint8_t { control, data };
+
+// Messages of one flow keep their order. Flows share a lane fairly, so no VM starves its neighbours.
+struct Flow {
+  Lane lane = Lane::control;
+  uint64_t id = 0;
+  bool background = false;  // Yields to the others.
+};
+
+Flow flow_of(const Message& message);
+std::vector<Bytes> encode_message(const Message& message);
+Result<Message> decode_message(Bytes bytes);
+
+}  // namespace keel
