@@ -1,0 +1,30 @@
+// What the HTTP server and client share.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace keel {
+
+using HttpFields = std::map<std::string, std::string, std::less<>>;
+
+// Gives a body piece by piece. It is called again when the last piece has left, and answers once for each
+// call, from any thread: with an empty string at the end, or with an error to cut the connection. It is
+// destroyed on the server's thread, at the end or as soon as the client leaves.
+using HttpBodySource = std::function<void(Callback<std::string>)>;
+
+struct HttpResponse {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+  HttpFields headers;     // Names are in lower case.
+  HttpBodySource stream;  // For a server: sent in place of `body`.
+};
+
+// Percent-encodes one path segment or query value.
+std::string url_escape(std::string_view text);
+
+}  // namespace keel

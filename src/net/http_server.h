@@ -1,0 +1,50 @@
+// HTTP/1.1 over mutual TLS. Requests that it refuses by itself get {"error": CODE, "message": TEXT}.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "net/address.h"
+#include "net/executor.h"
+#include "net/http.h"
+#include "net/tls.h"
+
+namespace keel {
+
+struct HttpRequest {
+  std::string method;
+  std::vector<std::string> path;  // Decoded: "/v1/a%2Fb" is {"v1", "a/b"}, and "/" is empty.
+  HttpFields query;               // Decoded.
+  HttpFields headers;             // Names are in lower case.
+  std::string body;
+  Identity caller;
+};
+
+// Call it once, from any thread, while the executor's context exists. It does nothing if the client or the
+// server has gone. Destroying every copy uncalled closes the connection without an answer.
+using HttpRespond = std::function<void(HttpResponse)>;
+
+struct HttpServerOptions {
+  Address listen;  // Port 0 takes a free one.
+  std::function<void(HttpRequest, HttpRespond)> handler;
+  // The most that this request's body may hold, asked before the body is read. A longer one gets 413.
+  std::function<size_t(const HttpRequest&)> body_limit = [](const HttpRequest&) { return 64 * KiB; };
+  // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
+  size_t max_connections = 8192;
+  // For a client that neither sends nor reads. A handler may take any time.
+  Duration idle_timeout = 120s;
+};
+
+// Destroying it closes every connection, and no callback follows.
+class HttpServer {
+ public:
+  static Result<std::unique_ptr<HttpServer>> start(const Executor& executor, const Tls& tls,
+                                                   HttpServerOptions options);
+  virtual ~HttpServer() = default;
+
+  virtual Address address() const = 0;
+};
+
+}  // namespace keel

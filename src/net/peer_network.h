@@ -1,0 +1,41 @@
+// The protocol's Network, over mutual TLS between hosts. A peer's id is the name in its certificate.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "net/address.h"
+#include "net/executor.h"
+#include "net/tls.h"
+#include "protocol/ports/ports.h"
+
+namespace keel {
+
+struct PeerOptions {
+  Address listen;  // Connections also leave from this address. Port 0 takes a free one.
+  std::map<HostId, Address> peers;
+  std::function<void(const HostId& from, Message)> on_message;  // Runs on the core executor.
+};
+
+// Totals since the start, but for `connections` and `queued_bytes`.
+struct PeerCounters {
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  uint64_t dropped_messages = 0;
+  uint64_t connections = 0;
+  uint64_t queued_bytes = 0;
+};
+
+// Destroying it closes every connection, and no callback follows.
+class PeerNetwork : public Network {
+ public:
+  static Result<std::unique_ptr<PeerNetwork>> start(const Executor& core, const Tls& tls,
+                                                    PeerOptions options);
+
+  virtual Address address() const = 0;
+  virtual void set_peer(const HostId& host, const Address& address) = 0;
+  virtual void remove_peer(const HostId& host) = 0;
+  virtual PeerCounters counters() const = 0;  // From any thread.
+};
+
+}  // namespace keel

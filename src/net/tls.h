@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+
+#include "net/identity.h"
+
+struct ssl_st;
+
+namespace keel {
+
+struct TlsFiles {
+  std::filesystem::path ca;  // One authority, or two while they are being rotated.
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+// What a process needs for mutual TLS 1.3, as a server and as a client. Copies share one state, and any
+// thread may use them.
+class Tls {
+ public:
+  // Refuses a certificate that has expired, that no authority signed, or that does not match the key.
+  static Result<Tls> load(const TlsFiles& files);
+
+  // Reads the files again, for new connections. On failure nothing changes.
+  Result<> reload() const;
+
+  // Fails for a certificate from another issuer than Keel, which is good enough to reach an outside service.
+  Result<Identity> identity() const;
+  std::chrono::system_clock::time_point expires() const;
+
+  using Session = std::unique_ptr<ssl_st, void (*)(ssl_st*)>;
+  Session new_session() const;
+
+ private:
+  struct State;
+  explicit Tls(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace keel

@@ -1,0 +1,17 @@
+// The outlet to a stock etcd.
+#pragma once
+
+#include <memory>
+
+#include "lease/etcd_options.h"
+#include "net/executor.h"
+#include "net/tls.h"
+#include "protocol/ports/outlet.h"
+
+namespace keel {
+
+// No callback runs after the outlet is destroyed.
+std::unique_ptr<Outlet> make_etcd_outlet(const Executor& executor, const Tls& tls,
+                                         const EtcdOptions& options);
+
+}  // namespace keel
