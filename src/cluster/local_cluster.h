@@ -1,0 +1,118 @@
+// A whole cluster on this machine: a keeld for each host, the etcd members and keel-bank, each a real
+// process with a loopback address and a directory of its own.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/fault.h"
+
+namespace keel::cluster {
+
+inline constexpr size_t kMaxLocalHosts = 200;
+
+struct LocalOptions {
+  // Created if missing. If it already holds a cluster, that one starts again with its data and its shape.
+  std::filesystem::path directory;
+  size_t hosts = 4;          // Named h1, h2, ...
+  size_t racks = 4;          // Named r1, r2, ...; the hosts are dealt out in turn.
+  size_t lease_members = 0;  // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
+  bool etcd_outlet = false;  // Guests' swaps go to the lease store's etcd, not to the bank.
+  std::vector<std::string> bank_arguments;  // Added to keel-bank's command line.
+  std::filesystem::path programs;           // Where keeld and keel-bank are; by default, beside this program.
+};
+
+enum class Role : uint8_t { host, lease_member, bank };
+
+// One imitated machine.
+struct Server {
+  std::string name;
+  Role role = Role::host;
+  std::string rack;     // Empty for the bank.
+  std::string address;  // IPv4.
+  uint16_t port = 0;    // Where clients reach it, over mutual TLS.
+  std::filesystem::path data;
+  std::filesystem::path log;  // Its standard output and error, kept across restarts.
+};
+
+enum class ServerState : uint8_t {
+  up,
+  paused,
+  crashed,  // By a fault.
+  exited,   // By itself, or by a signal from elsewhere.
+};
+
+struct ServerStatus {
+  ServerState state = ServerState::up;
+  pid_t pid = 0;  // Also its process group, which includes a host's runners. 0 if it is not running.
+};
+
+// What the hosts, their guests and the lease store have cost, across restarts. The bank is left out.
+struct Usage {
+  Duration cpu{};
+  uint64_t disk_bytes = 0;  // Written.
+  uint64_t net_bytes = 0;   // Everything that crossed the private network; 0 outside one.
+  uint64_t overhead_bytes =
+      0;  // Memory that daemons and runners hold now, less guests' pages and page cache.
+};
+
+// PEM files.
+struct Credentials {
+  std::filesystem::path ca;
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+struct Injected {
+  FaultId id;
+  Time at;  // When it took effect.
+};
+
+// Owns its processes: they end when it is destroyed or this process dies. It leaves the directory in
+// place. Any number of clusters can share a machine, but a private network holds one. Thread-safe; every
+// call blocks until it has taken effect.
+class LocalCluster {
+ public:
+  // Returns once the lease store has a leader and every server accepts connections. For network faults and
+  // silent crashes, call enter_private_network() first.
+  static Result<std::unique_ptr<LocalCluster>> start(const LocalOptions& options);
+  ~LocalCluster();
+
+  // The hosts, then the lease store members, then the bank.
+  const std::vector<Server>& servers() const;
+  const Server* find(std::string_view name) const;
+  // The hosts and the lease store member that fail with a rack.
+  Names rack(std::string_view name) const;
+
+  std::filesystem::path profile() const;  // The operator's, for `keel --profile`.
+  Credentials operator_credentials() const;
+
+  Result<ServerStatus> status(std::string_view name) const;
+  Result<std::string> lease_leader() const;  // A member's name.
+  Usage usage() const;
+
+  // Whether this machine can inject such a fault. It ignores the targets, so it can be asked in advance.
+  Result<> can_inject(const Fault& fault) const;
+  Result<Injected> inject(const Fault& fault);
+  // Returns when the fault ended. A restarted server has been started, but may not be listening yet.
+  Result<Time> heal(FaultId id);
+  Result<Time> heal_all();
+
+  // Copies the targets' disks as of one instant. Their daemons are frozen meanwhile, for about a second
+  // for each GiB of data.
+  Result<SnapshotId> snapshot(const Names& targets);
+  void discard(SnapshotId id);
+
+ private:
+  struct State;
+  explicit LocalCluster(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace keel::cluster
