@@ -1,0 +1,1 @@
+keel_guest(settle settle.cc)

@@ -1,0 +1,121 @@
+/* The devices of a Keel VM, for a static, single-threaded x86-64 Linux program in C or C++. There is no
+ * library to link. Clock, randomness, heap and console (stdout, stderr) work through libc.
+ *
+ * Each call is a plain function call into the runner, not a system call. One that fails returns a negative
+ * errno value and does nothing: -EFAULT for a pointer outside the VM's memory, or as listed below. */
+#ifndef KEEL_GUEST_H
+#define KEEL_GUEST_H
+
+#include <errno.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#define KEEL_BLOCK_SIZE 4096
+#define KEEL_MAX_CLIENT 63
+#define KEEL_MAX_REQUEST 65536
+#define KEEL_MAX_REPLY 16384
+#define KEEL_MAX_KEY 256
+#define KEEL_MAX_VALUE 4096
+#define KEEL_MAX_OPEN_SWAPS 1024
+#define KEEL_FOREVER (-1)
+
+enum keel_event_type { KEEL_NOTHING = 0, KEEL_REQUEST = 1, KEEL_OUTCOME = 2 };
+
+/* Large, so make it static. Only `size` + 1 bytes of `data` are written. */
+struct keel_event {
+  uint32_t type;    /* A keel_event_type. */
+  uint32_t size;    /* Of `data`. */
+  uint64_t number;  /* Request: the client's own number for it. Outcome: what keel_swap returned. */
+  uint64_t ticket;  /* Request: names it in keel_reply. */
+  uint32_t swapped; /* Outcome: 1 if the swap was made, 0 if it was refused. */
+  uint32_t found;   /* Refused outcome: 1 if the key exists, and then `data` is its value. */
+  char client[KEEL_MAX_CLIENT + 1]; /* Request: the client's name. */
+  char data[KEEL_MAX_REQUEST + 1];  /* Request: its body. Always followed by a zero byte. */
+};
+
+/* ---- The calling convention. Programs use the functions after it. ---- */
+
+#define KEEL_GATE_ADDRESS 0x10000
+
+enum keel_call {
+  KEEL_CALL_WAIT_UNTIL = 1,
+  KEEL_CALL_REPLY,
+  KEEL_CALL_SWAP,
+  KEEL_CALL_READ,
+  KEEL_CALL_WRITE,
+  KEEL_CALL_NOW,
+  KEEL_CALL_DISK_BLOCKS,
+  KEEL_CALL_MEMORY_SIZE,
+  KEEL_CALL_MEMORY_FREE
+};
+
+struct keel_swap_call {
+  uint64_t key, key_size, expected, expected_size, value, value_size;
+};
+
+static inline int64_t keel_gate(enum keel_call call, uint64_t a, uint64_t b, uint64_t c) {
+  /* NOLINTNEXTLINE(performance-no-int-to-ptr) */
+  return ((int64_t(*)(uint64_t, uint64_t, uint64_t, uint64_t))KEEL_GATE_ADDRESS)(call, a, b, c);
+}
+
+/* ---- Time and memory ---- */
+
+/* CLOCK_MONOTONIC in nanoseconds, and much cheaper than clock_gettime. It never goes back. */
+static inline int64_t keel_now(void) { return keel_gate(KEEL_CALL_NOW, 0, 0, 0); }
+
+/* The VM's memory in bytes, which includes the program and its stack. */
+static inline uint64_t keel_memory_size(void) { return (uint64_t)keel_gate(KEEL_CALL_MEMORY_SIZE, 0, 0, 0); }
+
+/* The largest mmap that would succeed now. Leave some of it for malloc. */
+static inline uint64_t keel_memory_free(void) { return (uint64_t)keel_gate(KEEL_CALL_MEMORY_FREE, 0, 0, 0); }
+
+/* ---- Events: requests and outcomes arrive in one queue, each exactly once, outcomes in order. ---- */
+
+/* Takes the next event and returns its type, or KEEL_NOTHING once keel_now() has reached `deadline`. */
+static inline int keel_wait_until(struct keel_event *event, int64_t deadline) {
+  return (int)keel_gate(KEEL_CALL_WAIT_UNTIL, (uintptr_t)event, (uint64_t)deadline, 0);
+}
+
+/* The same, without waiting. It costs tens of nanoseconds, so a busy loop can afford it. */
+static inline int keel_poll(struct keel_event *event) { return keel_wait_until(event, 0); }
+
+/* The same, waiting for `timeout_ns` at most, or KEEL_FOREVER. */
+static inline int keel_wait(struct keel_event *event, int64_t timeout_ns) {
+  if (timeout_ns < 0 || timeout_ns > INT64_MAX / 2) return keel_wait_until(event, INT64_MAX);
+  return keel_wait_until(event, timeout_ns == 0 ? 0 : keel_now() + timeout_ns);
+}
+
+/* Answers a request, once, at any later time and in any order. Returns 0, or -EMSGSIZE. */
+static inline int keel_reply(uint64_t ticket, const void *body, size_t size) {
+  return (int)keel_gate(KEEL_CALL_REPLY, ticket, (uintptr_t)body, size);
+}
+
+/* Asks the external service to set `key` to `value` if it holds `expected` (NULL: if it is absent).
+ * Returns at once with the swap's number, which is one more than the last; its outcome is a later event.
+ * -EMSGSIZE: the key is empty, or something is too long.
+ * -EAGAIN: KEEL_MAX_OPEN_SWAPS swaps have outcomes that you have not taken. Go on taking events, keep the
+ * requests among them for later, and try again after the next outcome. */
+static inline int64_t keel_swap(const void *key, size_t key_size, const void *expected, size_t expected_size,
+                                const void *value, size_t value_size) {
+  const struct keel_swap_call call = {(uintptr_t)key, key_size,         (uintptr_t)expected,
+                                      expected_size,  (uintptr_t)value, value_size};
+  return keel_gate(KEEL_CALL_SWAP, (uintptr_t)&call, 0, 0);
+}
+
+/* ---- The disk: blocks of KEEL_BLOCK_SIZE bytes, zeros at first. Buffers need no alignment. ---- */
+
+static inline uint64_t keel_disk_blocks(void) { return (uint64_t)keel_gate(KEEL_CALL_DISK_BLOCKS, 0, 0, 0); }
+
+/* Both return 0, or -ERANGE if any of the blocks is past the end. A read sees the latest write. */
+static inline int keel_disk_read(uint64_t block, void *buffer, size_t blocks) {
+  return (int)keel_gate(KEEL_CALL_READ, block, (uintptr_t)buffer, blocks);
+}
+
+static inline int keel_disk_write(uint64_t block, const void *buffer, size_t blocks) {
+  return (int)keel_gate(KEEL_CALL_WRITE, block, (uintptr_t)buffer, blocks);
+}
+
+/* Has nothing to do: no reply or swap leaves the VM before every earlier write is durable. */
+static inline int keel_disk_flush(void) { return 0; }
+
+#endif /* KEEL_GUEST_H */
