@@ -1,0 +1,81 @@
+// A host's part in managing the cluster: it registers the host, stands for election as the controller,
+// and carries out operators' commands. Like the Node it has no I/O of its own. docs/placement.md has the
+// rules.
+#pragma once
+
+#include <memory>
+
+#include "control/fleet.h"
+#include "protocol/node.h"
+
+namespace keel {
+
+struct PlacementRequest {
+  std::string name;
+  ImageSizes sizes;
+};
+
+using Placement = std::vector<HostId>;  // Three hosts on three racks, the primary first.
+
+struct ControlConfig {
+  HostRecord self;                 // Its mode is ignored: the store's is kept.
+  Duration repair_after = 30s;     // A host that is away for less only catches up.
+  Duration rebalance_after = 60s;  // How long the cluster must have been calm.
+  // Calls `place_here` on another host, and answers within a few seconds. Errc::unavailable and
+  // Errc::unknown are tried again.
+  std::function<void(const HostRecord& controller, const PlacementRequest&, Callback<Placement>)>
+      ask_controller;
+};
+
+// What still keeps a drain from being finished.
+struct DrainProgress {
+  bool finished = false;
+  size_t primaries = 0;
+  size_t replicas = 0;
+  std::vector<std::string> stuck;  // A sentence for each VM that cannot leave at present.
+};
+
+// On the Node's thread, which it must not outlive. Callbacks may run before the call returns, and
+// destroying it drops those still pending. Every operation is safe to repeat, and only `place` needs a
+// controller. Refusals are Errc::conflict, or Errc::busy for want of room, with the reason as their message.
+class Control {
+ public:
+  Control(ControlConfig config, Node& node, Ports ports);
+  ~Control();
+
+  void tick();  // Every timing::kTick.
+
+  bool registered() const;  // This host's record is in the store.
+  bool leading() const;     // This host is the controller.
+  void find_controller(Callback<HostId> done);
+  void list_hosts(Callback<std::vector<HostRecord>> done);
+  // Lists the store and surveys every host. Silent hosts delay it by 0.3 s.
+  void read_fleet(Callback<std::shared_ptr<const Fleet>> done);
+
+  // Chooses a new VM's hosts, and holds room on them until Node::create has run on the first.
+  void place(const PlacementRequest& request, Callback<Placement> done);
+  // The same, for a request from another host. Errc::unavailable unless this host is the controller.
+  void place_here(const PlacementRequest& request, Callback<Placement> done);
+
+  // Starts a move, by default to the least busy current backup. The destination is the record's
+  // `goal.primary`, or its holder if the VM is already there. The move is over when `goal.primary` is
+  // empty, and succeeded if the holder is then the destination.
+  void move(const std::string& vm, const std::optional<HostId>& to, Callback<VmRecord> done);
+  void cancel_move(const std::string& vm, Callback<VmRecord> done);
+
+  void cordon(const HostId& host, Callback<HostRecord> done);
+  void uncordon(const HostId& host, Callback<HostRecord> done);  // Also ends a drain.
+  // Marks the host and asks all its primaries to hand over, without waiting for them. Call it again until
+  // it is finished; the controller finishes it in any case.
+  void drain(const HostId& host, bool for_removal, Callback<DrainProgress> done);
+  // Refuses if stopping all these hosts now would leave any VM without a current majority.
+  void ok_to_stop(const std::vector<HostId>& hosts, Callback<> done);
+  // Deletes the record of a host that no VM uses.
+  void remove_host(const HostId& host, Callback<> done);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace keel

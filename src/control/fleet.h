@@ -1,0 +1,35 @@
+// The whole cluster at about one moment: what the lease store says, and what each host says of itself.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "control/host_record.h"
+#include "protocol/record.h"
+#include "protocol/status.h"
+
+namespace keel {
+
+struct FleetHost {
+  HostRecord record;
+  std::optional<HostReport> report;  // Nothing if it did not answer.
+
+  bool up() const { return report && report->trouble.empty(); }
+  // Whether it may be given a primary or a replica.
+  bool accepting() const { return up() && !report->leaving && record.mode == HostMode::active; }
+};
+
+struct Fleet {
+  std::map<HostId, FleetHost> hosts;
+  std::vector<std::shared_ptr<const VmRecord>> vms;  // By name, tombstones included.
+
+  const FleetHost* host(const HostId& name) const;
+  const VmRecord* vm(const std::string& name) const;
+  // What the VM's holder says of it, if the holder answered.
+  const VmStatus* status(const VmRecord& vm) const;
+  // Whether the VM's holder counts the replica on this host as a current member.
+  bool current(const VmRecord& vm, const HostId& host) const;
+};
+
+}  // namespace keel

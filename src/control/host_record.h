@@ -1,0 +1,46 @@
+// A host's record in the lease store. It changes only by compare-and-swap.
+#pragma once
+
+#include <boost/describe/enum.hpp>
+#include <string>
+
+#include "base/ids.h"
+#include "protocol/ports/lease_store.h"
+
+namespace keel {
+
+// What an operator wants of a host. It lasts through restarts, until the host is uncordoned.
+BOOST_DEFINE_ENUM_CLASS(HostMode,
+                        active,
+                        cordoned,  // Keeps what it has, and is given nothing new.
+                        draining,  // Also hands over its primaries, for a reboot.
+                        removing)  // Also gives up its replicas.
+
+std::string_view to_string(HostMode mode);
+
+struct HostRecord {
+  HostId name;
+  std::string rack;
+  std::string peer_address;   // IP:PORT
+  std::string api_address;    // IP:PORT
+  uint64_t memory_bytes = 0;  // For guests.
+  uint64_t disk_bytes = 0;    // For replicas, each of which counts its VM's memory and disk.
+  HostMode mode = HostMode::active;
+  bool filling = false;   // It has joined or returned, and rebalancing has yet to give it its share.
+  Revision revision = 0;  // The store's revision of this value; not itself stored.
+
+  bool operator==(const HostRecord&) const = default;
+};
+
+inline constexpr std::string_view kHostKeyPrefix = "/keel/hosts/";
+std::string host_key(const HostId& name);
+
+std::string encode_host(const HostRecord& record);
+Result<HostRecord> decode_host(const Entry& entry);
+
+// Swaps in the record as `change` leaves it, and runs `change` again after a conflict. A host that the
+// store does not have is given as a record with only a name, at revision 0.
+void change_host(LeaseStore& leases, const HostId& name, const std::function<Result<>(HostRecord&)>& change,
+                 const Callback<HostRecord>& done);
+
+}  // namespace keel

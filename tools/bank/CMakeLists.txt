@@ -1,0 +1,1 @@
+keel_library(keel_ledger SOURCES ledger.cc DEPS keel_base)
