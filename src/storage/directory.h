@@ -1,0 +1,19 @@
+// The store on a real disk, with real threads.
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <filesystem>
+
+#include "storage/disk_store.h"
+
+namespace keel::storage {
+
+// Opens the data directory, making and formatting it if need be. It blocks. Callbacks are posted to `core`.
+// Errc::conflict if another store has it open; Errc::invalid if it is of another format version.
+Result<OpenedStore> open_directory(const std::filesystem::path& path,
+                                   const boost::asio::any_io_executor& core, Options options);
+
+// What a restart would find in the directory of a stopped host, as a JSON document. It changes nothing.
+Result<std::string> dump_directory(const std::filesystem::path& path);
+
+}  // namespace keel::storage

@@ -1,0 +1,260 @@
+#include "storage/fake/file_system.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+namespace keel::storage {
+namespace {
+
+constexpr size_t kSectorSize = 512;
+
+using Block = std::array<char, kBlockSize>;
+using Version = std::shared_ptr<const Block>;  // Null for a hole. Never changed, so copies share it.
+
+Block content(const Version& version) { return version ? *version : Block{}; }
+
+}  // namespace
+
+struct FakeFileSystem::Inode {
+  std::map<uint64_t, Version> blocks;
+  std::map<uint64_t, std::vector<Version>> earlier;  // For each unsynced block, the durable version first.
+  uint64_t size = 0;
+  uint64_t durable_size = 0;
+
+  Version at(uint64_t index) const {
+    const auto found = blocks.find(index);
+    return found == blocks.end() ? nullptr : found->second;
+  }
+
+  void set(uint64_t index, Version version) {
+    earlier[index].push_back(at(index));
+    if (version) {
+      blocks[index] = std::move(version);
+    } else {
+      blocks.erase(index);
+    }
+  }
+
+  void drop_from(uint64_t offset) {
+    const uint64_t kept = round_up_to_block(offset) / kBlockSize;
+    while (!blocks.empty() && blocks.rbegin()->first >= kept) set(blocks.rbegin()->first, nullptr);
+    const Version last = offset % kBlockSize == 0 ? nullptr : at(kept - 1);
+    if (!last) return;
+    auto cut = std::make_shared<Block>(*last);
+    std::fill(cut->begin() + offset % kBlockSize, cut->end(), 0);
+    set(kept - 1, std::move(cut));
+  }
+
+  void make_durable() {
+    earlier.clear();
+    durable_size = size;
+  }
+};
+
+class FakeFileSystem::OpenFile final : public File {
+ public:
+  OpenFile(FakeFileSystem& disk, std::shared_ptr<Inode> inode, Access access)
+      : disk_(disk), inode_(std::move(inode)), access_(access) {}
+
+  Result<> read(uint64_t offset, std::span<char> out) override {
+    while (!out.empty()) {
+      const size_t within = offset % kBlockSize;
+      const size_t count = std::min(out.size(), kBlockSize - within);
+      if (const Version version = inode_->at(offset / kBlockSize)) {
+        std::memcpy(out.data(), version->data() + within, count);
+      } else {
+        std::memset(out.data(), 0, count);
+      }
+      offset += count;
+      out = out.subspan(count);
+    }
+    return {};
+  }
+
+  Result<> write(uint64_t offset, std::span<const std::string_view> pieces) override {
+    KEEL_ASSERT(access_ == Access::write || (access_ == Access::direct && offset % kBlockSize == 0));
+    std::string joined;
+    for (const std::string_view piece : pieces) joined += piece;
+    if (access_ == Access::direct) joined.resize(round_up_to_block(joined.size()));
+
+    const bool was_stopped = disk_.stopped_;
+    auto allowed = disk_.begin_change();
+    if (was_stopped) return allowed;
+    if (!allowed) joined.resize(disk_.random_() % (joined.size() + 1));
+    auto stored = store(offset, joined);
+    return allowed ? stored : allowed;
+  }
+
+  Result<uint64_t> size() override { return inode_->size; }
+
+  Result<> resize(uint64_t size) override {
+    return disk_.begin_change().map([&] {
+      inode_->drop_from(size);
+      inode_->size = size;
+    });
+  }
+
+  Result<> clear() override {
+    return disk_.begin_change().map([&] { inode_->drop_from(0); });
+  }
+
+  Result<std::optional<uint64_t>> next_data(uint64_t offset) override {
+    const auto found = inode_->blocks.lower_bound(offset / kBlockSize);
+    if (found == inode_->blocks.end() || offset >= inode_->size) return std::nullopt;
+    return std::max(offset, found->first * kBlockSize);
+  }
+
+  Result<> write_back(uint64_t /*offset*/, uint64_t /*size*/) override { return disk_.begin_change(); }
+
+  Result<> sync() override {
+    if (auto allowed = disk_.begin_change(); !allowed) return allowed;
+    if (std::exchange(disk_.fail_sync_, false)) {
+      disk_.lose_unsynced(*inode_);
+      return fail(Errc::io, "sync: Input/output error");
+    }
+    inode_->make_durable();
+    return {};
+  }
+
+  int descriptor() const override { return -1; }
+
+ private:
+  Result<> store(uint64_t offset, std::string_view bytes) {
+    while (!bytes.empty()) {
+      const size_t within = offset % kBlockSize;
+      const size_t count = std::min(bytes.size(), kBlockSize - within);
+      const Version before = inode_->at(offset / kBlockSize);
+      if (!before && disk_.full_) return fail(Errc::busy, "write: No space left on device");
+      auto block = before ? std::make_shared<Block>(*before) : std::make_shared<Block>();
+      std::memcpy(block->data() + within, bytes.data(), count);
+      inode_->set(offset / kBlockSize, std::move(block));
+      offset += count;
+      bytes.remove_prefix(count);
+      inode_->size = std::max(inode_->size, offset);
+    }
+    return {};
+  }
+
+  FakeFileSystem& disk_;
+  std::shared_ptr<Inode> inode_;
+  Access access_;
+};
+
+Result<> FakeFileSystem::begin_change() {
+  if (operations_left_ && (*operations_left_)-- == 0) {
+    operations_left_.reset();
+    stopped_ = true;
+  }
+  if (stopped_) return fail(Errc::io, "the host has stopped");
+  return {};
+}
+
+Result<std::unique_ptr<File>> FakeFileSystem::open(const std::string& name, Access access) {
+  auto found = files_.find(name);
+  if (found == files_.end()) {
+    if (access == Access::read) return fail(Errc::not_found, "open {}: No such file or directory", name);
+    if (auto allowed = begin_change(); !allowed) return pass_on(allowed);
+    if (full_) return fail(Errc::busy, "open {}: No space left on device", name);
+    found = files_.emplace(name, std::make_shared<Inode>()).first;
+  }
+  return std::make_unique<OpenFile>(*this, found->second, access);
+}
+
+Result<> FakeFileSystem::remove(const std::string& name) {
+  return begin_change().map([&] { files_.erase(name); });
+}
+
+Result<std::vector<std::string>> FakeFileSystem::list() {
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : files_) names.push_back(name);
+  return names;
+}
+
+Result<> FakeFileSystem::sync() {
+  if (auto allowed = begin_change(); !allowed) return allowed;
+  if (std::exchange(fail_sync_, false)) return fail(Errc::io, "sync: Input/output error");
+  durable_files_ = files_;
+  return {};
+}
+
+void FakeFileSystem::restart() {
+  operations_left_.reset();
+  stopped_ = false;
+}
+
+void FakeFileSystem::lose_unsynced(Inode& inode) {
+  // Mixing every block would almost never leave a long write whole, or wholly absent.
+  enum Fate : uint8_t { all_kept, all_lost, by_block, by_sector };
+  const auto fate = static_cast<Fate>(random_() % 4);
+  for (auto& [index, versions] : std::exchange(inode.earlier, {})) {
+    if (fate == all_kept) break;
+    versions.push_back(inode.at(index));
+    const auto any = [&, &all = versions] { return all[random_() % all.size()]; };
+    Version left = fate == all_lost ? versions.front() : any();
+    if (fate == by_sector && coin()) {
+      auto mixed = std::make_shared<Block>(content(left));
+      for (size_t at = 0; at < kBlockSize; at += kSectorSize) {
+        const size_t count = random_() % 8 == 0 ? random_() % kSectorSize : kSectorSize;
+        std::memcpy(mixed->data() + at, content(any()).data() + at, count);
+      }
+      left = std::move(mixed);
+    }
+    inode.set(index, std::move(left));
+  }
+  if (fate == all_lost || (fate != all_kept && coin())) inode.size = inode.durable_size;
+  inode.drop_from(inode.size);
+  inode.make_durable();
+}
+
+void FakeFileSystem::lose_power() {
+  restart();
+  Directory left;
+  for (const auto& [name, inode] : files_) {
+    const auto durable = durable_files_.find(name);
+    if ((durable != durable_files_.end() && durable->second == inode) || coin()) left.emplace(name, inode);
+  }
+  for (const auto& [name, inode] : durable_files_) {
+    if (!left.contains(name) && coin()) left.emplace(name, inode);
+  }
+  for (const auto& [name, inode] : left) lose_unsynced(*inode);
+  files_ = durable_files_ = std::move(left);
+}
+
+std::string FakeFileSystem::rot(std::string_view prefix) {
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : files_) {
+    inode->make_durable();
+    if (name.starts_with(prefix) && !inode->blocks.empty()) names.push_back(name);
+  }
+  durable_files_ = files_;
+  if (names.empty()) return {};
+
+  const std::string& name = names[random_() % names.size()];
+  Inode& inode = *files_[name];
+  auto& [index, version] =
+      *std::next(inode.blocks.begin(), static_cast<ptrdiff_t>(random_() % inode.blocks.size()));
+  auto block = std::make_shared<Block>(*version);
+  const uint64_t bit = random_() % (8 * std::min<uint64_t>(kBlockSize, inode.size - index * kBlockSize));
+  (*block)[bit / 8] = static_cast<char>((*block)[bit / 8] ^ (1 << bit % 8));
+  version = std::move(block);
+  return name;
+}
+
+FakeFileSystem::Copy FakeFileSystem::copy() const {
+  Copy copy;
+  for (const auto& [name, inode] : files_) {
+    copy.files_[name] = std::make_shared<Inode>(Inode{inode->blocks, {}, inode->size, inode->size});
+  }
+  return copy;
+}
+
+void FakeFileSystem::restore(const Copy& copy) {
+  restart();
+  files_.clear();
+  for (const auto& [name, inode] : copy.files_) files_[name] = std::make_shared<Inode>(*inode);
+  durable_files_ = files_;
+}
+
+}  // namespace keel::storage

@@ -1,0 +1,65 @@
+// The seam between the store and a disk: one flat directory of sparse files.
+// A write that finds no room fails with Errc::busy and may be repeated. Other failures are Errc::io.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace keel::storage {
+
+// The unit of direct writes. A power loss in the middle of a write harms no block outside it.
+inline constexpr size_t kBlockSize = 4096;
+
+constexpr uint64_t round_up_to_block(uint64_t size) {
+  return (size + kBlockSize - 1) / kBlockSize * kBlockSize;
+}
+
+// Safe to use from several threads. Nothing written is durable before `sync`.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Holes, and whatever lies past the end, read as zeros.
+  virtual Result<> read(uint64_t offset, std::span<char> out) = 0;
+  virtual Result<> write(uint64_t offset, std::span<const std::string_view> pieces) = 0;
+  Result<> write(uint64_t offset, std::string_view bytes) { return write(offset, {&bytes, 1}); }
+
+  virtual Result<uint64_t> size() = 0;
+  virtual Result<> resize(uint64_t size) = 0;
+  // Makes the whole file one hole, without shrinking it under those who have it mapped.
+  virtual Result<> clear() = 0;
+  // The first offset from here on that may not be in a hole.
+  virtual Result<std::optional<uint64_t>> next_data(uint64_t offset) = 0;
+
+  // Sends a range to the device and waits, so that `sync` finds little left to do. Promises nothing.
+  virtual Result<> write_back(uint64_t offset, uint64_t size) = 0;
+  virtual Result<> sync() = 0;
+
+  // For handing the file to another process. It stays this object's; a fake file has none (-1).
+  virtual int descriptor() const = 0;
+};
+
+enum class Access : uint8_t {
+  read,    // Errc::not_found if it does not exist.
+  write,   // Creates it if need be.
+  direct,  // The same, past the page cache: writes start on a block, and are padded to one with zeros.
+};
+
+// Safe to use from several threads. A file's creation or removal is durable only after `sync`.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> open(const std::string& name, Access access) = 0;
+  virtual Result<> remove(const std::string& name) = 0;  // Succeeds if there is no such file.
+  virtual Result<std::vector<std::string>> list() = 0;   // Sorted.
+  virtual Result<> sync() = 0;
+  virtual uint64_t free_bytes() = 0;
+};
+
+}  // namespace keel::storage

@@ -1,0 +1,39 @@
+// The seam between the store and threads. The simulator implements it with none.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+
+namespace keel::storage {
+
+// Kinds of disk work. None waits for another.
+enum class Crew : uint8_t {
+  log,         // Small commits.
+  bulk,        // The bodies of large checkpoints.
+  images,      // Applying and reading.
+  background,  // Write-back, snapshots and new segments.
+};
+inline constexpr size_t kCrews = 4;
+
+// Called on the core thread. Once it is destroyed no task is running, and no task or callback follows.
+class Workers {
+ public:
+  using Task = std::function<void()>;
+
+  virtual ~Workers() = default;
+
+  // Runs `task` on a worker, and later `then` on the core; neither from inside this call. A crew's tasks
+  // run one at a time in the order given, and so do their callbacks. Crew::images alone keeps no order.
+  virtual void run(Crew crew, Task task, Task then) = 0;
+  // Runs `then` on the core after `delay`.
+  virtual void after(Duration delay, Task then) = 0;
+  // Runs the tasks, perhaps side by side, and returns when all have ended. Used only while opening.
+  virtual void run_now(const std::vector<Task>& tasks) {
+    for (const Task& task : tasks) task();
+  }
+};
+
+}  // namespace keel::storage
