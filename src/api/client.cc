@@ -1,0 +1,206 @@
+#include "api/client.h"
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <deque>
+#include <random>
+
+#include "api/errors.h"
+
+namespace keel {
+namespace {
+
+using Steady = std::chrono::steady_clock;
+
+constexpr Duration kStagger = 40ms;  // Before another host joins the race to be chosen.
+constexpr Duration kProbe = 3s;
+constexpr Duration kSuspicion = 250ms;  // A call with no answer for this long has its host probed.
+constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, other hosts are.
+constexpr int kAttempts = 4;
+
+Result<Json> body_json(const Result<HttpResponse>& response) {
+  return response.and_then([](const HttpResponse& ok) { return parse_json(ok.body); });
+}
+
+}  // namespace
+
+class ApiClient::Session {
+ public:
+  Session(const Profile& profile, const Tls& tls)
+      : hosts_(profile.hosts), http_(context_.get_executor(), tls, {.spare_connections = 0}) {
+    for (const auto& [name, address] : hosts_) order_.push_back(address);
+    std::ranges::shuffle(order_, std::mt19937(std::random_device()()));
+  }
+
+  const Address* address_of(const HostId& host) const {
+    const auto found = hosts_.find(host);
+    return found == hosts_.end() ? nullptr : &found->second;
+  }
+
+  Result<HttpResponse> ask_one(const Address& host, const HttpCall& call) {
+    const Pending pending(*this, host, call);
+    while (!pending.result) context_.run_one();
+    return std::move(*pending.result);
+  }
+
+  Result<HttpResponse> ask_any(const HttpCall& call) {
+    Error last;
+    bool may_have_acted = false;
+    const Time deadline = Steady::now() + call.timeout;
+    for (int attempt = 0; attempt < kAttempts && Steady::now() < deadline; ++attempt) {
+      if (const Result<> chosen = chosen_ ? Result<>() : choose(0); !chosen) {
+        last = chosen.error();
+        break;
+      }
+      // Half a stream cannot be repeated, and a silent one is no sign of trouble.
+      if (call.on_body) return ask_one(order_.front(), call);
+      Result<HttpResponse> response = ask_chosen(call);
+      if (response) return response;
+      last = response.error();
+      may_have_acted = may_have_acted || (last.code == Errc::unknown && call.method != "GET");
+    }
+    if (last.code == Errc::forbidden && !may_have_acted) return tl::unexpected(last);
+    return fail(may_have_acted ? Errc::unknown : Errc::unavailable, "no host answers: {}", last.message);
+  }
+
+ private:
+  // A call in flight, cancelled when it goes out of scope.
+  struct Pending {
+    Pending(Session& session, const Address& host, HttpCall call)
+        : http(session.http_),
+          id(http.send(host, std::move(call), [this](Result<HttpResponse> r) { result = std::move(r); })) {}
+    Pending(const Pending&) = delete;
+    ~Pending() {
+      if (!result) http.cancel(id);
+    }
+    bool answered() const { return result && *result; }
+
+    HttpClient& http;
+    mutable std::optional<Result<HttpResponse>> result;
+    HttpClient::CallId id;
+  };
+
+  static HttpCall probe() { return {.target = "/healthz", .timeout = kProbe}; }
+
+  template <class Condition>
+  bool wait(Duration most, Condition done) {
+    const Time deadline = Steady::now() + most;
+    while (!done() && context_.run_one_until(deadline) > 0) {
+    }
+    return done();
+  }
+
+  // Probes the hosts from `first` on, in a staggered race, and moves the winner to the front. It gives up
+  // when `rival`, a call to the present front, ends.
+  Result<> choose(size_t first, const Pending* rival = nullptr) {
+    std::deque<Pending> probes;
+    const auto winner = [&] { return std::ranges::find_if(probes, &Pending::answered); };
+    const auto decided = [&] { return winner() != probes.end() || (rival != nullptr && rival->result); };
+    const auto all_failed = [&] {
+      return std::ranges::all_of(probes, [](const Pending& p) { return p.result.has_value(); });
+    };
+    for (size_t next = first; next < order_.size() && !decided(); ++next) {
+      probes.emplace_back(*this, order_[next], probe());
+      wait(kStagger, [&] { return decided() || probes.back().result; });
+    }
+    wait(2 * kProbe, [&] { return decided() || all_failed(); });
+    if (winner() == probes.end()) {
+      if (!probes.empty() && probes.front().result) return pass_on(*probes.front().result);
+      return fail(Errc::unavailable, "no other host answered");
+    }
+    std::ranges::rotate(order_, order_.begin() + static_cast<ptrdiff_t>(first) + (winner() - probes.begin()));
+    chosen_ = true;
+    return {};
+  }
+
+  // A slow answer is normal, as when a VM is failing over. A host that also ignores a probe is frozen.
+  Result<HttpResponse> ask_chosen(const HttpCall& call) {
+    const Address host = order_.front();
+    const Pending pending(*this, host, call);
+    while (!wait(kSuspicion, [&] { return pending.result.has_value(); })) {
+      const Pending check(*this, host, probe());
+      if (wait(kFrozen, [&] { return pending.result || check.answered(); })) continue;
+      if (choose(1, &pending) && !pending.result) return fail(Errc::unknown, "{} went silent", host);
+    }
+    chosen_ = pending.answered();
+    return std::move(*pending.result);
+  }
+
+  std::map<HostId, Address> hosts_;
+  std::vector<Address> order_;
+  bool chosen_ = false;  // The front of `order_` answered lately.
+  boost::asio::io_context context_{1};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{context_.get_executor()};
+  HttpClient http_;
+};
+
+ApiClient::ApiClient(std::unique_ptr<Session> session) : session_(std::move(session)) {}
+ApiClient::ApiClient(ApiClient&&) noexcept = default;
+ApiClient::~ApiClient() = default;
+
+Result<ApiClient> ApiClient::open(const Profile& profile) {
+  if (profile.hosts.empty()) return fail(Errc::invalid, "the profile lists no host");
+  const Result<Tls> tls = Tls::load(profile.tls);
+  if (!tls) return pass_on(tls);
+  return ApiClient(std::make_unique<Session>(profile, *tls));
+}
+
+Result<HttpResponse> ApiClient::call(const HttpCall& call) {
+  return session_->ask_any(call).and_then(check_response);
+}
+
+Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view route, HttpCall call) {
+  call.target = fmt::format("/v1/hosts/{}{}", url_escape(host.value), route);
+  const Address* address = session_->address_of(host);
+  if (address == nullptr) return this->call(call);
+  Result<HttpResponse> response = session_->ask_one(*address, call);
+  if (!response) return fail(Errc::unavailable, "{} does not answer: {}", host, response.error().message);
+  return check_response(std::move(*response));
+}
+
+Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
+
+Result<Json> ApiClient::json(std::string method, std::string target) {
+  return body_json(call({.method = std::move(method), .target = std::move(target)}));
+}
+
+Result<Json> ApiClient::get_from(const HostId& host, std::string_view route) {
+  return body_json(call_host(host, route, {.timeout = 60s}));
+}
+
+Result<Json> ApiClient::create_vm(const VmSpec& spec) {
+  // The same `request` in each attempt tells a repeat from a second VM of that name.
+  std::random_device random;
+  std::string target =
+      fmt::format("{}?memory_mib={}&disk_mib={}&args={}&request={:08x}{:08x}", vm_target(spec.name),
+                  spec.memory_mib, spec.disk_mib, arguments_parameter(spec.arguments), random(), random());
+  if (!spec.hosts.empty()) target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
+  return body_json(call({.method = "PUT",
+                         .target = std::move(target),
+                         .body = spec.program,
+                         .content_type = "application/octet-stream",
+                         .timeout = 60s}));
+}
+
+Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,
+                                std::string body, Duration timeout) {
+  Result<HttpResponse> response = call({.method = "PUT",
+                                        .target = inbox_target(vm, client, number),
+                                        .body = std::move(body),
+                                        .content_type = "application/octet-stream",
+                                        .timeout = timeout});
+  if (!response) return pass_on(response);
+  return Reply{std::move(response->body), {response->headers[kPrimaryHeader]}};
+}
+
+std::string vm_target(std::string_view vm) { return "/v1/vms/" + url_escape(vm); }
+
+std::string inbox_target(std::string_view vm, std::string_view client, uint64_t number) {
+  return fmt::format("{}/inbox/{}/{}", vm_target(vm), url_escape(client), number);
+}
+
+std::string arguments_parameter(const std::vector<std::string>& arguments) {
+  return url_escape(to_text(arguments));
+}
+
+}  // namespace keel

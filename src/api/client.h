@@ -1,0 +1,66 @@
+// A blocking client of the HTTP API (docs/http-api.md), for commands and tools.
+#pragma once
+
+#include <memory>
+
+#include "api/json.h"
+#include "config/profile.h"
+#include "net/http_client.h"
+
+namespace keel {
+
+struct VmSpec {
+  std::string name;
+  std::string program;  // The executable's bytes.
+  uint64_t memory_mib = 0;
+  uint64_t disk_mib = 0;
+  std::vector<std::string> arguments;  // After the program's name.
+  std::vector<std::string> hosts;      // Three, the primary first; or none, to let the cluster choose.
+};
+
+struct Reply {
+  std::string body;
+  HostId primary;
+};
+
+// For one thread at a time; make one for each thread. A status other than 2xx comes back as its Error.
+class ApiClient {
+ public:
+  static Result<ApiClient> open(const Profile& profile);
+  ApiClient(ApiClient&&) noexcept;
+  ~ApiClient();
+
+  // Asks any host. It stays with one while that answers, and leaves a dead or frozen one within a fraction
+  // of a second, to repeat the call on another: every route is safe to repeat. If no host answers, the
+  // error is Errc::unknown when one may have got a call that changes something, else Errc::unavailable.
+  Result<HttpResponse> call(const HttpCall& call);
+  // Asks this host alone: directly if the profile lists it, else through another. `route` is what follows
+  // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
+  Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});
+
+  Result<Json> get(std::string target);
+  Result<Json> json(std::string method, std::string target);
+  Result<Json> get_from(const HostId& host, std::string_view route);
+
+  // Returns the VM once its record exists; it runs a moment later.
+  Result<Json> create_vm(const VmSpec& spec);
+  Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
+                       Duration timeout = 20s);
+
+ private:
+  class Session;
+  explicit ApiClient(std::unique_ptr<Session> session);
+
+  std::unique_ptr<Session> session_;
+};
+
+std::string vm_target(std::string_view vm);
+std::string inbox_target(std::string_view vm, std::string_view client, uint64_t number);
+// Guest arguments as the value of the `args` parameter, escaped.
+std::string arguments_parameter(const std::vector<std::string>& arguments);
+
+// On each reply from an inbox: the host that runs the VM, and its API address.
+inline constexpr const char* kPrimaryHeader = "keel-primary";
+inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
+
+}  // namespace keel

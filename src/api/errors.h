@@ -1,0 +1,13 @@
+// How an Error crosses the HTTP API: a status, and {"error": CODE, "message": TEXT}.
+#pragma once
+
+#include "net/http.h"
+
+namespace keel {
+
+std::string_view error_code(Errc code);
+HttpResponse error_response(const Error& error);
+// Passes a 2xx response through, and turns any other into its Error.
+Result<HttpResponse> check_response(HttpResponse response);
+
+}  // namespace keel

@@ -1,0 +1,60 @@
+// What every command of `keel` shares. Each group of commands is one file with an `add_..._commands`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "api/client.h"
+
+namespace keel::cli {
+
+// docs/cli.md lists these.
+enum class Exit : int {
+  ok = 0,
+  failed = 1,       // Also a check that did not hold.
+  usage = 2,        // The command line or a file is wrong.
+  refused = 3,      // Understood, and not done.
+  no_quorum = 4,    // Nothing was done; it may work later.
+  unknown = 5,      // It may have taken effect, or may yet.
+  interrupted = 130 // Ctrl-C stopped the waiting, not the operation.
+};
+
+// Data goes to stdout, and everything else to stderr.
+class Cli {
+ public:
+  explicit Cli(CLI::App& app);
+
+  // Adds a command under `parent`. Options may be added to the result; `run` is called once they are
+  // parsed, so it shares them through a shared_ptr. Its Error is printed, and decides the exit code.
+  CLI::App* command(CLI::App& parent, const std::string& name, const std::string& summary,
+                    std::function<Result<>()> run);
+  // The same for a command that asks the cluster which the profile names.
+  CLI::App* api_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                        std::function<Result<>(ApiClient&)> run);
+  // Adds a noun, such as `vm`, to hold commands.
+  CLI::App& group(const std::string& name, const std::string& summary);
+  CLI::App& root() { return app_; }
+
+  bool json() const { return json_; }  // --json
+  const std::string& profile_option() const { return profile_; }
+  // Prints `data` under --json, and otherwise `text` as it is.
+  void print(const Json& data, std::string_view text) const;
+  // For a command that has printed its findings and must not exit with 0.
+  void set_exit(Exit exit) { exit_ = exit; }
+  Exit exit() const { return exit_; }
+
+ private:
+  void report(const Error& error);
+
+  CLI::App& app_;
+  bool json_ = false;
+  std::string profile_;
+  Exit exit_ = Exit::ok;
+};
+
+// From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
+bool interrupted();
+
+void add_status_commands(Cli& cli);
+
+}  // namespace keel::cli

@@ -1,0 +1,20 @@
+#include "cli/cli.h"
+
+int main(int argc, char** argv) {
+  using namespace keel::cli;
+  CLI::App app("Runs VMs that survive the loss of their host.", "keel");
+  app.set_version_flag("--version", "keel " KEEL_VERSION);
+  Cli cli(app);
+
+  add_status_commands(cli);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : static_cast<int>(Exit::usage);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "keel: {}\n", error.what());
+    return static_cast<int>(Exit::failed);
+  }
+  return static_cast<int>(cli.exit());
+}

@@ -1,0 +1,36 @@
+#include "config/files.h"
+
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "base/bytes.h"
+
+namespace keel {
+
+Result<std::string> read_file(const std::filesystem::path& file, size_t limit) {
+  std::ifstream in(file, std::ios::binary);
+  std::string content;
+  std::array<char, 64 * KiB> piece;
+  while (in) {
+    in.read(piece.data(), piece.size());
+    content.append(piece.data(), in.gcount());
+    if (content.size() > limit) {
+      return fail(Errc::too_large, "{} is larger than the limit of {} bytes", file.string(), limit);
+    }
+  }
+  if (in.eof()) return content;
+  return fail(errno == ENOENT ? Errc::not_found : Errc::io, "cannot read {}: {}", file.string(),
+              std::strerror(errno));
+}
+
+Result<> replace_file(const std::filesystem::path& file, std::string_view content) {
+  const std::string draft = file.string() + ".new";
+  std::ofstream out(draft, std::ios::binary);
+  out << content;
+  out.close();
+  if (out && std::rename(draft.c_str(), file.c_str()) == 0) return {};
+  return fail(Errc::io, "cannot write {}: {}", file.string(), std::strerror(errno));
+}
+
+}  // namespace keel

@@ -1,0 +1,103 @@
+#include "config/host_config.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMaxMib = uint64_t{1} << 40;
+
+Address read_own_address(const TomlTable& in, std::string_view key) {
+  auto address = in.get<Address>(key);
+  if (address.host == "0.0.0.0" || address.host == "::" || address.port == 0) {
+    in.reject(key, "must be one address and port that other hosts can reach");
+  }
+  return address;
+}
+
+std::vector<Address> read_addresses(const TomlTable& in) {
+  auto addresses = in.get<std::vector<Address>>("addresses");
+  if (addresses.empty()) in.reject("addresses", "must list at least one address");
+  return addresses;
+}
+
+std::optional<uint64_t> read_mib(const TomlTable& in, std::string_view key) {
+  if (!in.has(key)) return std::nullopt;
+  return in.within<uint64_t>(key, 0, kMaxMib);
+}
+
+bool is_inside(const fs::path& inner, const fs::path& outer) {
+  const fs::path relative = inner.lexically_relative(outer);
+  return !relative.empty() && *relative.begin() != "..";
+}
+
+HostConfig read_host_config(const TomlTable& in) {
+  const HostConfig defaults;
+  const TomlTable outlet = in.table("outlet");
+  const TomlTable capacity = in.table("capacity");
+  const TomlTable repair = in.table("repair");
+  HostConfig config{
+      .name = {in.name("name")},
+      .rack = in.name("rack"),
+      .data_dir = in.get<fs::path>("data_dir"),
+      .log_dir = in.get<fs::path>("log_dir"),
+      .peer_address = read_own_address(in, "peer_address"),
+      .api_address = read_own_address(in, "api_address"),
+      .tls = read_tls_files(in),
+      .lease_store = read_addresses(in.table("lease_store")),
+      .outlet_kind = static_cast<OutletKind>(outlet.one_of("kind", {"bank", "etcd"}, 0)),
+      .outlet = read_addresses(outlet),
+      .memory_mib = read_mib(capacity, "memory_mib"),
+      .disk_mib = read_mib(capacity, "disk_mib"),
+      .copy_mib_per_s = repair.within<uint64_t>("copy_mib_per_s", 1, 1'000'000, defaults.copy_mib_per_s),
+      .repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, defaults.repair_after_s)};
+  if (config.peer_address == config.api_address) in.reject("api_address", "must differ from peer_address");
+  if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
+  if (config.outlet_kind == OutletKind::bank && config.outlet.size() > 1) {
+    outlet.reject("addresses", "must list one address for a bank");
+  }
+  return config;
+}
+
+std::string to_toml(const std::vector<Address>& addresses) {
+  std::vector<std::string> quoted(addresses.size());
+  std::ranges::transform(addresses, quoted.begin(), [](const Address& a) { return toml_quote(to_string(a)); });
+  return fmt::format("addresses = [{}]\n", fmt::join(quoted, ", "));
+}
+
+std::string line(std::string_view key, const std::string& text) {
+  return fmt::format("{} = {}\n", key, toml_quote(text));
+}
+
+}  // namespace
+
+Result<HostConfig> load_host_config(const fs::path& file) { return read_toml(file, read_host_config); }
+
+std::string to_toml(const HostConfig& config) {
+  std::string out = line("name", config.name.value) + line("rack", config.rack) +
+                    line("data_dir", config.data_dir) + line("log_dir", config.log_dir) +
+                    line("peer_address", to_string(config.peer_address)) +
+                    line("api_address", to_string(config.api_address));
+  out += "\n" + to_toml(config.tls);
+  out += "\n[lease_store]\n" + to_toml(config.lease_store);
+  out += "\n[outlet]\n" + line("kind", config.outlet_kind == OutletKind::bank ? "bank" : "etcd");
+  out += to_toml(config.outlet);
+  if (config.memory_mib || config.disk_mib) out += "\n[capacity]\n";
+  if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
+  if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
+  return out + fmt::format("\n[repair]\nafter_s = {}\ncopy_mib_per_s = {}\n", config.repair_after_s,
+                           config.copy_mib_per_s);
+}
+
+TlsFiles read_tls_files(const TomlTable& root) {
+  const TomlTable in = root.table("tls");
+  return {in.get<fs::path>("ca"), in.get<fs::path>("certificate"), in.get<fs::path>("key")};
+}
+
+std::string to_toml(const TlsFiles& files) {
+  return "[tls]\n" + line("ca", files.ca) + line("certificate", files.certificate) + line("key", files.key);
+}
+
+}  // namespace keel

@@ -1,0 +1,47 @@
+// keeld.toml: one host's settings. docs/configuration.md describes each.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "config/toml_reader.h"
+#include "net/tls.h"
+
+namespace keel {
+
+enum class OutletKind : uint8_t { bank, etcd };
+
+struct HostConfig {
+  HostId name;
+  std::string rack;
+  std::filesystem::path data_dir;  // The replicas.
+  std::filesystem::path log_dir;   // events.jsonl, which outlasts a wiped or restored `data_dir`.
+  // Both are where it listens and what it tells other hosts. Its connections leave from `peer_address`.
+  Address peer_address;
+  Address api_address;
+  TlsFiles tls;
+  std::vector<Address> lease_store;
+  OutletKind outlet_kind = OutletKind::bank;
+  std::vector<Address> outlet;  // One for a bank.
+  // What placement may promise to VMs. By default, most of the machine's memory and of `data_dir`'s disk.
+  std::optional<uint64_t> memory_mib;
+  std::optional<uint64_t> disk_mib;
+  uint64_t copy_mib_per_s = 400;
+  double repair_after_s = 30;
+
+};
+
+Result<HostConfig> load_host_config(const std::filesystem::path& file);
+// Paths are written as they are, so relative ones count from the folder that the text is saved in.
+std::string to_toml(const HostConfig& config);
+
+// The [tls] table, which profiles have too.
+TlsFiles read_tls_files(const TomlTable& root);
+std::string to_toml(const TlsFiles& files);
+
+inline constexpr std::string_view kEventLogName = "events.jsonl";
+
+}  // namespace keel
