@@ -25,7 +25,7 @@ using SnapshotId = Id<struct SnapshotTag>;
 struct Crash {
   Names targets;
   bool wipe = false;                  // They return with empty disks,
-  std::optional<SnapshotId> restore;  // or with the disks in this snapshot.
+  std::optional<SnapshotId> restore;  // or with the disks in this snapshot, which is used up.
 };
 
 // Freezes the targets. Their sockets stay open.

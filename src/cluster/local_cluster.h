@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "cluster/fault.h"
+#include "net/tls.h"
 
 namespace keel::cluster {
 
@@ -27,12 +28,12 @@ struct LocalOptions {
   std::filesystem::path programs;           // Where keeld and keel-bank are; by default, beside this program.
 };
 
-enum class Role : uint8_t { host, lease_member, bank };
+enum class ServerKind : uint8_t { host, lease_member, bank };
 
 // One imitated machine.
 struct Server {
   std::string name;
-  Role role = Role::host;
+  ServerKind kind = ServerKind::host;
   std::string rack;     // Empty for the bank.
   std::string address;  // IPv4.
   uint16_t port = 0;    // Where clients reach it, over mutual TLS.
@@ -61,13 +62,6 @@ struct Usage {
       0;  // Memory that daemons and runners hold now, less guests' pages and page cache.
 };
 
-// PEM files.
-struct Credentials {
-  std::filesystem::path ca;
-  std::filesystem::path certificate;
-  std::filesystem::path key;
-};
-
 struct Injected {
   FaultId id;
   Time at;  // When it took effect.
@@ -90,7 +84,7 @@ class LocalCluster {
   Names rack(std::string_view name) const;
 
   std::filesystem::path profile() const;  // The operator's, for `keel --profile`.
-  Credentials operator_credentials() const;
+  TlsFiles operator_credentials() const;
 
   Result<ServerStatus> status(std::string_view name) const;
   Result<std::string> lease_leader() const;  // A member's name.
