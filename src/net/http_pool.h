@@ -1,0 +1,78 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "base/lifetime.h"
+#include "net/http_client.h"
+#include "net/http_wire.h"
+#include "net/tls_dial.h"
+
+namespace keel {
+
+// A client's connections and calls to one address. A callback may destroy it.
+class HttpPool {
+ public:
+  using CallId = HttpClient::CallId;
+
+  HttpPool(const Executor& executor, Tls tls, Address address, HttpClientOptions options);
+
+  void send(CallId id, HttpCall request, Callback<HttpResponse> done);  // Ids must rise.
+  void cancel(CallId id);
+  void warm();
+
+ private:
+  struct Connection {
+    explicit Connection(std::unique_ptr<TlsStream> opened) : stream(std::move(opened)) {}
+
+    const std::unique_ptr<TlsStream> stream;
+    HttpReader reader{*stream, HttpReader::Kind::response};
+    HttpWriter writer{*stream};
+    CallId call = 0;  // 0 while idle.
+    bool answered_before = false;
+    Time idle_since = steady_now();
+    Lifetime lifetime;
+  };
+  using Place = std::list<Connection>::iterator;
+
+  struct Call {
+    Call(const Executor& executor, HttpCall call, Callback<HttpResponse> callback)
+        : request(std::move(call)), done(std::move(callback)), deadline(executor) {}
+
+    HttpCall request;
+    Callback<HttpResponse> done;
+    Timer deadline;
+    Time sent_at;
+    std::optional<Place> connection;
+  };
+
+  void dispatch(size_t spare);
+  void dial();
+  void dialled(Result<std::unique_ptr<TlsStream>> stream);
+  void transmit(CallId id, Place connection);
+  void read(Place connection);
+  void pass_body(Place connection);
+  void received(Place connection);
+  void broken(Place connection, const Error& error);
+  void set_deadline(CallId id);
+  void fail_soon(CallId id, const Error& error);
+  void finish(CallId id, Result<HttpResponse> result);
+  void sweep();
+
+  const Executor executor_;
+  const Tls tls_;
+  const Address address_;
+  const HttpClientOptions options_;
+  TlsTicket ticket_;
+  std::map<uint64_t, TlsDial> dials_;
+  uint64_t last_dial_ = 0;
+  std::list<Connection> idle_;  // The most recently used is last.
+  std::list<Connection> busy_;
+  std::map<CallId, Call> calls_;
+  std::set<CallId> waiting_;
+  Time heard_at_ = kLongAgo;
+  Timer sweeper_;
+};
+
+}  // namespace keel

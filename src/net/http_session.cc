@@ -1,0 +1,206 @@
+#include "net/http_session.h"
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <boost/asio/dispatch.hpp>
+#include <boost/beast/http/status.hpp>
+#include <boost/url/parse.hpp>
+#include <nlohmann/json.hpp>
+
+#include "net/timer.h"
+
+namespace keel {
+namespace {
+
+// Steps that one connection may take before the others get their turn.
+constexpr int kStepsPerTurn = 16;
+
+// Calls `task` on the executor's thread, unless it was told that an answer came.
+struct UnlessAnswered {
+  Executor executor;
+  std::function<void()> task;
+  std::atomic<bool> answered = false;
+
+  ~UnlessAnswered() {
+    if (!answered) run_soon(executor, std::move(task));
+  }
+};
+
+std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive) {
+  namespace http = boost::beast::http;
+  const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
+  std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
+  for (const auto& [name, value] : response.headers) add_header(head, name, value);
+  if (response.stream || !response.body.empty()) add_header(head, "content-type", response.content_type);
+  if (response.stream && chunked) add_header(head, "transfer-encoding", "chunked");
+  if (!response.stream && response.status != 204) {
+    add_header(head, "content-length", std::to_string(response.body.size()));
+  }
+  if (!keep_alive) add_header(head, "connection", "close");
+  return head += "\r\n";
+}
+
+}  // namespace
+
+HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
+                         const HttpServerOptions& options, std::function<void()> close)
+    : executor_(executor),
+      options_(options),
+      close_(std::move(close)),
+      stream_(tls, std::move(socket)),
+      active_at_(steady_now()) {
+  stream_.accept(true, [this](const Result<>& greeted) {
+    if (!greeted) return this->close();
+    caller_ = stream_.peer();
+    phase_ = Phase::reading;
+    read();
+  });
+}
+
+std::optional<Time> HttpSession::idle_since() {
+  if (std::exchange(written_, writer_.progress()) != writer_.progress()) active_at_ = steady_now();
+  if (phase_ == Phase::answering && !writer_.busy()) return std::nullopt;
+  return active_at_;
+}
+
+void HttpSession::close() { std::function<void()>{close_}(); }
+
+// A callback for any thread. Its first call reaches `take`, and no call at all closes the connection.
+template <class T>
+std::function<void(T)> HttpSession::reply_to(std::function<void(T)> take) {
+  const std::shared_ptr<UnlessAnswered> watch(
+      new UnlessAnswered{executor_, lifetime_.guard([this] { close(); })});
+  return [watch, take = lifetime_.guard(std::move(take))](T answer) {
+    if (watch->answered.exchange(true)) return;
+    boost::asio::dispatch(watch->executor,
+                          [take = take, answer = std::move(answer)]() mutable { take(std::move(answer)); });
+  };
+}
+
+void HttpSession::read_later() {
+  if (std::exchange(read_pending_, true)) return;
+  stream_.socket().when_readable([this] {
+    read_pending_ = false;
+    read();
+  });
+}
+
+void HttpSession::read() {
+  if (phase_ == Phase::answering) {
+    const auto quiet = reader_.watch();
+    if (!quiet) return close();
+    if (*quiet) read_later();
+    return;
+  }
+  if (phase_ == Phase::discarding) {
+    const ssize_t got = ::recv(stream_.socket().descriptor(), nullptr, MiB, MSG_TRUNC);
+    return got > 0 || (got < 0 && errno == EAGAIN) ? read_later() : close();
+  }
+  active_at_ = steady_now();
+  for (int steps = 0; steps < kStepsPerTurn; ++steps) {
+    const auto step = reader_.step();
+    std::optional<Refusal> refusal;
+    if (step == HttpReader::Step::wait) return read_later();
+    if (step == HttpReader::Step::end) return handle();
+    if (step) {
+      refusal = step == HttpReader::Step::head ? take_head() : check_size(reader_.message().body.size());
+    } else if (step.error().code == Errc::invalid) {
+      refusal = Refusal{400, "invalid", step.error().message};
+    } else if (step.error().code == Errc::too_large) {
+      refusal = Refusal{431, "too_large", step.error().message};
+    } else {
+      return close();
+    }
+    if (refusal) return refuse(*refusal);
+  }
+  run_soon(executor_, lifetime_.guard([this] { read(); }));
+}
+
+std::optional<HttpSession::Refusal> HttpSession::take_head() {
+  HttpMessage& message = reader_.message();
+  chunked_ = message.version >= 11;
+  keep_alive_ = message.keep_alive && chunked_;
+  head_only_ = message.method == "HEAD";
+  if (!caller_) return Refusal{403, "forbidden", caller_.error().message};
+  const auto url = boost::urls::parse_origin_form(message.target);
+  if (!url) return Refusal{400, "invalid", "the path or query is malformed: percent-encode it"};
+
+  request_ = {.method = std::move(message.method), .headers = std::move(message.headers), .caller = *caller_};
+  for (auto segment : url->segments()) request_.path.push_back(std::move(segment));
+  for (auto parameter : url->params()) request_.query[parameter.key] = std::move(parameter.value);
+  body_limit_ = options_.body_limit(request_);
+  if (auto refusal = check_size(message.length.value_or(0))) return refusal;
+  message.body.reserve(message.length.value_or(0));
+  if (chunked_ && request_.headers.contains("expect")) {
+    writer_.send("HTTP/1.1 100 Continue\r\n\r\n", "", [](const Result<>&) {});
+  }
+  return std::nullopt;
+}
+
+std::optional<HttpSession::Refusal> HttpSession::check_size(uint64_t size) const {
+  if (size <= body_limit_) return std::nullopt;
+  return Refusal{413, "too_large", fmt::format("this request's body may hold {} bytes at most", body_limit_)};
+}
+
+void HttpSession::handle() {
+  request_.body = std::move(reader_.message().body);
+  phase_ = Phase::answering;
+  auto watch = lifetime_.guard([this] {
+    if (phase_ == Phase::answering) read();
+  });
+  options_.handler(std::move(request_),
+                   reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); }));
+  watch();
+}
+
+void HttpSession::refuse(const Refusal& refusal) {
+  phase_ = Phase::answering;
+  keep_alive_ = false;
+  const nlohmann::json body{{"error", refusal.code}, {"message", refusal.message}};
+  answer({.status = refusal.status, .body = body.dump() + "\n"});
+}
+
+void HttpSession::answer(HttpResponse response) {
+  const std::string head = head_of(response, chunked_, keep_alive_);
+  if (!head_only_) source_ = std::move(response.stream);
+  const bool bare = head_only_ || source_ || response.status == 204;
+  writer_.send(head, bare ? "" : std::move(response.body), [this](const Result<>& sent) {
+    if (!sent) return close();
+    source_ ? stream_next() : answered();
+  });
+}
+
+// Always on a new turn, so that a source which answers at once neither recurses nor holds the thread.
+void HttpSession::stream_next() {
+  const auto take = [this](Result<std::string> piece) {
+    if (!piece) return close();
+    const bool last = piece->empty();
+    const std::string head = chunked_ ? fmt::format("{:x}\r\n", piece->size()) : "";
+    if (chunked_) *piece += "\r\n";
+    writer_.send(head, std::move(*piece), [this, last](const Result<>& sent) {
+      if (!sent) return close();
+      last ? answered() : stream_next();
+    });
+  };
+  run_soon(executor_, lifetime_.guard([this, take] {
+    // The source must outlive its own call, even if that ends the session.
+    HttpBodySource source = std::exchange(source_, {});
+    auto keep = lifetime_.guard([this, &source] {
+      if (phase_ == Phase::answering) source_ = std::move(source);
+    });
+    source(reply_to<Result<std::string>>(take));
+    keep();
+  }));
+}
+
+void HttpSession::answered() {
+  source_ = {};
+  active_at_ = steady_now();
+  // Closing with a refused body unread would reset the connection, and the client might lose the answer.
+  if (!keep_alive_) stream_.end_output();
+  phase_ = keep_alive_ ? Phase::reading : Phase::discarding;
+  if (!read_pending_) run_soon(executor_, lifetime_.guard([this] { read(); }));
+}
+
+}  // namespace keel

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "base/lifetime.h"
+#include "net/http_server.h"
+#include "net/http_wire.h"
+
+namespace keel {
+
+// The server's end of one connection. It takes one request at a time.
+class HttpSession {
+ public:
+  // `options` outlives it. `close` destroys it.
+  HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
+              const HttpServerOptions& options, std::function<void()> close);
+
+  // Since when it has been waiting for its client; nothing while it waits for the handler.
+  std::optional<Time> idle_since();
+
+ private:
+  enum class Phase : uint8_t { greeting, reading, answering, discarding };
+  struct Refusal {
+    int status;
+    std::string_view code;
+    std::string message;
+  };
+
+  void read();
+  void read_later();
+  std::optional<Refusal> take_head();
+  std::optional<Refusal> check_size(uint64_t size) const;
+  void handle();
+  void refuse(const Refusal& refusal);
+  void answer(HttpResponse response);
+  void stream_next();
+  void answered();
+  void close();
+  template <class T>
+  std::function<void(T)> reply_to(std::function<void(T)> take);
+
+  const Executor executor_;
+  const HttpServerOptions& options_;
+  const std::function<void()> close_;
+  TlsStream stream_;
+  HttpReader reader_{stream_, HttpReader::Kind::request};
+  HttpWriter writer_{stream_};
+  Result<Identity> caller_;
+  Phase phase_ = Phase::greeting;
+  bool read_pending_ = false;
+  Time active_at_;
+  uint64_t written_ = 0;
+
+  HttpRequest request_;
+  size_t body_limit_ = 0;
+  bool keep_alive_ = false;
+  bool head_only_ = false;
+  bool chunked_ = false;
+  HttpBodySource source_;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel

@@ -1,0 +1,180 @@
+#include "net/http_wire.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
+namespace keel {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using boost::beast::string_view;
+
+constexpr size_t kMaxHead = 16 * KiB;
+constexpr size_t kReadPiece = 16 * KiB;
+constexpr size_t kWritePiece = 128 * KiB;
+
+void append_printable(std::string& out, std::string_view text) {
+  std::ranges::replace_copy_if(
+      text, std::back_inserter(out), [](unsigned char c) { return c < ' ' || c == 0x7f; }, ' ');
+}
+
+}  // namespace
+
+class HttpReader::Parser {
+ public:
+  virtual ~Parser() = default;
+
+  // Takes what it can off `input`.
+  virtual Result<Step> parse(std::string& input) = 0;
+  // Whether the end of the connection is a proper end of the message.
+  virtual bool ends_with_connection() const = 0;
+};
+
+template <bool kRequest>
+class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
+ public:
+  explicit ParserOf(HttpMessage& message) : message_(message) {
+    this->header_limit(kMaxHead);
+    this->body_limit(UINT64_MAX);
+  }
+
+  Result<Step> parse(std::string& input) override {
+    const bool had_head = this->is_header_done();
+    const size_t had_body = message_.body.size();
+    std::string_view rest = input;
+    error_code error;
+    while (!rest.empty() && !error && !this->is_done() && this->is_header_done() == had_head) {
+      rest.remove_prefix(this->put(boost::asio::const_buffer(rest.data(), rest.size()), error));
+    }
+    input.erase(0, input.size() - rest.size());
+    if (error == http::error::header_limit || (error == http::error::need_more && input.size() > kMaxHead)) {
+      return fail(Errc::too_large, "HTTP headers may hold {} bytes at most", kMaxHead);
+    }
+    if (error && error != http::error::need_more) {
+      return fail(Errc::invalid, "malformed HTTP: {}", error.message());
+    }
+    if (this->is_header_done() != had_head) {
+      message_.keep_alive = this->keep_alive();
+      if (const auto length = this->content_length()) message_.length = *length;
+      return Step::head;
+    }
+    if (message_.body.size() > had_body) return Step::body;
+    return this->is_done() ? Step::end : Step::wait;
+  }
+
+  bool ends_with_connection() const override { return this->is_header_done() && this->need_eof(); }
+
+ private:
+  void on_request_impl(http::verb, string_view method, string_view target, int version,
+                       error_code&) override {
+    message_.method = method;
+    message_.target = target;
+    message_.version = version;
+  }
+
+  void on_response_impl(int status, string_view, int version, error_code&) override {
+    message_.status = status;
+    message_.version = version;
+  }
+
+  void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
+    std::string& field = message_.headers[boost::to_lower_copy(std::string(name), std::locale::classic())];
+    if (!field.empty()) field += ", ";
+    field += value;
+  }
+
+  size_t on_body_impl(string_view piece, error_code&) override {
+    message_.body += piece;
+    return piece.size();
+  }
+
+  size_t on_chunk_body_impl(uint64_t, string_view piece, error_code& error) override {
+    return on_body_impl(piece, error);
+  }
+
+  void on_header_impl(error_code&) override {}
+  void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
+  void on_chunk_header_impl(uint64_t, string_view, error_code&) override {}
+  void on_finish_impl(error_code&) override {}
+
+  HttpMessage& message_;
+};
+
+HttpReader::HttpReader(TlsStream& stream, Kind kind) : stream_(stream), kind_(kind) {}
+
+HttpReader::~HttpReader() = default;
+
+Result<HttpReader::Step> HttpReader::step() {
+  if (!parser_) {
+    message_ = {};
+    if (kind_ == Kind::request) parser_ = std::make_unique<ParserOf<true>>(message_);
+    if (kind_ == Kind::response) parser_ = std::make_unique<ParserOf<false>>(message_);
+  }
+  while (true) {
+    auto reached = parser_->parse(input_);
+    if (reached == Step::wait) {
+      const auto got = fill();
+      if (got && *got > 0) continue;
+      if (!got && !parser_->ends_with_connection()) return pass_on(got);
+      if (!got) reached = Step::end;
+    }
+    if (reached == Step::end) parser_.reset();
+    return reached;
+  }
+}
+
+Result<bool> HttpReader::watch() {
+  if (!input_.empty()) return false;
+  return fill().map([](size_t got) { return got == 0; });
+}
+
+Result<size_t> HttpReader::fill() {
+  std::array<char, kReadPiece> piece;
+  const auto got = stream_.read(piece);
+  if (got) input_.append(piece.data(), *got);
+  return got;
+}
+
+void HttpWriter::send(std::string_view head, std::string body, Callback<> sent) {
+  KEEL_ASSERT(body_.empty());
+  stream_.write(head);
+  body_ = std::move(body);
+  offset_ = 0;
+  sent_ = std::move(sent);
+  if (!waiting_) push();
+}
+
+// One piece for each turn of the event loop, so that a large body delays no other connection.
+void HttpWriter::push() {
+  ++progress_;
+  Result<bool> flushed = std::exchange(waiting_, false) ? stream_.flush() : true;
+  if (flushed == true) {
+    const std::string_view piece = std::string_view(body_).substr(offset_, kWritePiece);
+    offset_ += piece.size();
+    stream_.write(piece);
+    flushed = stream_.flush();
+  }
+  if (flushed && (!*flushed || offset_ < body_.size())) {
+    waiting_ = true;
+    return stream_.socket().when_writable([this] { push(); });
+  }
+  std::string().swap(body_);
+  std::exchange(sent_, {})(flushed.map([](bool) {}));
+}
+
+void add_header(std::string& head, std::string_view name, std::string_view value) {
+  append_printable(head, name);
+  head += ": ";
+  append_printable(head, value);
+  head += "\r\n";
+}
+
+std::string url_escape(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+}  // namespace keel

@@ -1,0 +1,188 @@
+#include "net/tcp.h"
+
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <boost/asio/ip/tcp.hpp>
+#include <cstring>
+#include <map>
+
+#include "base/lifetime.h"
+#include "net/timer.h"
+
+namespace keel {
+namespace {
+
+using boost::asio::ip::tcp;
+using Endpoints = std::vector<tcp::endpoint>;
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+// The kernel repeats a lost SYN only after a second. So fresh attempts start this often, and the newest few
+// stay open beside the first, which serves round trips longer than they live.
+constexpr Duration kRedial = 50ms;
+constexpr size_t kFreshAttempts = 3;
+
+constexpr Duration kAcceptRetry = 50ms;
+constexpr int kAcceptsPerTurn = 8;
+
+std::unique_ptr<Socket> adopt(const Executor& executor, int descriptor) {
+  auto socket = std::make_unique<Socket>(executor, descriptor);
+  socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  // Ends an idle connection whose peer vanished, within about a minute.
+  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  return socket;
+}
+
+class RacingDial final : public Dial {
+ public:
+  RacingDial(const Executor& executor, const Address& to, const std::string& source,
+             Callback<std::unique_ptr<Socket>> done)
+      : executor_(executor), to_(to), done_(std::move(done)), resolver_(executor), timer_(executor) {
+    run_soon(executor, lifetime_.guard([this, source] {
+      resolve({source, 0}, sources_, [this] { resolve(to_, targets_, [this] { attempt(); }); });
+    }));
+  }
+
+ private:
+  void resolve(const Address& address, Endpoints& out, const std::function<void()>& next) {
+    boost::system::error_code not_literal;
+    const auto literal = boost::asio::ip::make_address(address.host, not_literal);
+    if (!not_literal) out.emplace_back(literal, address.port);
+    if (!not_literal || address.host.empty()) return next();
+    resolver_.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+                            lifetime_.guard([this, &out, next](auto error, const auto& found) {
+                              if (error) return give_up(error.message());
+                              out.assign(found.begin(), found.end());
+                              next();
+                            }));
+  }
+
+  // Tries the name's addresses in turn.
+  void attempt() {
+    if (targets_.empty()) return give_up("it has no address");
+    const size_t number = started_++;
+    if (number > kFreshAttempts) attempts_.erase(number - kFreshAttempts);
+    const tcp::endpoint& target = targets_[number % targets_.size()];
+    const int descriptor = ::socket(target.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
+    if (descriptor < 0) return failed(number, errno);
+    Socket& socket = *(attempts_[number] = adopt(executor_, descriptor));
+    const auto source = std::ranges::find(sources_, target.protocol(), &tcp::endpoint::protocol);
+    socket.set_option(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if ((source != sources_.end() && ::bind(descriptor, source->data(), source->size()) != 0) ||
+        (::connect(descriptor, target.data(), target.size()) != 0 && errno != EINPROGRESS)) {
+      return failed(number, errno);
+    }
+    socket.when_writable([this, number] { settled(number); });
+    timer_.after(kRedial, [this] { attempt(); });
+  }
+
+  void settled(size_t number) {
+    int error = 0;
+    socklen_t size = sizeof error;
+    ::getsockopt(attempts_[number]->descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) return failed(number, error);
+    auto socket = std::move(attempts_[number]);
+    socket->attach(executor_);  // Afresh, or asio would go on reporting that it is writable.
+    finish(std::move(socket));
+  }
+
+  void failed(size_t number, int error) {
+    attempts_.erase(number);
+    if (++failures_ >= targets_.size()) return give_up(std::strerror(error));
+    attempt();
+  }
+
+  void give_up(const std::string& reason) {
+    finish(fail(Errc::unavailable, "cannot connect to {}: {}", to_, reason));
+  }
+
+  void finish(Result<std::unique_ptr<Socket>> result) {
+    attempts_.clear();
+    timer_.cancel();
+    std::exchange(done_, {})(std::move(result));
+  }
+
+  const Executor executor_;
+  const Address to_;
+  Callback<std::unique_ptr<Socket>> done_;
+  tcp::resolver resolver_;
+  Endpoints sources_;
+  Endpoints targets_;
+  std::map<size_t, std::unique_ptr<Socket>> attempts_;
+  size_t started_ = 0;
+  size_t failures_ = 0;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(const Executor& executor, std::unique_ptr<Socket> socket, Address address,
+              std::function<void(std::unique_ptr<Socket>)> accepted)
+      : executor_(executor),
+        socket_(std::move(socket)),
+        address_(std::move(address)),
+        accepted_(std::move(accepted)),
+        timer_(executor) {
+    wait();
+  }
+
+  Address address() const override { return address_; }
+
+ private:
+  void wait() {
+    socket_->when_readable([this] { accept(); });
+  }
+
+  void accept() {
+    for (int i = 0; i < kAcceptsPerTurn; ++i) {
+      const int descriptor = ::accept4(socket_->descriptor(), nullptr, nullptr, kSocketFlags);
+      if (descriptor < 0 && errno == EAGAIN) break;
+      // Out of descriptors, most likely. The socket stays readable, so waiting on it would spin.
+      if (descriptor < 0) return timer_.after(kAcceptRetry, [this] { accept(); });
+      accepted_(adopt(executor_, descriptor));
+    }
+    wait();
+  }
+
+  const Executor executor_;
+  const std::unique_ptr<Socket> socket_;
+  const Address address_;
+  const std::function<void(std::unique_ptr<Socket>)> accepted_;
+  Timer timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Dial> Dial::start(const Executor& executor, const Address& to, const std::string& source,
+                                  Callback<std::unique_ptr<Socket>> done) {
+  return std::make_unique<RacingDial>(executor, to, source, std::move(done));
+}
+
+Result<std::unique_ptr<Listener>> Listener::start(const Executor& executor, const Address& address,
+                                                  std::function<void(std::unique_ptr<Socket>)> accepted) {
+  const auto refused = [&](const std::string& reason) {
+    return fail(Errc::io, "cannot listen on {}: {}", address, reason);
+  };
+  boost::system::error_code error;
+  const auto found = tcp::resolver(executor).resolve(address.host, std::to_string(address.port),
+                                                     tcp::resolver::numeric_service, error);
+  if (error) return refused(error.message());
+  tcp::endpoint endpoint = *found.begin();
+  const int descriptor = ::socket(endpoint.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
+  if (descriptor < 0) return refused(std::strerror(errno));
+  auto socket = std::make_unique<Socket>(executor, descriptor);
+  socket->set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  socklen_t size = endpoint.size();
+  if (::bind(descriptor, endpoint.data(), size) != 0 || ::listen(descriptor, SOMAXCONN) != 0 ||
+      ::getsockname(descriptor, endpoint.data(), &size) != 0) {
+    return refused(std::strerror(errno));
+  }
+  return std::make_unique<TcpListener>(executor, std::move(socket), Address{address.host, endpoint.port()},
+                                       std::move(accepted));
+}
+
+}  // namespace keel

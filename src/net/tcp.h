@@ -1,0 +1,28 @@
+// The two ends of a new TCP connection. Each gives sockets with no Nagle delay, closed on exec.
+#pragma once
+
+#include "net/address.h"
+#include "net/socket.h"
+
+namespace keel {
+
+// One connection being made. It has no deadline of its own: destroy it to give up, which `done` may do.
+class Dial {
+ public:
+  // `source` is the host part of the local address, or empty. `done` never runs inside this call.
+  static std::unique_ptr<Dial> start(const Executor& executor, const Address& to, const std::string& source,
+                                     Callback<std::unique_ptr<Socket>> done);
+  virtual ~Dial() = default;
+};
+
+class Listener {
+ public:
+  // Resolves the address on the calling thread.
+  static Result<std::unique_ptr<Listener>> start(const Executor& executor, const Address& address,
+                                                 std::function<void(std::unique_ptr<Socket>)> accepted);
+  virtual ~Listener() = default;
+
+  virtual Address address() const = 0;
+};
+
+}  // namespace keel

@@ -1,0 +1,98 @@
+#include "net/tls.h"
+
+#include <openssl/ssl.h>
+
+#include <mutex>
+
+#include "net/openssl.h"
+
+namespace keel {
+namespace {
+
+using Context = std::shared_ptr<SSL_CTX>;
+
+Result<> check_signed(SSL_CTX* context, const TlsFiles& files) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context), chain);
+  if (X509_verify_cert(check.get()) == 1) return {};
+  ERR_clear_error();
+  return fail(Errc::invalid, "{} is not valid under {}: {}", files.certificate.string(), files.ca.string(),
+              X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
+Result<Context> load_context(const TlsFiles& files) {
+  Context owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  const auto unusable = [](std::string_view what, const std::filesystem::path& file) {
+    return fail(Errc::invalid, "cannot use {} as the {}: {}", file.string(), what, openssl_error());
+  };
+  // A key with a passphrase is an error, not a prompt.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  if (!SSL_CTX_load_verify_file(context, files.ca.c_str())) return unusable("authority", files.ca);
+  if (!SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str())) {
+    return unusable("certificate", files.certificate);
+  }
+  if (!SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) ||
+      !SSL_CTX_check_private_key(context)) {
+    return unusable("certificate's key", files.key);
+  }
+  if (const auto checked = check_signed(context, files); !checked) return pass_on(checked);
+
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_ciphersuites(context,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Idle connections hold no buffers, and the authority that the peer already has is not sent to it.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_session_id_context(context, reinterpret_cast<const unsigned char*>("keel"), 4);
+  SSL_CTX_set_num_tickets(context, 1);
+  return owner;
+}
+
+}  // namespace
+
+struct Tls::State {
+  TlsFiles files;
+  std::mutex mutex;
+  Context context;
+
+  Context current() {
+    const std::lock_guard lock(mutex);
+    return context;
+  }
+};
+
+Result<Tls> Tls::load(const TlsFiles& files) {
+  Tls tls(std::make_shared<State>());
+  tls.state_->files = files;
+  return tls.reload().map([&] { return tls; });
+}
+
+Result<> Tls::reload() const {
+  return load_context(state_->files).map([this](Context loaded) {
+    const std::lock_guard lock(state_->mutex);
+    state_->context = std::move(loaded);
+  });
+}
+
+Result<Identity> Tls::identity() const {
+  return read_identity(SSL_CTX_get0_certificate(state_->current().get()));
+}
+
+std::chrono::system_clock::time_point Tls::expires() const {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(state_->current().get())), &time);
+  return std::chrono::system_clock::from_time_t(::timegm(&time));
+}
+
+Tls::Session Tls::new_session() const {
+  Session session(SSL_new(state_->current().get()), SSL_free);
+  KEEL_ASSERT(session);
+  return session;
+}
+
+}  // namespace keel

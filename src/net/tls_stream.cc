@@ -1,0 +1,181 @@
+#include "net/tls_stream.h"
+
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "net/openssl.h"
+
+namespace keel {
+namespace {
+
+// Shorter pieces are copied to share a record, which is cheaper than a record of their own.
+constexpr size_t kOwnRecord = 8 * KiB;
+constexpr size_t kReadBuffer = 96 * KiB;
+constexpr size_t kKeptWhileIdle = 8 * KiB;
+
+void empty(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kKeptWhileIdle) buffer.shrink_to_fit();
+}
+
+// In TLS 1.3 a client learns this only when it first reads.
+bool certificate_refused(unsigned long error) {
+  const int alert = ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET;
+  return alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_BAD_CERTIFICATE || alert == SSL_AD_CERTIFICATE_EXPIRED;
+}
+
+}  // namespace
+
+// OpenSSL's view of the socket.
+struct TlsWire {
+  static TlsStream& stream_of(BIO* bio) { return *static_cast<TlsStream*>(BIO_get_data(bio)); }
+
+  static int write(BIO* bio, const char* data, int size) {
+    stream_of(bio).encrypted_.append(data, size);
+    return size;
+  }
+
+  static int read(BIO* bio, char* into, int size) {
+    TlsStream& stream = stream_of(bio);
+    BIO_clear_retry_flags(bio);
+    if (!std::exchange(stream.drained_, false)) {
+      const ssize_t got = ::recv(stream.socket_->descriptor(), into, size, 0);
+      stream.drained_ = got > 0 && got < size;
+      if (got >= 0) return static_cast<int>(got);
+      if (errno != EAGAIN) stream.error_ = errno;
+    }
+    if (stream.error_ == 0) BIO_set_retry_read(bio);
+    return -1;
+  }
+
+  static BIO* of(TlsStream& stream) {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "keel");
+      BIO_meth_set_write(made, write);
+      BIO_meth_set_read(made, read);
+      BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return long{command == BIO_CTRL_FLUSH}; });
+      return made;
+    }();
+    BIO* bio = BIO_new(method);
+    BIO_set_data(bio, &stream);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+};
+
+TlsStream::TlsStream(const Tls& tls, std::unique_ptr<Socket> socket)
+    : socket_(std::move(socket)), session_(tls.new_session()) {
+  BIO* wire = TlsWire::of(*this);
+  SSL_set_bio(session_.get(), wire, wire);
+  SSL_set_default_read_buffer_len(session_.get(), kReadBuffer);
+}
+
+void TlsStream::connect(const TlsClient& client, Callback<> done) {
+  SSL* session = session_.get();
+  SSL_set_connect_state(session);
+  if (!client.server.empty() &&
+      !X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), client.server.c_str())) {
+    SSL_set_hostflags(session, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+    KEEL_ASSERT(SSL_set1_host(session, client.server.c_str()));
+    SSL_set_tlsext_host_name(session, client.server.c_str());
+  }
+  if (client.http2) SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>("\2h2"), 3);
+  if (client.ticket) {
+    // OpenSSL spoils a ticket that it has used, and the caller may need it for several connections.
+    const Owned<SSL_SESSION, SSL_SESSION_free> copy(SSL_SESSION_dup(client.ticket.get()));
+    SSL_set_session(session, copy.get());
+  }
+  socket_->when_writable([this, done = std::move(done)] { handshake(done); });
+}
+
+void TlsStream::accept(bool give_ticket, Callback<> done) {
+  SSL_set_accept_state(session_.get());
+  if (!give_ticket) SSL_set_num_tickets(session_.get(), 0);
+  socket_->when_readable([this, done = std::move(done)] { handshake(done); });
+}
+
+void TlsStream::handshake(Callback<> done) {
+  ERR_clear_error();
+  const int status = SSL_do_handshake(session_.get());
+  const bool broken = status != 1 && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ;
+  const std::string reason = broken ? problem() : "";
+  const auto flushed = flush();  // Even when broken: the alert tells the peer why.
+  if (broken) return done(fail(Errc::unavailable, "TLS handshake failed: {}", reason));
+  if (!flushed) return done(pass_on(flushed));
+  if (*flushed && status == 1) return done({});
+  auto again = [this, done = std::move(done)] { handshake(done); };
+  *flushed ? socket_->when_readable(std::move(again)) : socket_->when_writable(std::move(again));
+}
+
+std::string TlsStream::problem() {
+  std::string reason = openssl_error();
+  if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
+    return fmt::format("the peer's certificate is refused: {}", X509_verify_cert_error_string(verdict));
+  }
+  return error_ != 0 ? std::strerror(error_) : reason;
+}
+
+Result<Identity> TlsStream::peer() const { return read_identity(SSL_get0_peer_certificate(session_.get())); }
+
+TlsTicket TlsStream::ticket() const {
+  const SSL_SESSION* session = SSL_get0_session(session_.get());
+  if (!session || !SSL_SESSION_is_resumable(session)) return {};
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
+Result<size_t> TlsStream::read(std::span<char> into) {
+  size_t got = 0;
+  if (SSL_read_ex(session_.get(), into.data(), into.size(), &got)) return got;
+  // Not SSL_get_error, which also heeds errors that other code left on this thread.
+  if (SSL_want_read(session_.get()) && BIO_should_retry(SSL_get_rbio(session_.get()))) return 0;
+  if (certificate_refused(ERR_peek_error())) {
+    return fail(Errc::forbidden, "it refused our certificate: {}", problem());
+  }
+  return fail(error_ != 0 ? Errc::io : Errc::unavailable, "{}", problem());
+}
+
+void TlsStream::write(std::string_view bytes) {
+  if (bytes.size() < kOwnRecord) {
+    plain_ += bytes;
+    return;
+  }
+  encrypt(plain_);
+  plain_.clear();
+  encrypt(bytes);
+}
+
+void TlsStream::encrypt(std::string_view bytes) {
+  if (bytes.empty()) return;
+  encrypted_.reserve(encrypted_.size() + bytes.size() + bytes.size() / 256 + 64);
+  size_t taken = 0;
+  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &taken)) return;
+  ERR_clear_error();
+  error_ = EPROTO;
+}
+
+Result<bool> TlsStream::flush() {
+  encrypt(plain_);
+  empty(plain_);
+  if (error_ == 0 && sent_ < encrypted_.size()) {
+    const ssize_t sent =
+        ::send(socket_->descriptor(), encrypted_.data() + sent_, encrypted_.size() - sent_, MSG_NOSIGNAL);
+    if (sent >= 0) sent_ += sent;
+    if (sent < 0 && errno != EAGAIN) error_ = errno;
+  }
+  if (error_ != 0) return fail(Errc::io, "{}", std::strerror(error_));
+  if (sent_ < encrypted_.size()) return false;
+  sent_ = 0;
+  empty(encrypted_);
+  return true;
+}
+
+void TlsStream::end_output() {
+  SSL_shutdown(session_.get());
+  ERR_clear_error();
+  if (flush()) ::shutdown(socket_->descriptor(), SHUT_WR);
+}
+
+}  // namespace keel

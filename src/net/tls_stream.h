@@ -1,0 +1,62 @@
+// OpenSSL straight on a non-blocking socket. Unlike asio's ssl::stream it sends many records in one system
+// call, holds no buffer while idle, and can move between threads.
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "net/socket.h"
+#include "net/tls.h"
+
+struct ssl_session_st;
+
+namespace keel {
+
+// Lets a later connection to the same server skip the certificates.
+using TlsTicket = std::shared_ptr<ssl_session_st>;
+
+struct TlsClient {
+  std::string server;  // The address that its certificate must name; empty if the caller checks `peer`.
+  bool http2 = false;
+  TlsTicket ticket;
+};
+
+// For one thread at a time. Destroying it closes the connection and no callback follows; a callback may.
+class TlsStream {
+ public:
+  TlsStream(const Tls& tls, std::unique_ptr<Socket> socket);
+
+  // The handshake, which has no deadline of its own. `done` never runs inside these calls.
+  void connect(const TlsClient& client, Callback<> done);
+  void accept(bool give_ticket, Callback<> done);
+
+  Result<Identity> peer() const;
+  TlsTicket ticket() const;  // Empty until one has been read.
+  Socket& socket() const { return *socket_; }
+
+  // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.
+  // Errors: Errc::unavailable if the peer closed, io if it reset, forbidden if it refused our certificate.
+  Result<size_t> read(std::span<char> into);
+
+  // `write` only gathers. `flush` says whether the kernel took it all; if not, repeat it when writable.
+  void write(std::string_view bytes);
+  Result<bool> flush();
+  void end_output();  // After the last flush: tells the peer that nothing was cut off.
+
+ private:
+  friend struct TlsWire;
+
+  void handshake(Callback<> done);
+  void encrypt(std::string_view bytes);
+  std::string problem();
+
+  const std::unique_ptr<Socket> socket_;
+  const Tls::Session session_;
+  std::string plain_;
+  std::string encrypted_;
+  size_t sent_ = 0;       // Of `encrypted_`.
+  bool drained_ = false;  // The last receive emptied the socket, so the next would be wasted.
+  int error_ = 0;
+};
+
+}  // namespace keel
