@@ -114,7 +114,8 @@ struct Refusal {
 // Asks the freshest replica to bring the claimant's own up to its log.
 struct Fetch {
   Route route;
-  VmRecord record;
+  Route claimant;
+  LogShape log;  // The claimant's.
 };
 
 // A holder that has stopped its guest for good invites the receiver to claim at once.
@@ -132,7 +133,6 @@ struct Append {
   std::vector<Checkpoint> checkpoints;
   CheckpointNumber committed = 0;
   CheckpointNumber keep_after = 0;  // Another replica may yet need the later ones from this one.
-  bool wants_answer = true;
 };
 
 struct Appended {
@@ -141,6 +141,8 @@ struct Appended {
   CheckpointNumber applied = 0;
   bool stamped = false;  // Without the stamp it counts towards no commit.
 };
+
+inline constexpr uint64_t kAnyRound = UINT64_MAX;
 
 // The replica cannot follow on from `previous`.
 struct Rejected {

@@ -4,20 +4,17 @@
 #include <map>
 #include <memory>
 
+#include "protocol/config.h"
 #include "protocol/ports/ports.h"
 
 namespace keel {
-
-struct NodeConfig {
-  HostId self;
-  uint64_t copy_bytes_per_s = 400 * MiB;  // For all catch-ups from this host that no commit waits for.
-};
 
 struct NewVm {
   std::string name;
   ImageSizes sizes;
   std::vector<HostId> hosts;  // Three, this host among them.
   Bytes image;                // Changes that turn images of zeros into the loaded program.
+  uint64_t fingerprint = 0;
 };
 
 struct Answer {
@@ -59,7 +56,8 @@ class Node {
   // Hands each primary to a current backup, where there is one, and takes no more unless no other host can.
   void leave();
 
-  // On the VM's holder; Errc::not_found elsewhere. Each answers from committed state.
+  // On the VM's holder; Errc::not_found elsewhere. Each answers from committed state, and so
+  // never answers if this host loses the VM first.
   void read_console(const std::string& name, Callback<std::string> done);
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
   // Replaces the guest's memory with a newly loaded program. The disk, stream and inbox stay.

@@ -22,7 +22,8 @@ VmRecord parse(const json& in) {
                   .generation = {in.at("generation")},
                   .holder = {in.at("holder")},
                   .holder_boot = {unhex(in.at("holder_boot"))},
-                  .goal = {.run = goal.at("run"), .deleted = goal.at("deleted")}};
+                  .goal = {.run = goal.at("run"), .deleted = goal.at("deleted")},
+                  .fingerprint = unhex(in.at("fingerprint"))};
   for (const json& member : in.at("members")) {
     record.members.push_back({{member.at("host")}, {unhex(member.at("replica"))}});
   }
@@ -51,6 +52,12 @@ bool VmRecord::involves(const HostId& host) const {
   return holder == host || member_on(host) != nullptr || std::ranges::count(goal.hosts, host) > 0;
 }
 
+std::string host_list(const std::vector<Member>& members) {
+  std::string list;
+  for (const Member& member : members) list += (list.empty() ? "" : ",") + member.host.value;
+  return list;
+}
+
 std::string vm_key(std::string_view name) { return std::string(kVmKeyPrefix).append(name); }
 
 std::string stream_name(VmId id) { return hex(id.value); }
@@ -72,7 +79,8 @@ std::string encode_record(const VmRecord& record) {
               {"holder", record.holder.value},
               {"holder_boot", hex(record.holder_boot.value)},
               {"members", std::move(members)},
-              {"goal", std::move(goal)}}
+              {"goal", std::move(goal)},
+              {"fingerprint", hex(record.fingerprint)}}
       .dump();
 }
 

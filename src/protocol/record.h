@@ -43,7 +43,8 @@ struct VmRecord {
   BootId holder_boot;           // Tells a claimant its own claim from that of its earlier life.
   std::vector<Member> members;  // One while the VM is being created, then three.
   Goal goal;
-  Revision revision = 0;  // The store's revision of this value; not itself stored.
+  uint64_t fingerprint = 0;  // Of the request that created the VM, so that a retry can be recognised.
+  Revision revision = 0;     // The store's revision of this value; not itself stored.
 
   const Member* member_on(const HostId& host) const;
   // Every host with a part in the VM: the members, the holder and the goal's hosts.
@@ -53,6 +54,7 @@ struct VmRecord {
 };
 
 inline constexpr std::string_view kVmKeyPrefix = "/keel/vms/";
+std::string host_list(const std::vector<Member>& members);  // Such as "a,b,c".
 std::string vm_key(std::string_view name);
 // The name of the VM's stream at the external service.
 std::string stream_name(VmId id);

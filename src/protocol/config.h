@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace keel {
+
+struct NodeConfig {
+  HostId self;
+  uint64_t copy_bytes_per_s = 400 * MiB;  // For all catch-ups from this host that no commit waits for.
+  uint64_t retained_bytes = 64 * MiB;     // A replica further behind than this catches up by copy.
+};
+
+}  // namespace keel

@@ -1,0 +1,32 @@
+// Keeps a DeviceState in the state image, as a run of events that ends at a zero byte. A checkpoint appends
+// its own few events; when the run grows long, one checkpoint rewrites it from the start. Each event
+// follows one byte, the format's version.
+#pragma once
+
+#include "base/codec.h"
+#include "protocol/devices/state.h"
+
+namespace keel {
+
+class Journal {
+ public:
+  static Result<Journal> load(const Bytes& image);
+
+  const DeviceState& state() const { return state_; }
+  void record(DeviceEvent event);
+  bool changed() const { return changed_; }
+  // Changes to the state image for all that was recorded since the last call.
+  Bytes take_changes();
+
+ private:
+  Bytes write(std::string_view events);
+
+  DeviceState state_;
+  Encoder recorded_;
+  bool changed_ = false;
+  size_t length_ = 0;
+  size_t snapshot_length_ = 0;
+  std::string last_page_;  // The events in the page that the run ends in.
+};
+
+}  // namespace keel

@@ -1,0 +1,98 @@
+// The part of a VM's state that the daemon keeps for it: the inbox's memory, the output stream and the
+// console. It changes only through events, which each checkpoint carries in the state image.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/ports/machine.h"
+
+namespace keel {
+
+struct RequestKey {
+  std::string client;
+  uint64_t number = 0;
+
+  auto operator<=>(const RequestKey&) const = default;
+};
+
+namespace device {
+
+// Only a request that the guest has taken is recorded. Until then its client has been told nothing, and
+// will send it again.
+struct Taken {
+  uint64_t ticket = 0;
+  RequestKey key;
+  uint64_t digest = 0;
+};
+struct Replied {
+  uint64_t ticket = 0;
+  std::optional<std::string> reply;  // Nothing if the guest ended first.
+};
+struct Floor {
+  RequestKey highest_forgotten;
+};
+struct ClientRemoved {
+  std::string client;
+};
+struct Issued {
+  SwapRequest request;
+};
+struct Learned {  // The guest has taken the outcomes up to here.
+  uint64_t number = 0;
+};
+// The guest issued swaps before its holder had checked the service against the adopted checkpoint. None
+// above the ceiling is sent until that is done, so a later holder can still make the same check.
+struct Ceiling {
+  std::optional<uint64_t> number;
+};
+struct Printed {
+  std::string text;
+};
+struct Ended {
+  std::optional<GuestExit> exit;  // Nothing when a new program is loaded.
+};
+struct Halted {
+  std::string reason;
+};
+
+}  // namespace device
+
+using DeviceEvent =
+    std::variant<device::Taken, device::Replied, device::Floor, device::ClientRemoved, device::Issued,
+                 device::Learned, device::Ceiling, device::Printed, device::Ended, device::Halted>;
+
+struct DeviceState {
+  struct Seen {
+    uint64_t digest = 0;
+    bool closed = false;
+    std::optional<std::string> reply;
+  };
+  struct Client {
+    std::optional<uint64_t> floor;  // No number up to here is ever run again.
+    std::map<uint64_t, Seen> seen;
+  };
+
+  void apply(DeviceEvent event);
+  // The fewest events that rebuild this state.
+  void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
+
+  const Seen* find(const RequestKey& key) const;
+  uint64_t issued() const { return learned + swaps.size(); }
+  uint64_t sendable() const { return ceiling.value_or(issued()); }
+
+  std::map<std::string, Client> clients;
+  std::map<uint64_t, RequestKey> open;  // By ticket.
+  std::deque<RequestKey> closed;        // Oldest first.
+  size_t reply_bytes = 0;
+
+  uint64_t learned = 0;
+  std::deque<SwapRequest> swaps;  // Those after `learned`.
+  std::optional<uint64_t> ceiling;
+
+  std::string console;
+  std::optional<GuestExit> exit;
+  std::string halted;
+};
+
+}  // namespace keel

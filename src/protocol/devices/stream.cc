@@ -1,0 +1,127 @@
+#include "protocol/devices/stream.h"
+
+namespace keel {
+
+Stream::Stream(Context& context, const Replica& local, Generation generation, const DeviceState& state,
+               Hooks hooks)
+    : context_(context),
+      local_(local),
+      state_(state),
+      hooks_(std::move(hooks)),
+      name_(stream_name(local.meta().vm)),
+      token_{generation},
+      released_(state.sendable()),
+      settled_(state.learned),
+      ever_sent_(state.sendable()),
+      answered_(state.learned) {}
+
+void Stream::release(uint64_t sendable, uint64_t learned) {
+  released_ = sendable;
+  settled_ = learned;
+}
+
+void Stream::pump(Time lease_deadline) {
+  lease_deadline_ = lease_deadline;
+  if (!state_.halted.empty() || (stage_ == Stage::open && sent_ >= released_)) return;
+  const Time now = context_.now();
+  if (now >= lease_deadline_) return;
+  if (stage_ == Stage::closed && now >= reopen_at_) open();
+  while (stage_ == Stage::open && sent_ < released_ && in_flight_ < kMaxBatchesInFlight) send_batch();
+}
+
+void Stream::open() {
+  stage_ = Stage::opening;
+  ++token_.attempt;
+  context_.ports.outlet.open(name_, token_, attempt_.guard([this](const Result<Opened>& opened) {
+    opened ? on_opened(*opened) : close(opened.error());
+  }));
+}
+
+std::string Stream::contradiction(const Opened& opened) const {
+  if (opened.last_applied > ever_sent_) {
+    return fmt::format(
+        "the service has applied request {}, but the VM's checkpoint has sent only {}: its replicas "
+        "have lost data",
+        opened.last_applied, ever_sent_);
+  }
+  const uint64_t known = early_.empty() ? answered_ : early_.rbegin()->first;
+  if (opened.last_applied < known) {
+    return fmt::format(
+        "the service has applied only {} requests, but it had answered request {}: it has lost data",
+        opened.last_applied, known);
+  }
+  if (opened.last_applied - answered_ > opened.outcomes.size()) {
+    return fmt::format(
+        "the service was told to drop the outcome of request {}, which the VM's checkpoint lacks: its "
+        "replicas have lost data",
+        answered_ + 1);
+  }
+  return {};
+}
+
+void Stream::on_opened(const Opened& opened) {
+  if (std::string reason = contradiction(opened); !reason.empty()) return hooks_.halt(std::move(reason));
+  if (!verified_ || !trouble_.empty()) {
+    local_.note(EventKind::stream_opened, token_.generation,
+                fmt::format("at request {}", opened.last_applied));
+  }
+  stage_ = Stage::open;
+  trouble_.clear();
+  sent_ = opened.last_applied;
+  take(opened.outcomes);
+  pump(lease_deadline_);
+  if (!std::exchange(verified_, true)) hooks_.verified();
+}
+
+void Stream::send_batch() {
+  const uint64_t first = sent_ + 1;
+  const size_t count = std::min<uint64_t>(released_ - sent_, kMaxBatchRequests);
+  const auto begin = state_.swaps.begin() + static_cast<ptrdiff_t>(sent_ - state_.learned);
+  sent_ += count;
+  ever_sent_ = std::max(ever_sent_, sent_);
+  ++in_flight_;
+  context_.ports.outlet.send(name_, token_, {first, {begin, begin + static_cast<ptrdiff_t>(count)}, settled_},
+                             attempt_.guard([this, first, count](Result<std::vector<Outcome>> outcomes) {
+                               on_outcomes(first, count, std::move(outcomes));
+                             }));
+}
+
+void Stream::on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcome>> outcomes) {
+  if (!outcomes) return close(outcomes.error());
+  uint64_t number = first;
+  const auto in_turn = [&](const Outcome& outcome) { return outcome.number == number++; };
+  if (outcomes->size() != count || !std::ranges::all_of(*outcomes, in_turn)) {
+    return close({Errc::invalid, "the service answered for other requests than were sent"});
+  }
+  --in_flight_;
+  take(std::move(*outcomes));
+  pump(lease_deadline_);
+}
+
+void Stream::take(std::vector<Outcome> outcomes) {
+  for (Outcome& outcome : outcomes) {
+    if (outcome.number > answered_ && outcome.number <= sent_) early_[outcome.number] = std::move(outcome);
+  }
+  while (auto next = early_.extract(answered_ + 1)) {
+    ++answered_;
+    hooks_.deliver(std::move(next.mapped()));
+  }
+}
+
+void Stream::close(const Error& error) {
+  // One lost answer is routine, so reopen at once. Only a failure to open is trouble.
+  if (stage_ == Stage::opening || error.code == Errc::fenced) {
+    if (trouble_.empty()) {
+      local_.note(error.code == Errc::fenced ? EventKind::stream_fenced : EventKind::stream_failed,
+                  token_.generation, error.message);
+    }
+    trouble_ = fmt::format("output waits for the external service: {}", error.message);
+    reopen_at_ = context_.now() + timing::kRetry;
+  }
+  stage_ = Stage::closed;
+  in_flight_ = 0;
+  attempt_.renew();
+  pump(lease_deadline_);
+}
+
+}  // namespace keel

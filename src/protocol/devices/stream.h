@@ -1,0 +1,67 @@
+// Sends a VM's committed swaps to the external service, each exactly once, and collects their outcomes.
+// After any failure it opens the stream under a new token, which fences whatever was still on its way and
+// says what the service has applied. Nothing is sent on a guess.
+#pragma once
+
+#include "base/lifetime.h"
+#include "protocol/devices/state.h"
+#include "protocol/replica/replica.h"
+
+namespace keel {
+
+class Stream {
+ public:
+  struct Hooks {
+    std::function<void(Outcome)> deliver;   // In order, each once.
+    std::function<void()> verified;         // The service agrees with the adopted checkpoint.
+    std::function<void(std::string)> halt;  // It does not: someone has lost data.
+  };
+
+  // All of `state` is committed when this is called.
+  Stream(Context& context, const Replica& local, Generation generation, const DeviceState& state,
+         Hooks hooks);
+
+  // A checkpoint was committed.
+  void release(uint64_t sendable, uint64_t learned);
+  // Opens and sends, but only while the holder has its lease.
+  void pump(Time lease_deadline);
+
+  bool verified() const { return verified_; }
+  uint64_t answered() const { return answered_; }
+  // Why output waits, if the service cannot be reached.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  enum class Stage : uint8_t { closed, opening, open };
+
+  void open();
+  void on_opened(const Opened& opened);
+  std::string contradiction(const Opened& opened) const;
+  void send_batch();
+  void on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcome>> outcomes);
+  void take(std::vector<Outcome> outcomes);
+  void close(const Error& error);
+
+  Context& context_;
+  const Replica& local_;
+  const DeviceState& state_;
+  Hooks hooks_;
+  std::string name_;
+  Token token_;
+  Stage stage_ = Stage::closed;
+  bool verified_ = false;
+  Time lease_deadline_ = kLongAgo;
+  Time reopen_at_ = kLongAgo;
+  std::string trouble_;
+
+  uint64_t released_;
+  uint64_t settled_;
+  uint64_t ever_sent_;  // By this holder or any before it, at the most.
+  uint64_t sent_ = 0;   // Under the present token.
+  uint64_t answered_;
+  std::map<uint64_t, Outcome> early_;  // Answered ahead of their turn.
+  size_t in_flight_ = 0;
+  Lifetime attempt_;
+};
+
+}  // namespace keel

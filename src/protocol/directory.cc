@@ -1,0 +1,46 @@
+#include "protocol/directory.h"
+
+namespace keel {
+
+const VmRecord* Directory::find(const std::string& name) const {
+  const auto found = records_.find(name);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+void Directory::learn(const VmRecord& record) {
+  VmRecord& known = records_[record.name];
+  if (std::tie(record.generation, record.revision) <= std::tie(known.generation, known.revision)) return;
+  known = record;
+  on_change(known.name);
+}
+
+void Directory::read(const std::string& name, Callback<VmRecord> done) {
+  leases_.get(vm_key(name), life_.guard([this, done = std::move(done)](const Result<Entry>& entry) {
+    done(entry ? take(*entry)
+               : fail(Errc::unavailable, "no answer from the lease store: {}", entry.error().message));
+  }));
+}
+
+void Directory::swap(const VmRecord& next, Callback<VmRecord> done) {
+  leases_.swap(
+      vm_key(next.name), next.revision, encode_record(next),
+      life_.guard([this, done = std::move(done)](const Result<Swapped>& swapped) {
+        done(swapped ? take(swapped->now)
+                     : fail(Errc::unknown, "no answer from the lease store: {}", swapped.error().message));
+      }));
+}
+
+void Directory::announce(const VmRecord& before, const VmRecord& after) {
+  for (const HostId& host : after.hosts()) network_.send(host, Announce{after});
+  for (const HostId& host : before.hosts()) {
+    if (!after.involves(host)) network_.send(host, Announce{after});
+  }
+}
+
+Result<VmRecord> Directory::take(const Entry& entry) {
+  auto record = decode_record(entry);
+  if (record) learn(*record);
+  return record;
+}
+
+}  // namespace keel

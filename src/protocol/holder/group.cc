@@ -1,0 +1,241 @@
+#include "protocol/holder/group.h"
+
+#include <boost/container/small_vector.hpp>
+
+namespace keel {
+namespace {
+
+constexpr Duration kCurrentLag = 500ms;
+// The log waits this long for a silent replica, so that a short pause costs no copy.
+constexpr Duration kKeepForSilent = 3s;
+
+}  // namespace
+
+Group::Group(Context& context, Replica& local, VmRecord record, Generation released)
+    : context_(context),
+      local_(local),
+      record_(std::move(record)),
+      released_(released),
+      feed_{context, local, log_} {
+  update(record_);
+}
+
+void Group::update(const VmRecord& record) {
+  record_ = record;
+  std::erase_if(followers_, [&](const auto& follower) { return !record_.involves(follower.first); });
+  for (const HostId& host : record_.hosts()) {
+    if (!followers_.contains(host)) fence(host, followers_[host]);
+  }
+}
+
+void Group::fence(const HostId& host, Follower& follower) {
+  follower.fenced_at = context_.now();
+  context_.send(host, Fence{record_, follower.fenced_at, released_});
+}
+
+void Group::tick() {
+  const Time now = context_.now();
+  const auto voting = [&](const Follower& follower) {
+    return follower.feeder && follower.feeder->vote() && now - follower.granted_at < timing::kSilence;
+  };
+  feed_.urgent = !majority(record_.members, false, voting);
+  for (auto& [host, follower] : followers_) {
+    // A replica that restarted, or was made anew, must promise again. A fence renews a lease as well, so it
+    // goes only where a renewal would.
+    const Peer& peer = context_.peers[host];
+    const bool in_touch =
+        follower.promise && now - follower.granted_at < timing::kSilence &&
+        (peer.answered <= follower.promise->sent_at || peer.boot == follower.promise->route.boot);
+    if (!in_touch && peer.deserves_renewal(now) && now - follower.fenced_at >= timing::kRetry)
+      fence(host, follower);
+    if (follower.feeder) follower.feeder->tick();
+  }
+}
+
+void Group::on(const HostId& from, const Promise& promise) {
+  const auto found = followers_.find(from);
+  if (found == followers_.end() || promise.route.generation != generation()) return;
+  Follower& follower = found->second;
+  if (follower.promise && follower.promise->route == promise.route) {
+    follower.granted_at = std::max(follower.granted_at, promise.sent_at);
+    return;
+  }
+  if (follower.promise && promise.sent_at < follower.promise->sent_at) return;
+  follower.promise = promise;
+  follower.granted_at = promise.sent_at;
+  // The margin covers a replica whose clock runs slow.
+  const Duration left = promise.earlier_leases * timing::kLease.count() / timing::kHeldLease.count();
+  follower.earlier_until = context_.now() + left;
+  if (adopted_) start_feeding(from, follower);
+}
+
+Feeder* Group::feeder_for(const HostId& from, const Route& route) {
+  const auto found = followers_.find(from);
+  if (found == followers_.end() || !found->second.promise || found->second.promise->route != route)
+    return nullptr;
+  return found->second.feeder.get();
+}
+
+void Group::add_renewals(std::map<HostId, Heartbeat>& heartbeats) const {
+  const Time now = context_.now();
+  for (const auto& [host, follower] : followers_) {
+    Heartbeat& heartbeat = heartbeats[host];
+    if (follower.promise && context_.peers[host].deserves_renewal(now)) {
+      heartbeat.renewals.push_back({record_.id, follower.promise->route.replica, generation()});
+    }
+  }
+}
+
+void Group::on_granted(const HostId& from, const Renewal& renewal, Time sent_at) {
+  if (renewal.generation != generation() || follower({from, renewal.replica}) == nullptr) return;
+  Time& granted_at = followers_[from].granted_at;
+  granted_at = std::max(granted_at, sent_at);
+}
+
+void Group::adopt() {
+  KEEL_ASSERT(local_.whole());
+  adopted_ = true;
+  log_ = local_.log();
+  feed_.adopted = log_.last().number;
+  feed_.committed = local_.committed();
+  feed_.keep_after = log_.base().number;
+  feed_.urgent = true;
+  for (auto& [host, follower] : followers_) {
+    if (follower.promise) start_feeding(host, follower);
+  }
+}
+
+void Group::start_feeding(const HostId& host, Follower& follower) {
+  const Promise& promise = *follower.promise;
+  follower.feeder = std::make_unique<Feeder>(feed_, host, promise.route,
+                                             host == context_.self() ? local_.shape() : promise.log);
+}
+
+void Group::append(Bytes guest, Bytes devices) {
+  const Position position{generation(), log_.last().number + 1};
+  log_.push(Checkpoint::seal(position, std::move(guest), std::move(devices)), context_.now());
+  for (auto& [host, follower] : followers_) {
+    if (follower.feeder) follower.feeder->pump();
+  }
+}
+
+void Group::commit(const std::function<void(CheckpointNumber)>& each) {
+  const auto held = quorum_vote();
+  if (held <= feed_.committed) return;
+  while (feed_.committed < *held) each(++feed_.committed);
+  for (auto& [host, follower] : followers_) {
+    if (follower.feeder) follower.feeder->pump();
+  }
+}
+
+void Group::tell_commit() {
+  for (auto& [host, follower] : followers_) {
+    if (follower.feeder) follower.feeder->tell_commit();
+  }
+}
+
+void Group::trim() {
+  const Time now = context_.now();
+  CheckpointNumber needed = std::min(feed_.committed, local_.applied());
+  CheckpointNumber needed_by_current = needed;
+  for (const auto& [host, follower] : followers_) {
+    // One that has yet to answer may be anywhere in the log.
+    const auto after = follower.feeder ? follower.feeder->needs_after() : log_.base().number;
+    if (!after) continue;
+    const bool current =
+        follower.feeder && follower.feeder->vote() && follower.feeder->lag(now) < kCurrentLag;
+    const bool near = log_.bytes_after(*after) <= context_.config.retained_bytes;
+    const bool heard = now - context_.peers[host].heard_at < kKeepForSilent;
+    if (near && heard) needed = std::min(needed, *after);
+    if (current) needed_by_current = std::min(needed_by_current, *after);
+  }
+  log_.forget_through(needed);
+  feed_.keep_after = needed_by_current;
+}
+
+template <class Value, class Read>
+Value Group::majority(const std::vector<Member>& members, Value none, Read read) const {
+  boost::container::small_vector<Value, kReplicas> values;
+  for (const Member& member : members) {
+    const Follower* promised = follower(member);
+    values.push_back(promised ? read(*promised) : none);
+  }
+  std::sort(values.begin(), values.end());
+  return values.empty() ? none : values[(values.size() - 1) / 2];
+}
+
+std::optional<CheckpointNumber> Group::majority_vote(const std::vector<Member>& members) const {
+  return majority(members, std::optional<CheckpointNumber>(), [](const Follower& follower) {
+    return follower.feeder ? follower.feeder->vote() : std::nullopt;
+  });
+}
+
+Time Group::majority_lease(const std::vector<Member>& members) const {
+  return majority(members, kLongAgo, [](const Follower& follower) { return follower.granted_at; }) +
+         timing::kHeldLease;
+}
+
+std::optional<CheckpointNumber> Group::quorum_vote() const {
+  const auto held = majority_vote(record_.members);
+  return next_.empty() ? held : std::min(held, majority_vote(next_));
+}
+
+Time Group::lease_deadline() {
+  const Time granted = majority_lease(record_.members);
+  lease_deadline_ =
+      std::max(lease_deadline_, next_.empty() ? granted : std::min(granted, majority_lease(next_)));
+  return lease_deadline_;
+}
+
+bool Group::next_members_suffice() const {
+  return majority_vote(next_) >= feed_.committed && majority_lease(next_) >= lease_deadline_;
+}
+
+// An earlier holder needs a majority of live grants, so any majority of dead ones ends its lease.
+Time Group::earlier_leases_end() const {
+  const auto ahead = [](const Follower& follower) { return -follower.earlier_until.time_since_epoch(); };
+  return Time(-majority(record_.members, -Duration::max(), ahead));
+}
+
+const Follower* Group::follower(const Member& member) const {
+  const auto found = followers_.find(member.host);
+  const bool promised = found != followers_.end() && found->second.promise &&
+                        found->second.promise->route.replica == member.replica;
+  return promised ? &found->second : nullptr;
+}
+
+bool Group::is_member(const HostId& host) const {
+  const Member* member = record_.member_on(host);
+  // A host that answers under another id has lost the member's disk.
+  return member != nullptr && (follower(*member) != nullptr || !followers_.at(host).promise);
+}
+
+ReplicaState Group::state_of(const HostId& host) const {
+  const Time now = context_.now();
+  const auto found = followers_.find(host);
+  if (found == followers_.end() || !found->second.feeder ||
+      now - found->second.granted_at > timing::kSilence) {
+    return ReplicaState::unreachable;
+  }
+  const Feeder& feeder = *found->second.feeder;
+  if (feeder.copying()) return ReplicaState::copying;
+  return feeder.vote() && feeder.lag(now) < kCurrentLag ? ReplicaState::current : ReplicaState::behind;
+}
+
+bool Group::fully_protected() const {
+  return record_.members.size() == kReplicas &&
+         std::ranges::all_of(record_.members, [&](const Member& member) {
+           return follower(member) != nullptr && state_of(member.host) == ReplicaState::current;
+         });
+}
+
+std::vector<FollowerStatus> Group::describe() const {
+  std::vector<FollowerStatus> all;
+  for (const auto& [host, follower] : followers_) {
+    FollowerStatus& status = all.emplace_back(FollowerStatus{host, is_member(host), state_of(host)});
+    if (follower.feeder) follower.feeder->describe(status);
+  }
+  return all;
+}
+
+}  // namespace keel

@@ -1,0 +1,82 @@
+// A VM's replicas, as the holder of one generation sees them: their promises, the lease that they grant,
+// and the log that they commit. The holder's own replica is one follower among the others.
+#pragma once
+
+#include "protocol/replica/feeder.h"
+
+namespace keel {
+
+struct Follower {
+  std::optional<Promise> promise;
+  Time fenced_at = kLongAgo;       // When it was last asked for one.
+  Time earlier_until = kLongAgo;   // Its grants to earlier generations have run out by then.
+  Time granted_at = kLongAgo;      // When the latest renewal that it granted was sent.
+  std::unique_ptr<Feeder> feeder;  // Once a log is adopted.
+};
+
+class Group {
+ public:
+  Group(Context& context, Replica& local, VmRecord record, Generation released);
+
+  void tick();
+  void update(const VmRecord& record);  // A later record of the same generation.
+  void on(const HostId& from, const Promise& promise);
+  // The feeder that an answer is for, if it is still wanted.
+  Feeder* feeder_for(const HostId& from, const Route& route);
+  void add_renewals(std::map<HostId, Heartbeat>& heartbeats) const;
+  void on_granted(const HostId& from, const Renewal& renewal, Time sent_at);
+
+  // Takes the local replica's log as this generation's, and starts to feed it to the others.
+  void adopt();
+  void append(Bytes guest, Bytes devices);
+  // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
+  void commit(const std::function<void(CheckpointNumber)>& each);
+  void tell_commit();
+  // Frees the checkpoints that no replica worth waiting for still needs.
+  void trim();
+
+  // From now on a quorum is a majority of these members too. Empty ends that.
+  void also_require(std::vector<Member> members) { next_ = std::move(members); }
+  // Whether those members alone would uphold every commit and lease so far.
+  bool next_members_suffice() const;
+
+  bool settled() const { return quorum_vote().has_value(); }
+  bool waits_for_copy() const { return feed_.urgent; }  // No majority of members can take a checkpoint.
+  Time earlier_leases_end() const;
+  Time lease_deadline();
+
+  const VmRecord& record() const { return record_; }
+  Generation generation() const { return record_.generation; }
+  const Log& log() const { return log_; }
+  CheckpointNumber committed() const { return feed_.committed; }
+  const std::map<HostId, Follower>& followers() const { return followers_; }
+  const Follower* follower(const Member& member) const;  // If that very replica has promised.
+  bool is_member(const HostId& host) const;
+  ReplicaState state_of(const HostId& host) const;
+  bool fully_protected() const;
+  std::vector<FollowerStatus> describe() const;
+
+ private:
+  void fence(const HostId& host, Follower& follower);
+  void start_feeding(const HostId& host, Follower& follower);
+
+  // The greatest value that a majority of `members` have reached. One without a promise counts as `none`.
+  template <class Value, class Read>
+  Value majority(const std::vector<Member>& members, Value none, Read read) const;
+  std::optional<CheckpointNumber> majority_vote(const std::vector<Member>& members) const;
+  Time majority_lease(const std::vector<Member>& members) const;
+  std::optional<CheckpointNumber> quorum_vote() const;
+
+  Context& context_;
+  Replica& local_;
+  VmRecord record_;
+  std::vector<Member> next_;
+  Generation released_;
+  bool adopted_ = false;
+  Log log_;
+  Feed feed_;
+  Time lease_deadline_ = kLongAgo;
+  std::map<HostId, Follower> followers_;
+};
+
+}  // namespace keel

@@ -1,0 +1,98 @@
+#include "protocol/holder/holder.h"
+
+namespace keel {
+
+Holder::Holder(Context& context, Replica& local, const VmRecord& record, Generation released,
+               Duration patience, Hooks hooks)
+    : context_(context),
+      local_(local),
+      hooks_(std::move(hooks)),
+      group_(context, local, record, released),
+      membership_(context, local, group_),
+      takeover_(std::make_unique<Takeover>(context, local, group_, patience, [this] { advance(); })) {}
+
+void Holder::tick() {
+  group_.tick();
+  if (primary_) {
+    primary_->tick();
+    note_changes();
+    if (!leaving_) membership_.advance();
+    consider_leaving();
+  }
+  advance();
+}
+
+void Holder::advance() {
+  if (takeover_) {
+    if (const auto going = finish_takeover(); !going) {
+      local_.note(EventKind::takeover_abandoned, group_.generation(), going.error().message);
+      return end(std::nullopt);
+    }
+    if (takeover_) return;
+  }
+  const bool handing_over = leaving_ && leaving_->began;
+  primary_->advance(group_.record().goal.run && !handing_over);
+  group_.trim();
+  if (handing_over && ready_to_leave()) end(leaving_->heir);
+}
+
+Result<> Holder::finish_takeover() {
+  auto journal = takeover_->advance();
+  if (!journal) return pass_on(journal);
+  if (!*journal) return {};
+  takeover_.reset();
+  primary_ = std::make_unique<Primary>(context_, local_, group_, std::move(**journal), [this] { advance(); });
+  local_.note(EventKind::resumed, group_.generation(), host_list(group_.record().members));
+  hooks_.resumed();
+  return {};
+}
+
+void Holder::on_record(const VmRecord& record) {
+  if (record.generation == group_.generation()) {
+    group_.update(record);
+  } else if (!outbid_since_) {
+    outbid_since_ = context_.now();
+  }
+}
+
+void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const {
+  group_.add_renewals(heartbeats);
+  if (!primary_ || primary_->stream().trouble().empty()) return;
+  for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
+}
+
+void Holder::note_changes() {
+  if (const bool paused = !has_lease(); std::exchange(paused_, paused) != paused) {
+    local_.note(paused ? EventKind::paused : EventKind::unpaused, group_.generation());
+  }
+  if (const bool now = group_.fully_protected(); std::exchange(protected_, now) != now) {
+    local_.note(now ? EventKind::fully_protected : EventKind::degraded, group_.generation(),
+                host_list(group_.record().members));
+  }
+}
+
+VmStatus Holder::status() {
+  VmStatus status{.name = group_.record().name,
+                  .id = group_.record().id,
+                  .generation = group_.generation(),
+                  .fully_protected = primary_ && group_.fully_protected(),
+                  .last = group_.log().last().number,
+                  .committed = group_.committed(),
+                  .replicas = group_.describe()};
+  if (takeover_) {
+    status.reason = takeover_->describe();
+    return status;
+  }
+  primary_->describe(status);
+  if (status.state != VmState::running) return status;
+  if (!has_lease()) {
+    status.state = VmState::paused;
+    status.reason = "no majority of its replicas answers";
+  } else if (group_.waits_for_copy()) {
+    status.state = VmState::paused;
+    status.reason = "no majority of its replicas is up to date";
+  }
+  return status;
+}
+
+}  // namespace keel

@@ -1,0 +1,41 @@
+// Decides how far a guest may run ahead of its replicas.
+#pragma once
+
+#include "protocol/holder/group.h"
+
+namespace keel {
+
+// What the guest may cut beyond the checkpoints already in the log.
+struct Room {
+  uint64_t epochs = 0;
+  int64_t bytes = 0;
+  uint64_t epoch_bytes = 0;
+};
+
+class Pacer {
+ public:
+  Pacer(Context& context, const Replica& local, const Group& group)
+      : context_(context), local_(local), group_(group), sampled_at_(context.now()) {}
+
+  void tick();
+  Room room();
+
+ private:
+  struct Speed {
+    uint64_t applied_bytes = 0;  // At the last sample.
+    bool slow = false;           // Much slower than its peers, so not waited for.
+    int fair_samples = 0;
+    std::optional<int64_t>
+        brake;  // While it lags: the log's size may reach this, plus half of what it applies.
+  };
+
+  int64_t room_for(const HostId& host, const Feeder& feeder, Time now);
+
+  Context& context_;
+  const Replica& local_;
+  const Group& group_;
+  std::map<HostId, Speed> speeds_;
+  Time sampled_at_;
+};
+
+}  // namespace keel

@@ -1,0 +1,141 @@
+// Output commit, and what clients and operators ask of a primary.
+#include "protocol/holder/primary.h"
+
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+// Retries go on arriving while a VM has no quorum, and their answers wait with the rest.
+constexpr size_t kMaxHeld = 4 * limits::kOpenRequests;
+
+}  // namespace
+
+Primary::Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake)
+    : context_(context),
+      local_(local),
+      group_(group),
+      wake_(std::move(wake)),
+      journal_(std::move(journal)),
+      inbox_(journal_, [this](std::function<void()> action) { after_commit(std::move(action)); }),
+      stream_(context, local, group.generation(), journal_.state(),
+              {.deliver = [this](Outcome outcome) { offer(std::move(outcome)); },
+               .verified =
+                   [this] {
+                     if (!journal_.state().ceiling) return;
+                     journal_.record(device::Ceiling{});
+                     cut({});
+                   },
+               .halt = [this](std::string reason) { halt(std::move(reason)); }}),
+      pacer_(context, local, group) {}
+
+void Primary::advance(bool run) {
+  release_committed();
+  drive_machine(run);
+}
+
+void Primary::cut(Bytes changes) {
+  group_.append(std::move(changes), journal_.take_changes());
+  const DeviceState& state = journal_.state();
+  after_commit(
+      [this, sendable = state.sendable(), learned = state.learned] { stream_.release(sendable, learned); });
+}
+
+void Primary::after_commit(std::function<void()> action) {
+  // Events not yet in the log will be in its next checkpoint.
+  const CheckpointNumber number = group_.log().last().number + (journal_.changed() ? 1 : 0);
+  if (number <= group_.committed()) return action();
+  held_.push_back({number, std::move(action)});
+}
+
+void Primary::release_committed() {
+  group_.commit([&](CheckpointNumber number) {
+    const Log& log = group_.log();
+    context_.ports.observer.committed(log.at(number).size(), context_.now() - log.pushed_at(number));
+  });
+  while (!held_.empty() && held_.front().number <= group_.committed()) {
+    const Held held = std::move(held_.front());
+    held_.pop_front();
+    held.action();
+  }
+  stream_.pump(group_.lease_deadline());
+}
+
+std::string Primary::why_closed() const {
+  const DeviceState& state = journal_.state();
+  if (!state.halted.empty()) return "the VM is halted: " + state.halted;
+  if (state.exit && !restart_) return "the VM's guest has exited";
+  return group_.record().goal.run ? "" : "the VM is stopped";
+}
+
+void Primary::submit(Submission submission, Callback<std::string> done) {
+  if (held_.size() >= kMaxHeld) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (auto request = inbox_.submit(std::move(submission), std::move(done), why_closed()))
+    offer(std::move(*request));
+}
+
+void Primary::read_console(Callback<std::string> done) {
+  if (context_.now() >= group_.lease_deadline() && group_.committed() < group_.log().last().number) {
+    return done(fail(Errc::unavailable, "the VM is paused, and its console is not all committed"));
+  }
+  after_commit([done = std::move(done), text = journal_.state().console] { done(text); });
+}
+
+void Primary::forget_client(const std::string& client, Callback<> done) {
+  if (const auto removed = inbox_.remove_client(client); !removed) return done(removed);
+  cut({});
+  after_commit([done = std::move(done)] { done({}); });
+}
+
+void Primary::restart(Bytes image, Callback<> done) {
+  if (restart_) return done(fail(Errc::conflict, "the VM is already restarting"));
+  if (!journal_.state().halted.empty()) return done(fail(Errc::conflict, "{}", why_closed()));
+  if (!valid_changes(image.view(), local_.meta().sizes, Author::guest)) {
+    return done(fail(Errc::invalid, "the program does not fit the VM"));
+  }
+  if (group_.record().members.size() < kReplicas)
+    return done(fail(Errc::conflict, "the VM is still being created"));
+  restart_ = {std::move(image), std::move(done)};
+  wake();
+}
+
+void Primary::load_program() {
+  Restart restart = *std::exchange(restart_, std::nullopt);
+  std::string changes(sizeof(PatchHeader), '\0');
+  write_clear_patch(changes.data(), Space::memory);
+  inbox_.abandon_open();
+  journal_.record(device::Ended{});
+  cut(Bytes(changes.append(restart.image.view())));
+  after_commit([done = std::move(restart.done)] { done({}); });
+}
+
+void Primary::halt(std::string reason) {
+  local_.note(EventKind::halted, group_.generation(), reason);
+  machine_.reset();
+  journal_.record(device::Halted{std::move(reason)});
+  cut({});
+}
+
+void Primary::describe(VmStatus& status) const {
+  const DeviceState& state = journal_.state();
+  status.swaps_issued = state.issued();
+  status.swaps_answered = stream_.answered();
+  status.open_requests = inbox_.open_requests();
+  status.exit = state.exit;
+  const auto set = [&](VmState now, std::string reason) {
+    status.state = now;
+    status.reason = std::move(reason);
+  };
+  if (!state.halted.empty()) return set(VmState::halted, state.halted);
+  if (state.exit) {
+    return set(VmState::exited, state.exit->signal != 0
+                                    ? fmt::format("the guest crashed with signal {}", state.exit->signal)
+                                    : fmt::format("the guest exited with code {}", state.exit->code));
+  }
+  if (machine_) return set(VmState::running, stream_.trouble());
+  if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
+  if (group_.record().members.size() < kReplicas) return set(VmState::starting, "making its three replicas");
+  set(VmState::starting, runner_trouble_.empty() ? "starting the guest" : runner_trouble_);
+}
+
+}  // namespace keel

@@ -1,0 +1,127 @@
+// How a primary drives its machine, and checks what an untrusted guest claims to have done.
+#include <csignal>
+#include <set>
+
+#include "protocol/holder/primary.h"
+#include "protocol/limits.h"
+
+namespace keel {
+
+void Primary::drive_machine(bool run) {
+  const DeviceState& state = journal_.state();
+  if (restart_ && !machine_) load_program();
+  // With fewer members, a commit would not include a backup.
+  run =
+      run && !restart_ && !state.exit && state.halted.empty() && group_.record().members.size() == kReplicas;
+  if (!machine_) {
+    if (!run || !local_.whole() || context_.now() < start_after_) return;
+    // A machine starts from the image files, so they must hold everything.
+    if (local_.applied() < group_.log().last().number) return group_.tell_commit();
+    start_machine();
+  }
+  if (!run && !std::exchange(finishing_, true)) machine_->finish();
+  if (const Time deadline = group_.lease_deadline(); std::exchange(lease_, deadline) != deadline) {
+    machine_->lease_until(deadline);
+  }
+  while (!unapplied_epochs_.empty() && unapplied_epochs_.front() <= local_.applied())
+    unapplied_epochs_.pop_front();
+  const Room room = pacer_.room();
+  const Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
+                  epochs_ - unapplied_epochs_.size()};
+  if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
+}
+
+void Primary::start_machine() {
+  finishing_ = false;
+  lease_ = kLongAgo;
+  pace_ = {};
+  epochs_ = epoch_bytes_ = 0;
+  unapplied_epochs_.clear();
+  const ReplicaMeta& meta = local_.meta();
+  machine_ = context_.ports.machines.start({.vm = meta.vm,
+                                            .name = meta.name,
+                                            .sizes = meta.sizes,
+                                            .next_swap = journal_.state().issued() + 1,
+                                            .on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); },
+                                            .on_failure = [this](const Error& error) { on_failure(error); }});
+  for (const GuestInput& input : untaken_) machine_->deliver(input);
+}
+
+void Primary::offer(GuestInput input) {
+  untaken_.push_back(std::move(input));
+  if (machine_) machine_->deliver(untaken_.back());
+}
+
+bool Primary::plausible(const Epoch& epoch) const {
+  if (epoch.inputs_taken > untaken_.size()) return false;
+  size_t open_swaps = journal_.state().swaps.size() + epoch.swaps.size();
+  std::set<uint64_t> taken;
+  for (size_t index = 0; index < epoch.inputs_taken; ++index) {
+    if (const auto* request = std::get_if<GuestRequest>(&untaken_[index])) {
+      taken.insert(request->ticket);
+    } else {
+      --open_swaps;
+    }
+  }
+  std::set<uint64_t> replied;
+  return open_swaps <= limits::kOpenSwaps && std::ranges::all_of(epoch.replies, [&](const GuestReply& reply) {
+           return (taken.contains(reply.ticket) || inbox_.is_open(reply.ticket)) &&
+                  replied.insert(reply.ticket).second;
+         });
+}
+
+void Primary::on_epoch(Epoch epoch) {
+  runner_trouble_.clear();
+  if (!plausible(epoch)) {
+    // The guest has misused its devices. That is its own crash, so it causes no failover.
+    epoch = {.console = "keel: the guest replied to no open request, or overran a device\n",
+             .exit = GuestExit{.signal = SIGSYS},
+             .last = true};
+  }
+  record_epoch(epoch);
+  ++epochs_;
+  epoch_bytes_ += epoch.changes.size();
+  cut(std::move(epoch.changes));
+  unapplied_epochs_.push_back(group_.log().last().number);
+  if (epoch.last || epoch.exit) {
+    if (!epoch.exit) local_.note(EventKind::guest_stopped, group_.generation());
+    machine_.reset();
+  }
+  wake();
+}
+
+void Primary::record_epoch(Epoch& epoch) {
+  for (uint32_t count = 0; count < epoch.inputs_taken; ++count, untaken_.pop_front()) {
+    if (const auto* request = std::get_if<GuestRequest>(&untaken_.front())) {
+      inbox_.taken(*request);
+    } else {
+      journal_.record(device::Learned{std::get<Outcome>(untaken_.front()).number});
+    }
+  }
+  if (!epoch.swaps.empty() && !stream_.verified() && !journal_.state().ceiling) {
+    journal_.record(device::Ceiling{journal_.state().issued()});
+  }
+  for (SwapRequest& request : epoch.swaps) journal_.record(device::Issued{std::move(request)});
+  for (GuestReply& reply : epoch.replies) inbox_.replied(reply.ticket, std::move(reply.body));
+  if (!epoch.console.empty()) journal_.record(device::Printed{std::move(epoch.console)});
+  if (epoch.exit) record_exit(*epoch.exit);
+}
+
+void Primary::record_exit(GuestExit exit) {
+  local_.note(EventKind::guest_exited, group_.generation(),
+              fmt::format("code {}, signal {}", exit.code, exit.signal));
+  inbox_.abandon_open();
+  journal_.record(device::Ended{exit});
+}
+
+// The guest resumes from its last checkpoint: here if the images are sound, and otherwise on a backup.
+void Primary::on_failure(const Error& error) {
+  local_.note(EventKind::runner_failed, group_.generation(), error.message);
+  if (error.code == Errc::corrupt) local_.mark_damaged(error.message);
+  if (!runner_trouble_.empty()) start_after_ = context_.now() + timing::kLease / 2;
+  runner_trouble_ = "the runner failed: " + error.message;
+  machine_.reset();
+  wake();
+}
+
+}  // namespace keel

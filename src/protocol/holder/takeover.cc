@@ -1,0 +1,106 @@
+#include "protocol/holder/takeover.h"
+
+namespace keel {
+
+Takeover::Takeover(Context& context, Replica& local, Group& group, Duration patience,
+                   std::function<void()> wake)
+    : context_(context),
+      local_(local),
+      group_(group),
+      patience_(patience),
+      wake_(std::move(wake)),
+      progress_at_(context.now()) {}
+
+Result<std::optional<Journal>> Takeover::advance() {
+  if (step_ == Step::fence) choose_log();
+  if (step_ == Step::fetch) fetch();
+  if (step_ > Step::fetch && !local_.whole()) return fail(Errc::corrupt, "this host's replica is damaged");
+  if (step_ == Step::settle) settle();
+  if (step_ == Step::load && loaded_) {
+    if (!*loaded_) return pass_on(*loaded_);
+    enter(Step::wait);
+  }
+  if (step_ == Step::wait && context_.now() >= group_.earlier_leases_end()) return std::move(**loaded_);
+  if (stalled()) return fail(Errc::unavailable, "no progress in {}", describe());
+  return std::nullopt;
+}
+
+// Every committed checkpoint is on a majority, so the freshest log of any majority has them all.
+bool Takeover::covers_majority(const Freshness& freshness) const {
+  const std::vector<Member>& members = group_.record().members;
+  const size_t covered = std::ranges::count_if(members, [&](const Member& member) {
+    const Follower* follower = group_.follower(member);
+    return follower != nullptr && follower->promise->freshness <= freshness;
+  });
+  return freshness.whole && 2 * covered > members.size();
+}
+
+void Takeover::choose_log() {
+  const Follower& own = group_.followers().at(context_.self());
+  if (!own.promise) return;
+  if (local_.whole() && covers_majority(own.promise->freshness)) {
+    local_.note(EventKind::fenced, group_.generation());
+    group_.adopt();
+    return enter(Step::settle);
+  }
+  for (const Member& member : group_.record().members) {
+    const Follower* follower = group_.follower(member);
+    if (follower == nullptr || follower == &own || !covers_majority(follower->promise->freshness)) continue;
+    source_ = member.host;
+    local_.note(EventKind::fenced, group_.generation());
+    local_.note(EventKind::fetching, group_.generation(), fmt::format("from {}", source_));
+    return enter(Step::fetch);
+  }
+}
+
+void Takeover::fetch() {
+  if (local_.whole() && local_.meta().stamp == group_.generation()) {
+    group_.adopt();
+    return enter(Step::settle);
+  }
+  const auto source = group_.followers().find(source_);
+  if (source == group_.followers().end() || !source->second.promise ||
+      context_.now() - fetched_at_ < timing::kRetry) {
+    return;
+  }
+  fetched_at_ = context_.now();
+  context_.send(source_, Fetch{source->second.promise->route, local_.route(), local_.shape()});
+}
+
+void Takeover::settle() {
+  if (!group_.settled()) return;
+  group_.commit([](CheckpointNumber) {});
+  group_.tell_commit();
+  const Feeder& own = *group_.followers().at(context_.self()).feeder;
+  if (!own.vote() || local_.applied() < group_.log().last().number) return;
+  local_.note(EventKind::settled, group_.generation(), fmt::format("at checkpoint {}", local_.applied()));
+  enter(Step::load);
+  context_.ports.store.read_state(local_.meta().vm, life_.guard([this](const Result<Bytes>& image) {
+    if (!image) local_.mark_damaged(image.error().message);
+    loaded_ = image.and_then(Journal::load);
+    std::function{wake_}();  // A copy, because waking may destroy this.
+  }));
+}
+
+void Takeover::enter(Step step) {
+  step_ = step;
+  progress_at_ = context_.now();
+}
+
+bool Takeover::stalled() {
+  uint64_t progress = local_.work_done();
+  for (const auto& [host, follower] : group_.followers()) {
+    if (follower.feeder) progress += follower.feeder->progress();
+  }
+  if (std::exchange(progress_, progress) != progress) progress_at_ = context_.now();
+  return context_.now() - progress_at_ > patience_ + (step_ == Step::wait ? timing::kLease : Duration{});
+}
+
+std::string_view Takeover::describe() const {
+  constexpr std::array kSteps{"fencing a majority of replicas", "fetching the freshest log",
+                              "bringing a majority of replicas up to date", "reading the VM's state",
+                              "waiting for the earlier lease to run out"};
+  return kSteps.at(static_cast<size_t>(step_));
+}
+
+}  // namespace keel

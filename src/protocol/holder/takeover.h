@@ -1,0 +1,42 @@
+// The steps between a won claim and a running guest: fence, adopt, settle, wait and load.
+#pragma once
+
+#include "protocol/devices/journal.h"
+#include "protocol/holder/group.h"
+
+namespace keel {
+
+class Takeover {
+ public:
+  // `wake` is called when the disk has answered. A step that makes no progress for `patience` fails.
+  Takeover(Context& context, Replica& local, Group& group, Duration patience, std::function<void()> wake);
+
+  // Does what has become possible. Gives the VM's devices once the guest may run.
+  Result<std::optional<Journal>> advance();
+  std::string_view describe() const;
+
+ private:
+  enum class Step : uint8_t { fence, fetch, settle, load, wait };
+
+  void choose_log();
+  bool covers_majority(const Freshness& freshness) const;
+  void fetch();
+  void settle();
+  void enter(Step step);
+  bool stalled();
+
+  Context& context_;
+  Replica& local_;
+  Group& group_;
+  Duration patience_;
+  std::function<void()> wake_;
+  Step step_ = Step::fence;
+  uint64_t progress_ = 0;
+  Time progress_at_;
+  HostId source_;
+  Time fetched_at_ = kLongAgo;
+  std::optional<Result<Journal>> loaded_;
+  Lifetime life_;
+};
+
+}  // namespace keel

@@ -1,0 +1,92 @@
+#include "protocol/node/heartbeats.h"
+
+namespace keel {
+namespace {
+
+constexpr size_t kLivesRemembered = 3;
+constexpr Duration kPing = 300ms;
+constexpr Duration kPromptDisk = 250ms;
+
+}  // namespace
+
+Vm* Heartbeats::find(VmId id) const {
+  const auto found = vms_.find(id);
+  return found == vms_.end() ? nullptr : found->second.get();
+}
+
+void Heartbeats::tick() {
+  const Time now = context_.now();
+  if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return;
+  sent_at_ = now;
+  disk_prompt_ = true;
+  std::map<HostId, Heartbeat> heartbeats;
+  for (const auto& [id, vm] : vms_) {
+    if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
+    if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
+  }
+  for (auto& [host, heartbeat] : heartbeats) {
+    const Peer& peer = context_.peers[host];
+    heartbeat.sent_at = now;
+    heartbeat.mine = witness_.mark();
+    heartbeat.yours = peer.marks;
+    context_.send(host, std::move(heartbeat));
+    if (peer.probed_since && !peer.silent(now)) context_.send(host, DataProbe{});
+  }
+}
+
+void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
+  compare_marks(from, heartbeat.mine, heartbeat.yours);
+  if (heartbeat.check_outlet) check_outlet();
+  const bool voting = context_.trouble.empty();
+  HeartbeatAnswer answer{.sent_at = heartbeat.sent_at,
+                         .mine = witness_.mark(),
+                         .yours = context_.peers[from].marks,
+                         .able = voting && disk_prompt_ && !context_.leaving,
+                         .outlet_reachable = context_.now() - outlet_answered_ < 3 * kPing};
+  for (const Renewal& renewal : heartbeat.renewals) {
+    Vm* vm = find(renewal.vm);
+    if (voting && vm != nullptr && vm->replica().renew(from, renewal)) answer.granted.push_back(renewal);
+  }
+  context_.send(from, std::move(answer));
+}
+
+void Heartbeats::on(const HostId& from, const HeartbeatAnswer& answer) {
+  compare_marks(from, answer.mine, answer.yours);
+  // A later time can only be from this host's earlier life.
+  if (answer.sent_at > context_.now()) return;
+  if (Peer& peer = context_.peers[from]; answer.sent_at > peer.answered) {
+    peer.answered = answer.sent_at;
+    peer.boot = answer.mine.boot;
+    peer.able = answer.able;
+    peer.outlet_reachable = answer.outlet_reachable;
+  }
+  for (const Renewal& renewal : answer.granted) {
+    Vm* vm = find(renewal.vm);
+    if (vm != nullptr && vm->holder() != nullptr)
+      vm->holder()->group().on_granted(from, renewal, answer.sent_at);
+  }
+}
+
+void Heartbeats::compare_marks(const HostId& from, const DiskMark& theirs,
+                               const std::vector<DiskMark>& mine) {
+  std::vector<DiskMark>& marks = context_.peers[from].marks;
+  if (const auto life = std::ranges::find(marks, theirs.boot, &DiskMark::boot); life != marks.end()) {
+    life->position = std::max(life->position, theirs.position);
+  } else {
+    if (marks.size() == kLivesRemembered) marks.erase(marks.begin());
+    marks.push_back(theirs);
+  }
+  if (!witness_.exposed_by(from, mine)) return;
+  for (const auto& [id, vm] : vms_) vm->stop_holding();
+}
+
+void Heartbeats::check_outlet() {
+  if (context_.now() < next_ping_) return;
+  next_ping_ = Time::max();
+  context_.ports.outlet.ping(life_.guard([this](const Result<>& answered) {
+    next_ping_ = context_.now() + kPing;
+    if (answered) outlet_answered_ = context_.now();
+  }));
+}
+
+}  // namespace keel

@@ -1,0 +1,151 @@
+#include "protocol/node.h"
+
+#include <set>
+
+#include "protocol/limits.h"
+#include "protocol/node/parts.h"
+
+namespace keel {
+namespace {
+
+using GoalChange = std::function<Result<Goal>(const VmRecord&)>;
+
+constexpr int kGoalTries = 8;
+
+Result<> check_hosts(const std::vector<HostId>& hosts) {
+  if (hosts.size() == kReplicas && std::set(hosts.begin(), hosts.end()).size() == kReplicas) return {};
+  return fail(Errc::invalid, "a VM needs {} different hosts", kReplicas);
+}
+
+Result<Goal> checked(const Goal& goal) {
+  if (const auto valid = check_hosts(goal.hosts); !valid) return pass_on(valid);
+  if (goal.primary && std::ranges::count(goal.hosts, *goal.primary) == 0) {
+    return fail(Errc::invalid, "a VM can move only to a host that is to have a replica of it");
+  }
+  return goal;
+}
+
+void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& change, int tries,
+               const Callback<VmRecord>& done) {
+  if (seen.goal.deleted) {
+    directory.announce(seen, seen);
+    return done(fail(Errc::not_found, "there is no VM named {}", seen.name));
+  }
+  auto goal = change(seen).and_then(checked);
+  if (!goal) return done(pass_on(goal));
+  // Only a claim clears a move, and a holder has no need to claim.
+  if (goal->primary == seen.holder) goal->primary.reset();
+  if (*goal == seen.goal) {
+    directory.announce(seen, seen);
+    return done(seen);
+  }
+  if (tries == 0) return done(fail(Errc::busy, "the record of {} keeps changing; try again", seen.name));
+  VmRecord next = seen;
+  next.goal = *goal;
+  directory.swap(next, [&directory, seen, next, change, tries, done](const Result<VmRecord>& now) {
+    if (!now) return done(now);
+    if (now->id != next.id || now->goal != next.goal)
+      return swap_goal(directory, *now, change, tries - 1, done);
+    directory.announce(seen, *now);
+    done(now);
+  });
+}
+
+tl::unexpected<Error> not_here(const std::string& name) {
+  return fail(Errc::not_found, "this host is not the primary of {}", name);
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config, Ports ports, Recovered recovered)
+    : parts_(std::make_unique<Parts>(std::move(config), ports, std::move(recovered))) {}
+
+Node::~Node() = default;
+
+void Node::tick() { parts_->tick(); }
+
+void Node::receive(const HostId& from, Message message) { parts_->receive(from, std::move(message)); }
+
+void Node::disk_failed(const std::string& why) { parts_->witness.fail(why); }
+
+void Node::replica_damaged(VmId vm, const std::string& why) {
+  // Before its check the disk's position must not move; the scrub will find the damage again.
+  if (!parts_->context.trouble.empty()) return;
+  if (Vm* found = parts_->find(vm)) found->replica().mark_damaged(why);
+}
+
+void Node::submit(Submission submission, Callback<Answer> done) {
+  parts_->router.submit(std::move(submission), std::move(done));
+}
+
+void Node::read_record(const std::string& name, Callback<VmRecord> done) {
+  parts_->context.directory.read(name, [name, done = std::move(done)](const Result<VmRecord>& record) {
+    done(record && record->goal.deleted ? fail(Errc::not_found, "there is no VM named {}", name) : record);
+  });
+}
+
+void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRecord> done) {
+  Directory& directory = parts_->context.directory;
+  directory.read(
+      name, [&directory, change = std::move(change), done = std::move(done)](const Result<VmRecord>& seen) {
+        seen ? swap_goal(directory, *seen, change, kGoalTries, done) : done(seen);
+      });
+}
+
+void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
+                  Surveys::Done done) {
+  parts_->surveys.start(hosts, only_vm, wait, std::move(done));
+}
+
+const VmRecord* Node::known_record(const std::string& name) const {
+  return parts_->context.directory.find(name);
+}
+
+HostReport Node::report(const std::string& only_vm) const { return parts_->report(only_vm); }
+
+void Node::create(NewVm vm, Callback<VmRecord> done) {
+  Context& context = parts_->context;
+  if (!limits::valid_name(vm.name)) return done(fail(Errc::invalid, "a VM's name is {}", limits::kNameRule));
+  if (const auto valid = checked({vm.hosts, context.self()}); !valid) return done(pass_on(valid));
+  if (!valid_changes(vm.image.view(), vm.sizes, Author::guest)) {
+    return done(fail(Errc::invalid, "the program does not fit the VM"));
+  }
+  const std::string name = vm.name;
+  context.directory.read(
+      name, [this, &context, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
+        if (!old && old.error().code != Errc::not_found) return done(old);
+        if (old && !old->goal.deleted)
+          return done(fail(Errc::conflict, "a VM named {} already exists", vm.name));
+        if (!context.trouble.empty())
+          return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
+        const VmRecord record{.name = vm.name,
+                              .id = {context.ports.clock.random()},
+                              .sizes = vm.sizes,
+                              .generation = {old ? old->generation.value + 1 : 1},
+                              .holder = context.self(),
+                              .holder_boot = context.boot,
+                              .goal = {vm.hosts},
+                              .fingerprint = vm.fingerprint,
+                              .revision = old ? old->revision : 0};
+        parts_->add_vm(record).create(record, vm.image, done);
+      });
+}
+
+void Node::leave() { parts_->context.leaving = true; }
+
+void Node::read_console(const std::string& name, Callback<std::string> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr ? primary->read_console(std::move(done)) : done(not_here(name));
+}
+
+void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr ? primary->forget_client(client, std::move(done)) : done(not_here(name));
+}
+
+void Node::restart(const std::string& name, Bytes image, Callback<> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr ? primary->restart(std::move(image), std::move(done)) : done(not_here(name));
+}
+
+}  // namespace keel

@@ -1,0 +1,138 @@
+#include "protocol/node/parts.h"
+
+#include "base/overloaded.h"
+
+namespace keel {
+namespace {
+
+template <class T, class... Types>
+concept OneOf = (std::is_same_v<T, Types> || ...);
+
+}  // namespace
+
+Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
+    : context(std::move(config), ports),
+      witness(context, recovered.identity, recovered.damage),
+      router(context, [this](const std::string& name) { return primary(name); }),
+      surveys(context),
+      heartbeats(context, vms, witness),
+      ticked_at_(context.now()) {
+  context.directory.on_change = [this](const std::string& name) { on_record(name); };
+  for (RecoveredReplica& replica : recovered.replicas) add_vm(std::move(replica));
+}
+
+Vm* Node::Parts::find(VmId id) const {
+  const auto found = vms.find(id);
+  return found == vms.end() ? nullptr : found->second.get();
+}
+
+Primary* Node::Parts::primary(const std::string& name) const {
+  for (auto [vm, end] = by_name.equal_range(name); vm != end; ++vm) {
+    if (Holder* holder = vm->second->holder()) return holder->primary();
+  }
+  return nullptr;
+}
+
+void Node::Parts::tick() {
+  excuse_stall(context.now());
+  ticked_at_ = context.now();
+  heartbeats.tick();
+  witness.tick();
+  for (const auto& [id, vm] : vms) vm->tick();
+  remove_unwanted();
+  router.tick();
+  surveys.tick();
+}
+
+// Silence while this host was itself stalled is no evidence against another.
+void Node::Parts::excuse_stall(Time now) {
+  const Duration stall = now - ticked_at_;
+  if (stall < timing::kStall) return;
+  ticked_at_ = now;
+  context.note(EventKind::host_stalled, fmt::format("for {:.0f} ms", to_ms(stall)));
+  for (auto& [host, peer] : context.peers) {
+    peer.heard_at = std::min(peer.heard_at + stall, now);
+    if (peer.probed_since) *peer.probed_since += stall;
+  }
+  for (const auto& [id, vm] : vms) vm->excuse(stall);
+}
+
+void Node::Parts::remove_unwanted() {
+  std::erase_if(vms, [&](const auto& entry) {
+    Vm& vm = *entry.second;
+    if (!vm.removable()) return false;
+    vm.replica().note(EventKind::replica_removed, vm.replica().meta().promised);
+    context.ports.store.remove(entry.first, [] {});
+    std::erase_if(by_name, [&](const auto& named) { return named.second == &vm; });
+    return true;
+  });
+}
+
+void Node::Parts::on_record(const std::string& name) {
+  for (auto [vm, end] = by_name.equal_range(name); vm != end; ++vm) vm->second->on_record();
+  router.reroute(name);
+}
+
+void Node::Parts::on_fence(const HostId& from, const Fence& fence) {
+  context.directory.learn(fence.record);
+  Vm* vm = find(fence.record.id);
+  if (vm == nullptr) {
+    const VmRecord& known = *context.directory.find(fence.record.name);
+    const bool wanted = known.id == fence.record.id && !known.goal.deleted && known.involves(context.self());
+    if (!wanted || !context.trouble.empty()) return;
+    vm = &add_vm(fence.record);
+  }
+  vm->on(from, fence);
+}
+
+void Node::Parts::receive(const HostId& from, Message message) {
+  const Time now = context.now();
+  excuse_stall(now);
+  context.peers[from].heard_at = now;
+  const auto with_vm = [&](VmId id, const auto& use) {
+    if (Vm* vm = find(id)) use(*vm);
+  };
+  std::visit(Overloaded{
+                 [&](OneOf<Heartbeat, HeartbeatAnswer> auto& m) { heartbeats.on(from, m); },
+                 [&](DataProbe&) { context.send(from, DataEcho{}); },
+                 [&](DataEcho&) { context.peers[from].probed_since.reset(); },
+                 [&](OneOf<Ask, AskAnswer> auto& m) { with_vm(m.vm, [&](Vm& vm) { vm.on(from, m); }); },
+                 [&](Fence& m) { on_fence(from, m); },
+                 [&](OneOf<Promise, Refusal, Fetch> auto& m) {
+                   with_vm(m.route.vm, [&](Vm& vm) { vm.on(from, m); });
+                 },
+                 [&](Handover& m) {
+                   context.directory.learn(m.record);
+                   with_vm(m.record.id, [&](Vm& vm) { vm.on(from, m); });
+                 },
+                 [&](OneOf<Append, CopyBegin, CopyCompare, CopyPages, CopyEnd> auto& m) {
+                   with_vm(m.route.vm, [&](Vm& vm) { vm.to_replica(from, m); });
+                 },
+                 [&](OneOf<Appended, Rejected, CopySums, CopyDone> auto& m) {
+                   with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
+                 },
+                 [&](Where& m) {
+                   if (const VmRecord* record = context.directory.find(m.name))
+                     context.send(from, Announce{*record});
+                 },
+                 [&](Announce& m) { context.directory.learn(m.record); },
+                 [&](OneOf<Submit, Submitted> auto& m) { router.on(from, std::move(m)); },
+                 [&](Survey& m) {
+                   context.send(from, Surveyed{m.call, report(m.only_vm)});
+                 },
+                 [&](Surveyed& m) { surveys.on(from, std::move(m)); },
+             },
+             message);
+}
+
+HostReport Node::Parts::report(const std::string& only_vm) const {
+  HostReport report{context.trouble, context.leaving, context.ports.store.free_bytes()};
+  auto [vm, end] = only_vm.empty() ? std::pair(by_name.begin(), by_name.end()) : by_name.equal_range(only_vm);
+  for (; vm != end; ++vm) {
+    report.replicas.push_back(vm->second->replica_status());
+    if (Holder* holder = vm->second->holder()) report.vms.push_back(holder->status());
+  }
+  return report;
+}
+
+}  // namespace keel

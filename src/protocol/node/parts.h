@@ -1,0 +1,47 @@
+// The inside of a Node.
+#pragma once
+
+#include "protocol/node.h"
+#include "protocol/node/heartbeats.h"
+#include "protocol/node/router.h"
+#include "protocol/node/surveys.h"
+
+namespace keel {
+
+class Node::Parts {
+ public:
+  Parts(NodeConfig config, Ports ports, Recovered recovered);
+
+  void tick();
+  void receive(const HostId& from, Message message);
+  HostReport report(const std::string& only_vm) const;
+
+  template <class Origin>
+  Vm& add_vm(Origin&& origin) {
+    auto vm = std::make_unique<Vm>(context, std::forward<Origin>(origin),
+                                   [this](const std::string& name) { router.reroute(name); });
+    const ReplicaMeta& meta = vm->replica().meta();
+    by_name.emplace(meta.name, vm.get());
+    return *vms.emplace(meta.vm, std::move(vm)).first->second;
+  }
+  Vm* find(VmId id) const;
+  Primary* primary(const std::string& name) const;
+
+  Context context;
+  DiskWitness witness;
+  Router router;
+  Surveys surveys;
+  Vms vms;
+  std::multimap<std::string, Vm*> by_name;  // A deleted VM's replica may linger beside its namesake's.
+  Heartbeats heartbeats;
+
+ private:
+  void on_record(const std::string& name);
+  void on_fence(const HostId& from, const Fence& fence);
+  void excuse_stall(Time now);
+  void remove_unwanted();
+
+  Time ticked_at_;
+};
+
+}  // namespace keel

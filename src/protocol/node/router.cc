@@ -1,0 +1,174 @@
+#include "protocol/node/router.h"
+
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+constexpr size_t kMaxCallsPerVm = 2 * limits::kOpenRequests;
+constexpr size_t kMaxBytes = 256 * MiB;
+constexpr size_t kCallOverhead = 1 * KiB;
+constexpr Duration kResend = 500ms;
+// The VM's own hosts usually know first; the lease store is for when all that this host knew of have gone.
+constexpr Duration kAskStore = 2s;
+
+Result<> check(const Submission& submission) {
+  if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
+  if (!limits::valid_name(submission.client))
+    return fail(Errc::invalid, "a client's name is {}", limits::kNameRule);
+  if (submission.body.size() > limits::kRequest) {
+    return fail(Errc::too_large, "a request has at most {} bytes", limits::kRequest);
+  }
+  return {};
+}
+
+}  // namespace
+
+// Calls start at a random number, so that an answer to this host's earlier life matches none.
+Router::Router(Context& context, FindPrimary local_primary)
+    : context_(context),
+      local_primary_(std::move(local_primary)),
+      last_call_(context.ports.clock.random() / 2) {}
+
+void Router::submit(Submission submission, Callback<Answer> done) {
+  add({std::move(submission), std::move(done)});
+}
+
+void Router::on(const HostId& from, Submit submit) {
+  if (origins_.contains({from, submit.call})) return;
+  const auto answer = [this, from, call = submit.call](Result<Answer> result) {
+    Submitted submitted{call};
+    if (result) {
+      submitted.answer = std::move(result->reply);
+    } else {
+      submitted.answer = std::move(result.error());
+    }
+    context_.send(from, std::move(submitted));
+  };
+  add({std::move(submit.submission), answer, Origin{from, submit.call}});
+}
+
+void Router::on(const HostId& from, Submitted submitted) {
+  if (auto* reply = std::get_if<std::string>(&submitted.answer)) {
+    finish(submitted.call, Answer{std::move(*reply), from});
+  } else {
+    finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
+  }
+}
+
+void Router::add(Call call) {
+  if (const auto valid = check(call.submission); !valid) return call.done(pass_on(valid));
+  Waiting& waiting = waiting_[call.submission.vm];
+  if (waiting.calls.size() >= kMaxCallsPerVm || bytes_ >= kMaxBytes) {
+    return call.done(fail(Errc::busy, "too many requests are waiting on this host"));
+  }
+  const uint64_t id = ++last_call_;
+  call.began = context_.now();
+  bytes_ += call.submission.body.size() + kCallOverhead;
+  if (call.origin) origins_.insert(*call.origin);
+  waiting.calls.insert(id);
+  calls_.emplace(id, std::move(call));
+  route(id);
+}
+
+void Router::route(uint64_t id) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  Call& call = found->second;
+  const std::string& name = call.submission.vm;
+  if (Primary* primary = local_primary_(name)) {
+    if (std::exchange(call.sent_to, primary->generation()) == primary->generation()) return;
+    return primary->submit(call.submission, [this, id](Result<std::string> reply) {
+      finish(id, std::move(reply).map([&](std::string&& text) {
+        return Answer{std::move(text), context_.self()};
+      }));
+    });
+  }
+  const VmRecord* record = context_.directory.find(name);
+  if (record == nullptr || record->goal.deleted) return look_for(name, waiting_[name]);
+  if (record->holder == context_.self()) return;  // Its takeover or hand-over is under way.
+  if (call.origin) {
+    context_.send(call.origin->first, Announce{*record});
+    remove(id);
+  } else if (call.sent_to != record->generation || context_.now() - call.sent_at >= kResend) {
+    call.sent_to = record->generation;
+    call.sent_at = context_.now();
+    context_.send(record->holder, Submit{id, call.submission});
+  }
+}
+
+std::vector<uint64_t> Router::calls_for(const std::string& name) const {
+  const auto found = waiting_.find(name);
+  if (found == waiting_.end()) return {};
+  return {found->second.calls.begin(), found->second.calls.end()};
+}
+
+void Router::reroute(const std::string& name) {
+  for (const uint64_t id : calls_for(name)) route(id);
+}
+
+void Router::tick() {
+  const Time now = context_.now();
+  while (!calls_.empty() && now - calls_.begin()->second.began > timing::kSubmit) {
+    const auto& [id, call] = *calls_.begin();
+    finish(id,
+           fail(call.sent_to ? Errc::unknown : Errc::unavailable,
+                "no reply from VM {} in time; sending the same number again is safe", call.submission.vm));
+  }
+  const bool sweep = now - swept_at_ >= timing::kRetry;
+  if (sweep) swept_at_ = now;
+  std::erase_if(waiting_, [](const auto& waiting) { return waiting.second.calls.empty(); });
+  for (auto& [name, waiting] : waiting_) {
+    if (waiting.calls.empty() || now - calls_.at(*waiting.calls.begin()).began < timing::kRetry ||
+        local_primary_(name) != nullptr) {
+      continue;
+    }
+    look_for(name, waiting);
+    if (sweep) reroute(name);
+  }
+}
+
+void Router::look_for(const std::string& name, Waiting& waiting) {
+  const Time now = context_.now();
+  const VmRecord* record = context_.directory.find(name);
+  const bool known = record != nullptr && !record->goal.deleted;
+  if (known && now - waiting.asked_at >= timing::kRetry / 2) {
+    waiting.asked_at = now;
+    for (const HostId& host : record->hosts()) context_.send(host, Where{name});
+  }
+  if (now < waiting.next_read || (known && now - calls_.at(*waiting.calls.begin()).began < kAskStore)) return;
+  waiting.next_read = now + kAskStore;
+  context_.directory.read(name,
+                          life_.guard([this, name, last_call = last_call_](const Result<VmRecord>& read) {
+                            on_read(name, last_call, read);
+                          }));
+}
+
+void Router::on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record) {
+  if (record ? record->goal.deleted : record.error().code == Errc::not_found) {
+    // A call made after the read may be for a VM created since.
+    waiting_[name].next_read = kLongAgo;
+    for (const uint64_t id : calls_for(name)) {
+      id <= last_call ? finish(id, fail(Errc::not_found, "there is no VM named {}", name)) : route(id);
+    }
+  } else if (!record && context_.directory.find(name) == nullptr) {
+    // Running VMs stay reachable while the lease store is down.
+    for (const HostId& host : context_.ports.network.hosts()) context_.send(host, Where{name});
+  }
+}
+
+std::optional<Router::Call> Router::remove(uint64_t id) {
+  auto node = calls_.extract(id);
+  if (!node) return std::nullopt;
+  Call& call = node.mapped();
+  waiting_[call.submission.vm].calls.erase(id);
+  bytes_ -= call.submission.body.size() + kCallOverhead;
+  if (call.origin) origins_.erase(*call.origin);
+  return std::move(call);
+}
+
+void Router::finish(uint64_t id, Result<Answer> answer) {
+  if (const auto call = remove(id)) call->done(std::move(answer));
+}
+
+}  // namespace keel

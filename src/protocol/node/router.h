@@ -1,0 +1,61 @@
+// Takes a client's request to the VM's primary, wherever that is or comes to be. The inbox makes repeats
+// harmless, so the router simply sends again whenever the primary may have changed.
+#pragma once
+
+#include <set>
+
+#include "protocol/holder/primary.h"
+#include "protocol/node.h"
+
+namespace keel {
+
+class Router {
+ public:
+  using FindPrimary = std::function<Primary*(const std::string& name)>;
+
+  Router(Context& context, FindPrimary local_primary);
+
+  void submit(Submission submission, Callback<Answer> done);
+  void tick();
+  // The VM's record has changed, or its Primary on this host has come or gone.
+  void reroute(const std::string& name);
+  void on(const HostId& from, Submit submit);
+  void on(const HostId& from, Submitted submitted);
+
+ private:
+  using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
+
+  struct Call {
+    Submission submission;
+    Callback<Answer> done;
+    std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
+    Time began;
+    Generation sent_to;
+    Time sent_at = kLongAgo;
+  };
+  struct Waiting {
+    std::set<uint64_t> calls;
+    Time asked_at = kLongAgo;
+    Time next_read = kLongAgo;
+  };
+
+  void add(Call call);
+  void route(uint64_t id);
+  void look_for(const std::string& name, Waiting& waiting);
+  void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);
+  std::vector<uint64_t> calls_for(const std::string& name) const;
+  std::optional<Call> remove(uint64_t id);
+  void finish(uint64_t id, Result<Answer> answer);
+
+  Context& context_;
+  FindPrimary local_primary_;
+  uint64_t last_call_;
+  std::map<uint64_t, Call> calls_;
+  std::map<std::string, Waiting> waiting_;
+  std::set<Origin> origins_;
+  size_t bytes_ = 0;
+  Time swept_at_ = kLongAgo;
+  Lifetime life_;
+};
+
+}  // namespace keel

@@ -1,0 +1,147 @@
+// A VM's part in messages and ticks, and the end of its replica.
+#include "protocol/node/vm.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kReadAgain = 1s;
+// By then a majority would have agreed, so the members may not be those that this host knows of.
+constexpr Duration kDoubtRecord = 300ms;
+
+}  // namespace
+
+Vm::Source::Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch)
+    : claimant(fetch.claimant),
+      feed{context, replica, replica.log(), replica.log().last().number, replica.committed(), 0, true},
+      feeder(feed, to, fetch.claimant, fetch.log) {}
+
+const VmRecord* Vm::record() const {
+  const VmRecord* known = context_.directory.find(replica_.meta().name);
+  return known != nullptr && known->id == replica_.meta().vm ? known : nullptr;
+}
+
+// A record older than the promise proves nothing.
+bool Vm::unwanted() const {
+  const VmRecord* known = context_.directory.find(replica_.meta().name);
+  return known != nullptr && known->generation >= replica_.meta().promised &&
+         (known != record() || known->goal.deleted || !known->involves(context_.self()));
+}
+
+void Vm::tick() {
+  if (source_ && (context_.now() - source_->asked_at > timing::kLease || !replica_.whole())) source_.reset();
+  if (source_) {
+    source_->feeder.tick();
+  } else if (!watchdog_.holder_silent()) {
+    replica_.forget_old();
+  }
+  if (offer_) tend_offer();
+  if (holder_) {
+    holder_->tick();
+  } else if (context_.trouble.empty()) {
+    watch();
+  }
+}
+
+void Vm::watch() {
+  const VmRecord* known = record();
+  if (known == nullptr || unwanted()) return refresh_record();
+  watchdog_.tick(*known);
+  if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, "failover");
+  if (!watchdog_.has_majority() && watchdog_.suspected_for() > kDoubtRecord) refresh_record();
+}
+
+// Only a read of the lease store itself may delete a replica: an announcement can be of any age.
+void Vm::refresh_record() {
+  if (swapping_ || context_.now() < next_read_) return;
+  next_read_ = Time::max();
+  context_.directory.read(replica_.meta().name, life_.guard([this](const Result<VmRecord>& read) {
+    const bool answered = read || read.error().code == Errc::not_found;
+    next_read_ = context_.now() + (answered ? kReadAgain : timing::kRetry);
+    store_trouble_ = read ? "" : read.error().message;
+    // A program that was stored for a record that never was.
+    const bool unpublished =
+        answered && record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
+    removable_ = !holder_ && !swapping_ && ((read && unwanted()) || unpublished);
+  }));
+}
+
+void Vm::on_record() {
+  const VmRecord* known = record();
+  if (!unwanted()) removable_ = false;
+  if (known != nullptr && seen_ < known->generation) {
+    // Someone has claimed. It gets a lease's time to make itself heard.
+    if (seen_ && known->holder != context_.self()) watchdog_.hold_off(context_.now() + timing::kLease);
+    seen_ = known->generation;
+  }
+  if (!holder_) return;
+  if (unwanted()) return depose("it was deleted, or has moved away");
+  if (known == nullptr) return;
+  holder_->on_record(*known);
+  holder_->tick();
+}
+
+void Vm::on(const HostId& from, const Ask& ask) {
+  if (!context_.trouble.empty()) return;
+  // A holder goes on renewing at its own replica even when it has lost its majority.
+  const bool silent = holder_ ? holder_->primary() != nullptr && holder_->lease_lost_for() > timing::kLease
+                              : watchdog_.holder_silent();
+  const bool able = !context_.leaving && replica_.backlog(context_.now()) < timing::kSilence;
+  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), silent, able, replica_.freshness()});
+}
+
+void Vm::on(const HostId& from, const AskAnswer& answer) {
+  watchdog_.on(from, answer);
+  const VmRecord* known = record();
+  if (known != nullptr && !holder_ && !swapping_ && watchdog_.should_claim(*known))
+    claim(*known, released_, "failover");
+}
+
+void Vm::on(const HostId& from, const Fence& fence) {
+  const Generation generation = fence.record.generation;
+  // The guest stops for good before its own replica follows another holder.
+  if (holder_ && generation > holder_->group().generation()) depose(fmt::format("fenced by {}", from));
+  if (generation > replica_.meta().promised) {
+    source_.reset();
+    offer_.reset();
+  }
+  if (context_.trouble.empty()) replica_.on(from, fence);
+}
+
+void Vm::on(const HostId& from, const Promise& promise) {
+  if (!holder_) return;
+  holder_->group().on(from, promise);
+  holder_->advance();
+}
+
+void Vm::on(const HostId& from, const Refusal& refusal) {
+  if (!holder_ || refusal.promised <= holder_->group().generation()) return;
+  depose(fmt::format("{} has promised generation {}", from, refusal.promised));
+  watchdog_.hold_off(context_.now() + timing::kLease / 2);
+  refresh_record();
+}
+
+void Vm::on(const HostId& from, const Fetch& fetch) {
+  if (!context_.trouble.empty() || !replica_.admit(from, fetch.route)) return;
+  // Once the holder has written here, this is no longer the log that the promise described.
+  if (!replica_.whole() || replica_.has_accepted() || replica_.meta().stamp == fetch.route.generation) return;
+  if (!source_ || source_->claimant != fetch.claimant)
+    source_ = std::make_unique<Source>(context_, replica_, from, fetch);
+  source_->asked_at = context_.now();
+}
+
+ReplicaStatus Vm::replica_status() const {
+  ReplicaStatus status = replica_.status();
+  if (holder_ || !watchdog_.holder_silent()) return status;
+  if (!context_.trouble.empty()) {
+    status.waiting = context_.trouble;
+  } else if (!store_trouble_.empty() && (watchdog_.has_majority() || record() == nullptr)) {
+    status.waiting = store_trouble_;
+  } else if (watchdog_.has_majority()) {
+    status.waiting = "its holder is silent, and a backup is claiming it";
+  } else {
+    status.waiting = "its holder is silent, and no majority of its replicas answers and agrees";
+  }
+  return status;
+}
+
+}  // namespace keel

@@ -1,0 +1,109 @@
+// All that one host does for one VM: it always has a replica, sometimes claims, and sometimes holds.
+#pragma once
+
+#include "protocol/holder/holder.h"
+#include "protocol/node/watchdog.h"
+
+namespace keel {
+
+class Vm {
+ public:
+  // `origin` is what Replica's constructors take. `on_primary` is called when a Primary comes or goes.
+  template <class Origin>
+  Vm(Context& context, Origin&& origin, std::function<void(const std::string& name)> on_primary)
+      : context_(context),
+        replica_(context, std::forward<Origin>(origin)),
+        watchdog_(context, replica_),
+        on_primary_(std::move(on_primary)) {}
+
+  // Stores the program, and only then the record, so that a record never lacks its VM.
+  void create(VmRecord record, Bytes image, Callback<VmRecord> done);
+
+  void tick();
+  void on_record();  // The directory has a newer one under this VM's name.
+  void excuse(Duration stall) { watchdog_.excuse(stall); }
+  void stop_holding();
+
+  void on(const HostId& from, const Ask& ask);
+  void on(const HostId& from, const AskAnswer& answer);
+  void on(const HostId& from, const Fence& fence);
+  void on(const HostId& from, const Promise& promise);
+  void on(const HostId& from, const Refusal& refusal);
+  void on(const HostId& from, const Fetch& fetch);
+  void on(const HostId& from, const Handover& handover);
+
+  // Requests to the replica.
+  template <class Request>
+  void to_replica(const HostId& from, const Request& request) {
+    if (!context_.trouble.empty()) return;
+    // Its holder has adopted a log, so this one's part as the source is over.
+    if (source_ && request.route == replica_.route()) source_.reset();
+    replica_.on(from, request);
+    if (holder_ && from != context_.self()) holder_->advance();
+  }
+
+  // Answers from a replica that this host is feeding.
+  template <class Answer>
+  void to_feeder(const HostId& from, const Answer& answer) {
+    if (source_ && source_->claimant == answer.route) return source_->feeder.on(answer);
+    Feeder* feeder = holder_ ? holder_->group().feeder_for(from, answer.route) : nullptr;
+    if (feeder == nullptr) return;
+    feeder->on(answer);
+    holder_->advance();
+  }
+
+  Replica& replica() { return replica_; }
+  Holder* holder() { return holder_.get(); }
+  // The lease store has confirmed that the replica is no longer wanted.
+  bool removable() const { return removable_; }
+  ReplicaStatus replica_status() const;
+
+ private:
+  // This replica has the freshest log, and is feeding it to a claimant.
+  struct Source {
+    Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch);
+
+    Route claimant;
+    Time asked_at;
+    Feed feed;
+    Feeder feeder;
+  };
+  // This host has given the VM up, and waits for its heir's fence.
+  struct Offer {
+    HostId heir;
+    VmRecord record;
+    Time made_at;
+    Time sent_at = kLongAgo;
+  };
+
+  const VmRecord* record() const;
+  bool unwanted() const;
+  void refresh_record();
+  void watch();
+  void tend_offer();
+  void publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done);
+  void claim(const VmRecord& seen, Generation released, const char* why);
+  void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
+                  Generation released, const char* why);
+  void hold(const VmRecord& record, Generation released, const char* why);
+  void on_ended(std::optional<HostId> heir);
+  void depose(const std::string& why);
+
+  Context& context_;
+  Replica replica_;
+  Watchdog watchdog_;
+  std::function<void(const std::string&)> on_primary_;
+  std::unique_ptr<Source> source_;
+  std::unique_ptr<Holder> holder_;
+  std::optional<Offer> offer_;
+  Generation released_;  // The last that this host held.
+  Generation seen_;      // The latest that the record has shown.
+  Duration patience_ = timing::kTakeoverStep;
+  bool swapping_ = false;  // A claim, or the first record, is on its way to the lease store.
+  std::string store_trouble_;
+  Time next_read_ = kLongAgo;
+  bool removable_ = false;
+  Lifetime life_;
+};
+
+}  // namespace keel

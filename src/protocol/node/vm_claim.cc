@@ -1,0 +1,128 @@
+// How a host comes to hold a VM, and how it ceases to.
+#include "protocol/node/vm.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kCreatePatience = 10s;
+constexpr Duration kHeirPatience = 400ms;
+constexpr Duration kMostPatience = 16s;
+
+}  // namespace
+
+void Vm::create(VmRecord record, Bytes image, Callback<VmRecord> done) {
+  swapping_ = true;
+  record.members = {{context_.self(), replica_.id()}};
+  replica_.seed(record.generation, std::move(image), [this, record, done = std::move(done)] {
+    publish(record, context_.now() + kCreatePatience, done);
+  });
+}
+
+void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done) {
+  context_.directory.swap(record, life_.guard([this, record, give_up_at, done](const Result<VmRecord>& now) {
+    if (!now && context_.now() < give_up_at) return publish(record, give_up_at, done);
+    swapping_ = false;
+    if (!now) return done(now);
+    if (now->id != record.id) return done(fail(Errc::conflict, "a VM named {} already exists", record.name));
+    if (now->generation == record.generation && !unwanted()) hold(*now, {}, "create");
+    done(now);
+  }));
+}
+
+void Vm::claim(const VmRecord& seen, Generation released, const char* why) {
+  if (seen.goal.deleted || !context_.trouble.empty()) return;
+  VmRecord wanted = seen;
+  wanted.generation = {std::max(seen.generation, replica_.meta().promised).value + 1};
+  wanted.holder = context_.self();
+  wanted.holder_boot = context_.boot;
+  wanted.goal.primary.reset();
+  swapping_ = true;
+  context_.directory.swap(wanted,
+                          life_.guard([this, seen, wanted, released, why](const Result<VmRecord>& now) {
+                            swapping_ = false;
+                            on_claimed(seen, wanted, now, released, why);
+                          }));
+}
+
+void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
+                    Generation released, const char* why) {
+  store_trouble_ = now ? "" : now.error().message;
+  if (!now || now->id != wanted.id) return;
+  const bool mine = now->generation == wanted.generation && now->holder == context_.self() &&
+                    now->holder_boot == context_.boot;
+  if (mine && now->generation > replica_.meta().promised && now->generation > released_ && !unwanted()) {
+    return hold(*now, released, why);
+  }
+  // A change of goal alone takes nothing from the reason to claim.
+  if (now->generation == seen.generation && now->members == seen.members && now->involves(context_.self())) {
+    return claim(*now, released, why);
+  }
+  replica_.note(EventKind::claim_lost, wanted.generation, fmt::format("to {}", now->holder));
+  watchdog_.hold_off(context_.now() + Duration(context_.ports.clock.random() % timing::kRetry.count()));
+}
+
+void Vm::hold(const VmRecord& record, Generation released, const char* why) {
+  if (holder_ || !context_.trouble.empty()) return;
+  replica_.note(EventKind::claimed, record.generation, why);
+  offer_.reset();
+  const auto resumed = [this] {
+    patience_ = timing::kTakeoverStep;
+    on_primary_(replica_.meta().name);
+  };
+  holder_ = std::make_unique<Holder>(
+      context_, replica_, record, released, patience_,
+      Holder::Hooks{resumed, [this](std::optional<HostId> heir) { on_ended(std::move(heir)); }});
+  // The directory may have heard of a later change while the claim's answer was on its way.
+  if (const VmRecord* known = this->record()) holder_->on_record(*known);
+}
+
+void Vm::stop_holding() {
+  if (!holder_) return;
+  released_ = holder_->group().generation();
+  holder_.reset();
+  replica_.release(released_);
+  on_primary_(replica_.meta().name);
+}
+
+void Vm::depose(const std::string& why) {
+  replica_.note(EventKind::deposed, holder_->group().generation(), why);
+  stop_holding();
+}
+
+void Vm::on_ended(std::optional<HostId> heir) {
+  const VmRecord held = holder_->group().record();
+  stop_holding();
+  if (!heir) {
+    // If every disk is slower than the patience, only more patience ends the round of takeovers.
+    patience_ = std::min(2 * patience_, kMostPatience);
+    return;
+  }
+  offer_ = {*heir, held, context_.now()};
+  tend_offer();
+}
+
+void Vm::tend_offer() {
+  const Time now = context_.now();
+  const VmRecord* known = record();
+  if (known == nullptr || now - offer_->made_at > timing::kLease) return offer_.reset();
+  // The heir may be dead. Taking the VM back is quicker than a failover, and the lease store picks one
+  // winner.
+  const bool take_back =
+      now - offer_->made_at > kHeirPatience && known->generation == offer_->record.generation;
+  if (offer_->heir == context_.self() || take_back) {
+    if (!swapping_) claim(*known, released_, "handover");
+  } else if (now - offer_->sent_at >= timing::kRetry) {
+    offer_->sent_at = now;
+    context_.send(offer_->heir, Handover{offer_->record});
+  }
+}
+
+void Vm::on(const HostId& /*from*/, const Handover& handover) {
+  const VmRecord* known = record();
+  if (known == nullptr || holder_ || swapping_ || unwanted() ||
+      known->generation != handover.record.generation)
+    return;
+  claim(*known, handover.record.generation, "handover");
+}
+
+}  // namespace keel

@@ -1,0 +1,37 @@
+// The first step of a failover: decides when this host should claim a VM whose holder has gone silent.
+#pragma once
+
+#include "protocol/replica/replica.h"
+
+namespace keel {
+
+class Watchdog {
+ public:
+  Watchdog(Context& context, const Replica& local) : context_(context), local_(local) {}
+
+  bool holder_silent() const { return context_.now() >= std::max(local_.granted_until(), not_before_); }
+  // Gives another host, or this one after a stall, until then to be heard.
+  void hold_off(Time until) { not_before_ = std::max(not_before_, until); }
+  void excuse(Duration stall);
+
+  // Asks the members whether they too have lost the holder.
+  void tick(const VmRecord& record);
+  void on(const HostId& from, const AskAnswer& answer);
+  bool should_claim(const VmRecord& record);
+
+  Duration suspected_for() const { return since_ ? context_.now() - *since_ : Duration{}; }
+  bool has_majority() const { return majority_since_.has_value(); }
+
+ private:
+  const AskAnswer* agreeing(const Member& member) const;
+
+  Context& context_;
+  const Replica& local_;
+  Time not_before_ = kLongAgo;
+  std::optional<Time> since_;
+  Time asked_at_ = kLongAgo;
+  std::map<HostId, AskAnswer> answers_;
+  std::optional<Time> majority_since_;
+};
+
+}  // namespace keel

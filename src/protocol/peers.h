@@ -1,0 +1,32 @@
+// What this host knows of the health of others.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/messages.h"
+#include "protocol/timing.h"
+
+namespace keel {
+
+struct Peer {
+  bool silent(Time now) const { return now - heard_at > timing::kSilence; }
+  // A holder that cannot hear a replica, or get data to it, stops renewing its lease there. That is how a
+  // host that sends but cannot receive, or whose data path hangs, loses its VMs.
+  bool deserves_renewal(Time now) const {
+    return !silent(now) && !(probed_since && now - *probed_since > timing::kSilence);
+  }
+
+  Time heard_at = kLongAgo;
+  std::optional<Time> probed_since;  // Data sent to it has gone unanswered since then.
+  Time answered = kLongAgo;          // When the latest heartbeat that it answered was sent.
+  BootId boot;                       // This and the next two are from that answer.
+  bool able = false;
+  bool outlet_reachable = false;
+  std::vector<DiskMark> marks;  // The furthest that its disk got, in each of its last few lives.
+};
+
+using Peers = std::map<HostId, Peer>;
+
+}  // namespace keel

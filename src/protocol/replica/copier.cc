@@ -1,0 +1,203 @@
+#include "protocol/replica/copier.h"
+
+namespace keel {
+namespace {
+
+constexpr uint32_t kComparePages = 2048;
+constexpr size_t kComparesInFlight = 4;
+constexpr size_t kShipPages = 64;
+constexpr size_t kShipmentsInFlight = 8;
+constexpr Duration kFirstPatience = 1s;
+constexpr Duration kMostPatience = 4s;
+// A guest is slowed only for a copy that is moving.
+constexpr Duration kBrakeWhileMoving = 300ms;
+
+}  // namespace
+
+uint64_t digest_of(const std::vector<uint64_t>& sums) {
+  return hash64({reinterpret_cast<const char*>(sums.data()), sums.size() * sizeof(uint64_t)});
+}
+
+Copier::Copier(const Feed& feed, HostId to, Route route, Position replica_last)
+    : feed_(feed),
+      to_(std::move(to)),
+      route_(route),
+      replica_last_(replica_last),
+      patience_(kFirstPatience) {}
+
+void Copier::tick() {
+  Context& context = feed_.context;
+  const Time now = context.now();
+  if (finished()) return;
+  if (context.peers[to_].silent(now) || !feed_.local.whole()) {
+    stage_ = Stage::queued;
+    slot_.reset();
+    life_.renew();
+    return;
+  }
+  if (stage_ == Stage::queued) {
+    slot_ = context.copies.take_slot();
+    if (slot_ || feed_.urgent) begin_pass();
+  } else if (now - progress_at_ > patience_) {
+    // Something was lost. A new pass skips all that did arrive.
+    patience_ = std::min(2 * patience_, kMostPatience);
+    begin_pass();
+  } else {
+    pump();
+  }
+}
+
+void Copier::begin_pass() {
+  const Time now = feed_.context.now();
+  feed_.local.note(passes_ == 0 ? EventKind::copy_started : EventKind::copy_repeated, route_.generation,
+                   fmt::format("to {}", to_));
+  life_.renew();
+  stage_ = Stage::beginning;
+  ++passes_;
+  // The clock keeps passes rising even from one Copier to the next.
+  pass_ = std::max<uint64_t>(pass_ + 1, (now - kLongAgo).count());
+  start_ = feed_.log.position(feed_.local.applied());
+  log_bytes_at_start_ = feed_.log.bytes_pushed();
+  pass_bytes_ = space_ = page_ = reading_sums_ = 0;
+  covered_ = 0;
+  comparing_.clear();
+  waiting_.clear();
+  shipping_.clear();
+  progress_at_ = now;
+  feed_.context.send(to_, CopyBegin{route_, pass_, replica_last_});
+}
+
+void Copier::pump() {
+  if (stage_ != Stage::copying) return;
+  const Time now = feed_.context.now();
+  while (!waiting_.empty() && shipping_.size() < kShipmentsInFlight) {
+    if (!feed_.urgent && !feed_.context.copies.has_room(now)) {
+      if (shipping_.empty()) progress_at_ = now;
+      break;
+    }
+    ship(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+  while (reading_sums_ + comparing_.size() < kComparesInFlight && waiting_.size() < 2 * kShipmentsInFlight) {
+    const auto range = next_range();
+    if (!range) break;
+    compare(*range);
+  }
+  if (reading_sums_ == 0 && comparing_.empty() && waiting_.empty() && shipping_.empty()) end_pass();
+}
+
+std::optional<PageRange> Copier::next_range() {
+  for (; space_ < kSpaces.size(); ++space_, page_ = 0) {
+    const uint32_t left = feed_.local.meta().sizes.pages(kSpaces[space_]) - page_;
+    if (left == 0) continue;
+    const PageRange range{kSpaces[space_], page_, std::min(left, kComparePages)};
+    page_ += range.count;
+    return range;
+  }
+  return std::nullopt;
+}
+
+void Copier::compare(PageRange range) {
+  ++reading_sums_;
+  feed_.context.ports.store.read_sums(
+      route_.vm, range, life_.guard([this, range](std::vector<uint64_t> sums) {
+        --reading_sums_;
+        feed_.context.send(to_, CopyCompare{route_, pass_, range, digest_of(sums)});
+        comparing_.push_back({range, std::move(sums)});
+      }));
+}
+
+void Copier::on(const CopySums& theirs) {
+  const auto mine = std::ranges::find(comparing_, theirs.range, &Comparison::range);
+  if (stage_ != Stage::copying || theirs.pass != pass_ || mine == comparing_.end()) return;
+  if (!theirs.sums.empty() && theirs.sums.size() != mine->sums.size()) return;
+  const PageRange range = mine->range;
+  Shipment shipment{range.space};
+  for (uint32_t index = 0; index < range.count && !theirs.sums.empty(); ++index) {
+    if (theirs.sums[index] != mine->sums[index]) shipment.pages.push_back(range.first + index);
+    ++shipment.covers;
+    if (shipment.pages.size() == kShipPages) waiting_.push_back(std::exchange(shipment, {range.space}));
+  }
+  if (shipment.pages.empty()) {
+    covered_ += theirs.sums.empty() ? range.count : shipment.covers;
+  } else {
+    waiting_.push_back(std::move(shipment));
+  }
+  comparing_.erase(mine);
+  progressed();
+}
+
+void Copier::ship(Shipment shipment) {
+  const uint64_t step = ++last_step_;
+  shipping_[step] = shipment.covers;
+  feed_.context.copies.spend(shipment.pages.size() * kPageSize, feed_.context.now());
+  feed_.context.ports.store.read_pages(
+      route_.vm, shipment.space, std::move(shipment.pages), life_.guard([this, step](Result<Bytes> changes) {
+        if (!changes) return feed_.local.mark_damaged(changes.error().message);
+        pass_bytes_ += changes->size();
+        total_bytes_ += changes->size();
+        feed_.context.send(to_, CopyPages{route_, pass_, step, std::move(*changes)});
+      }));
+}
+
+void Copier::on(const CopyDone& done) {
+  if (done.pass != pass_) return;
+  if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
+    stage_ = Stage::copying;
+  } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {
+    stage_ = Stage::finished;
+    slot_.reset();
+    feed_.local.note(EventKind::copy_finished, route_.generation,
+                     fmt::format("to {}: {} bytes", to_, total_bytes_));
+  } else if (const auto step = shipping_.find(done.step); step != shipping_.end()) {
+    covered_ += step->second;
+    shipping_.erase(step);
+  } else {
+    return;
+  }
+  progressed();
+}
+
+void Copier::progressed() {
+  ++steps_done_;
+  progress_at_ = feed_.context.now();
+  pump();
+}
+
+void Copier::end_pass() {
+  if (feed_.log.contains(start_)) {
+    stage_ = Stage::ending;
+    feed_.context.send(to_, CopyEnd{route_, pass_, start_, feed_.log.last().number});
+    return;
+  }
+  stuck_ = stuck_ || pass_bytes_ > previous_pass_bytes_ / 4 * 3;
+  much_slower_ = 4 * pass_bytes_ < feed_.log.bytes_pushed() - log_bytes_at_start_;
+  previous_pass_bytes_ = pass_bytes_;
+  // Give the slot up between passes, so that a replica that never catches up does not block the others.
+  stage_ = Stage::queued;
+  slot_.reset();
+}
+
+std::optional<CheckpointNumber> Copier::start() const {
+  return stage_ == Stage::queued ? std::nullopt : std::optional(start_.number);
+}
+
+double Copier::share() const {
+  const ImageSizes& sizes = feed_.local.meta().sizes;
+  return covered_ / (static_cast<double>(sizes.memory_pages) + sizes.disk_pages + ImageSizes::kStatePages);
+}
+
+std::optional<int64_t> Copier::guest_allowance(bool must_finish) const {
+  const bool moving = stage_ != Stage::queued && feed_.context.now() - progress_at_ < kBrakeWhileMoving;
+  if (!stuck_ || !moving || (much_slower_ && !must_finish)) return std::nullopt;
+  const double allowed = static_cast<double>(feed_.context.config.retained_bytes) * (0.1 + 0.5 * share());
+  return static_cast<int64_t>(allowed) - static_cast<int64_t>(feed_.log.bytes_pushed() - log_bytes_at_start_);
+}
+
+void Copier::describe(FollowerStatus& status) const {
+  status.copy_pass = passes_;
+  status.copy_share = share();
+  status.copied_bytes = total_bytes_;
+}
+
+}  // namespace keel

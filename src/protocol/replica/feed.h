@@ -1,0 +1,18 @@
+#pragma once
+
+#include "protocol/replica/replica.h"
+
+namespace keel {
+
+// What one host offers to other replicas under one generation. Its owner keeps it up to date.
+struct Feed {
+  Context& context;
+  Replica& local;  // Whose images a copy reads. The log reaches back at least to what it has applied.
+  const Log& log;
+  CheckpointNumber adopted = 0;
+  CheckpointNumber committed = 0;
+  CheckpointNumber keep_after = 0;
+  bool urgent = false;  // Commits wait for a copy, so the host's copy budget does not apply.
+};
+
+}  // namespace keel

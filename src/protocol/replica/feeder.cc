@@ -1,0 +1,150 @@
+#include "protocol/replica/feeder.h"
+
+namespace keel {
+namespace {
+
+constexpr size_t kAppendBytes = 1 * MiB;  // Checkpoints share a message up to this size.
+constexpr uint64_t kUntoldCommitBytes = 1 * MiB;
+// After this long without news, an empty append carries the commit point and exposes any lost message.
+constexpr Duration kNudge = 50ms;
+
+}  // namespace
+
+Feeder::Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape)
+    : feed_(feed), to_(std::move(to)), route_(route), stamp_at_(feed.adopted) {
+  follow_from(shape);
+}
+
+void Feeder::follow_from(const LogShape& shape) {
+  const auto shared = shape.needs_copy ? std::nullopt : feed_.log.match(shape);
+  diverged_ = !shape.needs_copy && shape.committed > shared.value_or(feed_.log.base().number);
+  if (diverged_) return;
+  if (shared) {
+    copier_.reset();
+    return go_back(*shared);
+  }
+  ++round_;
+  stamped_ = false;
+  durable_ = applied_ = 0;
+  unanswered_since_.reset();
+  copier_ = std::make_unique<Copier>(feed_, to_, route_,
+                                     shape.run_ends.empty() ? Position{} : shape.run_ends.back());
+  copier_->tick();
+}
+
+void Feeder::go_back(CheckpointNumber last_held) {
+  ++round_;
+  sent_ = last_held;
+  unapplied_.clear();
+  unapplied_bytes_ = 0;
+  if (sent_ >= feed_.log.last().number) send({});
+  pump();
+}
+
+void Feeder::pump() {
+  const Log& log = feed_.log;
+  if (copying() || diverged_ || sent_ < log.base().number) return;
+  if (feed_.context.peers[to_].silent(feed_.context.now())) return;
+  const uint64_t window = feed_.context.config.retained_bytes / 2;
+  const auto has_room = [&] {
+    return sent_ < log.last().number && (unapplied_bytes_ < window || sent_ < stamp_at_);
+  };
+  while (has_room()) {
+    std::vector<Checkpoint> batch;
+    for (size_t bytes = 0; bytes < kAppendBytes && has_room(); bytes += batch.back().size()) {
+      batch.push_back(log.at(++sent_));
+      unapplied_.push_back({sent_, batch.back().size(), log.pushed_at(sent_)});
+      unapplied_bytes_ += batch.back().size();
+    }
+    send(std::move(batch));
+  }
+  if (log.bytes_after(told_commit_) - log.bytes_after(std::min(feed_.committed, sent_)) >=
+      kUntoldCommitBytes) {
+    tell_commit();
+  }
+}
+
+void Feeder::tell_commit() {
+  if (!copying() && !diverged_ && told_commit_ < std::min(feed_.committed, sent_)) send({});
+}
+
+void Feeder::send(std::vector<Checkpoint> checkpoints) {
+  // If it has fallen off the end of the log, naming the base draws the rejection that starts a copy.
+  const CheckpointNumber previous = std::max(sent_ - checkpoints.size(), feed_.log.base().number);
+  told_commit_ = std::min(feed_.committed, sent_);
+  sent_at_ = feed_.context.now();
+  if (!unanswered_since_) unanswered_since_ = sent_at_;
+  feed_.context.send(to_, Append{route_, round_, feed_.adopted, feed_.log.position(previous),
+                                 std::move(checkpoints), feed_.committed, feed_.keep_after});
+}
+
+void Feeder::tick() {
+  if (copying()) return copier_->tick();
+  const Time now = feed_.context.now();
+  Peer& peer = feed_.context.peers[to_];
+  if (diverged_ || peer.silent(now)) return;
+  if (unanswered_since_ && now - *unanswered_since_ > timing::kRetry && !peer.probed_since)
+    peer.probed_since = now;
+  pump();
+  const bool done = stamped_ && applied_ >= feed_.log.last().number;
+  if (!done && now - sent_at_ >= kNudge) send({});
+}
+
+void Feeder::heard() {
+  unanswered_since_.reset();
+  feed_.context.peers[to_].probed_since.reset();
+}
+
+void Feeder::on(const Appended& appended) {
+  if (copying() || appended.durable > feed_.log.last().number) return;
+  heard();
+  stamped_ = stamped_ || appended.stamped;
+  durable_ = std::max(durable_, appended.durable);
+  applied_ = std::max(applied_, appended.applied);
+  sent_ = std::max(sent_, durable_);
+  for (; !unapplied_.empty() && unapplied_.front().number <= applied_; unapplied_.pop_front()) {
+    unapplied_bytes_ -= unapplied_.front().bytes;
+    applied_bytes_ += unapplied_.front().bytes;
+  }
+  pump();
+}
+
+void Feeder::on(const Rejected& rejected) {
+  heard();
+  if (rejected.round == round_ || rejected.round == kAnyRound) follow_from(rejected.log);
+}
+
+void Feeder::on(const CopySums& sums) {
+  if (copying()) copier_->on(sums);
+}
+
+void Feeder::on(const CopyDone& done) {
+  if (!copying()) return;
+  copier_->on(done);
+  if (!copier_->finished()) return;
+  applied_ = *copier_->start();
+  stamp_at_ = feed_.log.last().number;
+  go_back(applied_);
+}
+
+std::optional<CheckpointNumber> Feeder::needs_after() const {
+  // One that has fallen off the end of the log gains nothing from the rest.
+  const CheckpointNumber base = feed_.log.base().number;
+  if (copying()) return copier_->start() >= base ? copier_->start() : std::nullopt;
+  return diverged_ || sent_ < base ? std::nullopt : std::optional(applied_);
+}
+
+Duration Feeder::lag(Time now) const {
+  const Log& log = feed_.log;
+  if (applied_ >= log.last().number) return {};
+  if (applied_ >= log.base().number) return now - log.pushed_at(applied_ + 1);
+  return now - (unapplied_.empty() ? kLongAgo : unapplied_.front().pushed_at);
+}
+
+void Feeder::describe(FollowerStatus& status) const {
+  status.durable = durable_;
+  status.applied = applied_;
+  if (copier_) copier_->describe(status);
+}
+
+}  // namespace keel

@@ -1,0 +1,68 @@
+// Brings one replica up to a log and keeps it there: by sending checkpoints while the log reaches back far
+// enough, and otherwise by copy first.
+#pragma once
+
+#include "protocol/replica/copier.h"
+
+namespace keel {
+
+class Feeder {
+ public:
+  Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape);
+
+  void pump();         // Sends what is new.
+  void tell_commit();  // Does not leave the news of a commit for the next checkpoint to carry.
+  void tick();
+  void on(const Appended& appended);
+  void on(const Rejected& rejected);
+  void on(const CopySums& sums);
+  void on(const CopyDone& done);
+
+  // What it is known to hold durably under this generation's stamp, and so may count towards a commit.
+  std::optional<CheckpointNumber> vote() const { return stamped_ ? std::optional(durable_) : std::nullopt; }
+  CheckpointNumber applied() const { return applied_; }
+  bool copying() const { return copier_ && !copier_->finished(); }
+  const Copier* copier() const { return copier_.get(); }
+  // It will need the checkpoints after this one.
+  std::optional<CheckpointNumber> needs_after() const;
+  // The age of the oldest checkpoint that it has not applied.
+  Duration lag(Time now) const;
+  uint64_t applied_bytes() const { return applied_bytes_; }
+  uint64_t progress() const { return durable_ + applied_ + (copier_ ? copier_->steps_done() : 0); }
+  void describe(FollowerStatus& status) const;
+
+ private:
+  struct Sent {
+    CheckpointNumber number;
+    size_t bytes;
+    Time pushed_at;
+  };
+
+  void follow_from(const LogShape& shape);
+  void go_back(CheckpointNumber last_held);
+  void send(std::vector<Checkpoint> checkpoints);
+  void heard();
+
+  const Feed& feed_;
+  HostId to_;
+  Route route_;
+  CheckpointNumber
+      stamp_at_;  // It may be unable to apply anything before it holds this, so no window applies.
+  std::unique_ptr<Copier> copier_;
+  bool diverged_ = false;  // It has committed what this log lacks, so it may be the only true copy.
+
+  uint64_t round_ = 0;
+  CheckpointNumber sent_ = 0;
+  CheckpointNumber told_commit_ = 0;
+  Time sent_at_ = kLongAgo;
+  std::optional<Time> unanswered_since_;
+  std::deque<Sent> unapplied_;
+  uint64_t unapplied_bytes_ = 0;
+
+  bool stamped_ = false;
+  CheckpointNumber durable_ = 0;
+  CheckpointNumber applied_ = 0;
+  uint64_t applied_bytes_ = 0;
+};
+
+}  // namespace keel

@@ -1,0 +1,110 @@
+// A replica's votes and leases.
+#include "protocol/replica/replica.h"
+
+namespace keel {
+
+Replica::Replica(Context& context, RecoveredReplica recovered)
+    : context_(context), meta_(std::move(recovered.meta)) {
+  restart_log(recovered.applied);
+  for (Checkpoint& checkpoint : recovered.log) log_.push(std::move(checkpoint), context_.now());
+  durable_ = log_.last().number;
+  // Grants are not stored, so assume the worst: one made just now, to any generation.
+  grant();
+  earlier_until_ = granted_until_;
+}
+
+Replica::Replica(Context& context, const VmRecord& record)
+    : context_(context), meta_{record.id, record.name, record.sizes, context.ports.clock.random()} {
+  note(EventKind::replica_created, record.generation);
+}
+
+void Replica::seed(Generation generation, Bytes image, std::function<void()> done) {
+  meta_.promised = generation;
+  save();
+  log_.push(Checkpoint::seal({Generation{}, 1}, std::move(image), {}), context_.now());
+  context_.ports.store.append(meta_.vm, log_.at(1), track_write());
+  when_durable(std::move(done));
+}
+
+bool Replica::admit(const HostId& from, const Route& route) {
+  if (route.replica != id()) return false;
+  if (route.generation < meta_.promised) {
+    note(EventKind::refused, route.generation, fmt::format("from {}; promised {}", from, meta_.promised));
+    context_.send(from, Refusal{route, meta_.promised});
+    return false;
+  }
+  return route == this->route();
+}
+
+void Replica::on(const HostId& from, const Fence& fence) {
+  const Generation generation = fence.record.generation;
+  if (generation > meta_.promised) promise(fence);
+  if (!admit(from, {meta_.vm, id(), context_.boot, generation})) return;
+  grant();
+  when_durable([this, from, answer = Promise{route(), fence.sent_at, freshness(), shape()},
+                earlier_until = earlier_until_]() mutable {
+    answer.earlier_leases = std::max(earlier_until - context_.now(), Duration{});
+    context_.send(from, std::move(answer));
+  });
+}
+
+void Replica::promise(const Fence& fence) {
+  release(fence.released);
+  earlier_until_ = std::max(earlier_until_, granted_until_);
+  meta_.promised = fence.record.generation;
+  matched_ = 0;
+  last_answer_.reset();
+  accepted_ = false;
+  pass_ = 0;
+  pass_open_ = false;
+  whole_at_.reset();
+  save();
+  when_durable([this, generation = meta_.promised] { note(EventKind::promised, generation); });
+}
+
+bool Replica::renew(const HostId& from, const Renewal& renewal) {
+  if (!admit(from, {renewal.vm, renewal.replica, context_.boot, renewal.generation})) return false;
+  grant();
+  return true;
+}
+
+void Replica::release(Generation generation) {
+  if (generation == meta_.promised) granted_until_ = std::min(granted_until_, context_.now());
+}
+
+Store::Done Replica::track_write() {
+  writes_.push_back({context_.now()});
+  return life_.guard([this, last = log_.last().number, cuts = cuts_] {
+    const Write write = std::move(writes_.front());
+    writes_.pop_front();
+    ++work_done_;
+    if (cuts == cuts_) durable_ = last;
+    apply_committed();
+    for (const auto& action : write.then) action();
+  });
+}
+
+void Replica::when_durable(std::function<void()> action) {
+  if (writes_.empty()) return action();
+  writes_.back().then.push_back(std::move(action));
+}
+
+Freshness Replica::freshness() const {
+  return {meta_.stamp, meta_.copying_over.value_or(log_.last().number), whole()};
+}
+
+LogShape Replica::shape() const { return {committed_, log_.run_ends(), needs_copy()}; }
+
+ReplicaStatus Replica::status() const {
+  return {meta_.name, meta_.vm, id(), meta_.promised, meta_.stamp, log_.last(), applied_, !whole()};
+}
+
+void Replica::note(EventKind kind, Generation generation, std::string detail) const {
+  context_.ports.observer.event({kind, meta_.name, meta_.vm, id(), generation, std::move(detail)});
+}
+
+void Replica::note_accepted() {
+  if (!std::exchange(accepted_, true)) note(EventKind::accepted, meta_.promised);
+}
+
+}  // namespace keel

@@ -1,0 +1,111 @@
+// One copy of a VM: a vote, a log and three images.
+//
+// Invariants:
+// - Nothing is accepted from a generation below `promised`, and no answer leaves before what it reports
+//   is durable.
+// - The stamp rises only once the log holds all that its generation adopted.
+// - The log is cut only where it differs from the holder's, and never below what is committed.
+// - Only committed, durable checkpoints reach the images, and none does in mid-copy.
+#pragma once
+
+#include "base/lifetime.h"
+#include "protocol/context.h"
+#include "protocol/replica/log.h"
+
+namespace keel {
+
+class Replica {
+ public:
+  Replica(Context& context, RecoveredReplica recovered);
+  Replica(Context& context, const VmRecord& record);  // An empty one.
+
+  // Gives a new VM's first replica its program. `done` runs when that is durable.
+  void seed(Generation generation, Bytes image, std::function<void()> done);
+
+  void on(const HostId& from, const Fence& fence);
+  void on(const HostId& from, const Append& append);
+  void on(const HostId& from, const CopyBegin& begin);
+  void on(const HostId& from, const CopyCompare& compare);
+  void on(const HostId& from, const CopyPages& pages);
+  void on(const HostId& from, const CopyEnd& end);
+  // Whether a request may go ahead. Refuses one from below the promise.
+  bool admit(const HostId& from, const Route& route);
+  void mark_damaged(const std::string& why);
+  // Frees applied checkpoints that have had time to reach every other replica.
+  void forget_old();
+
+  // Leases.
+  bool renew(const HostId& from, const Renewal& renewal);
+  void release(Generation generation);  // Its guest has stopped for good.
+  Time granted_until() const { return granted_until_; }
+
+  const ReplicaMeta& meta() const { return meta_; }
+  ReplicaId id() const { return {meta_.salt ^ context_.disk.value}; }
+  Route route() const { return {meta_.vm, id(), context_.boot, meta_.promised}; }
+  bool whole() const { return !meta_.copying_over; }
+  bool has_accepted() const { return accepted_; }  // Anything from the promised generation.
+  Freshness freshness() const;
+  LogShape shape() const;
+  const Log& log() const { return log_; }
+  CheckpointNumber committed() const { return committed_; }
+  CheckpointNumber applied() const { return applied_; }
+  uint64_t work_done() const { return work_done_; }  // Rises whenever the disk finishes something.
+  // How long the oldest unfinished write to the log has waited.
+  Duration backlog(Time now) const { return writes_.empty() ? Duration{} : now - writes_.front().started; }
+  ReplicaStatus status() const;
+
+  void note(EventKind kind, Generation generation, std::string detail = {}) const;
+
+ private:
+  struct Write {
+    Time started;
+    std::vector<std::function<void()>> then;
+  };
+
+  // Every call on the store's log takes one of these, so that answers can queue behind it.
+  Store::Done track_write();
+  void when_durable(std::function<void()> action);
+  void save() { context_.ports.store.save(meta_, track_write()); }
+
+  void grant() { granted_until_ = context_.now() + timing::kLease; }
+  void promise(const Fence& fence);
+  void note_accepted();
+  bool needs_copy() const { return !whole() && !whole_at_; }
+  bool extend(const Append& append);
+  void cut(CheckpointNumber last_kept);
+  void take_stamp(CheckpointNumber adopted);
+  void apply_committed();
+  void on_applied(const Checkpoint& checkpoint);
+  void restart_log(Position base);
+  bool in_pass(const HostId& from, const Route& route, uint64_t pass);
+  Store::Done confirm_copy_step(const HostId& to, uint64_t step);
+
+  Context& context_;
+  ReplicaMeta meta_;
+  Log log_;
+  CheckpointNumber durable_ = 0;
+  CheckpointNumber committed_ = 0;
+  CheckpointNumber applying_ = 0;  // Handed to the store.
+  CheckpointNumber applied_ = 0;
+  CheckpointNumber keep_after_ = 0;
+  std::deque<Write> writes_;
+  uint64_t cuts_ = 0;  // A write from before a cut says nothing of what has that number now.
+  uint64_t work_done_ = 0;
+  uint64_t unreported_bytes_ = 0;  // Applied since the last answer.
+
+  Time granted_until_ = kLongAgo;  // To the promised generation.
+  Time earlier_until_ = kLongAgo;  // To those before it.
+
+  // For the promised generation only.
+  CheckpointNumber matched_ = 0;  // The log is known to be the holder's up to here.
+  std::optional<std::pair<HostId, Appended>> last_answer_;
+  bool accepted_ = false;
+  uint64_t pass_ = 0;
+  bool pass_open_ = false;
+  std::optional<CheckpointNumber> whole_at_;
+
+  Lifetime life_;
+  Lifetime applies_;
+};
+
+}  // namespace keel

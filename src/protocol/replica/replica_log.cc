@@ -1,0 +1,112 @@
+// How a replica follows its holder's log.
+#include "protocol/replica/replica.h"
+
+namespace keel {
+namespace {
+
+// The holder paces its guest by what is applied, so it hears of this much without asking.
+constexpr uint64_t kReportAppliedBytes = 256 * KiB;
+constexpr Duration kKeepApplied = 5s;
+
+}  // namespace
+
+void Replica::on(const HostId& from, const Append& append) {
+  if (!admit(from, append.route)) return;
+  const auto intact = [&](const Checkpoint& checkpoint) { return checkpoint.intact(meta_.sizes); };
+  if (from != context_.self() && !std::ranges::all_of(append.checkpoints, intact)) return;
+  if (needs_copy() || !extend(append)) {
+    context_.send(from, Rejected{append.route, append.round, shape()});
+    return;
+  }
+  note_accepted();
+  take_stamp(append.adopted);
+  committed_ = std::max(committed_, std::min(append.committed, matched_));
+  keep_after_ = append.keep_after;
+  apply_committed();
+  const bool stamped = whole() && meta_.stamp == meta_.promised;
+  when_durable([this, from, answer = Appended{append.route, matched_, 0, stamped}]() mutable {
+    answer.applied = std::min(applied_, answer.durable);
+    context_.send(from, answer);
+    unreported_bytes_ = 0;
+    if (answer.route == route()) last_answer_ = {from, answer};
+  });
+}
+
+bool Replica::extend(const Append& append) {
+  // Whatever lies before the base is committed, and so is the same in every later holder's log.
+  const auto held = [&](Position position) {
+    return position.number < log_.base().number || log_.contains(position);
+  };
+  if (!held(append.previous)) return false;
+  CheckpointNumber number = append.previous.number;
+  for (const Checkpoint& checkpoint : append.checkpoints) {
+    if (checkpoint.position.number != ++number) return false;
+    if (held(checkpoint.position)) continue;
+    if (number <= committed_) return false;
+    if (number <= log_.last().number) cut(number - 1);
+    log_.push(checkpoint, context_.now());
+    context_.ports.store.append(meta_.vm, checkpoint, track_write());
+  }
+  matched_ = std::max(matched_, number);
+  return true;
+}
+
+void Replica::cut(CheckpointNumber last_kept) {
+  note(EventKind::log_cut, meta_.promised, fmt::format("from {} to {}", log_.last().number, last_kept));
+  log_.cut(last_kept);
+  durable_ = std::min(durable_, last_kept);
+  ++cuts_;
+  context_.ports.store.cut(meta_.vm, last_kept, track_write());
+}
+
+void Replica::take_stamp(CheckpointNumber adopted) {
+  if (whole() && meta_.stamp == meta_.promised) return;
+  if (matched_ < std::max(adopted, whole_at_.value_or(0))) return;
+  // An older generation's tail was not adopted, and must not gain the weight of the new stamp.
+  const CheckpointNumber known = std::max(matched_, committed_);
+  if (log_.last().number > known && log_.position(known + 1).generation < meta_.promised) cut(known);
+  meta_.stamp = meta_.promised;
+  meta_.copying_over.reset();
+  whole_at_.reset();
+  save();
+  note(EventKind::stamped, meta_.stamp);
+}
+
+void Replica::apply_committed() {
+  while (whole() && applying_ < std::min(committed_, durable_)) {
+    const Checkpoint& checkpoint = log_.at(++applying_);
+    context_.ports.store.apply(meta_.vm, checkpoint,
+                               applies_.guard([this, checkpoint] { on_applied(checkpoint); }));
+  }
+}
+
+void Replica::on_applied(const Checkpoint& checkpoint) {
+  applied_ = checkpoint.position.number;
+  ++work_done_;
+  unreported_bytes_ += checkpoint.size();
+  log_.forget_through(std::min(applied_, keep_after_));
+  if (last_answer_ && (applied_ == log_.last().number || unreported_bytes_ >= kReportAppliedBytes)) {
+    auto& [holder, answer] = *last_answer_;
+    answer.applied = std::min(applied_, answer.durable);
+    context_.send(holder, answer);
+    unreported_bytes_ = 0;
+  }
+}
+
+void Replica::forget_old() {
+  while (log_.base().number < applied_ &&
+         context_.now() - log_.pushed_at(log_.base().number + 1) > kKeepApplied) {
+    log_.forget_through(log_.base().number + 1);
+  }
+}
+
+void Replica::restart_log(Position base) {
+  log_ = Log(base);
+  durable_ = committed_ = applying_ = applied_ = base.number;
+  matched_ = 0;
+  last_answer_.reset();
+  ++cuts_;
+  applies_.renew();
+}
+
+}  // namespace keel
