@@ -30,8 +30,8 @@ class Client {
   static Result<std::unique_ptr<Client>> create(const ClientOptions& options);
   virtual ~Client() = default;
 
-  virtual Result<> ping() = 0;
-  // About 1 MiB of durable entries, from 0 or from an earlier page's `next`. Works during a stall.
+  virtual Result<int64_t> ping() = 0;  // Gives the bank's wall clock, as in an AuditEntry.
+  // The next durable entries, from 0 or from an earlier page's `next`. Works during a stall.
   virtual Result<AuditPage> audit(uint64_t offset) = 0;
   virtual Result<> behave(const Behaviour& behaviour) = 0;
   // Returns at once. The bank holds hosts' requests for this long, then takes them in random order.

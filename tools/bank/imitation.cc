@@ -1,0 +1,56 @@
+#include "bank/imitation.h"
+
+#include <algorithm>
+
+namespace keel::bank {
+namespace {
+
+constexpr size_t kMaxHeld = 65536;
+constexpr double kNormalP99 = 2.3263;  // Standard deviations.
+
+}  // namespace
+
+void Imitation::behave(const Behaviour& behaviour) {
+  behaviour_ = behaviour;
+  random_.seed(behaviour.seed);
+}
+
+void Imitation::stall(Duration length) {
+  stalled_ = true;
+  lifetime_.renew();
+  stall_end_.expires_after(length);
+  stall_end_.async_wait(lifetime_.guard([this](auto) { release(); }));
+}
+
+void Imitation::release() {
+  stalled_ = false;
+  std::ranges::shuffle(held_, random_);
+  for (const auto& request : std::exchange(held_, {})) request();
+}
+
+Result<> Imitation::admit(std::function<void()> request) {
+  if (held_.size() >= kMaxHeld) return fail(Errc::busy, "the bank is stalled");
+  if (stalled_) {
+    held_.push_back(std::move(request));
+  } else {
+    request();
+  }
+  return {};
+}
+
+HttpRespond Imitation::spoil(HttpRespond respond) {
+  if (std::bernoulli_distribution(behaviour_.lose_reply)(random_)) {
+    return [unused = std::move(respond)](const HttpResponse&) {};
+  }
+  if (behaviour_.reply_median_ms == 0) return respond;
+
+  const double sigma = std::log(behaviour_.reply_p99_ms / behaviour_.reply_median_ms) / kNormalP99;
+  const double ms = behaviour_.reply_median_ms * std::exp(sigma * std::normal_distribution()(random_));
+  const auto delay = std::chrono::round<Duration>(std::min(1ms * ms, 1ms * 100 * behaviour_.reply_p99_ms));
+  return [executor = stall_end_.get_executor(), delay, respond = std::move(respond)](HttpResponse response) {
+    const auto timer = std::make_shared<boost::asio::steady_timer>(executor, delay);
+    timer->async_wait([timer, respond, response = std::move(response)](auto) { respond(response); });
+  };
+}
+
+}  // namespace keel::bank

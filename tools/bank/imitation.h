@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <random>
+
+#include "bank/client.h"
+#include "base/lifetime.h"
+#include "net/http_server.h"
+
+namespace keel::bank {
+
+// The ways in which a real bank is slow or unreliable, for rehearsals. On the executor's thread.
+class Imitation {
+ public:
+  explicit Imitation(const Executor& executor) : stall_end_(executor) {}
+
+  void behave(const Behaviour& behaviour);
+  void stall(Duration length);
+
+  // Runs `request` now, or after the stall. Errc::busy if too many are held.
+  Result<> admit(std::function<void()> request);
+  // Wraps the answer to a batch so that it is late or lost. The result may be called from any thread.
+  HttpRespond spoil(HttpRespond respond);
+
+ private:
+  void release();
+
+  Behaviour behaviour_;
+  std::mt19937_64 random_;
+  boost::asio::steady_timer stall_end_;
+  bool stalled_ = false;
+  std::vector<std::function<void()>> held_;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel::bank

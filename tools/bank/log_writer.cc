@@ -1,0 +1,173 @@
+#include "bank/log_writer.h"
+
+#include <fcntl.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "bank/segment_file.h"
+#include "base/codec.h"
+
+namespace keel::bank {
+namespace {
+
+// After this long with nothing to write, an empty frame records when the last one became durable.
+constexpr Duration kIdle = 100ms;
+
+class Writer final : public LogWriter {
+ public:
+  Writer(const LogFiles& files, File lock, const std::optional<FrameHeader>& last,
+         std::function<void(Error)> on_failure)
+      : lock_(std::move(lock)),
+        segment_size_(files.segment_size),
+        segment_(files, last ? last->offset / segment_size_ : 0),
+        last_(last.value_or(FrameHeader{})),
+        end_(last ? Frame{*last}.end() : 0),
+        durable_ns_(wall_clock_ns()),
+        on_failure_(std::move(on_failure)) {
+    write_frame({});
+    thread_ = std::thread([this] { run(); });
+  }
+
+  ~Writer() override {
+    sync([] {});
+    {
+      const std::lock_guard held(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_one();
+    thread_.join();
+  }
+
+  void append(const AuditEntry& entry) override { appended_ += encode(entry); }
+
+  void sync(Done done) override {
+    std::unique_lock held(mutex_);
+    if (appended_.empty() && backlog_ == 0) {
+      held.unlock();
+      return done();
+    }
+    enqueue(std::move(held), {std::exchange(appended_, {}), std::move(done)});
+  }
+
+  void publish(Done done) override {
+    enqueue(std::unique_lock(mutex_), {std::exchange(appended_, {}), std::move(done), true});
+  }
+
+  size_t backlog_bytes() const override {
+    const std::lock_guard held(mutex_);
+    return backlog_;
+  }
+
+ private:
+  struct Job {
+    std::string entries;
+    Done done;
+    bool publish = false;
+  };
+
+  void enqueue(std::unique_lock<std::mutex> held, Job job) {
+    backlog_ += job.entries.size();
+    queue_.push_back(std::move(job));
+    held.unlock();
+    wake_.notify_one();
+  }
+
+  // The jobs for one frame. None means that the writer is idle or stopping.
+  std::vector<Job> take_jobs() {
+    std::unique_lock held(mutex_);
+    const auto ready = [this] { return !queue_.empty() || stopping_; };
+    if (last_.size > 0) {
+      wake_.wait_for(held, kIdle, ready);
+    } else {
+      wake_.wait(held, ready);
+    }
+    std::vector<Job> jobs;
+    for (size_t bytes = 0; !queue_.empty() && bytes < segment_size_ / 8; queue_.pop_front()) {
+      bytes += jobs.emplace_back(std::move(queue_.front())).entries.size();
+    }
+    return jobs;
+  }
+
+  void run() {
+    try {
+      for (auto jobs = take_jobs(); !jobs.empty() || last_.size > 0; jobs = take_jobs()) commit(jobs);
+    } catch (const std::system_error& error) {
+      on_failure_({Errc::io, error.what()});
+    }
+  }
+
+  void commit(std::vector<Job>& jobs) {
+    std::string entries;
+    for (const Job& job : jobs) entries += job.entries;
+    if (!entries.empty() || jobs.empty()) write_frame(entries);
+    {
+      const std::lock_guard held(mutex_);
+      backlog_ -= entries.size();
+    }
+    for (Job& job : jobs) {
+      if (!job.publish) job.done();
+    }
+    for (Job& job : jobs) {
+      if (!job.publish) continue;
+      if (last_.size > 0) write_frame({});
+      job.done();
+    }
+  }
+
+  void write_frame(std::string_view entries) {
+    const size_t room = segment_size_ - end_ % segment_size_;
+    FrameHeader header{.offset = frame_size(entries.size()) <= room ? end_ : end_ + room,
+                       .previous_checksum = last_.checksum,
+                       .previous_durable_ns = durable_ns_};
+    const std::string frame = encode_frame(header, entries);
+    segment_.write(frame, header.offset);
+    durable_ns_ = wall_clock_ns();
+    last_ = header;
+    end_ = header.offset + frame.size();
+  }
+
+  const File lock_;
+  const size_t segment_size_;
+  std::string appended_;  // The caller's thread only.
+
+  // The writer's thread only.
+  SegmentFile segment_;
+  FrameHeader last_;
+  uint64_t end_;
+  int64_t durable_ns_;
+  std::function<void(Error)> on_failure_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<Job> queue_;
+  size_t backlog_ = 0;  // Queued or being written. It never returns to 0 after a failure to write entries.
+  bool stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace
+
+int64_t wall_clock_ns() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+Result<std::unique_ptr<LogWriter>> LogWriter::open(const LogFiles& files,
+                                                   const std::function<Result<>(const AuditEntry&)>& replay,
+                                                   std::function<void(Error)> on_failure) {
+  namespace fs = std::filesystem;
+  try {
+    if (fs::create_directories(files.directory)) fs::permissions(files.directory, fs::perms::owner_all);
+    File(files.directory / "..", O_RDONLY).sync();
+    File lock(files.directory, O_RDONLY);
+    if (!lock.try_lock()) return fail(Errc::conflict, "another bank is using {}", files.directory.string());
+    const auto last = LogReader(files).recover(replay);
+    if (!last) return pass_on(last);
+    return std::make_unique<Writer>(files, std::move(lock), *last, std::move(on_failure));
+  } catch (const std::system_error& error) {
+    return fail(Errc::io, "{}", error.what());
+  }
+}
+
+}  // namespace keel::bank

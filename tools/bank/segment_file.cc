@@ -1,0 +1,92 @@
+#include "bank/segment_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <utility>
+
+namespace keel::bank {
+namespace {
+
+// Zeros are synced in pieces this small, so that a frame never queues behind much of them at the disk.
+constexpr size_t kZeroPiece = 128 * KiB;
+
+[[noreturn]] void throw_errno(std::string_view action, const std::filesystem::path& path) {
+  const int code = errno;
+  throw std::system_error(code, std::generic_category(), fmt::format("cannot {} {}", action, path.string()));
+}
+
+File open_segment(const LogFiles& files, uint64_t index) {
+  const auto path = files.segment(index);
+  if (!std::filesystem::exists(path)) {
+    const auto draft = files.directory / "next.tmp";
+    const File file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    const std::string zeros(kZeroPiece, '\0');
+    for (size_t at = 0; at < files.segment_size; at += kZeroPiece) {
+      file.write(std::string_view(zeros).substr(0, files.segment_size - at), at);
+      file.sync();
+    }
+    std::filesystem::rename(draft, path);
+  }
+  // Also for one that was there: a killed bank may have left its name or its last frame unsynced.
+  File(files.directory, O_RDONLY).sync();
+  File file(path, O_WRONLY);
+  file.sync();
+  return file;
+}
+
+}  // namespace
+
+File::File(const std::filesystem::path& path, int flags)
+    : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
+  if (descriptor_ < 0) throw_errno("open", path_);
+}
+
+File::File(File&& other) noexcept { *this = std::move(other); }
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+void File::write(std::string_view bytes, uint64_t offset) const {
+  while (!bytes.empty()) {
+    const ssize_t written = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0) throw_errno("write", path_);
+    bytes.remove_prefix(written);
+    offset += written;
+  }
+}
+
+void File::sync() const {
+  if (::fdatasync(descriptor_) != 0) throw_errno("sync", path_);
+}
+
+bool File::try_lock() const { return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+
+SegmentFile::SegmentFile(LogFiles files, uint64_t index)
+    : files_(std::move(files)), index_(index), file_(open_segment(files_, index)) {
+  prepare_next();
+}
+
+void SegmentFile::write(std::string_view frame, uint64_t offset) {
+  if (offset / files_.segment_size != index_) {
+    file_ = next_.get();
+    ++index_;
+    prepare_next();
+  }
+  KEEL_ASSERT(offset / files_.segment_size == index_);
+  KEEL_ASSERT((offset + frame.size() - 1) / files_.segment_size == index_);
+  file_.write(frame, offset % files_.segment_size);
+  file_.sync();
+}
+
+void SegmentFile::prepare_next() { next_ = std::async(std::launch::async, open_segment, files_, index_ + 1); }
+
+}  // namespace keel::bank

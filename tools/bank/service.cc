@@ -1,0 +1,161 @@
+#include "bank/service.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+
+#include "bank/imitation.h"
+#include "bank/ledger.h"
+#include "bank/log_writer.h"
+#include "bank/operator_json.h"
+
+namespace keel::bank {
+namespace {
+
+constexpr size_t kMaxBody = 1 * MiB;  // The largest batch is 360 KiB, without spaces or escapes.
+constexpr size_t kMaxBacklog = 64 * MiB;
+constexpr size_t kMaxConnections = 65536;
+constexpr Duration kExpiryPeriod = 100ms;
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+template <class T, class Write>
+HttpResponse to_response(const Result<T>& result, Write write) {
+  return result ? HttpResponse{.body = write(*result).dump()} : error_response(result.error());
+}
+
+bool is(const HttpRequest& request, std::string_view method, std::initializer_list<std::string_view> path) {
+  const auto matches = [](std::string_view part, std::string_view want) { return want == "*" || part == want; };
+  return request.method == method && std::ranges::equal(request.path, path, matches);
+}
+
+class HttpService final : public Service {
+ public:
+  HttpService(const Executor& executor, const LogFiles& files)
+      : audit_reader_(files), imitation_(executor), expiry_(executor) {}
+
+  Result<> start(const Executor& executor, const Tls& tls, const ServiceOptions& options) {
+    auto log = LogWriter::open(
+        options.log, [this](const AuditEntry& entry) { return ledger_.replay(entry); }, options.on_failure);
+    if (!log) return pass_on(log);
+    log_ = std::move(*log);
+
+    auto server = HttpServer::start(
+        executor, tls,
+        {.listen = options.listen,
+         .handler = [this](HttpRequest request, const auto& respond) { handle(std::move(request), respond); },
+         .body_limit = [](const HttpRequest&) { return kMaxBody; },
+         .max_connections = kMaxConnections});
+    if (!server) return pass_on(server);
+    server_ = std::move(*server);
+    expire_early_batches();
+    return {};
+  }
+
+  Address address() const override { return server_->address(); }
+
+ private:
+  void handle(HttpRequest request, const HttpRespond& respond) {
+    const auto answer_error = [respond](const Error& error) { respond(error_response(error)); };
+    if (request.caller.role == Role::host) {
+      imitation_
+          .admit([this, request = std::move(request), respond, answer_error] {
+            serve_host(request, respond).map_error(answer_error);
+          })
+          .map_error(answer_error);
+    } else if (request.caller.role == Role::operator_) {
+      serve_operator(request, respond).map_error(answer_error);
+    } else {
+      answer_error({Errc::forbidden, "the bank serves only hosts and operators"});
+    }
+  }
+
+  // An error from these has not been answered yet.
+  Result<> serve_host(const HttpRequest& request, const HttpRespond& respond) {
+    if (log_->backlog_bytes() > kMaxBacklog) return fail(Errc::busy, "the bank's disk is behind");
+    if (is(request, "POST", {"v1", "streams", "*", "open"})) {
+      return parse(request.body, read_token).map([&](Token token) {
+        answer_when_durable(respond, to_response(ledger_.open(request.path[2], token), write_opened));
+      });
+    }
+    if (is(request, "POST", {"v1", "streams", "*", "send"})) {
+      return parse(request.body, read_send).map([&](Send send) {
+        ledger_.send(request.path[2], send.token, std::move(send.batch), now(),
+                     [this, respond](const Result<std::vector<Outcome>>& outcomes) {
+                       answer_when_durable(outcomes ? imitation_.spoil(respond) : respond,
+                                           to_response(outcomes, write_outcomes));
+                     });
+      });
+    }
+    return serve_anyone(request, respond);
+  }
+
+  Result<> serve_operator(const HttpRequest& request, const HttpRespond& respond) {
+    const auto answer = [&] { respond({.body = "{}"}); };
+    if (is(request, "GET", {"v1", "audit"})) return serve_audit(request, respond);
+    if (is(request, "PUT", {"v1", "behaviour"})) {
+      return parse(request.body, read_behaviour).map([&](auto given) { imitation_.behave(given); }).map(answer);
+    }
+    if (is(request, "PUT", {"v1", "stall"})) {
+      return parse(request.body, read_stall).map([&](auto length) { imitation_.stall(length); }).map(answer);
+    }
+    return serve_anyone(request, respond);
+  }
+
+  static Result<> serve_anyone(const HttpRequest& request, const HttpRespond& respond) {
+    if (!is(request, "GET", {"v1", "ping"})) {
+      return fail(Errc::not_found, "the bank has no such request for the role {}",
+                  to_string(request.caller.role));
+    }
+    respond({.body = Json{{"now_ns", wall_clock_ns()}}.dump()});
+    return {};
+  }
+
+  Result<> serve_audit(const HttpRequest& request, const HttpRespond& respond) {
+    uint64_t offset = 0;
+    const auto from = request.query.find("from");
+    if (from != request.query.end() && !boost::conversion::try_lexical_convert(from->second, offset)) {
+      return fail(Errc::invalid, "from is not an offset");
+    }
+    const auto read = [this, offset, respond] { respond(to_response(audit_reader_.page(offset), write_page)); };
+    log_->publish([this, read] { boost::asio::post(audit_thread_, read); });
+    return {};
+  }
+
+  void answer_when_durable(HttpRespond respond, HttpResponse response) {
+    log_->sync([respond = std::move(respond), response = std::move(response)]() mutable {
+      respond(std::move(response));
+    });
+  }
+
+  void record(AuditEntry entry) {
+    entry.decided_ns = wall_clock_ns();
+    log_->append(entry);
+  }
+
+  void expire_early_batches() {
+    ledger_.expire(now());
+    expiry_.expires_after(kExpiryPeriod);
+    expiry_.async_wait(lifetime_.guard([this](auto) { expire_early_batches(); }));
+  }
+
+  Ledger ledger_{[this](AuditEntry entry) { record(std::move(entry)); }};
+  LogReader audit_reader_;  // Only on `audit_thread_`.
+  boost::asio::thread_pool audit_thread_{1};
+  std::unique_ptr<LogWriter> log_;
+  Imitation imitation_;
+  boost::asio::steady_timer expiry_;
+  std::unique_ptr<HttpServer> server_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Service>> Service::start(const Executor& executor, const Tls& tls,
+                                                const ServiceOptions& options) {
+  auto service = std::make_unique<HttpService>(executor, options.log);
+  if (auto started = service->start(executor, tls, options); !started) return pass_on(started);
+  return service;
+}
+
+}  // namespace keel::bank
