@@ -53,25 +53,25 @@ class Control {
   void read_fleet(Callback<std::shared_ptr<const Fleet>> done);
 
   // Chooses a new VM's hosts, and holds room on them until Node::create has run on the first.
-  void place(const PlacementRequest& request, Callback<Placement> done);
+  void place(const PlacementRequest& request, const Callback<Placement>& done);
   // The same, for a request from another host. Errc::unavailable unless this host is the controller.
   void place_here(const PlacementRequest& request, Callback<Placement> done);
 
   // Starts a move, by default to the least busy current backup. The destination is the record's
   // `goal.primary`, or its holder if the VM is already there. The move is over when `goal.primary` is
   // empty, and succeeded if the holder is then the destination.
-  void move(const std::string& vm, const std::optional<HostId>& to, Callback<VmRecord> done);
+  void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done);
   void cancel_move(const std::string& vm, Callback<VmRecord> done);
 
-  void cordon(const HostId& host, Callback<HostRecord> done);
-  void uncordon(const HostId& host, Callback<HostRecord> done);  // Also ends a drain.
+  void cordon(const HostId& host, const Callback<HostRecord>& done);
+  void uncordon(const HostId& host, const Callback<HostRecord>& done);  // Also ends a drain.
   // Marks the host and asks all its primaries to hand over, without waiting for them. Call it again until
   // it is finished; the controller finishes it in any case.
-  void drain(const HostId& host, bool for_removal, Callback<DrainProgress> done);
+  void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
   // Refuses if stopping all these hosts now would leave any VM without a current majority.
-  void ok_to_stop(const std::vector<HostId>& hosts, Callback<> done);
+  void ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done);
   // Deletes the record of a host that no VM uses.
-  void remove_host(const HostId& host, Callback<> done);
+  void remove_host(const HostId& host, const Callback<>& done);
 
  private:
   struct Parts;

@@ -18,11 +18,14 @@ struct FleetHost {
   bool up() const { return report && report->trouble.empty(); }
   // Whether it may be given a primary or a replica.
   bool accepting() const { return up() && !report->leaving && record.mode == HostMode::active; }
+  // Whether an operator wants its primaries elsewhere.
+  bool shedding() const { return record.mode == HostMode::draining || record.mode == HostMode::removing; }
 };
 
 struct Fleet {
   std::map<HostId, FleetHost> hosts;
   std::vector<std::shared_ptr<const VmRecord>> vms;  // By name, tombstones included.
+  std::vector<std::string> unreadable;               // A sentence for each record that could not be decoded.
 
   const FleetHost* host(const HostId& name) const;
   const VmRecord* vm(const std::string& name) const;

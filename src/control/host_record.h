@@ -10,8 +10,7 @@
 namespace keel {
 
 // What an operator wants of a host. It lasts through restarts, until the host is uncordoned.
-BOOST_DEFINE_ENUM_CLASS(HostMode,
-                        active,
+BOOST_DEFINE_ENUM_CLASS(HostMode, active,
                         cordoned,  // Keeps what it has, and is given nothing new.
                         draining,  // Also hands over its primaries, for a reboot.
                         removing)  // Also gives up its replicas.
@@ -37,6 +36,10 @@ std::string host_key(const HostId& name);
 
 std::string encode_host(const HostRecord& record);
 Result<HostRecord> decode_host(const Entry& entry);
+
+// For a key whose whole value names a host.
+std::string encode_host_name(const HostId& name);
+std::optional<HostId> decode_host_name(const Entry& entry);
 
 // Swaps in the record as `change` leaves it, and runs `change` again after a conflict. A host that the
 // store does not have is given as a record with only a name, at revision 0.

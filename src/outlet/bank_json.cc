@@ -3,26 +3,9 @@
 #include <openssl/evp.h>
 
 #include <algorithm>
-#include <array>
 
 namespace keel::bank {
 namespace {
-
-struct ErrorName {
-  Errc code;
-  int status;
-  std::string_view name;
-};
-
-constexpr std::array<ErrorName, 9> kErrors{{{Errc::invalid, 400, "invalid"},
-                                            {Errc::forbidden, 403, "forbidden"},
-                                            {Errc::not_found, 404, "not_found"},
-                                            {Errc::conflict, 409, "conflict"},
-                                            {Errc::fenced, 409, "fenced"},
-                                            {Errc::too_old, 410, "too_old"},
-                                            {Errc::too_large, 413, "too_large"},
-                                            {Errc::busy, 429, "busy"},
-                                            {Errc::unknown, 500, "unknown"}}};
 
 const Json& read_array(const Json& in, const char* field) {
   const Json& array = in.at(field);
@@ -122,25 +105,6 @@ std::vector<Outcome> read_outcomes(const Json& in) {
     if (!outcome.swapped) outcome.found = read_optional_base64(item, "found");
   }
   return outcomes;
-}
-
-HttpResponse error_response(const Error& error) {
-  const auto* known = std::ranges::find(kErrors, error.code, &ErrorName::code);
-  if (known == kErrors.end()) known = &kErrors.back();
-  const Json body{{"error", known->name}, {"message", error.message}};
-  return {.status = known->status, .body = body.dump(-1, ' ', false, Json::error_handler_t::replace)};
-}
-
-Error read_error(const HttpResponse& response) {
-  return parse(response.body,
-               [&](const Json& in) {
-                 const std::string name = in.at("error");
-                 const auto* known = std::ranges::find(kErrors, name, &ErrorName::name);
-                 const bool matches = known != kErrors.end() && known->status == response.status;
-                 const std::string message = in.value("message", name);
-                 return Error{matches ? known->code : Errc::unknown, message};
-               })
-      .value_or(Error{Errc::unknown, fmt::format("the bank answered with status {}", response.status)});
 }
 
 }  // namespace keel::bank

@@ -1,9 +1,8 @@
 // The bodies of docs/bank-protocol.md, for both of its ends.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "net/http.h"
+#include "api/errors.h"
+#include "api/json.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel::bank {
@@ -12,8 +11,6 @@ struct Send {
   Token token;
   Batch batch;
 };
-
-using Json = nlohmann::json;
 
 // Each `read_` throws on a value of the wrong shape, so call them through `parse`.
 Json write_token(Token token);
@@ -39,14 +36,11 @@ auto parse(std::string_view text, Read read) -> Result<std::invoke_result_t<Read
   }
 }
 
-HttpResponse error_response(const Error& error);
-Error read_error(const HttpResponse& response);
-
 template <class Read>
-auto parse_response(const Result<HttpResponse>& response, Read read) -> decltype(parse("", read)) {
-  if (!response) return pass_on(response);
-  if (response->status != 200) return tl::unexpected(read_error(*response));
-  return parse(response->body, read);
+auto parse_response(Result<HttpResponse> response, Read read) {
+  return std::move(response).and_then(check_response).and_then([&](const HttpResponse& accepted) {
+    return parse(accepted.body, read);
+  });
 }
 
 }  // namespace keel::bank

@@ -223,8 +223,8 @@ void streams_share_keys(Trial& trial) {
   std::vector<Trial::Pending<Outcomes>> answers;
   answers.reserve(rivals.size());
   for (Trial& rival : rivals) answers.push_back(rival.start_send(kFirst, trial.chain(1, 1)));
-  const auto winners =
-      std::ranges::count_if(answers, [&](auto& answer) { return accepted(trial.wait(answer)).at(0).swapped; });
+  const auto winners = std::ranges::count_if(
+      answers, [&](auto& answer) { return accepted(trial.wait(answer)).at(0).swapped; });
   require(winners == 1, "not exactly one stream won the key");
 }
 

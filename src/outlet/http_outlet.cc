@@ -59,15 +59,12 @@ class HttpOutlet final : public Outlet {
   void ping(Callback<> done) override {
     client_.send(bank_, {.target = "/v1/ping", .timeout = kPingTimeout},
                  [done = std::move(done)](const Result<HttpResponse>& response) {
-                   if (!response) return done(pass_on(response));
-                   if (response->status != 200) return done(tl::unexpected(bank::read_error(*response)));
-                   done({});
+                   done(response.and_then(check_response).map([](const HttpResponse&) {}));
                  });
   }
 
  private:
-  void post(const std::string& stream, std::string_view verb, const bank::Json& body,
-            Callback<HttpResponse> done) {
+  void post(const std::string& stream, std::string_view verb, const Json& body, Callback<HttpResponse> done) {
     client_.send(bank_,
                  {.method = "POST",
                   .target = fmt::format("/v1/streams/{}/{}", url_escape(stream), verb),

@@ -13,7 +13,7 @@ class HttpsClient final : public Client {
   HttpsClient(const Tls& tls, Address bank) : client_(tls), bank_(std::move(bank)) {}
 
   Result<int64_t> ping() override {
-    return parse_response(call({.target = "/v1/ping"}),
+    return parse_response(call({.target = "/v1/ping", .timeout = 500ms}),
                           [](const Json& in) { return in.at("now_ns").get<int64_t>(); });
   }
 
@@ -34,8 +34,9 @@ class HttpsClient final : public Client {
   }
 
   Result<> put(const std::string& target, const Json& body) {
-    const auto response = call({.method = "PUT", .target = target, .body = body.dump()});
-    return parse_response(response, [](const Json&) { return true; }).map([](bool) {});
+    return call({.method = "PUT", .target = target, .body = body.dump()})
+        .and_then(check_response)
+        .map([](const HttpResponse&) {});
   }
 
   std::mutex mutex_;

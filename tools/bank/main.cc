@@ -98,8 +98,8 @@ Result<> conform(const Address& address, const Tls& tls) {
   const auto verdicts = check_conformance(context, *outlet);
   for (const auto& [rule, failure] : verdicts) {
     failed += failure.empty() ? 0 : 1;
-    fmt::print("{}\n", failure.empty() ? fmt::format("ok    {}", rule)
-                                       : fmt::format("FAIL  {}: {}", rule, failure));
+    fmt::print("{}\n",
+               failure.empty() ? fmt::format("ok    {}", rule) : fmt::format("FAIL  {}: {}", rule, failure));
   }
   if (failed > 0) return fail(Errc::conflict, "{} of {} rules failed", failed, verdicts.size());
   return {};

@@ -25,7 +25,9 @@ HttpResponse to_response(const Result<T>& result, Write write) {
 }
 
 bool is(const HttpRequest& request, std::string_view method, std::initializer_list<std::string_view> path) {
-  const auto matches = [](std::string_view part, std::string_view want) { return want == "*" || part == want; };
+  const auto matches = [](std::string_view part, std::string_view want) {
+    return want == "*" || part == want;
+  };
   return request.method == method && std::ranges::equal(request.path, path, matches);
 }
 
@@ -94,7 +96,9 @@ class HttpService final : public Service {
     const auto answer = [&] { respond({.body = "{}"}); };
     if (is(request, "GET", {"v1", "audit"})) return serve_audit(request, respond);
     if (is(request, "PUT", {"v1", "behaviour"})) {
-      return parse(request.body, read_behaviour).map([&](auto given) { imitation_.behave(given); }).map(answer);
+      return parse(request.body, read_behaviour)
+          .map([&](auto given) { imitation_.behave(given); })
+          .map(answer);
     }
     if (is(request, "PUT", {"v1", "stall"})) {
       return parse(request.body, read_stall).map([&](auto length) { imitation_.stall(length); }).map(answer);
@@ -117,7 +121,9 @@ class HttpService final : public Service {
     if (from != request.query.end() && !boost::conversion::try_lexical_convert(from->second, offset)) {
       return fail(Errc::invalid, "from is not an offset");
     }
-    const auto read = [this, offset, respond] { respond(to_response(audit_reader_.page(offset), write_page)); };
+    const auto read = [this, offset, respond] {
+      respond(to_response(audit_reader_.page(offset), write_page));
+    };
     log_->publish([this, read] { boost::asio::post(audit_thread_, read); });
     return {};
   }

@@ -1,0 +1,97 @@
+#include "control/commands.h"
+
+#include <algorithm>
+
+#include "control/drain.h"
+#include "control/rebalance.h"
+
+namespace keel {
+namespace {
+
+// A VM that is changing hands has no holder to vouch for its replicas, but only for some milliseconds.
+constexpr int kOkToStopAttempts = 3;
+constexpr Duration kOkToStopPause = 50ms;
+
+}  // namespace
+
+template <class T>
+void Commands::with_fleet(const Callback<T>& done, std::function<void(const FleetView&)> use) {
+  reader_.read(lifetime_.guard([done, use = std::move(use)](const Result<FleetView>& fleet) {
+    fleet ? use(*fleet) : done(pass_on(fleet));
+  }));
+}
+
+void Commands::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {
+  with_fleet(done, [this, vm, to, done](const FleetView& fleet) {
+    node_.change_goal(
+        vm, [fleet, to](const VmRecord& record) { return move_goal(*fleet, Placer(*fleet), record, to); },
+        lifetime_.guard(
+            [this, done](const Result<VmRecord>& record) { record ? pin(*record, done) : done(record); }));
+  });
+}
+
+// The move is under way whether or not this succeeds.
+void Commands::pin(const VmRecord& vm, const Callback<VmRecord>& done) {
+  const std::string key = std::string(kPinKeyPrefix).append(vm.name);
+  const auto answer = lifetime_.guard([vm, done](const auto&) { done(vm); });
+  leases_.get(key, lifetime_.guard([=, this](const Result<Entry>& entry) mutable {
+    if (!entry) return done(vm);
+    leases_.swap(key, entry->revision, encode_host_name(vm.goal.primary.value_or(vm.holder)), answer);
+  }));
+}
+
+void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done) {
+  const auto cancel = [](const VmRecord& record) -> Result<Goal> {
+    if (record.goal.deleted) return fail(Errc::not_found, "there is no VM named {}", record.name);
+    return record.goal.primary && record.members.size() >= kReplicas ? abandoned_goal(record) : record.goal;
+  };
+  node_.change_goal(vm, cancel, lifetime_.guard(std::move(done)));
+}
+
+void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done) {
+  const auto change = [mode](HostRecord& record) -> Result<> {
+    if (record.revision == 0) return fail(Errc::not_found, "there is no host named {}", record.name);
+    if (mode == HostMode::active && record.mode != mode) record.filling = true;
+    // A drain includes a cordon.
+    if (mode != HostMode::cordoned || record.mode == HostMode::active) record.mode = mode;
+    return {};
+  };
+  change_host(leases_, host, change, lifetime_.guard(done));
+}
+
+void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
+  const auto hand_over = [this, host, for_removal, done](const FleetView& fleet) {
+    const Drain drain = plan_drain(*fleet, host, for_removal);
+    for (const GoalChange& change : drain.handovers) {
+      node_.change_goal(change.vm->name, if_unchanged(change), [](const auto&) {});
+    }
+    done(drain.progress);
+  };
+  set_mode(host, for_removal ? HostMode::removing : HostMode::draining,
+           [this, done, hand_over](const Result<HostRecord>& marked) {
+             marked ? with_fleet(done, hand_over) : done(pass_on(marked));
+           });
+}
+
+void Commands::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt) {
+  with_fleet(done, [this, hosts, done, attempt](const FleetView& fleet) {
+    const Result<> verdict = check_ok_to_stop(*fleet, hosts);
+    const bool all_up = std::ranges::all_of(fleet->hosts, [](const auto& host) { return host.second.up(); });
+    if (verdict || !all_up || attempt == kOkToStopAttempts) return done(verdict);
+    alarms_.after(kOkToStopPause, lifetime_.guard([=, this] { ok_to_stop(hosts, done, attempt + 1); }));
+  });
+}
+
+void Commands::remove_host(const HostId& host, const Callback<>& done) {
+  with_fleet(done, [this, host, done](const FleetView& fleet) {
+    if (const auto unused = check_unused(*fleet, host); !unused) return done(unused);
+    leases_.swap(host_key(host), fleet->host(host)->record.revision, std::nullopt,
+                 lifetime_.guard([host, done](const Result<Swapped>& swapped) {
+                   if (!swapped) return done(pass_on(swapped));
+                   if (swapped->now.revision == 0) return done({});
+                   done(fail(Errc::conflict, "{} changed meanwhile; try again", host));
+                 }));
+  });
+}
+
+}  // namespace keel

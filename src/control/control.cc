@@ -1,0 +1,156 @@
+#include "control/control.h"
+
+#include "control/commands.h"
+#include "control/controller.h"
+#include "control/election.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kRegisterRetry = 500ms;
+// Long enough for a dead controller to be replaced.
+constexpr Duration kPlacementPatience = 4 * kTerm;
+constexpr Duration kPlacementRetry = 100ms;
+
+}  // namespace
+
+struct Control::Parts {
+  ControlConfig config;
+  Node& node;
+  Ports ports;
+  Alarms alarms{ports.clock};
+  FleetReader reader{node, ports.leases, alarms};
+  Commands commands{node, ports.leases, reader, alarms};
+  Election election{config.self.name, ports.clock, ports.leases};
+  std::unique_ptr<Controller> controller;
+  bool registered = false;
+  Lifetime lifetime;
+
+  void register_host() {
+    const auto describe = [self = config.self](HostRecord& record) -> Result<> {
+      const HostRecord stored = std::exchange(record, self);
+      record.mode = stored.mode;
+      record.revision = stored.revision;
+      record.filling = true;
+      return {};
+    };
+    change_host(ports.leases, config.self.name, describe, lifetime.guard([this](const auto& record) {
+      registered = record.has_value();
+      if (!registered) alarms.after(kRegisterRetry, [this] { register_host(); });
+    }));
+  }
+
+  void follow_election() {
+    if (controller && controller->should_resign()) election.resign();
+    if (election.leading() && !controller) {
+      controller = std::make_unique<Controller>(config, node, ports, reader);
+      ports.observer.event({.kind = EventKind::controller_elected});
+    } else if (!election.leading() && controller) {
+      std::exchange(controller, nullptr)->retire();
+    }
+  }
+
+  void place_here(const PlacementRequest& request, Callback<Placement> done) const {
+    if (controller && election.leading()) return controller->place(request, std::move(done));
+    done(fail(Errc::unavailable, "{} is not the controller", config.self.name));
+  }
+
+  void place_once(const PlacementRequest& request, const Callback<Placement>& done) {
+    if (election.leading()) return place_here(request, done);
+    election.find([this, request, done](const Result<HostId>& name) {
+      if (!name) return done(pass_on(name));
+      if (*name == config.self.name) return place_here(request, done);
+      ports.leases.get(host_key(*name), lifetime.guard([this, request, done](const Result<Entry>& entry) {
+        const auto host = entry.and_then(decode_host);
+        if (!host) return done(fail(Errc::unavailable, "{}", host.error().message));
+        config.ask_controller(*host, request, done);
+      }));
+    });
+  }
+
+  void place(const PlacementRequest& request, Time deadline, const Callback<Placement>& done) {
+    place_once(request, lifetime.guard([=, this](const Result<Placement>& placed) {
+      if (placed || (placed.error().code != Errc::unavailable && placed.error().code != Errc::unknown)) {
+        return done(placed);
+      }
+      if (ports.clock.now() >= deadline) {
+        return done(fail(Errc::unavailable, "no controller could place the VM: {}", placed.error().message));
+      }
+      alarms.after(kPlacementRetry, [=, this] { place(request, deadline, done); });
+    }));
+  }
+};
+
+Control::Control(ControlConfig config, Node& node, Ports ports)
+    : parts_(new Parts{std::move(config), node, ports}) {
+  parts_->register_host();
+}
+
+Control::~Control() = default;
+
+void Control::tick() {
+  parts_->alarms.tick();
+  if (parts_->registered) parts_->election.tick([this] { return parts_->ports.network.hosts().size(); });
+  parts_->follow_election();
+  if (parts_->controller) parts_->controller->tick();
+}
+
+bool Control::registered() const { return parts_->registered; }
+
+bool Control::leading() const { return parts_->election.leading(); }
+
+void Control::find_controller(Callback<HostId> done) { parts_->election.find(std::move(done)); }
+
+void Control::list_hosts(Callback<std::vector<HostRecord>> done) {
+  parts_->ports.leases.list(std::string(kHostKeyPrefix),
+                            parts_->lifetime.guard([done = std::move(done)](const auto& entries) {
+                              if (!entries) return done(pass_on(entries));
+                              std::vector<HostRecord> hosts;
+                              for (const Entry& entry : *entries) {
+                                if (auto host = decode_host(entry)) hosts.push_back(std::move(*host));
+                              }
+                              done(std::move(hosts));
+                            }));
+}
+
+void Control::read_fleet(Callback<std::shared_ptr<const Fleet>> done) {
+  parts_->reader.read(std::move(done));
+}
+
+void Control::place(const PlacementRequest& request, const Callback<Placement>& done) {
+  parts_->place(request, parts_->ports.clock.now() + kPlacementPatience, done);
+}
+
+void Control::place_here(const PlacementRequest& request, Callback<Placement> done) {
+  parts_->place_here(request, std::move(done));
+}
+
+void Control::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {
+  parts_->commands.move(vm, to, done);
+}
+
+void Control::cancel_move(const std::string& vm, Callback<VmRecord> done) {
+  parts_->commands.cancel_move(vm, std::move(done));
+}
+
+void Control::cordon(const HostId& host, const Callback<HostRecord>& done) {
+  parts_->commands.set_mode(host, HostMode::cordoned, done);
+}
+
+void Control::uncordon(const HostId& host, const Callback<HostRecord>& done) {
+  parts_->commands.set_mode(host, HostMode::active, done);
+}
+
+void Control::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
+  parts_->commands.drain(host, for_removal, done);
+}
+
+void Control::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done) {
+  parts_->commands.ok_to_stop(hosts, done);
+}
+
+void Control::remove_host(const HostId& host, const Callback<>& done) {
+  parts_->commands.remove_host(host, done);
+}
+
+}  // namespace keel

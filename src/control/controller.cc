@@ -1,0 +1,153 @@
+#include "control/controller.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+// The pause between rounds grows with the fleet, which keeps the controller's share of its thread flat.
+constexpr Duration kShortestPeriod = 250ms;
+constexpr Duration kPeriodForAVm = 250us;
+constexpr int kIdlePeriods = 4;
+constexpr Duration kIsolation = 10s;
+constexpr size_t kMaxOrders = 8192;
+
+}  // namespace
+
+Controller::Controller(const ControlConfig& config, Node& node, Ports ports, FleetReader& reader)
+    : config_(config),
+      node_(node),
+      ports_(ports),
+      reader_(reader),
+      planner_(config.repair_after),
+      heard_most_hosts_(ports.clock.now()) {}
+
+void Controller::tick() {
+  const Duration period = !for_next_round_.empty() ? busy_period_ / kIdlePeriods
+                          : busy_                  ? busy_period_
+                                                   : busy_period_ * kIdlePeriods;
+  if (!reading_ && writing_ == 0 && ports_.clock.now() >= round_ended_ + period) start_round();
+}
+
+void Controller::place(const PlacementRequest& request, Callback<Placement> done) {
+  if (arrived_.size() + for_next_round_.size() >= kMaxOrders) {
+    return done(fail(Errc::busy, "too many VMs are being created"));
+  }
+  arrived_.push_back({request, std::move(done)});
+  check_hosts();
+}
+
+void Controller::retire() {
+  for (auto* orders : {&arrived_, &checking_, &for_next_round_, &in_round_}) {
+    refuse(*orders, {Errc::unavailable, fmt::format("{} is no longer the controller", config_.self.name)});
+  }
+}
+
+void Controller::refuse(std::vector<Order>& orders, const Error& error) {
+  for (const Order& order : std::exchange(orders, {})) order.done(tl::unexpected(error));
+}
+
+// One small listing serves all the placements that are waiting, and lets each see every cordon before it.
+void Controller::check_hosts() {
+  if (!checking_.empty() || arrived_.empty()) return;
+  checking_.swap(arrived_);
+  ports_.leases.list(std::string(kHostKeyPrefix), lifetime_.guard([this](const auto& entries) {
+    if (!entries) refuse(checking_, entries.error());
+    const Time now = ports_.clock.now();
+    const bool usable = entries && desk_.up_to_date(*entries, now);
+    for (Order& order : std::exchange(checking_, {})) {
+      // Only a fresh view may say that the cluster is full.
+      if (usable && desk_.place(order.request, now).map(order.done)) continue;
+      for_next_round_.push_back(std::move(order));
+    }
+    check_hosts();
+  }));
+}
+
+void Controller::start_round() {
+  reading_ = true;
+  in_round_.swap(for_next_round_);
+  const auto give_up = [this](const Error& error) {
+    reading_ = false;
+    round_ended_ = ports_.clock.now() + kShortestPeriod;
+    refuse(in_round_, error);
+  };
+  reader_.read(lifetime_.guard([this, give_up](const Result<FleetView>& fleet) {
+    if (!fleet) return give_up(fleet.error());
+    if (std::ranges::none_of((*fleet)->hosts, [](const auto& host) { return host.second.record.filling; })) {
+      return finish_round(*fleet, {});
+    }
+    ports_.leases.list(std::string(kPinKeyPrefix), lifetime_.guard([=, this](const auto& pins) {
+      pins ? finish_round(*fleet, read_pins(**fleet, *pins)) : give_up(pins.error());
+    }));
+  }));
+}
+
+void Controller::finish_round(const FleetView& fleet, const Pins& pins) {
+  const Time now = ports_.clock.now();
+  Placer& placer = desk_.refresh(fleet, now);
+  const Plan plan = planner_.plan(*fleet, placer, now);
+  for (const auto& [host, vm] : plan.announcements) ports_.network.send(host, Announce{*vm});
+  carry_out(plan.changes);
+  set_filling(plan.returned, true);
+  busy_ = plan.busy;
+
+  if (plan.changes.empty() && plan.calm_for >= config_.rebalance_after) {
+    const Rebalancing rebalancing = rebalance(*fleet, pins, placer);
+    carry_out(rebalancing.changes);
+    set_filling(rebalancing.filled, false);
+    busy_ = busy_ || !rebalancing.changes.empty();
+  }
+
+  const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
+  if (2 * heard >= fleet->hosts.size()) heard_most_hosts_ = now;
+  should_resign_ = now - heard_most_hosts_ > kIsolation;
+  busy_period_ = std::max(kShortestPeriod, kPeriodForAVm * std::ssize(fleet->vms));
+  round_ended_ = now;
+  reading_ = false;
+  for (const Order& order : std::exchange(in_round_, {})) order.done(desk_.place(order.request, now));
+}
+
+// A change that fails is simply planned again, if it is still wanted.
+void Controller::carry_out(const std::vector<GoalChange>& changes) {
+  writing_ += changes.size();
+  for (const GoalChange& change : changes) {
+    node_.change_goal(change.vm->name, if_unchanged(change),
+                      lifetime_.guard([this, why = change.why](const Result<VmRecord>& vm) {
+                        --writing_;
+                        if (!vm) return;
+                        ports_.observer.event({.kind = EventKind::goal_changed,
+                                               .vm = vm->name,
+                                               .vm_id = vm->id,
+                                               .generation = vm->generation,
+                                               .detail = why});
+                      }));
+  }
+}
+
+void Controller::set_filling(const std::vector<HostId>& hosts, bool filling) {
+  writing_ += hosts.size();
+  const auto change = [filling](HostRecord& record) -> Result<> {
+    if (record.revision != 0) record.filling = filling;
+    return {};
+  };
+  for (const HostId& host : hosts) {
+    change_host(ports_.leases, host, change, lifetime_.guard([this](const auto&) { --writing_; }));
+  }
+}
+
+// Also deletes those of VMs that are gone.
+Pins Controller::read_pins(const Fleet& fleet, const std::vector<Entry>& entries) {
+  Pins pins;
+  for (const Entry& entry : entries) {
+    const std::string name = entry.key.substr(kPinKeyPrefix.size());
+    if (const VmRecord* vm = fleet.vm(name); vm != nullptr && vm->goal.deleted) {
+      ports_.leases.swap(entry.key, entry.revision, std::nullopt, [](const auto&) {});
+    } else if (const auto host = decode_host_name(entry)) {
+      pins[name] = *host;
+    }
+  }
+  return pins;
+}
+
+}  // namespace keel

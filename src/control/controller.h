@@ -1,0 +1,59 @@
+#pragma once
+
+#include "control/placement_desk.h"
+#include "control/planner.h"
+#include "control/rebalance.h"
+
+namespace keel {
+
+// Exists while this host is the controller. It works in rounds: read the fleet, plan, change goals.
+// Everything that it starts is in the lease store, and the VMs' holders finish it without the controller.
+class Controller {
+ public:
+  Controller(const ControlConfig& config, Node& node, Ports ports, FleetReader& reader);
+
+  void tick();
+  void place(const PlacementRequest& request, Callback<Placement> done);
+  // It has long heard from too few hosts to be of use.
+  bool should_resign() const { return should_resign_; }
+  // Answers the placements that are waiting. Call it before destroying a controller whose host lives on.
+  void retire();
+
+ private:
+  struct Order {
+    PlacementRequest request;
+    Callback<Placement> done;
+  };
+
+  void check_hosts();
+  void start_round();
+  void finish_round(const FleetView& fleet, const Pins& pins);
+  void carry_out(const std::vector<GoalChange>& changes);
+  void set_filling(const std::vector<HostId>& hosts, bool filling);
+  Pins read_pins(const Fleet& fleet, const std::vector<Entry>& entries);
+  static void refuse(std::vector<Order>& orders, const Error& error);
+
+  const ControlConfig& config_;
+  Node& node_;
+  Ports ports_;
+  FleetReader& reader_;
+  Planner planner_;
+  PlacementDesk desk_;
+
+  // A placement goes through these in order, and leaves as soon as the view is good enough to answer it.
+  std::vector<Order> arrived_;
+  std::vector<Order> checking_;
+  std::vector<Order> for_next_round_;
+  std::vector<Order> in_round_;
+
+  bool reading_ = false;
+  size_t writing_ = 0;
+  Time round_ended_ = kLongAgo;
+  Duration busy_period_{};
+  bool busy_ = true;
+  Time heard_most_hosts_;
+  bool should_resign_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel

@@ -1,0 +1,73 @@
+#include "control/drain.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+constexpr size_t kMajority = kReplicas / 2 + 1;
+constexpr size_t kNamesShown = 10;
+
+// Refuses, naming them, if `matches` holds for any VM. A record that cannot be read might be such a VM's.
+Result<> refuse_if_any(const Fleet& fleet, const std::vector<HostId>& hosts, std::string_view problem,
+                       const std::function<bool(const VmRecord&)>& matches) {
+  for (const HostId& host : hosts) {
+    if (fleet.host(host) == nullptr) return fail(Errc::not_found, "there is no host named {}", host);
+  }
+  if (!fleet.unreadable.empty()) return fail(Errc::corrupt, "{}", fleet.unreadable.front());
+  std::vector<std::string_view> names;
+  for (const auto& vm : fleet.vms) {
+    if (!vm->goal.deleted && matches(*vm)) names.push_back(vm->name);
+  }
+  if (names.empty()) return {};
+  const size_t more = names.size() - std::min(names.size(), kNamesShown);
+  names.resize(names.size() - more);
+  return fail(Errc::conflict, "{}: {}{}", problem, fmt::join(names, ", "),
+              more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+}  // namespace
+
+Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
+  Placer placer(fleet);
+  Drain drain;
+  DrainProgress& progress = drain.progress;
+  for (const auto& vm : fleet.vms) {
+    if (vm->goal.deleted || !vm->involves(host)) continue;
+    ++progress.replicas;
+    progress.primaries += vm->holder == host || vm->goal.primary == host ? 1 : 0;
+
+    if (vm->holder == host && !vm->goal.primary) {
+      if (const auto next = best_successor(fleet, placer, *vm)) {
+        propose({vm, with_primary(vm->goal, *next)}, placer, drain.handovers);
+      } else {
+        progress.stuck.push_back(next.error().message);
+      }
+    } else if (for_removal && at_rest(*vm)) {
+      const auto other = placer.replacement(layout_of(*vm, vm->goal), host);
+      if (!other) progress.stuck.push_back(fmt::format("{}: {}", vm->name, other.error().message));
+    }
+  }
+  progress.finished = progress.primaries == 0 && (!for_removal || progress.replicas == 0);
+  return drain;
+}
+
+Result<> check_ok_to_stop(const Fleet& fleet, const std::vector<HostId>& hosts) {
+  const auto stops = [&](const Member& member) { return std::ranges::count(hosts, member.host) > 0; };
+  return refuse_if_any(fleet, hosts, "these VMs would have no current majority", [&](const VmRecord& vm) {
+    const size_t left = std::ranges::count_if(vm.members, [&](const Member& member) {
+      // A holder takes a moment to notice a dead backup, so the host must have answered too.
+      const FleetHost* host = fleet.host(member.host);
+      return !stops(member) && host != nullptr && host->up() && !host->report->leaving &&
+             fleet.current(vm, member.host);
+    });
+    return left < kMajority && std::ranges::any_of(vm.members, stops);
+  });
+}
+
+Result<> check_unused(const Fleet& fleet, const HostId& host) {
+  return refuse_if_any(fleet, {host}, fmt::format("drain {} for removal first, as it has replicas of", host),
+                       [&](const VmRecord& vm) { return vm.involves(host); });
+}
+
+}  // namespace keel

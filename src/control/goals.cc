@@ -1,0 +1,98 @@
+#include "control/goals.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+Result<> check_destination(const Fleet& fleet, const HostId& name) {
+  const FleetHost* host = fleet.host(name);
+  if (host == nullptr) return fail(Errc::not_found, "there is no host named {}", name);
+  if (host->accepting()) return {};
+  if (!host->report) return fail(Errc::conflict, "{} does not answer", name);
+  if (!host->up()) return fail(Errc::conflict, "{} takes no VMs: {}", name, host->report->trouble);
+  return fail(Errc::conflict, "{} is {}", name,
+              host->report->leaving ? "shutting down" : to_string(host->record.mode));
+}
+
+// Three racks stay three: the newcomer replaces the member on its own rack, or else the old primary.
+HostId displaced_by(const Fleet& fleet, const VmRecord& vm, const HostId& newcomer) {
+  for (const HostId& name : vm.goal.hosts) {
+    const FleetHost* host = fleet.host(name);
+    if (host != nullptr && host->record.rack == fleet.host(newcomer)->record.rack) return name;
+  }
+  return vm.holder;
+}
+
+}  // namespace
+
+const HostId* joining_host(const VmRecord& vm) {
+  const auto found =
+      std::ranges::find_if(vm.goal.hosts, [&](const HostId& host) { return vm.member_on(host) == nullptr; });
+  return found == vm.goal.hosts.end() ? nullptr : &*found;
+}
+
+bool at_rest(const VmRecord& vm) { return !vm.goal.primary && joining_host(vm) == nullptr; }
+
+Goal with_primary(Goal goal, const HostId& primary) {
+  goal.primary = primary;
+  return goal;
+}
+
+Goal with_replica_moved(Goal goal, const HostId& from, const HostId& to) {
+  std::ranges::replace(goal.hosts, from, to);
+  return goal;
+}
+
+Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const VmRecord& vm) {
+  const HostId* best = nullptr;
+  for (const HostId& host : vm.goal.hosts) {
+    if (host == vm.holder || !fleet.current(vm, host) || !check_destination(fleet, host)) continue;
+    if (best == nullptr || placer.primaries(host) < placer.primaries(*best)) best = &host;
+  }
+  if (best != nullptr) return *best;
+  return fail(Errc::conflict, "{} has no current backup on a host that is up and uncordoned", vm.name);
+}
+
+Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord& vm,
+                       const std::optional<HostId>& to) {
+  if (vm.goal.deleted) return fail(Errc::not_found, "there is no VM named {}", vm.name);
+  if (vm.members.size() < kReplicas) return fail(Errc::conflict, "{} is still being created", vm.name);
+  if (vm.goal.primary && to && to != vm.goal.primary) {
+    return fail(Errc::conflict, "{} is moving to {}; cancel that first", vm.name, *vm.goal.primary);
+  }
+  if (vm.goal.primary || to == vm.holder) return vm.goal;
+  if (!to) return best_successor(fleet, placer, vm).map(std::bind_front(with_primary, vm.goal));
+
+  if (auto open = check_destination(fleet, *to); !open) return pass_on(open);
+  if (std::ranges::count(vm.goal.hosts, *to) > 0) return with_primary(vm.goal, *to);
+  if (const HostId* joining = joining_host(vm)) {
+    return fail(Errc::conflict, "{} is copying a replica to {}; try again after that", vm.name, *joining);
+  }
+  if (auto room = placer.check_primary(vm.sizes, *to); !room) return pass_on(room);
+  return with_primary(with_replica_moved(vm.goal, displaced_by(fleet, vm, *to), *to), *to);
+}
+
+Goal abandoned_goal(const VmRecord& vm) {
+  KEEL_ASSERT(vm.members.size() >= kReplicas);
+  Goal goal = vm.goal;
+  goal.primary.reset();
+  goal.hosts.clear();
+  for (const Member& member : vm.members) goal.hosts.push_back(member.host);
+  return goal;
+}
+
+void propose(GoalChange change, Placer& placer, std::vector<GoalChange>& changes) {
+  placer.remove(layout_of(*change.vm, change.vm->goal));
+  placer.add(layout_of(*change.vm, change.goal));
+  changes.push_back(std::move(change));
+}
+
+std::function<Result<Goal>(const VmRecord&)> if_unchanged(const GoalChange& change) {
+  return [change](const VmRecord& now) -> Result<Goal> {
+    if (now.revision != change.vm->revision) return fail(Errc::conflict, "{} has changed", now.name);
+    return change.goal;
+  };
+}
+
+}  // namespace keel

@@ -1,0 +1,96 @@
+#include "control/host_record.h"
+
+#include <boost/describe/enum_from_string.hpp>
+#include <boost/describe/enum_to_string.hpp>
+#include <nlohmann/json.hpp>
+
+namespace keel {
+namespace {
+
+using nlohmann::json;
+using Change = std::function<Result<>(HostRecord&)>;
+
+constexpr int kFormat = 1;
+
+HostRecord parse(const json& in) {
+  if (in.at("format") != kFormat) throw std::invalid_argument("this version cannot read its format");
+  HostRecord record;
+  record.name.value = in.at("name");
+  record.rack = in.at("rack");
+  record.peer_address = in.at("peer_address");
+  record.api_address = in.at("api_address");
+  record.memory_bytes = in.at("memory_bytes");
+  record.disk_bytes = in.at("disk_bytes");
+  record.filling = in.at("filling");
+  if (!boost::describe::enum_from_string(in.at("mode").get<std::string>().c_str(), record.mode)) {
+    throw std::invalid_argument("its mode is unknown");
+  }
+  return record;
+}
+
+void change_from(LeaseStore& leases, const HostId& name, const Entry& entry, const Change& change,
+                 const Callback<HostRecord>& done) {
+  const auto before = entry.revision == 0 ? HostRecord{.name = name} : decode_host(entry);
+  if (!before) return done(before);
+  HostRecord after = *before;
+  if (auto changed = change(after); !changed) return done(pass_on(changed));
+  if (after == *before) return done(after);
+  leases.swap(host_key(name), entry.revision, encode_host(after),
+              [&leases, name, change, done](const Result<Swapped>& swapped) {
+                if (!swapped) return done(pass_on(swapped));
+                if (swapped->done) return done(decode_host(swapped->now));
+                change_from(leases, name, swapped->now, change, done);
+              });
+}
+
+}  // namespace
+
+std::string_view to_string(HostMode mode) { return boost::describe::enum_to_string(mode, "?"); }
+
+std::string host_key(const HostId& name) { return std::string(kHostKeyPrefix).append(name.value); }
+
+std::string encode_host(const HostRecord& record) {
+  return json{{"format", kFormat},
+              {"name", record.name.value},
+              {"rack", record.rack},
+              {"peer_address", record.peer_address},
+              {"api_address", record.api_address},
+              {"memory_bytes", record.memory_bytes},
+              {"disk_bytes", record.disk_bytes},
+              {"mode", to_string(record.mode)},
+              {"filling", record.filling}}
+      .dump();
+}
+
+Result<HostRecord> decode_host(const Entry& entry) {
+  if (entry.revision == 0) {
+    return fail(Errc::not_found, "there is no host named {}", entry.key.substr(entry.key.rfind('/') + 1));
+  }
+  try {
+    HostRecord record = parse(json::parse(entry.value));
+    record.revision = entry.revision;
+    return record;
+  } catch (const std::exception& error) {
+    return fail(Errc::corrupt, "{} is not a host record: {}", entry.key, error.what());
+  }
+}
+
+std::string encode_host_name(const HostId& name) {
+  return json{{"format", kFormat}, {"host", name.value}}.dump();
+}
+
+std::optional<HostId> decode_host_name(const Entry& entry) {
+  json in = json::parse(entry.value, nullptr, false);
+  if (!in.is_object() || in["format"] != kFormat || !in["host"].is_string()) return std::nullopt;
+  return HostId{in["host"]};
+}
+
+void change_host(LeaseStore& leases, const HostId& name, const Change& change,
+                 const Callback<HostRecord>& done) {
+  leases.get(host_key(name), [&leases, name, change, done](const Result<Entry>& entry) {
+    if (!entry) return done(pass_on(entry));
+    change_from(leases, name, *entry, change, done);
+  });
+}
+
+}  // namespace keel

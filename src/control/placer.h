@@ -1,0 +1,78 @@
+// What each host carries, and where more should go. No I/O; docs/placement.md has the rules.
+#pragma once
+
+#include "control/fleet.h"
+
+namespace keel {
+
+// Where a VM is, or will be once its goal is met.
+struct Layout {
+  ImageSizes sizes;
+  HostId primary;
+  std::vector<HostId> hosts;
+};
+
+Layout layout_of(const VmRecord& vm, const Goal& goal);
+
+// Hosts stand in a ring that interleaves the racks, and a VM's hosts lie within this distance of each
+// other where there is room. So a host has about twice this many peers, however large the fleet.
+inline constexpr size_t kReach = 4;
+
+// The fleet must outlive it. A host that the fleet does not have carries nothing and takes nothing.
+class Placer {
+ public:
+  explicit Placer(const Fleet& fleet);  // Counts each of its VMs.
+
+  void add(const Layout& layout) { count(layout, 1); }
+  void remove(const Layout& layout) { count(layout, -1); }
+
+  // For a new VM. Errc::busy says why there is no room.
+  Result<Layout> place(ImageSizes sizes) const;
+  // The best host to take over the replica on `leaving`. It may dip into the memory kept for a rack's loss.
+  Result<HostId> replacement(const Layout& layout, const HostId& leaving) const;
+  // Whether `host` could do so within every rule, that memory and kReach included.
+  bool suits(const Layout& layout, const HostId& leaving, const HostId& host) const;
+  // Whether the backup on `host` could become the primary with memory still kept for any rack's loss.
+  bool can_promote(const Layout& layout, const HostId& host) const;
+  // Whether a host with no replica of a VM has room to run it.
+  Result<> check_primary(ImageSizes sizes, const HostId& host) const;
+
+  int64_t primaries(const HostId& host) const;
+  int64_t replicas(const HostId& host) const;
+
+ private:
+  struct Standby {
+    int64_t vms = 0;
+    int64_t memory = 0;
+  };
+
+  struct Host {
+    const FleetHost* info = nullptr;
+    size_t rack = 0;
+    int64_t primaries = 0;
+    int64_t replicas = 0;
+    int64_t memory = 0;  // Of its primaries.
+    int64_t disk = 0;
+    std::vector<Standby> standby;  // For each rack: the VMs that run there and could fail over to here.
+
+    const HostId& name() const { return info->record.name; }
+    bool has_disk(ImageSizes sizes) const;
+    bool has_memory_to_run(ImageSizes sizes) const;
+    bool has_memory_to_back(ImageSizes sizes, size_t primary_rack) const;
+  };
+
+  using Hosts = std::vector<const Host*>;  // The primary first.
+
+  const Host* find(const HostId& name) const;
+  void count(const Layout& layout, int64_t sign);
+  Hosts staying(const Layout& layout, const HostId& leaving) const;
+  static bool can_join(const Host& host, ImageSizes sizes, const Hosts& others);
+  size_t overreach(const Host& host, const Hosts& others) const;
+  const Host* best_backup(ImageSizes sizes, const Hosts& others, const Host* except = nullptr) const;
+  std::string why_full(ImageSizes sizes) const;
+
+  std::vector<Host> ring_;
+  std::map<HostId, size_t> index_;
+};
+
+}  // namespace keel

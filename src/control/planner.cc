@@ -1,0 +1,190 @@
+#include "control/planner.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+// A replica whose host is up is given this many grace periods to keep up, as a copy adds to the load.
+constexpr int kLaggingGraces = 10;
+// A replica may exist for a moment before its record does, under a name that an earlier VM had.
+constexpr Duration kStrangerAfter = 10s;
+
+using Vm = std::shared_ptr<const VmRecord>;
+
+}  // namespace
+
+// One pass over one fleet.
+class Planner::Look {
+ public:
+  Look(Planner& memory, const Fleet& fleet, Placer& placer)
+      : memory_(memory), fleet_(fleet), placer_(placer) {}
+
+  Plan run() && {
+    for (const auto& [name, host] : fleet_.hosts) consider(name, host);
+    for (const Vm& vm : fleet_.vms) {
+      if (!vm->goal.deleted) consider(vm);
+    }
+    std::ranges::stable_sort(needs_, {}, [](const Need& need) {
+      return std::pair(need.safe_copies, need.vm->sizes.memory_pages + need.vm->sizes.disk_pages);
+    });
+    for (const Need& need : needs_) start_copy(need);
+    return std::move(plan_);
+  }
+
+ private:
+  // A replica that should be on another host.
+  struct Need {
+    Vm vm;
+    HostId leaving;
+    std::string why;
+    ptrdiff_t safe_copies = 0;
+  };
+
+  // Nothing while it is up.
+  std::optional<Duration> away(const HostId& name) {
+    const FleetHost* host = fleet_.host(name);
+    return host != nullptr && host->up() ? std::nullopt : std::optional(memory_.away_.note(name));
+  }
+
+  HostMode mode(const HostId& name) const {
+    const FleetHost* host = fleet_.host(name);
+    return host == nullptr ? HostMode::active : host->record.mode;
+  }
+
+  bool shedding(const HostId& name) const {
+    return fleet_.host(name) != nullptr && fleet_.host(name)->shedding();
+  }
+
+  void change(const Vm& vm, Goal goal, std::string why) {
+    plan_.busy = true;
+    propose({vm, std::move(goal), std::move(why)}, placer_, plan_.changes);
+  }
+
+  void consider(const HostId& name, const FleetHost& host) {
+    if (!away(name) && memory_.away_.noted_last_time(name)) plan_.returned.push_back(name);
+    if (!host.report) return;
+    // A host deletes a replica itself, once it hears a record that has no place for it.
+    for (const ReplicaStatus& replica : host.report->replicas) {
+      const VmRecord* vm = fleet_.vm(replica.name);
+      if (vm == nullptr) continue;
+      if (vm->id == replica.vm ? vm->goal.deleted || !vm->involves(name)
+                               : memory_.strangers_.note({replica.vm, name}) >= kStrangerAfter) {
+        plan_.announcements.emplace_back(name, vm);
+      }
+    }
+  }
+
+  void consider(const Vm& vm) {
+    const VmStatus* status = fleet_.status(*vm);
+    if (status == nullptr || !at_rest(*vm) || (status->state == VmState::stopped) == vm->goal.run) {
+      for (const HostId& host : vm->hosts()) {
+        if (!away(host)) plan_.announcements.emplace_back(host, vm.get());
+      }
+    }
+    if (abandon_if_hopeless(vm)) return;
+    // Without its holder and a quorum a VM can change nothing, and must not hold up those that can.
+    if (status == nullptr || status->state == VmState::paused) return;
+
+    plan_.busy = plan_.busy || !at_rest(*vm);
+    if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
+      count_copy(vm->holder, *joining);
+    }
+    if (vm->goal.primary || hand_over_if_unwanted(vm)) return;
+    if (at_rest(*vm)) note_need(vm, *status);
+  }
+
+  bool abandon_if_hopeless(const Vm& vm) {
+    for (const HostId& host : vm->goal.hosts) {
+      const bool joins = vm->member_on(host) == nullptr && host != vm->holder;
+      const bool takes_over = host == vm->goal.primary;
+      const bool gone = (joins || takes_over) && away(host) >= kAbandonAfter;
+      const bool unwanted = (joins && mode(host) == HostMode::removing) || (takes_over && shedding(host));
+      if (!gone && !unwanted) continue;
+
+      const std::string why = fmt::format("{} is {}", host, gone ? "away" : to_string(mode(host)));
+      if (vm->members.size() >= kReplicas) {
+        change(vm, abandoned_goal(*vm), "giving up: " + why);
+      } else if (const auto other = placer_.replacement(layout_of(*vm, vm->goal), host)) {
+        change(vm, with_replica_moved(vm->goal, host, *other), fmt::format("using {}: {}", *other, why));
+      }
+      return true;
+    }
+    return false;
+  }
+
+  // A failover in the middle of a change can leave the VM on the very host that it was leaving.
+  bool hand_over_if_unwanted(const Vm& vm) {
+    if (!shedding(vm->holder) && std::ranges::count(vm->goal.hosts, vm->holder) > 0) return false;
+    const auto next = best_successor(fleet_, placer_, *vm);
+    if (next) change(vm, with_primary(vm->goal, *next), fmt::format("leaving {} for {}", vm->holder, *next));
+    return next.has_value();
+  }
+
+  void note_need(const Vm& vm, const VmStatus& status) {
+    const auto current = [&](const HostId& host) { return fleet_.current(*vm, host); };
+    std::optional<Need> need;
+    for (const HostId& host : vm->goal.hosts) {
+      if (host == vm->holder) continue;
+      const std::string_view why = why_replace(*vm, status, host);
+      if (why.empty() || (need && current(host))) continue;
+      need = {vm, host, fmt::format("{} {}", host, why), std::ranges::count_if(vm->goal.hosts, current)};
+    }
+    if (need) needs_.push_back(std::move(*need));
+  }
+
+  std::string_view why_replace(const VmRecord& vm, const VmStatus& status, const HostId& host) {
+    if (mode(host) == HostMode::removing) return "is being removed";
+    // The holder's word counts for more than the controller's own view of a host.
+    const auto replica = std::ranges::find(status.replicas, host, &FollowerStatus::host);
+    const auto state = replica == status.replicas.end() ? ReplicaState::unreachable : replica->state;
+    if (state == ReplicaState::current || state == ReplicaState::copying) return {};
+    if (away(host) >= memory_.repair_after_) return "is lost";
+    if (memory_.lagging_.note({vm.id, host}) >= kLaggingGraces * memory_.repair_after_) {
+      return "does not keep up";
+    }
+    return {};
+  }
+
+  void count_copy(const HostId& from, const HostId& to) {
+    ++copies_;
+    ++copies_from_[from];
+    ++copies_to_[to];
+  }
+
+  void start_copy(const Need& need) {
+    const VmRecord& vm = *need.vm;
+    if (copies_ >= kCopiesInTheFleet || copies_from_[vm.holder] >= kCopiesFromAHost) return;
+    const auto to = placer_.replacement(layout_of(vm, vm.goal), need.leaving);
+    if (!to || copies_to_[*to] >= kCopiesToAHost) return;
+    count_copy(vm.holder, *to);
+    change(need.vm, with_replica_moved(vm.goal, need.leaving, *to),
+           fmt::format("copying to {}: {}", *to, need.why));
+  }
+
+  Planner& memory_;
+  const Fleet& fleet_;
+  Placer& placer_;
+  Plan plan_;
+  std::vector<Need> needs_;
+  int copies_ = 0;
+  std::map<HostId, int> copies_from_;
+  std::map<HostId, int> copies_to_;
+};
+
+Plan Planner::plan(const Fleet& fleet, Placer& placer, Time now) {
+  away_.begin_look(now);
+  lagging_.begin_look(now);
+  strangers_.begin_look(now);
+  Plan plan = Look(*this, fleet, placer).run();
+
+  const size_t hosts_up =
+      std::ranges::count_if(fleet.hosts, [](auto& host) { return host.second.accepting(); });
+  if (!calm_since_ || hosts_up != hosts_up_ || !plan.returned.empty() || !plan.changes.empty())
+    calm_since_ = now;
+  hosts_up_ = hosts_up;
+  plan.calm_for = now - *calm_since_;
+  return plan;
+}
+
+}  // namespace keel

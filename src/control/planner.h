@@ -1,0 +1,43 @@
+// Decides what the controller does about a fleet. No I/O; docs/placement.md has the rules.
+#pragma once
+
+#include "control/goals.h"
+#include "control/streaks.h"
+
+namespace keel {
+
+// Copies under way at once, for repairs and drains.
+inline constexpr int kCopiesFromAHost = 2;
+inline constexpr int kCopiesToAHost = 2;
+inline constexpr int kCopiesInTheFleet = 128;
+// A move or a copy is given up when its destination has been away this long.
+inline constexpr Duration kAbandonAfter = 3s;
+
+struct Plan {
+  std::vector<GoalChange> changes;
+  std::vector<std::pair<HostId, const VmRecord*>> announcements;
+  std::vector<HostId> returned;  // Hosts that were away at the last look.
+  bool busy = false;             // Something is under way, or waiting for its turn.
+  Duration calm_for{};           // Since a host came or went, or a VM last needed help.
+};
+
+// It remembers only how long things have been wrong, so a new controller merely waits longer.
+class Planner {
+ public:
+  explicit Planner(Duration repair_after) : repair_after_(repair_after) {}
+
+  // Counts its changes in `placer`.
+  Plan plan(const Fleet& fleet, Placer& placer, Time now);
+
+ private:
+  class Look;
+
+  Duration repair_after_;
+  Streaks<HostId> away_;
+  Streaks<std::pair<VmId, HostId>> lagging_;
+  Streaks<std::pair<VmId, HostId>> strangers_;
+  std::optional<Time> calm_since_;
+  size_t hosts_up_ = 0;
+};
+
+}  // namespace keel

@@ -1,0 +1,2 @@
+keel_library(keel_outlet SOURCES bank_json.cc http_outlet.cc DEPS keel_api OpenSSL::Crypto)
+keel_library(keel_conformance SOURCES conformance.cc DEPS keel_base)
