@@ -1,0 +1,128 @@
+#include "net/peer_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/peer_link.h"
+#include "net/receiver.h"
+
+namespace keel {
+namespace {
+
+class TlsPeerNetwork final : public PeerNetwork {
+ public:
+  TlsPeerNetwork(const Executor& core, const Tls& tls, HostId self, PeerOptions options)
+      : core_(core),
+        self_(std::move(self)),
+        options_(std::move(options)),
+        station_(core),
+        greeter_(core, tls, std::bind_front(&TlsPeerNetwork::greeted, this)),
+        ticker_(core) {}
+
+  ~TlsPeerNetwork() override { station_.stop(); }
+
+  Result<> listen() {
+    return greeter_.listen(options_.listen).map([this](const Address& bound) {
+      options_.listen = bound;
+      options_.peers[self_] = bound;
+      tick();
+    });
+  }
+
+  void send(const HostId& to, Message message) override {
+    if (to == self_) {
+      return run_soon(core_, lifetime_.guard([this, message = std::move(message)]() mutable {
+        options_.on_message(self_, std::move(message));
+      }));
+    }
+    const auto peer = options_.peers.find(to);
+    if (peer == options_.peers.end()) return void(++station_.dropped_messages);
+    const Flow flow = flow_of(message);
+    links_.try_emplace({to, flow.lane}, station_, greeter_, to, peer->second, flow.lane)
+        .first->second.send(flow, encode_message(message));
+  }
+
+  std::vector<HostId> hosts() const override {
+    std::vector<HostId> hosts;
+    hosts.reserve(options_.peers.size());
+    for (const auto& [host, address] : options_.peers) hosts.push_back(host);
+    return hosts;
+  }
+
+  Address address() const override { return options_.listen; }
+
+  void set_peer(const HostId& host, const Address& address) override {
+    if (options_.peers[host] != address) remove_peer(host);
+    options_.peers[host] = address;
+  }
+
+  void remove_peer(const HostId& host) override {
+    options_.peers.erase(host);
+    for (const Lane lane : {Lane::control, Lane::data}) links_.erase({host, lane});
+  }
+
+  PeerCounters counters() const override {
+    return {station_.sent_bytes, station_.received_bytes, station_.dropped_messages, connections_,
+            queued_bytes_};
+  }
+
+ private:
+  using Key = std::pair<HostId, Lane>;
+
+  // A peer makes a new connection only when it has given up its last.
+  void greeted(const HostId& from, Lane lane, std::unique_ptr<TlsStream> stream) {
+    const Key key{from, lane};
+    station_.retire(std::move(receivers_[key]));
+    receivers_[key] = std::make_unique<Receiver>(
+        station_, std::move(stream), lane,
+        [this, from](Message message) { options_.on_message(from, std::move(message)); },
+        [this, key](const Error& error) {
+          if (error.code == Errc::invalid || error.code == Errc::too_large) {
+            spdlog::warn("dropped a connection from {}: {}", key.first, error.message);
+          }
+          station_.retire(std::move(receivers_.extract(key).mapped()));
+        });
+  }
+
+  void tick() {
+    const Time now = steady_now();
+    std::erase_if(links_, [now](const auto& entry) { return entry.second.long_idle(now); });
+    size_t connections = receivers_.size();
+    size_t queued = 0;
+    for (auto& [key, link] : links_) {
+      link.tick(now);
+      connections += link.connected() ? 1 : 0;
+      queued += link.queued_bytes();
+    }
+    connections_ = connections;
+    queued_bytes_ = queued;
+    ticker_.after(PeerLink::kTick, [this] { tick(); });
+  }
+
+  const Executor core_;
+  const HostId self_;
+  PeerOptions options_;
+  PumpStation station_;
+  Greeter greeter_;
+  std::map<Key, PeerLink> links_;
+  std::map<Key, std::unique_ptr<Receiver>> receivers_;
+  std::atomic<uint64_t> connections_ = 0;
+  std::atomic<uint64_t> queued_bytes_ = 0;
+  Timer ticker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PeerNetwork>> PeerNetwork::start(const Executor& core, const Tls& tls,
+                                                        PeerOptions options) {
+  const auto self = tls.identity();
+  if (!self) return pass_on(self);
+  if (self->role != Role::host) {
+    return fail(Errc::forbidden, "the certificate's role is {}, not host", to_string(self->role));
+  }
+  auto network = std::make_unique<TlsPeerNetwork>(core, tls, HostId{self->name}, std::move(options));
+  if (const auto listening = network->listen(); !listening) return pass_on(listening);
+  return network;
+}
+
+}  // namespace keel

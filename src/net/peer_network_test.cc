@@ -1,0 +1,165 @@
+#include "net/peer_network.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "net/greeter.h"
+#include "net/test_support.h"
+
+namespace keel {
+namespace {
+
+// A host with an event loop of its own, which stands still unless the test runs it.
+struct Host {
+  Host(const test::Authority& authority, const std::string& name, const Address& listen) : id{name} {
+    const auto take = [this](const HostId& from, Message message) {
+      got.emplace_back(from, std::move(message));
+    };
+    network =
+        PeerNetwork::start(context.get_executor(), authority.tls({name, Role::host}), {listen, {}, take})
+            .value();
+  }
+
+  HostId id;
+  boost::asio::io_context context;
+  std::vector<std::pair<HostId, Message>> got;
+  std::unique_ptr<PeerNetwork> network;
+};
+
+Append append(uint64_t vm, uint64_t round, size_t size) {
+  std::string bytes(size, 0);
+  for (size_t i = 0; i < size; i += 509) bytes[i] = static_cast<char>(i + round);
+  return {.route = {VmId{vm}}, .round = round, .checkpoints = {Checkpoint::seal({}, Bytes(bytes), {})}};
+}
+
+class Peers : public testing::Test {
+ protected:
+  Peers() {
+    a.network->set_peer(b->id, b->network->address());
+    b->network->set_peer(a.id, a.network->address());
+  }
+
+  bool run_until(const std::function<bool()>& done, Duration limit = 60s) {
+    return test::run_until(
+        a.context,
+        [&] {
+          b->context.poll();
+          return done();
+        },
+        limit);
+  }
+
+  void connect_both_lanes() {
+    a.network->send(b->id, DataProbe{});
+    a.network->send(b->id, DataEcho{});
+    ASSERT_TRUE(run_until([&] { return b->got.size() == 2; }));
+    b->got.clear();
+  }
+
+  bool gets_through() {
+    b->got.clear();
+    return run_until([&] {
+      a.network->send(b->id, DataProbe{});
+      std::this_thread::sleep_for(5ms);
+      return !b->got.empty() && std::holds_alternative<DataProbe>(b->got.back().second);
+    });
+  }
+
+  // Whether b ends a connection on which `who` says this.
+  bool turned_away(const Identity& who, const Hello& hello, std::string_view rest = "") {
+    std::optional<TlsDial> dial;
+    const auto stream = *test::await<std::unique_ptr<TlsStream>>(a.context, [&](auto done) {
+      dial.emplace(a.context.get_executor(), authority.tls(who), b->network->address(), "", TlsClient{},
+                   done);
+    });
+    stream->write({reinterpret_cast<const char*>(&hello), sizeof hello});
+    stream->write(rest);
+    char byte = 0;
+    return run_until([&] { return !stream->flush() || !stream->read({&byte, 1}); }, 1s);
+  }
+
+  test::Authority authority;
+  Host a{authority, "a", {"127.0.0.1", 0}};
+  std::optional<Host> b{std::in_place, authority, "b", Address{"127.0.0.2", 0}};
+};
+
+TEST_F(Peers, TheSenderIsNamedByItsCertificate) {
+  b->network->send(a.id, Where{"ledger"});
+  ASSERT_TRUE(run_until([&] { return a.got.size() == 1; }));
+  a.network->send(a.id, Where{"self"});
+  EXPECT_EQ(a.got.size(), 1);
+  ASSERT_TRUE(run_until([&] { return a.got.size() == 2; }));
+  EXPECT_EQ(a.got[0].first, b->id);
+  EXPECT_EQ(std::get<Where>(a.got[0].second).name, "ledger");
+  EXPECT_EQ(a.got[1].first, a.id);
+  EXPECT_THAT(a.network->hosts(), testing::ElementsAre(a.id, b->id));
+  EXPECT_EQ(a.network->counters().received_bytes, b->network->counters().sent_bytes);
+}
+
+TEST_F(Peers, FlowsKeepTheirOrderAsPumpsChangeThreads) {
+  constexpr uint64_t kCount = 600;
+  for (uint64_t i = 0; i < kCount; ++i) {
+    a.network->send(b->id, append(100 + i % 3, i / 3, i % 7 == 0 ? i * 3000 : i));
+    if (i % 5 == 0) run_until([&] { return b->got.size() + 3 >= i; });
+  }
+  ASSERT_TRUE(run_until([&] { return b->got.size() == kCount; }));
+  std::map<VmId, uint64_t> next;
+  for (const auto& [from, message] : b->got) {
+    const auto& arrived = std::get<Append>(message);
+    EXPECT_EQ(arrived.round, next[arrived.route.vm]++);
+    EXPECT_EQ(arrived.checkpoints[0].checksum, arrived.checkpoints[0].compute_checksum());
+  }
+}
+
+TEST_F(Peers, SmallMessagesOvertakeABurstWhichSurvivesAPause) {
+  connect_both_lanes();
+  a.network->send(b->id, append(100, 0, 200 * MiB));
+  test::run_for(a.context, 900ms);
+  a.network->send(b->id, append(200, 0, 2 * KiB));
+  ASSERT_TRUE(run_until([&] { return b->got.size() == 2; }));
+  EXPECT_EQ(std::get<Append>(b->got[0].second).route.vm, VmId{200});
+  const Checkpoint& burst = std::get<Append>(b->got[1].second).checkpoints.at(0);
+  EXPECT_EQ(burst.checksum, burst.compute_checksum());
+  EXPECT_EQ(a.network->counters().dropped_messages, 0);
+}
+
+TEST_F(Peers, AFrozenPeerLosesItsQueueAndIsReachedWhenItWakes) {
+  connect_both_lanes();
+  a.network->send(b->id, append(100, 0, 100 * MiB));
+  ASSERT_TRUE(test::run_until(a.context, [&] { return a.network->counters().dropped_messages == 1; }));
+  EXPECT_TRUE(test::run_until(a.context, [&] { return a.network->counters().queued_bytes == 0; }));
+  EXPECT_TRUE(gets_through());
+}
+
+TEST_F(Peers, ARestartedOrMovedPeerIsReachedAgain) {
+  for (const Address& address : {b->network->address(), Address{"127.0.0.3", 0}}) {
+    ASSERT_TRUE(gets_through());
+    a.network->send(b->id, append(100, 0, 100 * MiB));
+    run_until([&] { return b->network->counters().received_bytes > MiB; });
+    b.emplace(authority, "b", address);
+    a.network->set_peer(b->id, b->network->address());
+  }
+  EXPECT_TRUE(gets_through());
+}
+
+TEST_F(Peers, NothingGoesToAnotherHostAtTheAddress) {
+  a.network->set_peer(HostId{"c"}, b->network->address());
+  a.network->send(HostId{"c"}, DataProbe{});
+  a.network->send(HostId{"unknown"}, DataProbe{});
+  EXPECT_TRUE(run_until([&] { return a.network->counters().dropped_messages == 2; }));
+  EXPECT_TRUE(b->got.empty());
+}
+
+TEST_F(Peers, OnlyHostsOfThisVersionAreHeard) {
+  EXPECT_FALSE(turned_away({"c", Role::host}, {}));
+  EXPECT_TRUE(turned_away({"c", Role::client, {"*"}}, {}));
+  EXPECT_TRUE(turned_away({"c", Role::operator_}, {}));
+  EXPECT_TRUE(turned_away({"c", Role::host}, {.version = kWireVersion + 1}));
+  EXPECT_TRUE(turned_away({"c", Role::host}, {.lane = 2}));
+  EXPECT_TRUE(turned_away({"c", Role::host}, {}, std::string(100, '\xff')));
+  EXPECT_TRUE(b->got.empty());
+}
+
+}  // namespace
+}  // namespace keel

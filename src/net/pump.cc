@@ -1,0 +1,81 @@
+#include "net/pump.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "net/timer.h"
+
+namespace keel {
+namespace {
+
+// A burst goes to two peers, while two others may be sending theirs.
+constexpr size_t kBulkThreads = 4;
+
+}  // namespace
+
+void PumpStation::retire(std::unique_ptr<Pump> pump) {
+  if (!pump) return;
+  const int descriptor = pump->stream_->socket().descriptor();
+  const linger discard{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &discard, sizeof discard);
+  if (pump->at_home()) return;
+  ::shutdown(descriptor, SHUT_RDWR);  // Wakes it with an error, which sends it home.
+  Pump* key = pump.get();
+  retired_[key] = std::move(pump);
+}
+
+void PumpStation::stop() {
+  for (BulkThread& bulk : threads_) bulk.thread.stop();
+}
+
+PumpStation::BulkThread& PumpStation::least_busy() {
+  const auto best = std::ranges::min_element(threads_, {}, &BulkThread::pumps);
+  const bool enough = best != threads_.end() && (best->pumps == 0 || threads_.size() == kBulkThreads);
+  return enough ? *best : threads_.emplace_back();
+}
+
+Pump::Pump(PumpStation& station, std::unique_ptr<TlsStream> stream, Lane lane, Ended ended)
+    : station_(station), stream_(std::move(stream)), lane_(lane), ended_(std::move(ended)) {
+  stream_->socket().attach(station_.core_);
+  run_on_core([this] { came_home(); });
+}
+
+void Pump::run_on_core(std::function<void()> task) {
+  run_soon(station_.core_, lifetime_.guard(std::move(task)));
+}
+
+void Pump::go_out() {
+  stream_->socket().detach();
+  away_ = &station_.least_busy();
+  ++away_->pumps;
+  run_soon(away_->thread.executor(), [this] {
+    stream_->socket().attach(away_->thread.executor());
+    run();
+  });
+}
+
+void Pump::leave_bulk_thread(std::function<void()> next) {
+  stream_->socket().detach();
+  run_on_core([this, next = std::move(next)] {
+    --std::exchange(away_, nullptr)->pumps;
+    if (station_.retired_.extract(this)) return;
+    stream_->socket().attach(station_.core_);
+    next();
+  });
+}
+
+void Pump::go_home() {
+  leave_bulk_thread([this] { came_home(); });
+}
+
+void Pump::yield() {
+  run_soon(at_home() ? station_.core_ : away_->thread.executor(), lifetime_.guard([this] { run(); }));
+}
+
+void Pump::end(const Error& error) {
+  if (at_home()) return Ended{ended_}(error);
+  leave_bulk_thread([this, error] { end(error); });
+}
+
+}  // namespace keel

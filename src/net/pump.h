@@ -1,0 +1,84 @@
+// A pump moves bytes one way over one peer connection. It lives on the core thread, where a small message
+// costs no hand-off, and goes out to a bulk thread for as long as it has much to encrypt or decrypt.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <map>
+
+#include "base/lifetime.h"
+#include "net/io_thread.h"
+#include "net/tls_stream.h"
+#include "protocol/wire.h"
+
+namespace keel {
+
+class Pump;
+
+// What a host's pumps share. For the core thread, but for the counters.
+class PumpStation {
+ public:
+  explicit PumpStation(Executor core) : core_(std::move(core)) {}
+
+  // The only way to be rid of a pump before `stop`. Resets its connection.
+  void retire(std::unique_ptr<Pump> pump);
+  void stop();
+
+  std::atomic<uint64_t> sent_bytes = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<uint64_t> dropped_messages = 0;
+
+ private:
+  friend class Pump;
+  struct BulkThread {
+    IoThread thread{"keel-net-bulk"};
+    size_t pumps = 0;
+  };
+
+  BulkThread& least_busy();
+
+  const Executor core_;
+  std::list<BulkThread> threads_;                   // Started when first needed.
+  std::map<Pump*, std::unique_ptr<Pump>> retired_;  // Still out on a bulk thread.
+};
+
+class Pump {
+ public:
+  using Ended = std::function<void(const Error&)>;  // Runs on the core thread, and retires the pump.
+
+  virtual ~Pump() = default;
+
+ protected:
+  // What is worth two hand-offs, and the most that a pump does before others on its thread get a turn.
+  static constexpr size_t kHeavy = 128 * KiB;
+
+  Pump(PumpStation& station, std::unique_ptr<TlsStream> stream, Lane lane, Ended ended);
+
+  // Does some work and arranges to be called again, directly or through one of the calls below. After
+  // those it must touch nothing, since another thread may be running it.
+  virtual void run() = 0;
+  virtual void came_home() { run(); }
+
+  bool at_home() const { return !away_; }
+  bool may_go_out() const { return at_home() && lane_ == Lane::data; }
+  void go_out();
+  void go_home();
+  void yield();
+  void end(const Error& error);
+  void run_on_core(std::function<void()> task);
+
+  PumpStation& station_;
+  const std::unique_ptr<TlsStream> stream_;
+
+ private:
+  friend class PumpStation;
+
+  void leave_bulk_thread(std::function<void()> next);
+
+  const Lane lane_;
+  const Ended ended_;
+  PumpStation::BulkThread* away_ = nullptr;  // Only the core thread changes it, while it has the pump.
+  Lifetime lifetime_;
+};
+
+}  // namespace keel

@@ -1,0 +1,55 @@
+#include "net/receiver.h"
+
+#include <sys/socket.h>
+
+namespace keel {
+namespace {
+
+// With this much waiting for the core thread, the pump goes home, and so waits behind it.
+constexpr size_t kMostUndelivered = 16 * MiB;
+
+}  // namespace
+
+Receiver::Receiver(PumpStation& station, std::unique_ptr<TlsStream> stream, Lane lane,
+                   std::function<void(Message)> deliver, Ended ended)
+    : Pump(station, std::move(stream), lane, std::move(ended)),
+      deliver_(std::move(deliver)),
+      frames_(queue_limits(lane)) {}
+
+void Receiver::run() {
+  for (size_t read = 0; read < kHeavy;) {
+    if (frames_.awaited() > kHeavy && may_go_out()) return go_out();
+    const auto got = read_some();
+    if (!got) return end(got.error());
+    if (*got == 0) {
+      if (!at_home() && frames_.awaited() == 0) return go_home();
+      return stream_->socket().when_readable([this] { run(); });
+    }
+    read += *got;
+  }
+  if (undelivered_ > kMostUndelivered && !at_home()) return go_home();
+  may_go_out() ? go_out() : yield();
+}
+
+Result<size_t> Receiver::read_some() {
+  const auto got = stream_->read(frames_.space());
+  if (got.value_or(0) == 0) return got;
+  station_.received_bytes.fetch_add(*got, std::memory_order_relaxed);
+  return frames_.filled(*got)
+      .and_then([this](const std::optional<Bytes>& bytes) { return bytes ? deliver(*bytes) : Result<>(); })
+      .map([&] { return *got; });
+}
+
+Result<> Receiver::deliver(const Bytes& bytes) {
+  return decode_message(bytes).map([&](Message message) {
+    if (at_home()) return deliver_(std::move(message));
+    const size_t size = bytes.size() + sizeof message;
+    undelivered_ += size;
+    run_on_core([this, size, message = std::move(message)]() mutable {
+      undelivered_ -= size;
+      deliver_(std::move(message));
+    });
+  });
+}
+
+}  // namespace keel
