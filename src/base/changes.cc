@@ -53,13 +53,15 @@ bool valid_payload(const Patch& patch) {
 
 }  // namespace
 
+bool all_zeros(const char* page) { return std::memcmp(page, kZeros.data(), kPageSize) == 0; }
+
 uint64_t page_sum(const char* page) {
   static const uint64_t kOfZeros = hash64({kZeros.data(), kPageSize});
   return hash64({page, kPageSize}) ^ kOfZeros;
 }
 
 char* write_page_patch(char* out, Space space, uint32_t page, const char* content) {
-  if (std::memcmp(content, kZeros.data(), kPageSize) == 0) {
+  if (all_zeros(content)) {
     return write_header(out, PatchHeader{space, PatchKind::zero, 0, page, 0});
   }
   out = write_header(out, PatchHeader{space, PatchKind::whole, kPageSize, page, page_sum(content)});

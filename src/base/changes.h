@@ -29,6 +29,8 @@ struct ImageSizes {
   bool operator==(const ImageSizes&) const = default;
 };
 
+bool all_zeros(const char* page);
+
 // Zero for a page of zeros, so that a table of sums is as sparse as its image.
 uint64_t page_sum(const char* page);
 

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "protocol/ports/machine.h"
+#include "vm/tracker.h"
 
 namespace keel {
 
@@ -20,13 +21,6 @@ struct ImageDescriptors {
 
 // Called on the executor, inside `start`, for Space::memory and Space::disk. The machine closes both.
 using OpenImage = std::function<Result<ImageDescriptors>(VmId, Space)>;
-
-// How a runner learns which pages its guest writes.
-enum class Tracker : uint8_t {
-  automatic,    // userfaultfd where this process may use it, otherwise mprotect.
-  userfaultfd,  // Linux 5.11 or later; needs no privilege, but container profiles often deny it.
-  mprotect,     // Works everywhere, and each first write to a page costs more.
-};
 
 struct MachineOptions {
   std::filesystem::path runner;  // The keel-runner program.

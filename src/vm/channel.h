@@ -1,0 +1,106 @@
+// The memory that a daemon shares with one runner. The guest can write all of it, so the daemon only
+// ever copies from it, and checks the copy.
+//
+// The daemon wakes the runner with a futex, or a signal if the guest is running, and only for what the
+// runner says it is waiting for. The runner wakes the daemon by writing a byte to the doorbell pipe.
+#pragma once
+
+#include <keel/guest.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "base/changes.h"
+#include "protocol/limits.h"
+#include "vm/ring.h"
+#include "vm/tracker.h"
+
+namespace keel::vm {
+
+static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &&
+              KEEL_MAX_REQUEST == limits::kRequest && KEEL_MAX_REPLY == limits::kReply &&
+              KEEL_MAX_KEY == limits::kKey && KEEL_MAX_VALUE == limits::kValue &&
+              KEEL_MAX_OPEN_SWAPS == limits::kOpenSwaps);
+
+inline constexpr uint64_t kChannelFormat = 1;
+inline constexpr int kInterruptSignal = SIGALRM;
+inline constexpr size_t kMaxEpochReplies = 1024;
+inline constexpr size_t kMaxUnappliedBlocks = 32 * MiB / kPageSize;
+
+// What a runner inherits, and nothing else.
+enum Descriptor : int {
+  kChannelFd = 3,
+  kDoorbellFd,
+  kMemoryPagesFd,
+  kMemorySumsFd,
+  kDiskPagesFd,
+  kDiskSumsFd,
+  kEndOfDescriptors
+};
+
+// Bits of Control::waiting_for.
+enum Wake : uint32_t {
+  kWakeInput = 1,
+  kWakeLease = 2,
+  kWakePace = 4,
+  kWakeRoom = 8,
+  kWakeFinish = 16,
+  kWakeBySignal = 32,
+};
+
+struct Setup {
+  uint64_t format = kChannelFormat;
+  ImageSizes sizes;
+  uint64_t next_swap = 0;
+  int32_t daemon_pid = 0;
+  Tracker tracker = Tracker::automatic;
+};
+
+struct Control {
+  Setup setup;
+
+  // Written by the daemon.
+  alignas(64) std::atomic<uint32_t> updates;  // The futex. Rises after every change that it makes.
+  std::atomic<uint32_t> finish;
+  std::atomic<int64_t> lease_ns;
+  std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied;  // The Pace.
+  std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.
+
+  // Written by the runner.
+  alignas(64) std::atomic<uint32_t> waiting_for;
+  std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.
+  std::array<char, 200> failure_text;
+
+  RingPositions inputs;
+  RingPositions outputs;
+};
+
+struct Channel {
+  Control control;
+  alignas(kPageSize) std::array<char, 256 * KiB> inputs;
+  std::array<char, 4 * MiB> outputs;
+};
+
+// The bodies of frames. An input is the start of a keel_event, with its data and the zero after it.
+// Changes are whole patches, and console is text. A cut makes an epoch of all frames since the last one.
+inline constexpr size_t kEventHeaderSize = offsetof(keel_event, data);
+
+struct SwapFrame {  // Then the key, the expected value and the new value.
+  uint32_t key_size;
+  int32_t expected_size;  // -1: the key must be absent.
+};
+
+struct ReplyFrame {  // Then the body.
+  uint64_t ticket;
+};
+
+struct CutFrame {
+  uint32_t inputs_taken;
+  uint16_t last;
+  uint16_t exited;
+  uint16_t exit_code;
+  uint16_t exit_signal;
+};
+
+}  // namespace keel::vm

@@ -1,0 +1,115 @@
+#include "vm/epoch_reader.h"
+
+#include <cstring>
+
+#include "vm/channel.h"
+
+namespace keel::vm {
+namespace {
+
+// Charged for each frame, so that a stream of empty ones also ends a turn.
+constexpr size_t kFrameCost = 64;
+
+tl::unexpected<Error> bad(std::string_view what) { return fail(Errc::io, "the runner sent {}", what); }
+
+template <class Header>
+std::optional<Header> take_header(std::string_view& body) {
+  if (body.size() < sizeof(Header)) return std::nullopt;
+  Header header{};
+  std::memcpy(&header, body.data(), sizeof header);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler may not read the original again.
+  body.remove_prefix(sizeof header);
+  return header;
+}
+
+}  // namespace
+
+Result<EpochReader::Progress> EpochReader::read(size_t budget) {
+  Progress progress;
+  while (const auto frame = ring_.peek()) {
+    const size_t cost = frame->body.size() + kFrameCost;
+    progress.more = cost > budget;
+    if (progress.more) break;
+    budget -= cost;
+    if (const auto taken = take(*frame, progress.epochs); !taken) return pass_on(taken);
+    ring_.pop();
+    ++progress.frames;
+  }
+  if (ring_.broken()) return bad("a broken frame");
+  return progress;
+}
+
+size_t EpochReader::max_changes() const {
+  return (sizes_.memory_pages + 2 * kMaxUnappliedBlocks) * kMaxPatchSize;
+}
+
+Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
+  std::string_view body = frame.body;
+  switch (frame.kind) {
+    case FrameKind::reserve:
+      changes_.reserve(std::min(take_header<size_t>(body).value_or(0), max_changes()));
+      return {};
+    case FrameKind::changes:
+      return take_changes(body);
+    case FrameKind::swap:
+      return take_swap(body);
+    case FrameKind::reply:
+      return take_reply(body);
+    case FrameKind::console:
+      if (epoch_.console.size() + body.size() > limits::kConsole) return bad("too much console text");
+      epoch_.console += body;
+      return {};
+    case FrameKind::cut:
+      return take_cut(body, epochs);
+    default:
+      return bad("an unknown frame");
+  }
+}
+
+Result<> EpochReader::take_changes(std::string_view body) {
+  const size_t start = changes_.size();
+  if (start + body.size() > max_changes()) return bad("too large an epoch");
+  changes_ += body;
+  if (!valid_changes(std::string_view(changes_).substr(start), sizes_, Author::guest)) {
+    return bad("an invalid patch");
+  }
+  return {};
+}
+
+Result<> EpochReader::take_swap(std::string_view body) {
+  const auto header = take_header<SwapFrame>(body);
+  if (!header || epoch_.swaps.size() >= limits::kOpenSwaps) return bad("an invalid swap");
+  const size_t key = header->key_size;
+  const size_t expected = std::max(header->expected_size, 0);
+  if (key == 0 || key > limits::kKey || expected > limits::kValue || key + expected > body.size() ||
+      body.size() - key - expected > limits::kValue) {
+    return bad("an invalid swap");
+  }
+  SwapRequest& swap = epoch_.swaps.emplace_back();
+  swap.key = body.substr(0, key);
+  if (header->expected_size >= 0) swap.expected = body.substr(key, expected);
+  swap.value = body.substr(key + expected);
+  return {};
+}
+
+Result<> EpochReader::take_reply(std::string_view body) {
+  const auto header = take_header<ReplyFrame>(body);
+  if (!header || body.size() > limits::kReply || epoch_.replies.size() >= kMaxEpochReplies) {
+    return bad("an invalid reply");
+  }
+  epoch_.replies.push_back({header->ticket, std::string(body)});
+  return {};
+}
+
+Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs) {
+  const auto cut = take_header<CutFrame>(body);
+  if (!cut) return bad("an invalid cut");
+  epoch_.changes = Bytes(std::exchange(changes_, {}));
+  epoch_.inputs_taken = cut->inputs_taken;
+  if (cut->exited != 0) epoch_.exit = GuestExit{cut->exit_code, cut->exit_signal};
+  epoch_.last = cut->last != 0 || cut->exited != 0;
+  epochs.push_back(std::exchange(epoch_, {}));
+  return {};
+}
+
+}  // namespace keel::vm

@@ -1,0 +1,226 @@
+#include "vm/machines.h"
+
+#include <asm/hwcap2.h>
+#include <fcntl.h>
+#include <sys/auxv.h>
+#include <unistd.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <system_error>
+
+#include "base/lifetime.h"
+#include "vm/runner_link.h"
+
+namespace keel {
+namespace {
+
+namespace asio = boost::asio;
+using namespace vm;
+
+// The core thread copies this much from one runner in a turn. A worker takes anything larger.
+constexpr size_t kCoreBudget = 128 * KiB;
+constexpr size_t kWorkerBudget = sizeof(Channel::outputs) + kPageSize;
+// Only a runner that its guest has overwritten is this slow to finish, or rings this often for nothing.
+constexpr Duration kFinishTimeout = 5s;
+constexpr size_t kMaxIdleRings = 1000;
+
+// What a host's machines have in common.
+struct Shared {
+  asio::any_io_executor core;
+  MachineOptions options;
+  asio::thread_pool workers{2};
+  asio::thread_pool reaper{1};  // A large runner takes a tenth of a second to die.
+};
+
+class RunnerMachine final : public Machine {
+ public:
+  RunnerMachine(Shared& shared, MachineStart start)
+      : shared_(shared), start_(std::move(start)), doorbell_(shared.core), finish_timer_(shared.core) {
+    if (auto launched = launch(); !launched) {
+      stop();
+      asio::post(shared_.core, lifetime_.guard([this, error = launched.error()] { give_up(error); }));
+    }
+  }
+
+  ~RunnerMachine() override { stop(); }
+
+  void deliver(const GuestInput& input) override {
+    ++untaken_inputs_;
+    if (link_) link_->deliver(input);
+  }
+
+  void lease_until(Time deadline) override {
+    if (link_) link_->lease_until(deadline);
+  }
+
+  void pace(const Pace& pace) override {
+    allowed_epochs_ = std::max(allowed_epochs_, pace.epochs);
+    allowed_bytes_ = std::max(allowed_bytes_, pace.bytes);
+    if (link_) link_->pace(pace);
+  }
+
+  void finish() override {
+    if (!link_ || std::exchange(finishing_, true)) return;
+    link_->finish();
+    finish_timer_.expires_after(kFinishTimeout);
+    finish_timer_.async_wait(lifetime_.guard([this](boost::system::error_code error) {
+      if (!error) give_up({Errc::io, "the runner did not stop when asked"});
+    }));
+  }
+
+ private:
+  Result<> launch() {
+    const auto inheritance = std::make_shared<Inheritance>();
+    for (const auto& [space, pages, sums] : {std::tuple{Space::memory, kMemoryPagesFd, kMemorySumsFd},
+                                             std::tuple{Space::disk, kDiskPagesFd, kDiskSumsFd}}) {
+      const auto image = shared_.options.open_image(start_.vm, space);
+      if (!image) return pass_on(image);
+      (*inheritance)[pages] = image->pages;
+      (*inheritance)[sums] = image->sums;
+    }
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) {
+      return fail(Errc::io, "cannot make a pipe for a runner: {}", std::generic_category().message(errno));
+    }
+    doorbell_.assign(ends[0]);
+    (*inheritance)[kDoorbellFd] = ends[1];
+    const Setup setup{.sizes = start_.sizes,
+                      .next_swap = start_.next_swap,
+                      .daemon_pid = getpid(),
+                      .tracker = shared_.options.tracker};
+    auto link = RunnerLink::create(setup, *inheritance);
+    if (!link) return pass_on(link);
+    link_ = std::move(*link);
+
+    off_core([link = link_, inheritance, program = shared_.options.runner,
+              name = start_.name] { return link->process().spawn(program, name, *inheritance); },
+             [this](const Result<>& spawned) { spawned ? listen() : give_up(spawned.error()); });
+    return {};
+  }
+
+  // Runs `work` on a worker, then `done` with its result on the core thread.
+  template <class Work, class Done>
+  void off_core(Work work, Done done) {
+    asio::post(shared_.workers, [work = std::move(work), core = shared_.core,
+                                 done = lifetime_.guard(std::move(done))]() mutable {
+      asio::post(core, [done = std::move(done), result = work()]() mutable { done(std::move(result)); });
+    });
+  }
+
+  void listen() {
+    doorbell_.async_read_some(asio::buffer(rings_),
+                              lifetime_.guard([this](boost::system::error_code error, size_t) {
+                                runner_gone_ = error.failed();
+                                on_progress(link_->read(kCoreBudget));
+                              }));
+  }
+
+  void on_progress(Result<EpochReader::Progress> progress) {
+    if (!progress) return give_up(progress.error());
+    if (progress->more) {
+      // Its result comes after the epochs below, because this thread delivers both.
+      off_core([link = link_] { return link->read(kWorkerBudget); },
+               [this](Result<EpochReader::Progress> next) { on_progress(std::move(next)); });
+    }
+    // Any epoch may be the end of this machine.
+    auto next_epoch = lifetime_.guard([this](Epoch& epoch) { on_epoch(std::move(epoch)); });
+    auto then = lifetime_.guard([this, &progress] { on_drained(progress->frames); });
+    for (Epoch& epoch : progress->epochs) next_epoch(epoch);
+    if (!progress->more) then();
+  }
+
+  void on_drained(size_t frames) {
+    if (const auto failure = link_->failure()) return give_up(*failure);
+    if (runner_gone_) return give_up({Errc::io, "the runner was killed"});
+    const bool delivered = link_->deliver_held();
+    idle_rings_ = delivered || frames > 0 ? 0 : idle_rings_ + 1;
+    if (idle_rings_ > kMaxIdleRings) return give_up({Errc::io, "the runner keeps ringing for nothing"});
+    listen();
+  }
+
+  void on_epoch(Epoch epoch) {
+    const bool in_pace = epochs_ < allowed_epochs_ && bytes_ < allowed_bytes_;
+    const bool allowed = epoch.last ? finishing_ || (epoch.exit && in_pace) : in_pace;
+    if (!allowed || epoch.inputs_taken > untaken_inputs_) {
+      return give_up({Errc::io, "the runner cut an epoch that it may not"});
+    }
+    ++epochs_;
+    bytes_ += epoch.changes.size();
+    untaken_inputs_ -= epoch.inputs_taken;
+    if (epoch.last) stop();
+    const auto callback = start_.on_epoch;  // It may destroy this machine.
+    callback(std::move(epoch));
+  }
+
+  void give_up(Error error) {
+    stop();
+    std::exchange(start_.on_failure, {})(std::move(error));
+  }
+
+  void stop() {
+    lifetime_.renew();
+    finish_timer_.cancel();
+    if (!link_) return;
+    link_->process().kill();
+    doorbell_.close();
+    asio::post(shared_.reaper, [link = std::move(link_)] { link->process().reap(); });
+  }
+
+  Shared& shared_;
+  MachineStart start_;
+  std::shared_ptr<RunnerLink> link_;  // Null once the guest runs no more.
+  asio::posix::stream_descriptor doorbell_;
+  asio::steady_timer finish_timer_;
+  std::array<char, 256> rings_{};
+  uint64_t epochs_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t allowed_epochs_ = 0;
+  uint64_t allowed_bytes_ = 0;
+  uint64_t untaken_inputs_ = 0;
+  size_t idle_rings_ = 0;
+  bool finishing_ = false;
+  bool runner_gone_ = false;
+  Lifetime lifetime_;
+};
+
+class RunnerMachines final : public Machines {
+ public:
+  RunnerMachines(asio::any_io_executor core, MachineOptions options)
+      : shared_{std::move(core), std::move(options)} {}
+
+  ~RunnerMachines() override {
+    shared_.workers.join();
+    shared_.reaper.join();
+  }
+
+  std::unique_ptr<Machine> start(MachineStart start) override {
+    return std::make_unique<RunnerMachine>(shared_, std::move(start));
+  }
+
+ private:
+  Shared shared_;
+};
+
+}  // namespace
+
+std::unique_ptr<Machines> make_machines(boost::asio::any_io_executor executor, MachineOptions options) {
+  return std::make_unique<RunnerMachines>(std::move(executor), std::move(options));
+}
+
+Result<Tracker> probe_host() {
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2") || !__builtin_cpu_supports("fma")) {
+    return fail(Errc::unavailable, "guests need a processor with x86-64-v3 (AVX2, BMI2 and FMA)");
+  }
+  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
+    return fail(Errc::unavailable, "guests need FSGSBASE: Linux 5.9 or later, booted without nofsgsbase");
+  }
+  const int fd = open_userfaultfd();
+  if (fd < 0) return Tracker::mprotect;
+  close(fd);
+  return Tracker::userfaultfd;
+}
+
+}  // namespace keel

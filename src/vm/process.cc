@@ -1,0 +1,88 @@
+#include "vm/process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "vm/layout.h"
+
+namespace keel::vm {
+namespace {
+
+// Returns 0, or an errno value.
+int spawn_with(pid_t& pid, const char* program, const char* name, Inheritance& inheritance) {
+  // One with a low number could be overwritten before its own turn.
+  for (int target = kChannelFd; target < kEndOfDescriptors; ++target) {
+    int& fd = inheritance[target];
+    if (fd >= kEndOfDescriptors) continue;
+    close(std::exchange(fd, fcntl(fd, F_DUPFD_CLOEXEC, kEndOfDescriptors)));
+    if (fd < 0) return EMFILE;
+  }
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  for (int target = kChannelFd; target < kEndOfDescriptors; ++target) {
+    posix_spawn_file_actions_adddup2(&actions, inheritance[target], target);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, kEndOfDescriptors);
+
+  // An interrupt must wait until the runner has a handler for it.
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  sigaddset(&blocked, kInterruptSignal);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+
+  const std::array<const char*, 3> arguments{program, name, nullptr};
+  const std::array<const char*, 2> environment{kBaselineCpu, nullptr};
+  const int error = posix_spawn(&pid, program, &actions, &attributes, const_cast<char**>(arguments.data()),
+                                const_cast<char**>(environment.data()));
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
+}  // namespace
+
+Inheritance::~Inheritance() {
+  for (const int fd : fds_) {
+    if (fd >= 0) close(fd);
+  }
+}
+
+Result<> Process::spawn(const std::filesystem::path& program, const std::string& name,
+                        Inheritance& inheritance) {
+  const std::lock_guard spawning(spawning_);
+  if (const std::lock_guard lock(mutex_); killed_) return {};
+  pid_t pid = 0;
+  if (const int error = spawn_with(pid, program.c_str(), name.c_str(), inheritance); error != 0) {
+    return fail(Errc::io, "cannot start {}: {}", program.string(), std::generic_category().message(error));
+  }
+  const std::lock_guard lock(mutex_);
+  pid_ = pid;
+  // Either call may have come while the process had no id.
+  ::kill(pid_, killed_ ? SIGKILL : kInterruptSignal);
+  return {};
+}
+
+void Process::interrupt() {
+  const std::lock_guard lock(mutex_);
+  if (pid_ != 0 && !killed_) ::kill(pid_, kInterruptSignal);
+}
+
+void Process::kill() {
+  const std::lock_guard lock(mutex_);
+  if (pid_ != 0 && !killed_) ::kill(pid_, SIGKILL);
+  killed_ = true;
+}
+
+void Process::reap() {
+  const std::lock_guard spawning(spawning_);
+  if (pid_ != 0) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+}  // namespace keel::vm

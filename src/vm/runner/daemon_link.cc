@@ -1,0 +1,98 @@
+#include "vm/runner/daemon_link.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "vm/runner/cpu.h"
+
+namespace keel::vm {
+
+void DaemonLink::sleep(uint32_t seen_updates, uint32_t reasons, Time deadline) {
+  const timespec until = to_timespec(deadline.time_since_epoch());
+  control_.waiting_for = reasons;
+  syscall(SYS_futex, &control_.updates, FUTEX_WAIT_BITSET, seen_updates,
+          deadline == Time::max() ? nullptr : &until, nullptr, FUTEX_BITSET_MATCH_ANY);
+  control_.waiting_for = 0;
+  if ((reasons & kWakeInput) != 0) outputs_.rewind();
+}
+
+bool DaemonLink::interrupt_for(uint32_t seen_updates, uint32_t reasons) {
+  control_.waiting_for = reasons | kWakeBySignal;
+  return updates() == seen_updates;
+}
+
+std::optional<std::string_view> DaemonLink::peek_input() {
+  if (const auto frame = inputs_.peek()) return frame->body;
+  if (control_.inputs_held != 0 && control_.inputs_held.exchange(0) != 0) ring_doorbell();
+  return std::nullopt;
+}
+
+void DaemonLink::take_input() {
+  inputs_.pop();
+  ++uncut_.inputs;
+}
+
+std::span<char> DaemonLink::wait_for_room(size_t least) {
+  for (uint64_t rung_at = UINT64_MAX;;) {
+    const uint32_t seen = updates();
+    const std::span<char> room = outputs_.room(least);
+    if (!room.empty()) return room;
+    if (std::exchange(rung_at, control_.outputs.written) != control_.outputs.written) ring_doorbell();
+    sleep(seen, kWakeRoom, Time::max());
+    Cpu::interrupt();  // Sleeping withdrew any request for interrupts, so the scheduler must look again.
+  }
+}
+
+size_t DaemonLink::send(FrameKind kind, std::initializer_list<std::string_view> pieces) {
+  size_t size = 0;
+  for (const std::string_view piece : pieces) size += piece.size();
+  char* out = wait_for_room(size).data();
+  for (const std::string_view piece : pieces) out += piece.copy(out, piece.size());
+  outputs_.commit(kind, size);
+  return size;
+}
+
+void DaemonLink::send_swap(std::string_view key, std::optional<std::string_view> expected,
+                           std::string_view value) {
+  const SwapFrame frame{static_cast<uint32_t>(key.size()),
+                        expected ? static_cast<int32_t>(expected->size()) : -1};
+  uncut_.output_bytes += send(FrameKind::swap, {bytes_of(frame), key, expected.value_or(""), value});
+  ++uncut_.swaps;
+}
+
+void DaemonLink::send_reply(uint64_t ticket, std::string_view body) {
+  uncut_.output_bytes += send(FrameKind::reply, {bytes_of(ReplyFrame{ticket}), body});
+  ++uncut_.replies;
+}
+
+void DaemonLink::send_console(std::string_view text) {
+  if (!text.empty()) uncut_.console_bytes += send(FrameKind::console, {text});
+}
+
+void DaemonLink::announce_patches(size_t count) { send(FrameKind::reserve, {bytes_of(count * kMaxPatchSize)}); }
+
+void DaemonLink::close_changes_frame() {
+  if (changes_size_ > 0) outputs_.commit(FrameKind::changes, changes_size_);
+  bytes_ += std::exchange(changes_size_, 0);
+  changes_room_ = {};
+}
+
+void DaemonLink::next_changes_frame() {
+  const bool midway = changes_size_ > 0;
+  close_changes_frame();
+  if (midway) ring_doorbell();
+  // Half the ring at most, so that the daemon can empty one half while this fills the other.
+  changes_room_ = wait_for_room(kMaxPatchSize);
+  changes_room_ = changes_room_.first(std::min(changes_room_.size(), sizeof(Channel::outputs) / 2));
+}
+
+void DaemonLink::send_cut(CutFrame cut) {
+  close_changes_frame();
+  cut.inputs_taken = std::exchange(uncut_, {}).inputs;
+  send(FrameKind::cut, {bytes_of(cut)});
+  ++epochs_;
+  ring_doorbell();
+}
+
+}  // namespace keel::vm

@@ -1,0 +1,74 @@
+// The runner's end of the channel.
+#pragma once
+
+#include <initializer_list>
+
+#include "protocol/ports/machine.h"
+#include "vm/runner/system.h"
+
+namespace keel::vm {
+
+template <class T>
+std::string_view bytes_of(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+class DaemonLink {
+ public:
+  // What has gone into the epoch that is not yet cut.
+  struct Uncut {
+    size_t inputs = 0;
+    size_t swaps = 0;
+    size_t replies = 0;
+    size_t output_bytes = 0;  // Of the swaps and replies.
+    size_t console_bytes = 0;
+  };
+
+  Pace pace() const { return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied}; }
+  Time lease() const { return Time(Duration(control_.lease_ns)); }
+  bool finishing() const { return control_.finish != 0; }
+
+  // Read this first, then what the daemon writes, and then wait: no change can slip in between.
+  uint32_t updates() const { return control_.updates; }
+  // Returns once the daemon has changed one of `reasons`, at `deadline`, or sooner.
+  void sleep(uint32_t seen_updates, uint32_t reasons, Time deadline);
+  // Asks for an interrupt instead. False if it may have been missed.
+  bool interrupt_for(uint32_t seen_updates, uint32_t reasons);
+
+  std::optional<std::string_view> peek_input();
+  void take_input();
+
+  // These wait while the ring is full.
+  void send_swap(std::string_view key, std::optional<std::string_view> expected, std::string_view value);
+  void send_reply(uint64_t ticket, std::string_view body);
+  void send_console(std::string_view text);
+  void announce_patches(size_t count);
+  // `write` gets room for kMaxPatchSize bytes, and returns the end of what it wrote.
+  template <class Write>
+  void send_patch(Write write) {
+    if (changes_room_.size() - changes_size_ < kMaxPatchSize) next_changes_frame();
+    changes_size_ = write(changes_room_.data() + changes_size_) - changes_room_.data();
+  }
+  void send_cut(CutFrame cut);
+
+  const Uncut& uncut() const { return uncut_; }
+  uint64_t epochs() const { return epochs_; }
+  bool may_cut(const Pace& pace) const { return epochs_ < pace.epochs && bytes_ < pace.bytes; }
+
+ private:
+  std::span<char> wait_for_room(size_t least);
+  size_t send(FrameKind kind, std::initializer_list<std::string_view> pieces);
+  void close_changes_frame();
+  void next_changes_frame();
+
+  Control& control_ = channel().control;
+  RingReader inputs_{control_.inputs, channel().inputs};
+  RingWriter outputs_{control_.outputs, channel().outputs};
+  std::span<char> changes_room_;
+  size_t changes_size_ = 0;
+  Uncut uncut_;
+  uint64_t epochs_ = 0;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace keel::vm

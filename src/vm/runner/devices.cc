@@ -1,0 +1,107 @@
+#include "vm/runner/devices.h"
+
+#include <cstring>
+
+#include "vm/runner/free_pages.h"
+
+namespace keel::vm {
+namespace {
+
+int64_t next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline) {
+  if (!guest.memory.addressable(address, sizeof(keel_event))) return -EFAULT;
+  auto input = guest.link.peek_input();
+  if (!input && deadline > 0) {
+    scheduler.wait(deadline, true);
+    input = guest.link.peek_input();
+  }
+  if (!input) return KEEL_NOTHING;
+
+  keel_event event;  // Only its header is used.
+  std::memcpy(&event, input->data(), kEventHeaderSize);
+  if (event.type == KEEL_OUTCOME) {
+    guest.state.oldest_open_swap = std::max(guest.state.oldest_open_swap, event.number + 1);
+  }
+  input->copy(guest.memory.writable(address, input->size()), input->size());
+  guest.link.take_input();
+  return event.type;
+}
+
+int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
+  if (size > limits::kReply) return -EMSGSIZE;
+  if (!guest.memory.addressable(body, size)) return -EFAULT;
+  guest.link.send_reply(ticket, guest.memory.readable(body, size));
+  return 0;
+}
+
+int64_t swap(Guest& guest, uint64_t address) {
+  Memory& memory = guest.memory;
+  keel_swap_call call{};
+  if (!memory.addressable(address, sizeof call)) return -EFAULT;
+  std::memcpy(&call, memory.readable(address, sizeof call).data(), sizeof call);
+  if (call.expected == 0) call.expected_size = 0;
+  if (call.key_size == 0 || call.key_size > limits::kKey || call.expected_size > limits::kValue ||
+      call.value_size > limits::kValue) {
+    return -EMSGSIZE;
+  }
+  if (!memory.addressable(call.key, call.key_size) || !memory.addressable(call.expected, call.expected_size) ||
+      !memory.addressable(call.value, call.value_size)) {
+    return -EFAULT;
+  }
+  if (guest.next_swap >= guest.state.oldest_open_swap + limits::kOpenSwaps) return -EAGAIN;
+  std::optional<std::string_view> expected;
+  if (call.expected != 0) expected = memory.readable(call.expected, call.expected_size);
+  guest.link.send_swap(memory.readable(call.key, call.key_size), expected,
+                       memory.readable(call.value, call.value_size));
+  return static_cast<int64_t>(guest.next_swap++);
+}
+
+// A long transfer may be cut in the middle. A guest resumed from there starts it again, to the same effect.
+int64_t transfer(Guest& guest, Scheduler& scheduler, bool write, uint64_t first, uint64_t buffer,
+                 uint64_t count) {
+  if (first > guest.sizes.disk_pages || count > guest.sizes.disk_pages - first) return -ERANGE;
+  if (!guest.memory.addressable(buffer, address_of(count))) return -EFAULT;
+  for (uint64_t done = 0; done < count; done += Image::kMaxRead) {
+    if (done > 0) scheduler.yield();
+    const PageRun blocks{static_cast<uint32_t>(first + done),
+                         static_cast<uint32_t>(first + std::min(count, done + Image::kMaxRead))};
+    const uint64_t address = buffer + address_of(done);
+    if (write) {
+      guest.disk.write(blocks, guest.memory.readable(address, blocks.bytes()).data());
+    } else {
+      guest.disk.read(blocks, guest.memory.writable(address, blocks.bytes()));
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+int64_t serve_call(Guest& guest, Scheduler& scheduler) {
+  const uint64_t call = static_cast<uint32_t>(guest.registers.rdi);
+  const uint64_t a = guest.registers.rsi;
+  const uint64_t b = guest.registers.rdx;
+  const uint64_t c = guest.registers.rcx;
+  switch (call) {
+    case KEEL_CALL_WAIT_UNTIL:
+      return next_event(guest, scheduler, a, static_cast<int64_t>(b));
+    case KEEL_CALL_REPLY:
+      return reply(guest, a, b, c);
+    case KEEL_CALL_SWAP:
+      return swap(guest, a);
+    case KEEL_CALL_READ:
+    case KEEL_CALL_WRITE:
+      return transfer(guest, scheduler, call == KEEL_CALL_WRITE, a, b, c);
+    case KEEL_CALL_NOW:
+      return guest.clock();
+    case KEEL_CALL_DISK_BLOCKS:
+      return guest.sizes.disk_pages;
+    case KEEL_CALL_MEMORY_SIZE:
+      return static_cast<int64_t>(address_of(guest.sizes.memory_pages));
+    case KEEL_CALL_MEMORY_FREE:
+      return static_cast<int64_t>(address_of(longest_free_run(guest.state.free)));
+    default:
+      return -ENOSYS;
+  }
+}
+
+}  // namespace keel::vm

@@ -1,0 +1,11 @@
+// Serves the calls of keel/guest.h.
+#pragma once
+
+#include "vm/runner/scheduler.h"
+
+namespace keel::vm {
+
+// Takes the call from the guest's registers, and returns its result.
+int64_t serve_call(Guest& guest, Scheduler& scheduler);
+
+}  // namespace keel::vm

@@ -1,0 +1,47 @@
+#include "vm/runner/disk.h"
+
+#include <cstring>
+
+namespace keel::vm {
+
+void Disk::read(PageRun blocks, char* out) const {
+  for (uint32_t first = blocks.first; first < blocks.end;) {
+    char* target = out + address_of(first - blocks.first);
+    // Where the overlay has a block, the image may be half-written.
+    uint32_t end = first;
+    while (end < blocks.end && !overlay_.contains(end)) ++end;
+    if (end > first) {
+      image_.read({first, end}, target);
+      first = end;
+    } else {
+      std::memcpy(target, overlay_.at(first++).content.data(), kPageSize);
+    }
+  }
+}
+
+void Disk::write(PageRun blocks, const char* content) {
+  for (uint32_t number = blocks.first; number < blocks.end; ++number, content += kPageSize) {
+    Block& block = overlay_[number];
+    if (std::exchange(block.epoch, kUncut) != kUncut) dirty_.push_back(number);
+    std::memcpy(block.content.data(), content, kPageSize);
+  }
+}
+
+void Disk::cut(DaemonLink& link) {
+  for (const uint32_t number : dirty_) {
+    Block& block = overlay_.at(number);
+    link.send_patch([&](char* out) { return write_page_patch(out, Space::disk, number, block.content.data()); });
+    block.epoch = link.epochs() + 1;
+    sent_.push_back({block.epoch, number});
+  }
+  dirty_.clear();
+}
+
+void Disk::forget_applied(uint64_t applied_epochs) {
+  for (; !sent_.empty() && sent_.front().epoch <= applied_epochs; sent_.pop_front()) {
+    const auto block = overlay_.find(sent_.front().block);
+    if (block->second.epoch == sent_.front().epoch) overlay_.erase(block);
+  }
+}
+
+}  // namespace keel::vm

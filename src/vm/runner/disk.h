@@ -1,0 +1,45 @@
+// The guest's disk: the local image, behind the writes that have not reached it yet.
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <vector>
+
+#include "vm/runner/daemon_link.h"
+#include "vm/runner/image.h"
+
+namespace keel::vm {
+
+class Disk {
+ public:
+  explicit Disk(const Image& image) : image_(image) {}
+
+  // At most Image::kMaxRead blocks.
+  void read(PageRun blocks, char* out) const;
+  void write(PageRun blocks, const char* content);
+
+  size_t dirty_blocks() const { return dirty_.size(); }
+  // The guest must wait for the replica to apply more.
+  bool full() const { return overlay_.size() >= kMaxUnappliedBlocks || sent_.size() >= 16 * kMaxUnappliedBlocks; }
+  void cut(DaemonLink& link);
+  void forget_applied(uint64_t applied_epochs);
+
+ private:
+  static constexpr uint64_t kUncut = UINT64_MAX;
+
+  struct Block {
+    uint64_t epoch = 0;  // The one that holds this content, counting from 1.
+    std::array<char, kPageSize> content;
+  };
+  struct Sent {
+    uint64_t epoch;
+    uint32_t block;
+  };
+
+  const Image& image_;
+  std::unordered_map<uint32_t, Block> overlay_;
+  std::vector<uint32_t> dirty_;
+  std::deque<Sent> sent_;
+};
+
+}  // namespace keel::vm

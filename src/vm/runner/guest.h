@@ -1,0 +1,43 @@
+// One guest's whole state in this process: what a cut saves, and a later runner resumes.
+#pragma once
+
+#include "vm/runner/cpu.h"
+#include "vm/runner/disk.h"
+#include "vm/runner/memory.h"
+
+namespace keel::vm {
+
+class Guest {
+ public:
+  explicit Guest(const Setup& setup);
+
+  // The guest's monotonic clock at a host's time, and the reverse.
+  int64_t clock(Time now = host_now()) const { return (now - clock_zero_).count(); }
+  Time host_time(int64_t clock) const { return clock > INT64_MAX / 2 ? Time::max() : clock_zero_ + Duration(clock); }
+
+  // Writes a line of the runner's own to the console.
+  [[gnu::format(printf, 2, 3)]] void note(const char* format, ...);
+  void exit(int code, int signal);
+  // Sends everything since the last cut as one epoch.
+  void cut(bool last);
+
+ private:
+  StatePages state_pages_;
+  const Image memory_image_{"memory", kMemoryPagesFd, kMemorySumsFd};
+  const Image disk_image_{"disk", kDiskPagesFd, kDiskSumsFd};
+  Time clock_zero_;
+
+ public:
+  const ImageSizes sizes;
+  uint64_t next_swap;
+  GuestState& state = state_pages_.state;
+  Registers& registers = state.registers;
+  DaemonLink link;
+  Cpu cpu{registers};
+  Memory memory;
+  Disk disk{disk_image_};
+};
+
+int64_t wall_clock();
+
+}  // namespace keel::vm

@@ -1,0 +1,64 @@
+// keel-runner: runs one guest for keeld. Its only argument is the VM's name, for the process list.
+#include <cstring>
+
+#include "vm/runner/devices.h"
+#include "vm/runner/sandbox.h"
+#include "vm/runner/system_calls.h"
+
+namespace keel::vm {
+namespace {
+
+void crash(Guest& guest, int signal, uint64_t address) {
+  guest.note("the guest crashed: SIG%s at instruction %#lx, address %#lx", sigabbrev_np(signal),
+             guest.registers.rip, address);
+  guest.exit(0, signal);
+}
+
+void on_page_fault(Guest& guest, const Trap& trap) {
+  if (!guest.memory.addressable(trap.address, 1)) {
+    crash(guest, SIGSEGV, trap.address);
+  } else if (trap.write) {
+    guest.memory.writable(trap.address, 1);
+  } else {
+    guest.memory.readable(trap.address, 1);
+  }
+}
+
+[[noreturn]] void run(Guest& guest) {
+  Scheduler scheduler(guest);
+  SystemCalls system_calls(guest, scheduler);
+  Cpu::interrupt();  // So that the scheduler waits for the first lease.
+  while (guest.state.exited == 0) {
+    scheduler.yield();
+    const Trap trap = guest.cpu.run();
+    switch (trap.kind) {
+      case TrapKind::interrupt:
+        break;
+      case TrapKind::call:
+        guest.cpu.complete(trap, serve_call(guest, scheduler));
+        break;
+      case TrapKind::system_call:
+        guest.cpu.complete(trap, system_calls.serve());
+        break;
+      case TrapKind::page_fault:
+        on_page_fault(guest, trap);
+        break;
+      case TrapKind::crash:
+        crash(guest, trap.signal, trap.address);
+    }
+  }
+  scheduler.end();
+}
+
+}  // namespace
+}  // namespace keel::vm
+
+int main() {
+  using namespace keel::vm;
+  const Setup setup = channel().control.setup;
+  if (setup.format != kChannelFormat) give_up(keel::Errc::io, "keel-runner and keeld are of different versions");
+  die_with(setup.daemon_pid);
+  static Guest guest(setup);
+  enter_sandbox(address_of(setup.sizes.memory_pages));
+  run(guest);
+}

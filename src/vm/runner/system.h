@@ -1,0 +1,31 @@
+// What every part of the runner needs from its host.
+#pragma once
+
+#include <ctime>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "vm/channel.h"
+
+namespace keel::vm {
+
+// Maps the channel on first use.
+Channel& channel();
+void ring_doorbell();
+
+// Ends the runner with a failure of the host, so that the VM resumes from its last checkpoint.
+[[noreturn]] [[gnu::format(printf, 2, 3)]] void give_up(Errc code, const char* format, ...);
+// Gives up if a system call failed.
+int64_t must(int64_t result, const char* what);
+
+// Anonymous memory at exactly this address.
+char* map_at(uint64_t address, size_t size, int protection);
+
+// NOLINTNEXTLINE(performance-no-int-to-ptr)
+inline char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
+
+inline Time host_now() { return std::chrono::steady_clock::now(); }
+
+inline timespec to_timespec(Duration duration) { return {duration / 1s, (duration % 1s).count()}; }
+
+}  // namespace keel::vm

@@ -1,0 +1,130 @@
+#include "vm/runner_link.h"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+namespace keel::vm {
+
+Result<std::shared_ptr<RunnerLink>> RunnerLink::create(const Setup& setup, Inheritance& inheritance) {
+  const int fd = inheritance[kChannelFd] = memfd_create("keel-channel", MFD_CLOEXEC | MFD_ALLOW_SEALING);
+  void* memory = MAP_FAILED;
+  // Sealed, because reading a file that had shrunk would kill the daemon.
+  if (fd >= 0 && ftruncate(fd, sizeof(Channel)) == 0 &&
+      fcntl(fd, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0) {
+    memory = mmap(nullptr, sizeof(Channel), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+  }
+  if (memory == MAP_FAILED) {
+    return fail(Errc::io, "cannot share memory with a runner: {}", std::generic_category().message(errno));
+  }
+  Channel& channel = *static_cast<Channel*>(memory);
+  channel.control.setup = setup;
+  return std::make_shared<RunnerLink>(channel, setup.sizes);
+}
+
+RunnerLink::RunnerLink(Channel& channel, ImageSizes sizes)
+    : channel_(channel),
+      control_(channel.control),
+      inputs_(control_.inputs, channel.inputs),
+      outputs_(RingReader(control_.outputs, channel.outputs), sizes) {}
+
+RunnerLink::~RunnerLink() { munmap(&channel_, sizeof channel_); }
+
+void RunnerLink::notify(Wake reason) {
+  ++control_.updates;
+  const uint32_t waiting_for = control_.waiting_for;
+  if ((waiting_for & reason) == 0) return;
+  if ((waiting_for & kWakeBySignal) != 0) {
+    process_.interrupt();
+  } else {
+    syscall(SYS_futex, &control_.updates, FUTEX_WAKE, 1);
+  }
+}
+
+bool RunnerLink::write_input(const GuestInput& input) {
+  keel_event event;  // Only its header is used.
+  std::memset(&event, 0, kEventHeaderSize);
+  std::string_view data;
+  if (const auto* request = std::get_if<GuestRequest>(&input)) {
+    event.type = KEEL_REQUEST;
+    event.number = request->number;
+    event.ticket = request->ticket;
+    request->client.copy(event.client, KEEL_MAX_CLIENT);
+    data = request->body;
+  } else {
+    const auto& outcome = std::get<Outcome>(input);
+    event.type = KEEL_OUTCOME;
+    event.number = outcome.number;
+    event.swapped = outcome.swapped;
+    event.found = outcome.found.has_value();
+    if (outcome.found) data = *outcome.found;
+  }
+  data = data.substr(0, KEEL_MAX_REQUEST);
+  event.size = data.size();
+
+  const size_t size = kEventHeaderSize + data.size() + 1;
+  inputs_.rewind();
+  const std::span<char> room = inputs_.room(size);
+  if (room.empty()) return false;
+  std::memcpy(room.data(), &event, kEventHeaderSize);
+  data.copy(&room[kEventHeaderSize], data.size());
+  room[size - 1] = '\0';
+  inputs_.commit(FrameKind::input, size);
+  return true;
+}
+
+void RunnerLink::deliver(const GuestInput& input) {
+  if (held_.empty() && write_input(input)) return notify(kWakeInput);
+  held_.push_back(input);
+  deliver_held();
+}
+
+bool RunnerLink::deliver_held() {
+  if (held_.empty()) return false;
+  const size_t before = held_.size();
+  while (!held_.empty() && write_input(held_.front())) held_.pop_front();
+  control_.inputs_held = !held_.empty();
+  notify(kWakeInput);
+  return held_.size() < before;
+}
+
+void RunnerLink::lease_until(Time deadline) {
+  control_.lease_ns = deadline.time_since_epoch().count();
+  notify(kWakeLease);
+}
+
+void RunnerLink::pace(const Pace& pace) {
+  control_.applied = pace.applied;
+  control_.epoch_bytes = pace.epoch_bytes;
+  control_.bytes = pace.bytes;
+  control_.epochs = pace.epochs;
+  notify(kWakePace);
+}
+
+void RunnerLink::finish() {
+  control_.finish = 1;
+  notify(kWakeFinish);
+}
+
+Result<EpochReader::Progress> RunnerLink::read(size_t budget) {
+  auto progress = outputs_.read(budget);
+  notify(kWakeRoom);
+  return progress;
+}
+
+std::optional<Error> RunnerLink::failure() const {
+  const uint32_t code = control_.failure;
+  if (code == 0) return std::nullopt;
+  std::string text(control_.failure_text.begin(), control_.failure_text.end());
+  text.resize(std::strlen(text.c_str()));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return Error{code == static_cast<uint32_t>(Errc::corrupt) ? Errc::corrupt : Errc::io, std::move(text)};
+}
+
+}  // namespace keel::vm

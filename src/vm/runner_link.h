@@ -1,0 +1,49 @@
+// The daemon's end of one runner: its process and the memory that they share. Workers hold it by
+// shared_ptr, so it may outlive its machine. Only `process` and `read` may be used off the core thread.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "vm/channel.h"
+#include "vm/epoch_reader.h"
+#include "vm/process.h"
+
+namespace keel::vm {
+
+class RunnerLink {
+ public:
+  // Makes the channel, and puts its descriptor in `inheritance`.
+  static Result<std::shared_ptr<RunnerLink>> create(const Setup& setup, Inheritance& inheritance);
+  RunnerLink(Channel& channel, ImageSizes sizes);
+  RunnerLink(const RunnerLink&) = delete;
+  RunnerLink& operator=(const RunnerLink&) = delete;
+  ~RunnerLink();
+
+  Process& process() { return process_; }
+
+  void deliver(const GuestInput& input);
+  // Moves inputs that did not fit before into the ring, and says whether any went.
+  bool deliver_held();
+  void lease_until(Time deadline);
+  void pace(const Pace& pace);
+  void finish();
+
+  // One caller at a time.
+  Result<EpochReader::Progress> read(size_t budget);
+  // What the runner said as it gave up, if it has.
+  std::optional<Error> failure() const;
+
+ private:
+  bool write_input(const GuestInput& input);
+  void notify(Wake reason);
+
+  Channel& channel_;
+  Control& control_;
+  Process process_;
+  RingWriter inputs_;
+  EpochReader outputs_;
+  std::deque<GuestInput> held_;  // Bounded by the protocol's limits on untaken inputs.
+};
+
+}  // namespace keel::vm
