@@ -13,5 +13,6 @@ endfunction()
 file(GLOB lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(list ${lists})
   cmake_path(GET list PARENT_PATH folder)
-  add_subdirectory(${folder})
+  cmake_path(GET folder FILENAME name)
+  add_subdirectory(${folder} ${name}.dir)  # The guest itself takes the plain name.
 endforeach()

@@ -55,7 +55,8 @@ void on_outcome(const keel_event& outcome) {
     reply(open.mapped(), "settled " + number);
   } else {
     ++refused;
-    const std::string found = outcome.found ? "holds " + std::string(outcome.data, outcome.size) : "is absent";
+    const std::string found =
+        outcome.found ? "holds " + std::string(outcome.data, outcome.size) : "is absent";
     reply(open.mapped(), "refused " + number + ": the key " + found);
   }
 }

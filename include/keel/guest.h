@@ -72,21 +72,21 @@ static inline uint64_t keel_memory_free(void) { return (uint64_t)keel_gate(KEEL_
 /* ---- Events: requests and outcomes arrive in one queue, each exactly once, outcomes in order. ---- */
 
 /* Takes the next event and returns its type, or KEEL_NOTHING once keel_now() has reached `deadline`. */
-static inline int keel_wait_until(struct keel_event *event, int64_t deadline) {
+static inline int keel_wait_until(struct keel_event* event, int64_t deadline) {
   return (int)keel_gate(KEEL_CALL_WAIT_UNTIL, (uintptr_t)event, (uint64_t)deadline, 0);
 }
 
 /* The same, without waiting. It costs tens of nanoseconds, so a busy loop can afford it. */
-static inline int keel_poll(struct keel_event *event) { return keel_wait_until(event, 0); }
+static inline int keel_poll(struct keel_event* event) { return keel_wait_until(event, 0); }
 
 /* The same, waiting for `timeout_ns` at most, or KEEL_FOREVER. */
-static inline int keel_wait(struct keel_event *event, int64_t timeout_ns) {
+static inline int keel_wait(struct keel_event* event, int64_t timeout_ns) {
   if (timeout_ns < 0 || timeout_ns > INT64_MAX / 2) return keel_wait_until(event, INT64_MAX);
   return keel_wait_until(event, timeout_ns == 0 ? 0 : keel_now() + timeout_ns);
 }
 
 /* Answers a request, once, at any later time and in any order. Returns 0, or -EMSGSIZE. */
-static inline int keel_reply(uint64_t ticket, const void *body, size_t size) {
+static inline int keel_reply(uint64_t ticket, const void* body, size_t size) {
   return (int)keel_gate(KEEL_CALL_REPLY, ticket, (uintptr_t)body, size);
 }
 
@@ -95,8 +95,8 @@ static inline int keel_reply(uint64_t ticket, const void *body, size_t size) {
  * -EMSGSIZE: the key is empty, or something is too long.
  * -EAGAIN: KEEL_MAX_OPEN_SWAPS swaps have outcomes that you have not taken. Go on taking events, keep the
  * requests among them for later, and try again after the next outcome. */
-static inline int64_t keel_swap(const void *key, size_t key_size, const void *expected, size_t expected_size,
-                                const void *value, size_t value_size) {
+static inline int64_t keel_swap(const void* key, size_t key_size, const void* expected, size_t expected_size,
+                                const void* value, size_t value_size) {
   const struct keel_swap_call call = {(uintptr_t)key, key_size,         (uintptr_t)expected,
                                       expected_size,  (uintptr_t)value, value_size};
   return keel_gate(KEEL_CALL_SWAP, (uintptr_t)&call, 0, 0);
@@ -107,11 +107,11 @@ static inline int64_t keel_swap(const void *key, size_t key_size, const void *ex
 static inline uint64_t keel_disk_blocks(void) { return (uint64_t)keel_gate(KEEL_CALL_DISK_BLOCKS, 0, 0, 0); }
 
 /* Both return 0, or -ERANGE if any of the blocks is past the end. A read sees the latest write. */
-static inline int keel_disk_read(uint64_t block, void *buffer, size_t blocks) {
+static inline int keel_disk_read(uint64_t block, void* buffer, size_t blocks) {
   return (int)keel_gate(KEEL_CALL_READ, block, (uintptr_t)buffer, blocks);
 }
 
-static inline int keel_disk_write(uint64_t block, const void *buffer, size_t blocks) {
+static inline int keel_disk_write(uint64_t block, const void* buffer, size_t blocks) {
   return (int)keel_gate(KEEL_CALL_WRITE, block, (uintptr_t)buffer, blocks);
 }
 

@@ -15,3 +15,9 @@ keel_library(keel_vm
   DEPS keel_base Threads::Threads)
 target_include_directories(keel_vm PUBLIC ${PROJECT_SOURCE_DIR}/include)
 add_dependencies(keel_vm keel-runner)
+
+keel_library(keel_vm_testing SOURCES testing/test_vm.cc DEPS keel_vm)
+target_compile_definitions(keel_vm_testing PRIVATE KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
+add_dependencies(keel_vm_testing guest_compute guest_probe guest_settle)
+
+keel_test(vm_test SOURCES resume_test.cc DEPS keel_vm_testing)

@@ -41,6 +41,7 @@ enum Descriptor : int {
 
 // Bits of Control::waiting_for.
 enum Wake : uint32_t {
+  kWakeNothing = 0,
   kWakeInput = 1,
   kWakeLease = 2,
   kWakePace = 4,

@@ -7,7 +7,7 @@
 namespace keel::vm {
 namespace {
 
-// Charged for each frame, so that a stream of empty ones also ends a turn.
+// Charged for each frame, so that a stream of tiny ones also ends a turn.
 constexpr size_t kFrameCost = 64;
 
 tl::unexpected<Error> bad(std::string_view what) { return fail(Errc::io, "the runner sent {}", what); }
@@ -45,6 +45,7 @@ size_t EpochReader::max_changes() const {
 
 Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
   std::string_view body = frame.body;
+  if (body.empty()) return bad("an empty frame");
   switch (frame.kind) {
     case FrameKind::reserve:
       changes_.reserve(std::min(take_header<size_t>(body).value_or(0), max_changes()));

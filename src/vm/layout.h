@@ -72,9 +72,9 @@ struct FreePages {
 // Everything about a guest besides its own memory. Nothing here names a host resource.
 struct GuestState {
   uint64_t format = kImageFormat;
-  int64_t monotonic_ns = 0;    // The guest's clock when this was saved,
-  int64_t wall_ns = 0;         // and the host's wall clock at that moment.
-  int64_t sleep_until_ns = 0;  // Not 0 inside a sleep.
+  int64_t monotonic_ns = 0;       // The guest's clock when this was saved,
+  int64_t wall_ns = 0;            // and the host's wall clock at that moment.
+  int64_t sleep_until_ns = 0;     // Not 0 inside a sleep.
   uint64_t oldest_open_swap = 0;  // The first whose outcome is not taken. 0 before the first run.
   uint64_t heap_start = 0;
   uint64_t heap_end = 0;

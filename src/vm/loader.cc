@@ -32,7 +32,8 @@ class SparseImage {
   Bytes changes() const {
     std::string changes(pages_.size() * kMaxPatchSize, '\0');
     char* end = changes.data();
-    for (const auto& [page, content] : pages_) end = write_page_patch(end, Space::memory, page, content.data());
+    for (const auto& [page, content] : pages_)
+      end = write_page_patch(end, Space::memory, page, content.data());
     changes.resize(end - changes.data());
     return Bytes(std::move(changes));
   }
@@ -126,9 +127,11 @@ uint64_t write_stack(SparseImage& image, uint64_t top, const Executable& executa
   std::array<char, 16> random{};
   KEEL_ASSERT(getrandom(random.data(), random.size(), 0) == std::ssize(random));
 
+  top -= sizeof(uint64_t);  // glibc reads on past the end of its tunables, until a second zero.
+  const uint64_t environment = push(kBaselineCpu);
   std::vector<uint64_t> words{arguments.size() + 1, push("guest")};
   for (const std::string& argument : arguments) words.push_back(push(argument));
-  words.insert(words.end(), {0, push(kBaselineCpu), 0});
+  words.insert(words.end(), {0, environment, 0});
   const std::map<uint64_t, uint64_t> auxiliary{{AT_PHDR, executable.headers_address},
                                                {AT_PHENT, sizeof(Elf64_Phdr)},
                                                {AT_PHNUM, executable.header.e_phnum},

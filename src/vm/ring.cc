@@ -59,7 +59,8 @@ std::optional<Frame> RingReader::peek() {
     peeked_ = frame_size(header.size);
     broken_ = available > bytes_.size() || peeked_ > std::min(available, bytes_.size() - offset) || skips > 1;
     if (broken_) break;
-    if (header.kind != FrameKind::skip) return Frame{header.kind, {bytes_.data() + offset + kHeader, header.size}};
+    if (header.kind != FrameKind::skip)
+      return Frame{header.kind, {bytes_.data() + offset + kHeader, header.size}};
     pop();
   }
   return std::nullopt;

@@ -123,7 +123,8 @@ std::optional<Error> RunnerLink::failure() const {
   if (code == 0) return std::nullopt;
   std::string text(control_.failure_text.begin(), control_.failure_text.end());
   text.resize(std::strlen(text.c_str()));
-  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      text, [](char c) { return c < ' ' || c > '~'; }, '?');
   return Error{code == static_cast<uint32_t>(Errc::corrupt) ? Errc::corrupt : Errc::io, std::move(text)};
 }
 

@@ -79,8 +79,8 @@ void on_signal(int signal, siginfo_t* info, void* raw_context) {
     keel_interrupted = true;
     if (within(rip, keel_entering, keel_entered)) keel_leave_guest(TrapKind::interrupt);
     if (in_runner) return;
-  } else if (in_runner || info->si_code <= 0 || (signal == SIGBUS && info->si_code >= BUS_MCEERR_AR &&
-                                                 info->si_code <= BUS_MCEERR_AO)) {
+  } else if (in_runner || info->si_code <= 0 ||
+             (signal == SIGBUS && info->si_code >= BUS_MCEERR_AR && info->si_code <= BUS_MCEERR_AO)) {
     // The runner's own fault, another process's signal and bad RAM are none of the guest's doing.
     _writefsbase_u64(keel_runner_fs_base);
     give_up(Errc::io, "the runner got signal %d", signal);

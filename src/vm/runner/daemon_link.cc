@@ -70,7 +70,9 @@ void DaemonLink::send_console(std::string_view text) {
   if (!text.empty()) uncut_.console_bytes += send(FrameKind::console, {text});
 }
 
-void DaemonLink::announce_patches(size_t count) { send(FrameKind::reserve, {bytes_of(count * kMaxPatchSize)}); }
+void DaemonLink::announce_patches(size_t count) {
+  send(FrameKind::reserve, {bytes_of(count * kMaxPatchSize)});
+}
 
 void DaemonLink::close_changes_frame() {
   if (changes_size_ > 0) outputs_.commit(FrameKind::changes, changes_size_);

@@ -43,7 +43,8 @@ int64_t swap(Guest& guest, uint64_t address) {
       call.value_size > limits::kValue) {
     return -EMSGSIZE;
   }
-  if (!memory.addressable(call.key, call.key_size) || !memory.addressable(call.expected, call.expected_size) ||
+  if (!memory.addressable(call.key, call.key_size) ||
+      !memory.addressable(call.expected, call.expected_size) ||
       !memory.addressable(call.value, call.value_size)) {
     return -EFAULT;
   }

@@ -20,7 +20,9 @@ class Disk {
 
   size_t dirty_blocks() const { return dirty_.size(); }
   // The guest must wait for the replica to apply more.
-  bool full() const { return overlay_.size() >= kMaxUnappliedBlocks || sent_.size() >= 16 * kMaxUnappliedBlocks; }
+  bool full() const {
+    return overlay_.size() >= kMaxUnappliedBlocks || sent_.size() >= 16 * kMaxUnappliedBlocks;
+  }
   void cut(DaemonLink& link);
   void forget_applied(uint64_t applied_epochs);
 

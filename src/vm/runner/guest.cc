@@ -7,7 +7,9 @@ namespace keel::vm {
 int64_t wall_clock() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 Guest::Guest(const Setup& setup)
-    : sizes(setup.sizes), next_swap(setup.next_swap), memory(memory_image_, setup.tracker, sizes.memory_pages) {
+    : sizes(setup.sizes),
+      next_swap(setup.next_swap),
+      memory(memory_image_, setup.tracker, sizes.memory_pages) {
   memory_image_.read({0, kStatePages}, state_pages_.page(0));
   if (state.format != kImageFormat) give_up(Errc::io, "the memory image has an unknown format");
   if (state.oldest_open_swap == 0) state.oldest_open_swap = next_swap;
@@ -38,7 +40,8 @@ void Guest::cut(bool last) {
       pages_for(offsetof(GuestState, free.runs) + state.free.count * sizeof(PageRun));
   link.announce_patches(state_pages + memory.dirty_pages() + disk.dirty_blocks());
   for (uint32_t page = 0; page < state_pages; ++page) {
-    link.send_patch([&](char* out) { return write_page_patch(out, Space::memory, page, state_pages_.page(page)); });
+    link.send_patch(
+        [&](char* out) { return write_page_patch(out, Space::memory, page, state_pages_.page(page)); });
   }
   memory.cut(link);
   disk.cut(link);

@@ -13,7 +13,9 @@ class Guest {
 
   // The guest's monotonic clock at a host's time, and the reverse.
   int64_t clock(Time now = host_now()) const { return (now - clock_zero_).count(); }
-  Time host_time(int64_t clock) const { return clock > INT64_MAX / 2 ? Time::max() : clock_zero_ + Duration(clock); }
+  Time host_time(int64_t clock) const {
+    return clock > INT64_MAX / 2 ? Time::max() : clock_zero_ + Duration(clock);
+  }
 
   // Writes a line of the runner's own to the console.
   [[gnu::format(printf, 2, 3)]] void note(const char* format, ...);

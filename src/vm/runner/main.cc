@@ -56,7 +56,8 @@ void on_page_fault(Guest& guest, const Trap& trap) {
 int main() {
   using namespace keel::vm;
   const Setup setup = channel().control.setup;
-  if (setup.format != kChannelFormat) give_up(keel::Errc::io, "keel-runner and keeld are of different versions");
+  if (setup.format != kChannelFormat)
+    give_up(keel::Errc::io, "keel-runner and keeld are of different versions");
   die_with(setup.daemon_pid);
   static Guest guest(setup);
   enter_sandbox(address_of(setup.sizes.memory_pages));

@@ -28,7 +28,8 @@ void Memory::cut(DaemonLink& link) {
   std::ranges::sort(dirty_);
   PageRun run;
   for (const uint32_t page : dirty_) {
-    link.send_patch([=](char* out) { return write_page_patch(out, Space::memory, page, at(address_of(page))); });
+    link.send_patch(
+        [=](char* out) { return write_page_patch(out, Space::memory, page, at(address_of(page))); });
     is_dirty_[page] = false;
     if (page != run.end) {
       if (run.count() > 0) mapping_->protect(run);

@@ -53,8 +53,8 @@ class Filter {
     decide(SECCOMP_RET_KILL_PROCESS);
     const sock_fprog program{static_cast<uint16_t>(program_.size()), program_.data()};
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
-    must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
-                 &program),
+    must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                 SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH, &program),
          "install its seccomp filter");
   }
 

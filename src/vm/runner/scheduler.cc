@@ -36,10 +36,10 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
       continue;
     }
 
-    uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : 0);
+    uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : kWakeNothing);
     Time wake = cut_wanted ? Time::max() : cut_due_;
     if (now < until && !(for_input && link.peek_input())) {
-      reasons |= for_input ? kWakeInput : 0;
+      reasons |= for_input ? kWakeInput : kWakeNothing;
       wake = std::min(wake, until);
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;

@@ -1,0 +1,238 @@
+// A guest's memory, registers and clock survive any stop.
+#include <unistd.h>
+
+#include <cstring>
+#include <random>
+
+#include "vm/testing/machine_test.h"
+
+namespace keel::vm {
+namespace {
+
+KEEL_TEST_BOTH_TRACKERS(Resume);
+
+// What the probe's "digest" would give if its memory were the image.
+int64_t image_digest(const TestImage& image, int64_t address, int64_t pages) {
+  uint64_t sum = 0;
+  for (int64_t i = 0; i < pages; ++i) {
+    std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
+    std::memcpy(words.data(), image.read(page_of(address) + i).data(), kPageSize);
+    for (const uint64_t word : words) sum = sum * 31 + word;
+  }
+  return static_cast<int64_t>(sum);
+}
+
+std::string run_natively(const std::string& command) {
+  FILE* output = popen((KEEL_BUILD_DIR "/guests/" + command).c_str(), "r");
+  std::array<char, 200> line{};
+  EXPECT_NE(std::fgets(line.data(), line.size(), output), nullptr);
+  pclose(output);
+  return line.data();
+}
+
+TEST_P(Resume, ComputationGivesTheSameResultAfter200ForcedResumes) {
+  const std::string rounds = "400000";
+  start({.guest = "compute", .arguments = {"mixed", rounds}});
+  ASSERT_TRUE(ends());
+  const std::string undisturbed = vm->console;
+  EXPECT_EQ(undisturbed, run_natively("compute mixed " + rounds));
+
+  start({.guest = "compute", .arguments = {"mixed", rounds}});
+  std::mt19937 random(std::random_device{}());
+  // The lease stops the guest at a random instant, and bounds its progress even if this thread is starved.
+  for (int resumes = 0; resumes < 200;) {
+    vm->resume(0s);
+    vm->run_for(2ms);
+    const Duration slice = 1us * (random() % 2000);
+    vm->machine->lease_until(std::chrono::steady_clock::now() + slice);
+    vm->run_for(slice);
+    if (random() % 5 == 0) continue;  // A crash, which loses the slice.
+    vm->machine->finish();
+    ASSERT_TRUE(ends());
+    ASSERT_FALSE(vm->exit) << "the computation is too short for this machine";
+    ++resumes;
+  }
+  vm->resume();
+  ASSERT_TRUE(ends());
+  EXPECT_EQ(vm->console, undisturbed);
+  EXPECT_EQ(vm->exit, GuestExit{});
+}
+
+TEST_P(Resume, ImagesAreEqualWhenOnlyTheFirstLastOrEveryOtherPageIsDirty) {
+  const int64_t pages = ask("pages");
+  const int64_t address = ask("address", 0);
+  int64_t seed = 0;
+  int64_t before = 0;
+  for (const auto& [first, end, step] :
+       {std::array<int64_t, 3>{0, 1, 1}, {pages - 1, pages, 1}, {0, pages, 2}}) {
+    for (const int64_t bytes : {4096, 8}) {
+      ask("scribble", first, end, step, bytes, ++seed);
+      const int64_t digest = ask("digest", 0, pages);
+      EXPECT_NE(digest, std::exchange(before, digest));
+      EXPECT_EQ(image_digest(vm->memory, address, pages), digest);
+      vm->resume();
+      EXPECT_EQ(ask("digest", 0, pages), digest);
+    }
+  }
+}
+
+TEST_P(Resume, TheVeryFirstAndLastWordsOfMemorySurvive) {
+  for (const uint64_t address : {address_of(kFirstGuestPage), 32 * MiB - sizeof(int64_t)}) {
+    ask("poke", address, 77);
+    vm->resume();
+    EXPECT_EQ(ask("peek", address), 77);
+  }
+}
+
+TEST_P(Resume, ScatteredBurstsSurvive) {
+  start({.memory = 160 * MiB});
+  const int64_t pages = ask("pages");
+  int64_t seed = 0;
+  for (const int64_t bytes : {4096, 16, 4096}) {
+    ask("burst", pages * 2 / 3, bytes, ++seed, 256);
+    ask("burst", pages / 3, 4096 + 16 - bytes, ++seed, 0);
+    const int64_t digest = ask("digest", 0, pages);
+    EXPECT_EQ(image_digest(vm->memory, ask("address", 0), pages), digest);
+    vm->resume();
+  }
+}
+
+TEST_P(Resume, IdleVmFailsOverFromHostToHost) {
+  ask("scribble", 0, 1000, 3, 4096, 1);
+  const int64_t digest = ask("digest", 0, 1000);
+  for (int host = 0; host < 6; ++host) {
+    vm->run_for(40ms);
+    host % 2 == 0 ? vm->resume() : vm->move();
+  }
+  EXPECT_EQ(ask("digest", 0, 1000), digest);
+}
+
+TEST_P(Resume, DiskReadsAndInboxDataInPagesTheGuestNeverWritesSurvive) {
+  ask("scribble", 0, 40, 1, 4096, 1);
+  ask("write", 7, 0, 40);
+  const int64_t digest = ask("digest", 0, 40);
+  vm->resume();
+  ask("read", 7, 2000, 40);
+  vm->call("nothing " + std::string(60'000, 'x'));
+  vm->resume();
+  EXPECT_EQ(ask("digest", 2000, 40), digest);
+  EXPECT_EQ(ask("peek", ask("event") + 50'000), 0x7878787878787878);
+}
+
+TEST_P(Resume, EachCheckpointHoldsOneInstantOfAPageRewrittenNonstop) {
+  const uint32_t page = page_of(ask("address", 0));
+  ask("spin");
+  vm->applying = false;  // A slow link.
+  vm->window = 1;
+  uint64_t last_count = 0;
+  for (int checkpoint = 0; checkpoint < 20; ++checkpoint) {
+    ASSERT_TRUE(vm->run_until([&] { return !vm->pending.empty(); }));
+    vm->run_for(10ms * (checkpoint % 5));
+    vm->apply_pending();
+    std::array<uint64_t, kPageSize / sizeof(uint64_t)> words{};
+    std::memcpy(words.data(), vm->memory.read(page).data(), kPageSize);
+    EXPECT_TRUE(std::ranges::is_sorted(words, std::greater()));
+    EXPECT_LE(words.front() - words.back(), 1);
+    EXPECT_GE(words.front(), std::exchange(last_count, words.front()));
+    if (checkpoint % 7 == 6) vm->resume();
+  }
+  EXPECT_GT(last_count, 0);
+}
+
+TEST_P(Resume, GuestThatExitsInTheMiddleOfACheckpointStaysStopped) {
+  ask("nothing");
+  vm->applying = false;
+  vm->window = 1;
+  vm->send_pace();
+  tell("swap", 1, 5, 5);
+  const uint64_t ticket = tell("exit", 3);
+  ASSERT_TRUE(vm->run_until([&] { return !vm->pending.empty(); }));
+  vm->applying = true;
+  vm->apply_pending();
+  EXPECT_EQ(vm->await_reply(ticket), "0");
+  for (int host = 0; host < 2; ++host) {
+    ASSERT_TRUE(ends());
+    EXPECT_EQ(vm->exit, (GuestExit{3, 0}));
+    EXPECT_EQ(vm->swaps.size(), 1);
+    EXPECT_FALSE(vm->failure);
+    vm->resume();
+  }
+}
+
+TEST_P(Resume, MonotonicTimeNeverGoesBackWhenTheNewHostsClocksAreBehind) {
+  ask("nothing");
+  vm->crash();
+  // Make the image one that a host with both clocks ten years ahead of ours has written.
+  constexpr int64_t kAhead = Duration(24h * 3650).count();
+  StatePages pages;
+  std::memcpy(pages.page(0), vm->memory.read(0).data(), kPageSize);
+  const int64_t saved = pages.state.monotonic_ns += kAhead;
+  pages.state.wall_ns += kAhead;
+  vm->memory.apply({{.sum = page_sum(pages.page(0))}, {pages.page(0), kPageSize}});
+  vm->resume();
+  const int64_t first = ask("clock", CLOCK_MONOTONIC);
+  EXPECT_GE(first, saved);
+  vm->resume();
+  EXPECT_GT(ask("clock", CLOCK_MONOTONIC), first);
+}
+
+TEST_P(Resume, SleepLastsItsTimeAcrossResumes) {
+  const int64_t before = ask("clock", CLOCK_MONOTONIC);
+  const uint64_t ticket = tell("sleep", 300);
+  // If each resume began the sleep again, it would never end.
+  for (int moves = 0; moves < 500 && !vm->replies.contains(ticket); ++moves) {
+    vm->run_for(50ms);
+    vm->move();
+  }
+  ASSERT_TRUE(vm->replies.contains(ticket));
+  EXPECT_GE(ask("clock", CLOCK_MONOTONIC) - before, Duration(300ms).count());
+}
+
+TEST_P(Resume, RandomnessIsNotReplayed) {
+  ask("random");
+  std::vector<std::string> draws;
+  vm->applying = false;
+  vm->on_epoch = [&](const Epoch& epoch) {
+    for (const GuestReply& reply : epoch.replies) draws.push_back(reply.body);
+  };
+  tell("random");
+  ASSERT_TRUE(vm->run_until([&] { return draws.size() == 1; }));
+  vm->resume();
+  ASSERT_TRUE(vm->run_until([&] { return draws.size() == 2; }));
+  EXPECT_NE(draws[0], draws[1]);
+}
+
+TEST_P(Resume, MemoryMappedAgainIsZeros) {
+  const int64_t pages = ask("pages");
+  ask("scribble", 0, pages, 3, 4096, 1);
+  vm->resume();
+  ask("scribble", 1, pages / 2, 3, 64, 2);
+  ASSERT_EQ(ask("remap"), 1);
+  vm->resume();
+  EXPECT_EQ(ask("digest", 0, pages), 0);
+}
+
+TEST_P(Resume, CorruptPageOrBlockIsNeverGivenToTheGuest) {
+  for (const bool on_disk : {false, true}) {
+    for (const bool in_sums : {false, true}) {
+      start({});
+      ask("scribble", 100, 101, 1, 4096, 1);
+      ask("write", 9, 100, 1);
+      const uint32_t page = on_disk ? 9 : page_of(ask("address", 100));
+      vm->crash();
+      const ImageDescriptors& files = (on_disk ? vm->disk : vm->memory).files();
+      const uint64_t zero = 0;
+      ASSERT_EQ(in_sums ? pwrite(files.sums, &zero, sizeof zero, page * sizeof zero)
+                        : pwrite(files.pages, &zero, sizeof zero, address_of(page) + 80),
+                sizeof zero);
+      vm->resume();
+      EXPECT_THAT(vm->call(on_disk ? "read 9 500 1" : "digest 100 1"),
+                  testing::HasSubstr("fails its checksum"));
+      ASSERT_TRUE(vm->failure);
+      EXPECT_EQ(vm->failure->code, Errc::corrupt);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace keel::vm

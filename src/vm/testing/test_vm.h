@@ -1,0 +1,96 @@
+// One VM on real runners, with this class in place of the protocol: it applies each epoch to image files
+// of its own, and can resume the guest from them. For tests and benchmarks, on one thread.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <deque>
+#include <map>
+
+#include "vm/machines.h"
+
+namespace keel::vm {
+
+// A sparse image and its sums, in anonymous files.
+class TestImage {
+ public:
+  TestImage();
+  TestImage(const TestImage&) = delete;
+  TestImage& operator=(const TestImage&) = delete;
+  ~TestImage();
+
+  // Asserts that the patched page has the sum that its author gave.
+  void apply(const Patch& patch);
+  std::string read(uint32_t page) const;
+  const ImageDescriptors& files() const { return files_; }
+
+ private:
+  ImageDescriptors files_;
+};
+
+struct TestVmOptions {
+  std::string guest = "probe";  // A program in build/guests.
+  std::vector<std::string> arguments;
+  size_t memory = 32 * MiB;
+  size_t disk = 64 * MiB;
+  Tracker tracker = Tracker::automatic;
+};
+
+class TestVm {
+ public:
+  explicit TestVm(const TestVmOptions& options);
+
+  // Starts a runner from the images, with a long lease, and delivers again what they do not reflect.
+  void resume(Duration lease = 1h);
+  // Kills the runner, and drops the epochs not applied.
+  void crash();
+  // Stops the guest with a last epoch, and resumes it in a new runner.
+  void move();
+
+  uint64_t send(std::string body);  // Returns the ticket.
+  void deliver(const GuestInput& input);
+  // The reply, or else why there is none.
+  std::string await_reply(uint64_t ticket);
+  std::string call(std::string body) { return await_reply(send(std::move(body))); }
+  // False if it does not come true in time.
+  bool run_until(const std::function<bool()>& done, Duration timeout = 120s);
+  void run_for(Duration duration);
+
+  // While `applying` is false, epochs and their outputs wait here, and up to `window` more are cut.
+  void apply_pending();
+  void send_pace();
+  pid_t runner_pid() const;
+
+  bool applying = true;
+  uint64_t window = 16;
+  uint64_t epoch_bytes = MiB;
+  std::function<void(const Epoch&)> on_epoch;
+
+  boost::asio::io_context io{1};
+  TestImage memory;
+  TestImage disk;
+  std::deque<Epoch> pending;
+  uint64_t epochs = 0;  // Cut by this runner.
+  uint64_t bytes = 0;
+  std::map<uint64_t, std::string> replies;
+  std::vector<SwapRequest> swaps;
+  std::string console;
+  std::optional<GuestExit> exit;
+  std::optional<Error> failure;
+  bool stopped = false;
+
+ private:
+  void apply(std::string_view changes);
+
+  std::string name_;
+  ImageSizes sizes_;
+  std::deque<GuestInput> untaken_;
+  uint64_t tickets_ = 0;
+  std::unique_ptr<Machines> machines_;
+
+ public:
+  std::unique_ptr<Machine> machine;
+};
+
+std::string read_guest(const std::string& name);
+
+}  // namespace keel::vm
