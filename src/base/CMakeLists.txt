@@ -1,3 +1,5 @@
 keel_library(keel_base
   SOURCES changes.cc
   DEPS Boost::headers fmt::fmt tl::expected lz4)
+
+keel_test(codec_test SOURCES codec_test.cc DEPS keel_base)

@@ -8,3 +8,6 @@ keel_library(keel_protocol
           node/disk_witness.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc node/vm.cc
           node/vm_claim.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
+
+keel_test(protocol_test SOURCES devices/inbox_test.cc devices/journal_test.cc DEPS keel_protocol)
+keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

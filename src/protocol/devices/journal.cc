@@ -1,5 +1,7 @@
 #include "protocol/devices/journal.h"
 
+#include "protocol/limits.h"
+
 namespace keel {
 namespace {
 
@@ -14,8 +16,9 @@ void put_event(Encoder& encoder, const DeviceEvent& event) {
 }  // namespace
 
 Result<Journal> Journal::load(const Bytes& image) {
-  // The store leaves out trailing pages of zeros, and the last event may end in one.
-  const Bytes padded(std::string(image.view()).append(16 * kPageSize + 1, '\0'));
+  // The store leaves out trailing pages of zeros, and the last event may end in some. None is longer than the
+  // console.
+  const Bytes padded(std::string(image.view()).append(limits::kConsole + 1, '\0'));
   Journal journal;
   Decoder decoder(padded);
   while (const auto format = decoder.next<uint8_t>()) {
@@ -24,13 +27,12 @@ Result<Journal> Journal::load(const Bytes& image) {
       return fail(Errc::invalid, "the state image is malformed, or has a format ({}) newer than this version",
                   format);
     }
-    journal.state_.apply(std::move(event));
     journal.length_ = padded.size() - decoder.left();
+    if (std::holds_alternative<device::SnapshotEnd>(event)) journal.snapshot_length_ = journal.length_;
+    journal.state_.apply(std::move(event));
   }
   const size_t in_last_page = journal.length_ % kPageSize;
   journal.last_page_ = padded.view().substr(journal.length_ - in_last_page, in_last_page);
-  // Unknown, so guess the value that puts off a rewrite: the VM has only just resumed.
-  journal.snapshot_length_ = journal.length_ / 2;
   return journal;
 }
 

@@ -62,6 +62,7 @@ void DeviceState::apply(DeviceEvent event) {
                  },
                  [&](device::Ended& ended) { exit = ended.exit; },
                  [&](device::Halted& now) { halted = std::move(now.reason); },
+                 [](device::SnapshotEnd&) {},
              },
              event);
 }
@@ -82,6 +83,7 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
   emit(device::Printed{console});
   emit(device::Ended{exit});
   emit(device::Halted{halted});
+  emit(device::SnapshotEnd{});
 }
 
 const DeviceState::Seen* DeviceState::find(const RequestKey& key) const {

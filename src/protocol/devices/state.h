@@ -56,11 +56,13 @@ struct Halted {
   std::string reason;
 };
 
+struct SnapshotEnd {};
+
 }  // namespace device
 
-using DeviceEvent =
-    std::variant<device::Taken, device::Replied, device::Floor, device::ClientRemoved, device::Issued,
-                 device::Learned, device::Ceiling, device::Printed, device::Ended, device::Halted>;
+using DeviceEvent = std::variant<device::Taken, device::Replied, device::Floor, device::ClientRemoved,
+                                 device::Issued, device::Learned, device::Ceiling, device::Printed,
+                                 device::Ended, device::Halted, device::SnapshotEnd>;
 
 struct DeviceState {
   struct Seen {
