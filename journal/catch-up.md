@@ -1,0 +1,33 @@
+# Catching a replica up
+
+The problem: a replica that was away must become current again by copying about what it missed, while the VM
+goes on changing, and at no moment may a majority be able to recover less than before.
+
+## Finding what differs
+| Option | Why not, or why |
+|---|---|
+| Keep the log until it returns | Unbounded: 20 MB a second for one busy VM |
+| A dirty bitmap at the holder | Lost in a failover, which is when it is needed most |
+| A checkpoint number for each page | Right only if the two histories never parted, and blind to damage and rollback |
+| Compare page checksums | Needs no history at all. The checksums exist anyway, to keep bad pages from guests. Costs at most 4 MiB of sums for 2 GiB |
+
+Comparing sums won because one mechanism then serves an absent replica, an empty one, a rolled-back one and
+a corrupt page.
+
+## Making the copy one instant
+A snapshot at the source would need copy-on-write files or a stopped applier. Instead pages are read as they
+are, each at least as new as the checkpoint at which the pass began. Patches store bytes, so replaying the
+log from that checkpoint makes every page right, whatever version was copied.
+
+The first sketch applied the live log at the target during the copy. It fails quietly: a range patch on a page
+that is not yet copied leaves a checksum that does not describe the bytes, and a later pass may then skip the
+page. So nothing is applied until the target holds the log up to the end of the pass.
+
+If the log has outgrown its 64 MiB by then, the pass is repeated, and is shorter. If passes stop shrinking,
+the guest may write only in proportion to the pass's progress, so the next one must fit.
+
+## Its vote meanwhile
+The first idea was that a replica in mid-copy reports an empty log. That is safe when it is merely behind,
+since the other two then hold all that it ever did. It is not safe for a replica with one corrupt page, which
+may be one of only two that hold a commit. So it keeps reporting the length that it had. A takeover that finds
+it the freshest of every majority waits, and does not adopt less.
