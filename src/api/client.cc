@@ -6,21 +6,16 @@
 #include <random>
 
 #include "api/errors.h"
+#include "net/timer.h"
 
 namespace keel {
 namespace {
-
-using Steady = std::chrono::steady_clock;
 
 constexpr Duration kStagger = 40ms;  // Before another host joins the race to be chosen.
 constexpr Duration kProbe = 3s;
 constexpr Duration kSuspicion = 250ms;  // A call with no answer for this long has its host probed.
 constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, other hosts are.
 constexpr int kAttempts = 4;
-
-Result<Json> body_json(const Result<HttpResponse>& response) {
-  return response.and_then([](const HttpResponse& ok) { return parse_json(ok.body); });
-}
 
 }  // namespace
 
@@ -43,17 +38,17 @@ class ApiClient::Session {
     return std::move(*pending.result);
   }
 
-  Result<HttpResponse> ask_any(const HttpCall& call) {
+  void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
+
+  Result<HttpResponse> ask_any(const HttpCall& call, int attempts) {
     Error last;
     bool may_have_acted = false;
-    const Time deadline = Steady::now() + call.timeout;
-    for (int attempt = 0; attempt < kAttempts && Steady::now() < deadline; ++attempt) {
+    const Time deadline = steady_now() + call.timeout;
+    for (int attempt = 0; attempt < attempts && steady_now() < deadline; ++attempt) {
       if (const Result<> chosen = chosen_ ? Result<>() : choose(0); !chosen) {
         last = chosen.error();
         break;
       }
-      // Half a stream cannot be repeated, and a silent one is no sign of trouble.
-      if (call.on_body) return ask_one(order_.front(), call);
       Result<HttpResponse> response = ask_chosen(call);
       if (response) return response;
       last = response.error();
@@ -84,7 +79,7 @@ class ApiClient::Session {
 
   template <class Condition>
   bool wait(Duration most, Condition done) {
-    const Time deadline = Steady::now() + most;
+    const Time deadline = steady_now() + most;
     while (!done() && context_.run_one_until(deadline) > 0) {
     }
     return done();
@@ -146,13 +141,26 @@ Result<ApiClient> ApiClient::open(const Profile& profile) {
 }
 
 Result<HttpResponse> ApiClient::call(const HttpCall& call) {
-  return session_->ask_any(call).and_then(check_response);
+  return session_->ask_any(call, kAttempts).and_then(check_response);
+}
+
+Result<HttpResponse> ApiClient::call_once(const HttpCall& call) {
+  return session_->ask_any(call, 1).and_then(check_response);
 }
 
 Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view route, HttpCall call) {
   call.target = fmt::format("/v1/hosts/{}{}", url_escape(host.value), route);
+  if (session_->address_of(host) == nullptr) {
+    const Result<Json> listed = get("/v1/hosts");
+    if (!listed) return pass_on(listed);
+    for (const Json& known : listed->at("hosts")) {
+      const Result<Address> address = parse_address(known.at("api_address").get<std::string>());
+      if (address && session_->address_of({known.at("name")}) == nullptr)
+        session_->add_host({known.at("name")}, *address);
+    }
+  }
   const Address* address = session_->address_of(host);
-  if (address == nullptr) return this->call(call);
+  if (address == nullptr) return fail(Errc::not_found, "there is no host named {}", host);
   Result<HttpResponse> response = session_->ask_one(*address, call);
   if (!response) return fail(Errc::unavailable, "{} does not answer: {}", host, response.error().message);
   return check_response(std::move(*response));
@@ -161,11 +169,11 @@ Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view r
 Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
 
 Result<Json> ApiClient::json(std::string method, std::string target) {
-  return body_json(call({.method = std::move(method), .target = std::move(target)}));
+  return call({.method = std::move(method), .target = std::move(target)}).and_then(body_json);
 }
 
 Result<Json> ApiClient::get_from(const HostId& host, std::string_view route) {
-  return body_json(call_host(host, route, {.timeout = 60s}));
+  return call_host(host, route, {.timeout = 60s}).and_then(body_json);
 }
 
 Result<Json> ApiClient::create_vm(const VmSpec& spec) {
@@ -175,11 +183,12 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
       fmt::format("{}?memory_mib={}&disk_mib={}&args={}&request={:08x}{:08x}", vm_target(spec.name),
                   spec.memory_mib, spec.disk_mib, arguments_parameter(spec.arguments), random(), random());
   if (!spec.hosts.empty()) target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
-  return body_json(call({.method = "PUT",
-                         .target = std::move(target),
-                         .body = spec.program,
-                         .content_type = "application/octet-stream",
-                         .timeout = 60s}));
+  return call({.method = "PUT",
+               .target = std::move(target),
+               .body = spec.program,
+               .content_type = "application/octet-stream",
+               .timeout = 60s})
+      .and_then(body_json);
 }
 
 Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,
@@ -192,6 +201,8 @@ Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, ui
   if (!response) return pass_on(response);
   return Reply{std::move(response->body), {response->headers[kPrimaryHeader]}};
 }
+
+Result<Json> body_json(const HttpResponse& response) { return parse_json(response.body); }
 
 std::string vm_target(std::string_view vm) { return "/v1/vms/" + url_escape(vm); }
 

@@ -31,10 +31,13 @@ class ApiClient {
   ~ApiClient();
 
   // Asks any host. It stays with one while that answers, and leaves a dead or frozen one within a fraction
-  // of a second, to repeat the call on another: every route is safe to repeat. If no host answers, the
-  // error is Errc::unknown when one may have got a call that changes something, else Errc::unavailable.
+  // of a second, to repeat the call on another: that is safe on all routes but
+  // one. If no host answers, the error is Errc::unknown when one may have got a call that changes something,
+  // else Errc::unavailable.
   Result<HttpResponse> call(const HttpCall& call);
-  // Asks this host alone: directly if the profile lists it, else through another. `route` is what follows
+  // The same for a restart, which would run again: it goes to one host, once.
+  Result<HttpResponse> call_once(const HttpCall& call);
+  // Asks this host alone: whether or not the profile lists it. `route` is what follows
   // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
   Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});
 
@@ -54,6 +57,7 @@ class ApiClient {
   std::unique_ptr<Session> session_;
 };
 
+Result<Json> body_json(const HttpResponse& response);
 std::string vm_target(std::string_view vm);
 std::string inbox_target(std::string_view vm, std::string_view client, uint64_t number);
 // Guest arguments as the value of the `args` parameter, escaped.
@@ -62,5 +66,9 @@ std::string arguments_parameter(const std::vector<std::string>& arguments);
 // On each reply from an inbox: the host that runs the VM, and its API address.
 inline constexpr const char* kPrimaryHeader = "keel-primary";
 inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
+inline constexpr const char* kCursorHeader = "keel-cursor";
+// On an export.
+inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
+inline constexpr const char* kVmIdHeader = "keel-vm-id";
 
 }  // namespace keel

@@ -3,9 +3,19 @@ find_package(CLI11 REQUIRED)
 keel_program(keel
   SOURCES
     cli.cc
+    host.cc
     main.cc
+    replica.cc
     status.cc
+    text.cc
+    vm_export.cc
+    vm_inbox.cc
+    vm_lifecycle.cc
+    vm_move.cc
+    vm_show.cc
+    wait.cc
   DEPS
     keel_api
+    keel_cpu_check
     CLI11::CLI11)
 target_compile_definitions(keel PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

@@ -11,12 +11,12 @@ namespace keel::cli {
 // docs/cli.md lists these.
 enum class Exit : int {
   ok = 0,
-  failed = 1,       // Also a check that did not hold.
-  usage = 2,        // The command line or a file is wrong.
-  refused = 3,      // Understood, and not done.
-  no_quorum = 4,    // Nothing was done; it may work later.
-  unknown = 5,      // It may have taken effect, or may yet.
-  interrupted = 130 // Ctrl-C stopped the waiting, not the operation.
+  failed = 1,        // Also a check that did not hold.
+  usage = 2,         // The command line or a file is wrong.
+  refused = 3,       // Understood, and not done.
+  no_quorum = 4,     // Nothing was done; it may work later.
+  unknown = 5,       // It may have taken effect, or may yet.
+  interrupted = 130  // Ctrl-C stopped the waiting, not the operation.
 };
 
 // Data goes to stdout, and everything else to stderr.
@@ -56,5 +56,12 @@ class Cli {
 bool interrupted();
 
 void add_status_commands(Cli& cli);
+void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm);
+void add_vm_show_commands(Cli& cli, CLI::App& vm);
+void add_vm_inbox_commands(Cli& cli, CLI::App& vm);
+void add_vm_move_command(Cli& cli, CLI::App& vm);
+void add_vm_export_command(Cli& cli, CLI::App& vm);
+void add_host_commands(Cli& cli);
+void add_replica_commands(Cli& cli);
 
 }  // namespace keel::cli

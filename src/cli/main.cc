@@ -7,6 +7,14 @@ int main(int argc, char** argv) {
   Cli cli(app);
 
   add_status_commands(cli);
+  CLI::App& vm = cli.group("vm", "Create, inspect and move VMs");
+  add_vm_lifecycle_commands(cli, vm);
+  add_vm_show_commands(cli, vm);
+  add_vm_inbox_commands(cli, vm);
+  add_vm_move_command(cli, vm);
+  add_vm_export_command(cli, vm);
+  add_host_commands(cli);
+  add_replica_commands(cli);
 
   try {
     app.parse(argc, argv);

@@ -3,3 +3,6 @@ find_package(tomlplusplus REQUIRED)
 keel_library(keel_config
   SOURCES files.cc host_config.cc profile.cc toml_reader.cc
   DEPS keel_net tomlplusplus::tomlplusplus)
+
+add_library(keel_cpu_check OBJECT cpu_check.cc)
+target_compile_options(keel_cpu_check PRIVATE -march=x86-64)

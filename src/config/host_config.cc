@@ -34,36 +34,25 @@ bool is_inside(const fs::path& inner, const fs::path& outer) {
 }
 
 HostConfig read_host_config(const TomlTable& in) {
-  const HostConfig defaults;
-  const TomlTable outlet = in.table("outlet");
-  const TomlTable capacity = in.table("capacity");
-  const TomlTable repair = in.table("repair");
-  HostConfig config{
-      .name = {in.name("name")},
-      .rack = in.name("rack"),
-      .data_dir = in.get<fs::path>("data_dir"),
-      .log_dir = in.get<fs::path>("log_dir"),
-      .peer_address = read_own_address(in, "peer_address"),
-      .api_address = read_own_address(in, "api_address"),
-      .tls = read_tls_files(in),
-      .lease_store = read_addresses(in.table("lease_store")),
-      .outlet_kind = static_cast<OutletKind>(outlet.one_of("kind", {"bank", "etcd"}, 0)),
-      .outlet = read_addresses(outlet),
-      .memory_mib = read_mib(capacity, "memory_mib"),
-      .disk_mib = read_mib(capacity, "disk_mib"),
-      .copy_mib_per_s = repair.within<uint64_t>("copy_mib_per_s", 1, 1'000'000, defaults.copy_mib_per_s),
-      .repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, defaults.repair_after_s)};
+  HostConfig config{.name = {in.name("name")},
+                    .rack = in.name("rack"),
+                    .data_dir = in.get<fs::path>("data_dir"),
+                    .log_dir = in.get<fs::path>("log_dir"),
+                    .peer_address = read_own_address(in, "peer_address"),
+                    .api_address = read_own_address(in, "api_address"),
+                    .tls = read_tls_files(in),
+                    .lease_store = read_addresses(in.table("lease_store"))};
   if (config.peer_address == config.api_address) in.reject("api_address", "must differ from peer_address");
   if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
-  if (config.outlet_kind == OutletKind::bank && config.outlet.size() > 1) {
-    outlet.reject("addresses", "must list one address for a bank");
-  }
+  read_outlet(in.table("outlet"), config);
+  read_tuning(in, config);
   return config;
 }
 
 std::string to_toml(const std::vector<Address>& addresses) {
   std::vector<std::string> quoted(addresses.size());
-  std::ranges::transform(addresses, quoted.begin(), [](const Address& a) { return toml_quote(to_string(a)); });
+  std::ranges::transform(addresses, quoted.begin(),
+                         [](const Address& a) { return toml_quote(to_string(a)); });
   return fmt::format("addresses = [{}]\n", fmt::join(quoted, ", "));
 }
 
@@ -89,6 +78,32 @@ std::string to_toml(const HostConfig& config) {
   if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
   return out + fmt::format("\n[repair]\nafter_s = {}\ncopy_mib_per_s = {}\n", config.repair_after_s,
                            config.copy_mib_per_s);
+}
+
+void read_outlet(const TomlTable& outlet, HostConfig& config) {
+  config.outlet_kind = static_cast<OutletKind>(outlet.one_of("kind", {"bank", "etcd"}, 0));
+  config.outlet = read_addresses(outlet);
+  if (config.outlet_kind == OutletKind::bank && config.outlet.size() > 1) {
+    outlet.reject("addresses", "must list one address for a bank");
+  }
+}
+
+void read_tuning(const TomlTable& root, HostConfig& config) {
+  const TomlTable capacity = root.table("capacity");
+  const TomlTable repair = root.table("repair");
+  config.memory_mib = read_mib(capacity, "memory_mib");
+  config.disk_mib = read_mib(capacity, "disk_mib");
+  config.copy_mib_per_s = repair.within<uint64_t>("copy_mib_per_s", 1, 1'000'000, config.copy_mib_per_s);
+  config.repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, config.repair_after_s);
+}
+
+Result<Tls> load_host_tls(const HostConfig& config) {
+  Result<Tls> tls = Tls::load(config.tls);
+  const Result<Identity> identity = tls.and_then([](const Tls& loaded) { return loaded.identity(); });
+  if (!identity) return pass_on(identity);
+  if (identity->name == config.name.value && identity->role == Role::host) return tls;
+  return fail(Errc::invalid, "{} is for the {} {}, not for the host {}", config.tls.certificate.string(),
+              to_string(identity->role), identity->name, config.name);
 }
 
 TlsFiles read_tls_files(const TomlTable& root) {

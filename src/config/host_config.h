@@ -31,12 +31,18 @@ struct HostConfig {
   std::optional<uint64_t> disk_mib;
   uint64_t copy_mib_per_s = 400;
   double repair_after_s = 30;
-
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);
 // Paths are written as they are, so relative ones count from the folder that the text is saved in.
 std::string to_toml(const HostConfig& config);
+
+// The tables that a cluster file has too: [outlet], and [capacity] with [repair].
+void read_outlet(const TomlTable& outlet, HostConfig& config);
+void read_tuning(const TomlTable& root, HostConfig& config);
+
+// The host's certificate, if it is valid, has the host's name and has the role `host`.
+Result<Tls> load_host_tls(const HostConfig& config);
 
 // The [tls] table, which profiles have too.
 TlsFiles read_tls_files(const TomlTable& root);

@@ -187,6 +187,9 @@ std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
 
 bool TomlTable::has(std::string_view key) const { return place_->table->contains(key); }
 
+bool TomlTable::is_text(std::string_view key) const { return (*place_->table)[key].is_string(); }
+bool TomlTable::is_table(std::string_view key) const { return (*place_->table)[key].is_table(); }
+
 std::vector<std::string> TomlTable::keys() const {
   std::vector<std::string> all;
   for (const auto& [key, value] : *place_->table) all.emplace_back(key.str());

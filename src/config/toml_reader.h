@@ -59,6 +59,8 @@ class TomlTable {
   TomlTable table(std::string_view key) const;                // An absent one is empty.
   std::vector<TomlTable> tables(std::string_view key) const;  // [[key]]
   bool has(std::string_view key) const;
+  bool is_text(std::string_view key) const;
+  bool is_table(std::string_view key) const;
   std::vector<std::string> keys() const;
 
   // Reports "FILE:LINE: KEY `why`".

@@ -1,0 +1,88 @@
+#include "cli/text.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace keel::cli {
+namespace {
+
+constexpr std::string_view kEraseLine = "\r\033[K";
+
+bool stderr_is_terminal() { return isatty(STDERR_FILENO) != 0; }
+
+}  // namespace
+
+std::string word(const Json& value) {
+  if (value.is_boolean()) return value ? "yes" : "no";
+  if (value.is_null() || value == "") return "-";
+  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+
+std::string printable(std::string_view text) {
+  std::string out;
+  for (const char c : text) {
+    const bool control = std::iscntrl(static_cast<unsigned char>(c)) != 0 && c != '\n' && c != '\t';
+    out += control ? fmt::format("\\x{:02x}", c) : std::string(1, c);
+  }
+  return out;
+}
+
+std::string guest_text(std::string_view text) {
+  return isatty(STDOUT_FILENO) != 0 ? printable(text) : std::string(text);
+}
+
+std::string table(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string out;
+  for (const auto& row : rows) {
+    for (size_t i = 0; i + 1 < row.size(); ++i) out += fmt::format("{:<{}}  ", row[i], widths[i]);
+    out += row.back() + "\n";
+  }
+  return out;
+}
+
+std::string some_of(const Json& names) {
+  constexpr size_t kShown = 8;
+  std::vector<std::string> words;
+  for (size_t i = 0; i < std::min(names.size(), kShown); ++i) words.push_back(word(names[i]));
+  const std::string list = fmt::to_string(fmt::join(words, ", "));
+  return names.size() <= kShown ? list : fmt::format("{} and {} more", list, names.size() - kShown);
+}
+
+void warn_if_partial(const Json& list) {
+  if (const Json& error = list.at("lease_store_error"); !error.is_null()) {
+    fmt::print(stderr, "keel: {}, so this is only what the hosts that answer know\n", word(error));
+  }
+}
+
+Progress::~Progress() {
+  if (!shown_.empty() && stderr_is_terminal()) fmt::print(stderr, "{}", kEraseLine);
+}
+
+void Progress::show(const std::string& text) {
+  const Time now = std::chrono::steady_clock::now();
+  if (now < quiet_until_ || text == shown_) return;
+  shown_ = text;
+  if (stderr_is_terminal()) {
+    fmt::print(stderr, "{}{}", kEraseLine, text);
+  } else {
+    fmt::print(stderr, "{}\n", text);
+    quiet_until_ = now + 2s;
+  }
+}
+
+std::string Progress::bar(double share) {
+  constexpr int kWidth = 24;
+  const double done = std::clamp(share, 0.0, 1.0);
+  return fmt::format("[{:<{}}] {:3.0f}%", std::string(static_cast<size_t>(done * kWidth), '#'), kWidth,
+                     done * 100);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,41 @@
+// Output for people.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "api/json.h"
+
+namespace keel::cli {
+
+// A JSON value as a word: strings bare, true and false as yes and no, and null or "" as a dash.
+std::string word(const Json& value);
+// Control characters other than newline and tab become visible, so a guest cannot drive the terminal.
+std::string printable(std::string_view text);
+// What a guest wrote: `printable` for a terminal, and untouched for a pipe or file.
+std::string guest_text(std::string_view text);
+// Left-aligned columns. The last is not padded.
+std::string table(const std::vector<std::vector<std::string>>& rows);
+// The first few names, and a count of the rest.
+std::string some_of(const Json& names);
+// Says so on stderr if a list was made without the lease store.
+void warn_if_partial(const Json& list);
+
+// One line on stderr that says how a wait is going. A terminal has it redrawn; a log gets it every few
+// seconds. Nothing shows for a short wait.
+class Progress {
+ public:
+  Progress() = default;
+  Progress(const Progress&) = delete;
+  ~Progress();
+
+  void show(const std::string& text);
+  static std::string bar(double share);
+
+ private:
+  std::chrono::steady_clock::time_point quiet_until_ =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(300);
+  std::string shown_;
+};
+
+}  // namespace keel::cli

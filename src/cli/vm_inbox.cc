@@ -1,0 +1,66 @@
+// keel vm send|forget
+#include "cli/cli.h"
+#include "cli/text.h"
+#include "config/files.h"
+#include "protocol/limits.h"
+
+namespace keel::cli {
+namespace {
+
+struct Options {
+  std::string vm;
+  std::string body;
+  std::string client = "keel";
+  uint64_t number = 0;
+};
+
+// Rises from one command to the next, as a client's numbers must, and fits in a JSON reader's double.
+uint64_t number_from_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
+
+Result<> send(const Cli& cli, ApiClient& api, const Options& options, bool numbered) {
+  const Result<std::string> body =
+      options.body == "-" ? read_file("/dev/stdin", limits::kRequest) : options.body;
+  if (!body) return pass_on(body);
+  const uint64_t number = numbered ? options.number : number_from_clock();
+  const Result<Reply> reply = api.submit(options.vm, options.client, number, *body);
+  if (!reply && reply.error().code == Errc::unknown) {
+    return fail(Errc::unknown, "{}\nTo learn the outcome, send it again with --client {} --number {}",
+                reply.error().message, options.client, number);
+  }
+  if (!reply) return pass_on(reply);
+  cli.print({{"vm", options.vm},
+             {"client", options.client},
+             {"number", number},
+             {"primary", reply->primary.value},
+             {"reply", reply->body}},
+            guest_text(reply->body) + (options.body == "-" || reply->body.ends_with('\n') ? "" : "\n"));
+  return {};
+}
+
+}  // namespace
+
+void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
+  const auto options = std::make_shared<Options>();
+
+  CLI::App& sending = *cli.api_command(
+      vm, "send", "Send a guest one request, and print its reply", [&cli, &vm, options](ApiClient& api) {
+        return send(cli, api, *options, vm.get_subcommand("send")->count("--number") > 0);
+      });
+  sending.add_option("VM", options->vm)->required();
+  sending.add_option("REQUEST", options->body, "Its text, or - for standard input")->required();
+  sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
+  sending.add_option("--number", options->number,
+                     "A repeated number gets the first reply (default: from the clock)");
+
+  CLI::App& forgetting = *cli.api_command(
+      vm, "forget", "Forget a client's numbers, so that they can run again", [&cli, options](ApiClient& api) {
+        const std::string target = vm_target(options->vm) + "/inbox/" + url_escape(options->client);
+        return api.json("DELETE", target).map([&](const Json& done) {
+          cli.print(done, fmt::format("{} has forgotten {}\n", options->vm, options->client));
+        });
+      });
+  forgetting.add_option("VM", options->vm)->required();
+  forgetting.add_option("CLIENT", options->client)->required();
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,89 @@
+// keel vm list|show|logs
+#include "cli/cli.h"
+#include "cli/text.h"
+
+namespace keel::cli {
+namespace {
+
+std::string replica_list(const Json& vm) {
+  std::vector<std::string> words;
+  for (const Json& replica : vm.at("replicas")) {
+    const bool current = replica.at("state") == "current";
+    words.push_back(word(replica.at("host")) + (current ? "" : "(" + word(replica.at("state")) + ")"));
+  }
+  return fmt::to_string(fmt::join(words, ","));
+}
+
+Result<> list(const Cli& cli, ApiClient& api) {
+  const Result<Json> listed = api.get("/v1/vms");
+  if (!listed) return pass_on(listed);
+  warn_if_partial(*listed);
+  std::vector<std::vector<std::string>> rows{
+      {"NAME", "STATE", "PRIMARY", "GEN", "PROTECTED", "REPLICAS", "REASON"}};
+  for (const Json& vm : listed->at("vms")) {
+    rows.push_back({word(vm.at("name")), word(vm.at("state")), word(vm.at("primary")),
+                    word(vm.at("generation")), word(vm.at("protected")), replica_list(vm),
+                    word(vm.at("reason"))});
+  }
+  cli.print(*listed, table(rows));
+  return {};
+}
+
+std::string replica_table(const Json& vm) {
+  std::vector<std::vector<std::string>> rows{{"HOST", "RACK", "ROLE", "DURABLE", "APPLIED", "STATE"}};
+  for (const Json& replica : vm.at("replicas")) {
+    const bool primary = replica.at("host") == vm.at("primary");
+    std::string state = word(replica.at("state"));
+    if (state == "copying") state += " " + Progress::bar(replica.at("copy_share"));
+    rows.push_back({word(replica.at("host")), word(replica.at("rack")),
+                    primary                ? "primary"
+                    : replica.at("member") ? "backup"
+                                           : "joining",
+                    word(replica.at("durable")), word(replica.at("applied")), state});
+  }
+  return table(rows);
+}
+
+std::string vm_text(const Json& vm) {
+  const auto field = [&](const char* name) { return word(vm.at(name)); };
+  std::vector<std::vector<std::string>> rows{
+      {"name", fmt::format("{} (id {})", field("name"), field("id"))},
+      {"state", field("state") + (vm.at("reason") == "" ? "" : ": " + field("reason"))},
+      {"primary", fmt::format("{}, generation {}", field("primary"), field("generation"))},
+      {"protected", field("protected")},
+      {"size", fmt::format("{} MiB of memory, {} MiB of disk", field("memory_mib"), field("disk_mib"))},
+      {"checkpoint", fmt::format("{}, committed up to {}", field("checkpoint"), field("committed"))},
+      {"swaps", fmt::format("{} issued, {} answered", field("swaps_issued"), field("swaps_answered"))},
+      {"inbox", field("open_requests") + " open requests"}};
+  if (const Json& goal = vm.at("goal"); !goal.is_null() && !goal.at("primary").is_null()) {
+    rows.push_back({"moving to", word(goal.at("primary"))});
+  }
+  return table(rows) + "\n" + replica_table(vm);
+}
+
+}  // namespace
+
+void add_vm_show_commands(Cli& cli, CLI::App& vm) {
+  const auto name = std::make_shared<std::string>();
+  cli.api_command(vm, "list", "List the VMs", [&cli](ApiClient& api) { return list(cli, api); });
+
+  cli.api_command(
+         vm, "show", "Show one VM and its replicas",
+         [&cli, name](ApiClient& api) {
+           return api.get(vm_target(*name)).map([&](const Json& shown) { cli.print(shown, vm_text(shown)); });
+         })
+      ->add_option("VM", *name)
+      ->required();
+
+  cli.api_command(
+         vm, "logs", "Print the end of a guest's committed console output",
+         [&cli, name](ApiClient& api) {
+           return api.call({.target = vm_target(*name) + "/console"}).map([&](const HttpResponse& console) {
+             cli.print({{"vm", *name}, {"console", console.body}}, guest_text(console.body));
+           });
+         })
+      ->add_option("VM", *name)
+      ->required();
+}
+
+}  // namespace keel::cli
