@@ -117,7 +117,10 @@ class ApiClient::Session {
       if (wait(kFrozen, [&] { return pending.result || check.answered(); })) continue;
       if (choose(1, &pending) && !pending.result) return fail(Errc::unknown, "{} went silent", host);
     }
-    chosen_ = pending.answered();
+    if (!pending.answered() && order_.front() == host) {
+      std::ranges::rotate(order_, order_.begin() + 1);
+      chosen_ = false;
+    }
     return std::move(*pending.result);
   }
 

@@ -6,3 +6,4 @@ keel_library(keel_config
 
 add_library(keel_cpu_check OBJECT cpu_check.cc)
 target_compile_options(keel_cpu_check PRIVATE -march=x86-64)
+keel_test(config_test SOURCES config_test.cc DEPS keel_config keel_net_testing)

@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "config/files.h"
+#include "config/host_config.h"
+#include "config/profile.h"
+#include "net/test_support.h"
+
+namespace keel {
+namespace {
+
+using ::testing::HasSubstr;
+
+class ConfigTest : public ::testing::Test {
+ protected:
+  Result<HostConfig> load(std::string_view text) {
+    EXPECT_TRUE(replace_file(file_, text));
+    return load_host_config(file_);
+  }
+
+  // The error for the good file with `from` replaced by `to`.
+  std::string error_with(std::string_view from, std::string_view to) {
+    std::string text = to_toml(good_);
+    text.replace(text.find(from), from.size(), to);
+    const Result<HostConfig> config = load(text);
+    return config ? "accepted" : config.error().message;
+  }
+
+  test::Authority authority_;
+  std::filesystem::path file_ = authority_.folder() / "keeld.toml";
+  HostConfig good_{.name = {"h1"},
+                   .rack = "r1",
+                   .data_dir = "data \"één\" 数据\\",
+                   .log_dir = "/var/log/keel",
+                   .peer_address = {"10.0.0.1", 7400},
+                   .api_address = {"::1", 7401},
+                   .tls = authority_.files({"h1", Role::host}),
+                   .lease_store = {{"10.0.0.1", 2379}, {"etcd.example", 2379}},
+                   .outlet = {{"10.0.0.9", 7500}},
+                   .memory_mib = 1000,
+                   .repair_after_s = 2.5};
+};
+
+TEST_F(ConfigTest, WhatIsWrittenIsReadBack) {
+  const Result<HostConfig> config = load(to_toml(good_));
+  ASSERT_TRUE(config) << config.error().message;
+  good_.data_dir = authority_.folder() / good_.data_dir;
+  EXPECT_EQ(to_toml(*config), to_toml(good_));
+  EXPECT_EQ(config->disk_mib, std::nullopt);
+}
+
+TEST_F(ConfigTest, TakesCrlfAndAByteOrderMark) {
+  std::string text = "\xef\xbb\xbf";
+  for (const char c : to_toml(good_)) text += c == '\n' ? std::string("\r\n") : std::string(1, c);
+  EXPECT_EQ(load(text).value().rack, "r1");
+}
+
+TEST_F(ConfigTest, NamesTheEncodingThatItCannotRead) {
+  EXPECT_THAT(load(std::string_view("\xff\xfen\0a\0", 6)).error().message, HasSubstr("UTF-16"));
+  EXPECT_THAT(error_with("r1", "r\xe9"), HasSubstr("utf-8"));
+}
+
+TEST_F(ConfigTest, AnErrorNamesTheLineAndTheKey) {
+  EXPECT_THAT(error_with("rack =", "rakc ="), HasSubstr("keeld.toml:2: unknown key rakc"));
+  EXPECT_THAT(error_with("after_s", "after_ms"), HasSubstr("unknown key repair.after_ms"));
+  EXPECT_THAT(error_with("[repair]", "[repairs]"), HasSubstr("unknown key repairs"));
+  EXPECT_THAT(error_with("rack =", "# rack ="), HasSubstr("rack is missing"));
+  EXPECT_THAT(error_with("\"r1\"", "1"), HasSubstr(":2: rack must be text"));
+  EXPECT_THAT(error_with("\"r1\"", "\"r 1\""), HasSubstr("rack must be 1 to 63"));
+  EXPECT_THAT(error_with("\"r1\"", "r1"), HasSubstr("keeld.toml:2: "));
+  EXPECT_THAT(error_with("= 1000", "= -1"), HasSubstr("capacity.memory_mib is negative"));
+  EXPECT_THAT(error_with("2.5", "nan"), HasSubstr("repair.after_s must be a number"));
+  EXPECT_THAT(error_with("2.5", "0"), HasSubstr("repair.after_s must be from 1 to"));
+  EXPECT_THAT(error_with("\"bank\"", "\"bnak\""), HasSubstr("outlet.kind must be one of: bank, etcd"));
+  EXPECT_THAT(error_with("example:2379", "example"), HasSubstr("lease_store.addresses has an item that"));
+  EXPECT_THAT(error_with("10.0.0.1:7400", "0.0.0.0:7400"), HasSubstr("peer_address must be one address"));
+}
+
+TEST_F(ConfigTest, TheEventLogCannotBeInTheDataDirectory) {
+  for (const char* data_dir : {"/var/log", "/var/log/", "/var/log/keel", "/var/log/keel/"}) {
+    good_.data_dir = data_dir;
+    EXPECT_THAT(error_with("", ""), HasSubstr("log_dir must be outside data_dir")) << data_dir;
+  }
+  good_.data_dir = "/var/log/keel-data";
+  EXPECT_EQ(error_with("", ""), "accepted");
+}
+
+TEST_F(ConfigTest, AHostNeedsItsOwnCertificate) {
+  EXPECT_TRUE(load_host_tls(good_));
+  good_.tls = authority_.files({"h2", Role::host});
+  EXPECT_THAT(load_host_tls(good_).error().message, HasSubstr("is for the host h2"));
+  good_.tls = authority_.files({"h1", Role::client, {"teller"}});
+  EXPECT_THAT(load_host_tls(good_).error().message, HasSubstr("is for the client h1"));
+}
+
+TEST_F(ConfigTest, AFileThatCannotBeReadSaysWhy) {
+  EXPECT_THAT(load_host_config(file_).error().message, HasSubstr("No such file"));
+  EXPECT_THAT(load_host_config(authority_.folder()).error().message, HasSubstr("Is a directory"));
+  EXPECT_EQ(load_host_config("/dev/zero").error().code, Errc::too_large);
+}
+
+TEST_F(ConfigTest, AProfileKeepsHostNamesWithDots) {
+  const Profile profile{{{{"h1.east"}, {"10.0.0.1", 7401}}}, good_.tls};
+  ASSERT_TRUE(replace_file(file_, to_toml(profile)));
+  EXPECT_EQ(load_profile(file_).value().hosts, profile.hosts);
+}
+
+TEST(TomlReader, FindsUnknownKeysInListsOfTables) {
+  const TomlTable root = TomlTable::parse("[[a]]\nx = 1\n[[a]]\nx = 2\nb = { y = 1, z = 2 }\n", "f").value();
+  for (const TomlTable& item : root.tables("a")) {
+    EXPECT_GT(item.get<double>("x"), 0);
+    item.table("b").find<uint64_t>("y");
+  }
+  EXPECT_EQ(root.finish().error().message, "f:5: unknown key a.b.z");
+}
+
+}  // namespace
+}  // namespace keel
