@@ -1,6 +1,5 @@
 // How a primary drives its machine, and checks what an untrusted guest claims to have done.
 #include <csignal>
-#include <set>
 
 #include "protocol/holder/primary.h"
 #include "protocol/limits.h"
@@ -54,27 +53,16 @@ void Primary::offer(GuestInput input) {
 
 bool Primary::plausible(const Epoch& epoch) const {
   if (epoch.inputs_taken > untaken_.size()) return false;
-  size_t open_swaps = journal_.state().swaps.size() + epoch.swaps.size();
-  std::set<uint64_t> taken;
-  for (size_t index = 0; index < epoch.inputs_taken; ++index) {
-    if (const auto* request = std::get_if<GuestRequest>(&untaken_[index])) {
-      taken.insert(request->ticket);
-    } else {
-      --open_swaps;
-    }
-  }
-  std::set<uint64_t> replied;
-  return open_swaps <= limits::kOpenSwaps && std::ranges::all_of(epoch.replies, [&](const GuestReply& reply) {
-           return (taken.contains(reply.ticket) || inbox_.is_open(reply.ticket)) &&
-                  replied.insert(reply.ticket).second;
-         });
+  const auto is_outcome = [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); };
+  const size_t closed = std::count_if(untaken_.begin(), untaken_.begin() + epoch.inputs_taken, is_outcome);
+  return journal_.state().swaps.size() + epoch.swaps.size() - closed <= limits::kOpenSwaps;
 }
 
 void Primary::on_epoch(Epoch epoch) {
   runner_trouble_.clear();
   if (!plausible(epoch)) {
-    // The guest has misused its devices. That is its own crash, so it causes no failover.
-    epoch = {.console = "keel: the guest replied to no open request, or overran a device\n",
+    // The guest has overwritten its runner. That is its own crash, so it causes no failover.
+    epoch = {.console = "keel: the guest has corrupted its devices\n",
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
@@ -102,7 +90,9 @@ void Primary::record_epoch(Epoch& epoch) {
     journal_.record(device::Ceiling{journal_.state().issued()});
   }
   for (SwapRequest& request : epoch.swaps) journal_.record(device::Issued{std::move(request)});
-  for (GuestReply& reply : epoch.replies) inbox_.replied(reply.ticket, std::move(reply.body));
+  for (GuestReply& reply : epoch.replies) {
+    if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
+  }
   if (!epoch.console.empty()) journal_.record(device::Printed{std::move(epoch.console)});
   if (epoch.exit) record_exit(*epoch.exit);
 }
