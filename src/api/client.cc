@@ -132,7 +132,8 @@ class ApiClient::Session {
   HttpClient http_;
 };
 
-ApiClient::ApiClient(std::unique_ptr<Session> session) : session_(std::move(session)) {}
+ApiClient::ApiClient(const Profile& profile, Tls tls)
+    : tls_(std::move(tls)), session_(std::make_unique<Session>(profile, tls_)) {}
 ApiClient::ApiClient(ApiClient&&) noexcept = default;
 ApiClient::~ApiClient() = default;
 
@@ -140,7 +141,7 @@ Result<ApiClient> ApiClient::open(const Profile& profile) {
   if (profile.hosts.empty()) return fail(Errc::invalid, "the profile lists no host");
   const Result<Tls> tls = Tls::load(profile.tls);
   if (!tls) return pass_on(tls);
-  return ApiClient(std::make_unique<Session>(profile, *tls));
+  return ApiClient(profile, *tls);
 }
 
 Result<HttpResponse> ApiClient::call(const HttpCall& call) {

@@ -50,10 +50,13 @@ class ApiClient {
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
                        Duration timeout = 20s);
 
+  const Tls& tls() const { return tls_; }
+
  private:
   class Session;
-  explicit ApiClient(std::unique_ptr<Session> session);
+  ApiClient(const Profile& profile, Tls tls);
 
+  Tls tls_;
   std::unique_ptr<Session> session_;
 };
 

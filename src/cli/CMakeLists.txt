@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 keel_program(keel
   SOURCES
     cli.cc
+    events.cc
     host.cc
     main.cc
     replica.cc

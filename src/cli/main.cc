@@ -15,6 +15,7 @@ int main(int argc, char** argv) {
   add_vm_export_command(cli, vm);
   add_host_commands(cli);
   add_replica_commands(cli);
+  add_events_command(cli);
 
   try {
     app.parse(argc, argv);

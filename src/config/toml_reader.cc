@@ -188,6 +188,7 @@ std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
 bool TomlTable::has(std::string_view key) const { return place_->table->contains(key); }
 
 bool TomlTable::is_text(std::string_view key) const { return (*place_->table)[key].is_string(); }
+bool TomlTable::is_list(std::string_view key) const { return (*place_->table)[key].is_array(); }
 bool TomlTable::is_table(std::string_view key) const { return (*place_->table)[key].is_table(); }
 
 std::vector<std::string> TomlTable::keys() const {

@@ -60,6 +60,7 @@ class TomlTable {
   std::vector<TomlTable> tables(std::string_view key) const;  // [[key]]
   bool has(std::string_view key) const;
   bool is_text(std::string_view key) const;
+  bool is_list(std::string_view key) const;
   bool is_table(std::string_view key) const;
   std::vector<std::string> keys() const;
 
