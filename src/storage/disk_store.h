@@ -34,6 +34,7 @@ struct StoreStats {
 };
 
 // For the core thread. Destroying it is like a crash: work under way stops, and no callback follows.
+// It must not be destroyed from inside one of its callbacks.
 class DiskStore : public Store {
  public:
   // Opens an image read-only, for a runner. The files stay readable after the replica is removed.
@@ -53,10 +54,10 @@ struct OpenedStore {
   Recovered recovered;
 };
 
-// Recovers the store in `files`, or formats one if there is none. It blocks. `random` is used in
-// formatting, and must be unknown to guests. Errc::busy: the disk is too full to open it now.
+// Recovers the store in `files`, or formats one if there is none. It blocks. `random` must be new each
+// time, and unknown to guests. Errc::busy: the disk is too full to open it now.
 // The daemon calls open_directory (directory.h) instead.
 Result<OpenedStore> open_store(std::shared_ptr<FileSystem> files, std::unique_ptr<Workers> workers,
-                               Options options, uint64_t random);
+                               const Options& options, uint64_t random);
 
 }  // namespace keel::storage

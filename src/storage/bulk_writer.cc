@@ -1,0 +1,125 @@
+#include "storage/bulk_writer.h"
+
+#include <set>
+
+#include "storage/format.h"
+#include "storage/try.h"
+
+namespace keel::storage {
+namespace {
+
+Result<> write_body(FileSystem& files, const Checkpoint& checkpoint, const BulkPlace& place, bool listed) {
+  const auto file = files.open(bulk_name(place.file), Access::direct);
+  KEEL_TRY(file);
+  KEEL_TRY((*file)->write(place.offset, std::array{checkpoint.guest.view(), checkpoint.devices.view()}));
+  KEEL_TRY((*file)->sync());
+  return listed ? Result<>{} : files.sync();
+}
+
+Result<Bytes> read_body(FileSystem& files, const BulkPlace& place) {
+  const auto file = files.open(bulk_name(place.file), Access::read);
+  KEEL_TRY(file);
+  const auto file_size = (*file)->size();
+  KEEL_TRY(file_size);
+  const uint64_t size = place.guest_size + place.devices_size;
+  if (std::max({place.offset, place.guest_size, place.devices_size}) > *file_size ||
+      place.offset + size > *file_size) {
+    return fail(Errc::corrupt, "{} is cut short", bulk_name(place.file));
+  }
+  std::string body(size, '\0');
+  KEEL_TRY((*file)->read(place.offset, body));
+  return Bytes(std::move(body));
+}
+
+}  // namespace
+
+BulkWriter::BulkWriter(Disk& disk, const LogSizes& sizes, const std::vector<uint64_t>& files,
+                       uint64_t live_bytes)
+    : disk_(disk), sizes_(sizes), live_bytes_(live_bytes) {
+  for (const uint64_t file : files) {
+    used_.try_emplace(file);
+    highest_ = std::max(highest_, file);
+  }
+}
+
+void BulkWriter::write(const Checkpoint& checkpoint, std::function<void(BulkPlace)> done) {
+  waiting_.push_back({checkpoint, std::move(done)});
+  start_waiting();
+}
+
+void BulkWriter::start_waiting() {
+  for (; !waiting_.empty() && live_bytes_ < sizes_.bulk; waiting_.pop_front()) {
+    Body& body = waiting_.front();
+    const BulkPlace place = allocate(body.checkpoint);
+    disk_.run(
+        Crew::bulk,
+        [this, checkpoint = std::move(body.checkpoint), place, listed = used_.at(place.file).listed] {
+          return write_body(disk_.files(), checkpoint, place, listed);
+        },
+        [this, place, done = std::move(body.done)] {
+          used_.at(place.file).listed = true;
+          done(place);
+        });
+  }
+}
+
+BulkPlace BulkWriter::allocate(const Checkpoint& checkpoint) {
+  if (current_ == 0 || used_.at(current_).end >= sizes_.bulk_file) {
+    const bool reused = !spares_.empty();
+    current_ = reused ? spares_.back() : ++highest_;
+    if (reused) spares_.pop_back();
+    used_[current_] = {.listed = reused};
+  }
+  UsedFile& file = used_.at(current_);
+  const BulkPlace place{current_, file.end, checkpoint.guest.size(), checkpoint.devices.size()};
+  const uint64_t size = round_up_to_block(checkpoint.size());
+  ++file.unlogged;
+  file.end += size;
+  live_bytes_ += size;
+  bytes_written_ += size;
+  return place;
+}
+
+BulkWriter::Release BulkWriter::prepare_release(const Snapshot& snapshot) {
+  std::set<uint64_t> needed;
+  for (const SnapshotReplica& replica : snapshot.replicas) {
+    for (const LogEntry& entry : replica.log) {
+      if (entry.bulk) needed.insert(entry.bulk->file);
+    }
+  }
+  current_ = 0;
+  Release release{.bytes = live_bytes_};
+  for (const auto& [number, file] : used_) {
+    if (file.unlogged == 0 && !needed.contains(number)) release.files.push_back(number);
+  }
+  return release;
+}
+
+void BulkWriter::release(const Release& release) {
+  delete_spares();  // Unused since the snapshot before, so the load no longer calls for them.
+  for (const uint64_t file : release.files) used_.erase(file);
+  spares_ = release.files;
+  live_bytes_ -= release.bytes;
+  start_waiting();
+}
+
+void BulkWriter::delete_spares() {
+  for (const uint64_t file : std::exchange(spares_, {})) {
+    disk_.run(
+        Crew::background, [this, file] { return disk_.files().remove(bulk_name(file)); }, [] {});
+  }
+}
+
+Result<> load_body(FileSystem& files, LogEntry& entry, const ImageSizes& sizes) {
+  Checkpoint& checkpoint = entry.checkpoint;
+  if (entry.bulk) {
+    const auto body = read_body(files, *entry.bulk);
+    KEEL_TRY(body);
+    checkpoint.guest = body->slice(0, entry.bulk->guest_size);
+    checkpoint.devices = body->slice(entry.bulk->guest_size);
+  }
+  if (checkpoint.intact(sizes)) return {};
+  return fail(Errc::corrupt, "checkpoint {} fails its checksum", checkpoint.position.number);
+}
+
+}  // namespace keel::storage

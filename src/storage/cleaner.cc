@@ -1,0 +1,74 @@
+#include "storage/cleaner.h"
+
+#include "storage/snapshot_files.h"
+
+namespace keel::storage {
+namespace {
+
+// A long log lets many writes to a page share one write-back, and a short one is quick to recover.
+constexpr double kCleanLogAt = 0.5;
+constexpr double kCleanBulkAt = 0.125;
+constexpr double kBriskAt = 0.625;
+constexpr double kHurriedAt = 0.75;
+// A slowly growing log is cleaned sooner. That keeps it small, and comes before the kernel's own
+// write-back, which after 30 s would send all the dirty pages at once.
+constexpr Duration kOldLog = 15s;
+constexpr uint64_t kOldLogSpreadMs = 10'000;  // So that hosts which start together do not stay in step.
+
+}  // namespace
+
+double Cleaner::log_share() const {
+  const size_t filled = std::max<size_t>(parts_.log.live_segments(), 1) - 1;
+  return static_cast<double>(filled) / static_cast<double>(parts_.log.most_segments());
+}
+
+double Cleaner::bulk_share() const {
+  return static_cast<double>(parts_.bulk.live_bytes()) / static_cast<double>(sizes_.bulk);
+}
+
+bool Cleaner::anything_to_free() const { return log_share() > 0 || bulk_share() > 0; }
+
+void Cleaner::log_grew() {
+  if (age_ == Age::new_log) {
+    age_ = Age::ageing;
+    const std::chrono::milliseconds spread(parts_.log.salt() % kOldLogSpreadMs);
+    parts_.disk.after(kOldLog + spread, [this, serial = serial_] {
+      if (serial == serial_) age_ = Age::old;
+    });
+  }
+  if (log_share() >= kCleanLogAt || bulk_share() >= kCleanBulkAt ||
+      (age_ == Age::old && anything_to_free())) {
+    start_round();
+  }
+}
+
+void Cleaner::disk_is_full() {
+  parts_.bulk.delete_spares();
+  if (anything_to_free()) start_round();
+}
+
+// Gentle while there is room, and flat out before commits would have to wait for it.
+Flusher::Pace Cleaner::pace() const {
+  const double share = std::max(log_share(), bulk_share());
+  if (share < kBriskAt) return Flusher::kGentle;
+  return share < kHurriedAt ? Flusher::kBrisk : Flusher::kHurried;
+}
+
+void Cleaner::start_round() {
+  if (std::exchange(cleaning_, true)) return;
+  age_ = Age::new_log;
+  const auto snapshot = std::make_shared<const Snapshot>(
+      parts_.catalog.snapshot(++serial_, parts_.log.salt(), parts_.log.end()));
+  const auto finish = [this, snapshot, release = parts_.bulk.prepare_release(*snapshot)] {
+    cleaning_ = false;
+    parts_.log.release_before(snapshot->point);
+    parts_.bulk.release(release);
+    log_grew();
+  };
+  const auto write = [this, snapshot] { return write_snapshot(parts_.disk.files(), *snapshot); };
+  parts_.flusher.flush(
+      parts_.images(), [this] { return pace(); },
+      [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
+}
+
+}  // namespace keel::storage

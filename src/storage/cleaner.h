@@ -1,0 +1,45 @@
+// Keeps the log short. A round copies the catalog, flushes the images, writes the copy as the snapshot,
+// and frees what came before it. Checkpoints that are not yet applied go into the snapshot, so no VM can
+// hold the log.
+#pragma once
+
+#include "storage/bulk_writer.h"
+#include "storage/flusher.h"
+#include "storage/log_writer.h"
+
+namespace keel::storage {
+
+// For the core thread.
+class Cleaner {
+ public:
+  struct Parts {
+    Disk& disk;
+    const Catalog& catalog;
+    LogWriter& log;
+    BulkWriter& bulk;
+    Flusher& flusher;
+    std::function<std::vector<std::shared_ptr<Images>>()> images;  // Of every replica.
+  };
+
+  Cleaner(Parts parts, const LogSizes& sizes, uint64_t serial)
+      : parts_(std::move(parts)), sizes_(sizes), serial_(serial) {}
+
+  // Call it whenever the log has grown. Nothing else starts a round, so an idle host writes nothing.
+  void log_grew();
+  void disk_is_full();
+
+ private:
+  double log_share() const;
+  double bulk_share() const;
+  bool anything_to_free() const;
+  Flusher::Pace pace() const;
+  void start_round();
+
+  const Parts parts_;
+  const LogSizes sizes_;
+  uint64_t serial_;
+  bool cleaning_ = false;
+  enum class Age : uint8_t { new_log, ageing, old } age_ = Age::new_log;
+};
+
+}  // namespace keel::storage

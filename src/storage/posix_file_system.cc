@@ -1,0 +1,250 @@
+#include "storage/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "storage/try.h"
+
+namespace keel::storage {
+namespace {
+
+// A commit waits for the direct write that the device is busy with, so long ones go in pieces.
+constexpr size_t kDirectPiece = 256 * KiB;
+// A daemon that was just killed keeps its lock until its last write returns.
+constexpr Duration kLockWait = 2s;
+
+tl::unexpected<Error> os_error(Errc code, std::string_view action, const std::filesystem::path& path) {
+  return fail(code, "{} {}: {}", action, path.native(), std::generic_category().message(errno));
+}
+
+tl::unexpected<Error> write_error(std::string_view action, const std::filesystem::path& path) {
+  return os_error(errno == ENOSPC || errno == EDQUOT ? Errc::busy : Errc::io, action, path);
+}
+
+class Descriptor {
+ public:
+  explicit Descriptor(int value) : value_(value) {}
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() {
+    if (value_ >= 0) close(value_);
+  }
+
+  int get() const { return value_; }
+
+ private:
+  const int value_;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int fd, std::filesystem::path path, bool direct)
+      : fd_(fd), path_(std::move(path)), direct_(direct) {}
+
+  Result<> read(uint64_t offset, std::span<char> out) override {
+    while (!out.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(pread(fd_.get(), out.data(), out.size(), offset));
+      if (count < 0) return os_error(Errc::io, "read", path_);
+      if (count == 0) break;
+      offset += count;
+      out = out.subspan(count);
+    }
+    std::ranges::fill(out, 0);
+    return {};
+  }
+
+  Result<> write(uint64_t offset, std::span<const std::string_view> pieces) override {
+    if (direct_) return write_aligned(offset, pieces);
+    for (const std::string_view piece : pieces) {
+      KEEL_TRY(write_all(offset, piece));
+      offset += piece.size();
+    }
+    return {};
+  }
+
+  Result<uint64_t> size() override {
+    struct stat status {};
+    if (fstat(fd_.get(), &status) != 0) return os_error(Errc::io, "stat", path_);
+    return status.st_size;
+  }
+
+  Result<> resize(uint64_t size) override {
+    if (TEMP_FAILURE_RETRY(ftruncate(fd_.get(), size)) != 0) return write_error("resize", path_);
+    return {};
+  }
+
+  Result<> clear() override {
+    return size().and_then([this](uint64_t size) -> Result<> {
+      constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+      if (size == 0 || TEMP_FAILURE_RETRY(fallocate(fd_.get(), kPunch, 0, round_up_to_block(size))) == 0)
+        return {};
+      return write_error("clear", path_);
+    });
+  }
+
+  Result<std::optional<uint64_t>> next_data(uint64_t offset) override {
+    const off_t found = lseek(fd_.get(), static_cast<off_t>(offset), SEEK_DATA);
+    if (found >= 0) return found;
+    if (errno == ENXIO) return std::nullopt;
+    return os_error(Errc::io, "seek in", path_);
+  }
+
+  Result<> write_back(uint64_t offset, uint64_t size) override {
+    constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    return synced(sync_file_range(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), kFlags));
+  }
+
+  Result<> sync() override { return synced(fdatasync(fd_.get())); }
+
+  int descriptor() const override { return fd_.get(); }
+
+ private:
+  Result<> write_all(uint64_t offset, std::string_view bytes) {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(pwrite(fd_.get(), bytes.data(), bytes.size(), offset));
+      if (count < 0) return write_error("write", path_);
+      offset += count;
+      bytes.remove_prefix(count);
+    }
+    return {};
+  }
+
+  Result<> write_aligned(uint64_t offset, std::span<const std::string_view> pieces) {
+    thread_local const std::unique_ptr<char, decltype(&std::free)> buffer(
+        static_cast<char*>(std::aligned_alloc(kBlockSize, kDirectPiece)), std::free);
+    size_t filled = 0;
+    for (std::string_view piece : pieces) {
+      while (!piece.empty()) {
+        const size_t count = piece.copy(buffer.get() + filled, kDirectPiece - filled);
+        piece.remove_prefix(count);
+        filled += count;
+        if (filled < kDirectPiece) break;
+        KEEL_TRY(write_all(offset, {buffer.get(), filled}));
+        offset += std::exchange(filled, 0);
+      }
+    }
+    const size_t padded = round_up_to_block(filled);
+    std::memset(buffer.get() + filled, 0, padded - filled);
+    return write_all(offset, {buffer.get(), padded});
+  }
+
+  // Linux marks pages clean although writing them failed. Dropping them lets the next start see what
+  // the disk really holds.
+  Result<> synced(int status) {
+    if (status == 0) return {};
+    auto error = os_error(Errc::io, "sync", path_);
+    posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    return error;
+  }
+
+  const Descriptor fd_;
+  const std::filesystem::path path_;
+  const bool direct_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  explicit PosixFileSystem(std::filesystem::path path)
+      : path_(std::move(path)), fd_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+
+  Result<> check_open() const {
+    if (fd_.get() < 0) return os_error(errno == ENOENT ? Errc::not_found : Errc::io, "open", path_);
+    return {};
+  }
+
+  Result<> lock() {
+    const Time deadline = std::chrono::steady_clock::now() + kLockWait;
+    while (flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK) return os_error(Errc::io, "lock", path_);
+      if (std::chrono::steady_clock::now() > deadline) {
+        return fail(Errc::conflict, "the data directory {} is in use by a running daemon", path_.native());
+      }
+      std::this_thread::sleep_for(10ms);
+    }
+    return {};
+  }
+
+  Result<std::unique_ptr<File>> open(const std::string& name, Access access) override {
+    const int flags = access == Access::read ? O_RDONLY : O_RDWR | O_CREAT;
+    const int direct = access == Access::direct ? O_DIRECT : 0;
+    const std::filesystem::path path = path_ / name;
+    const int fd = openat(fd_.get(), name.c_str(), flags | direct | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (fd < 0) {
+      const bool absent = errno == ENOENT && access == Access::read;
+      return absent ? os_error(Errc::not_found, "open", path) : write_error("open", path);
+    }
+    return std::make_unique<PosixFile>(fd, path, direct != 0);
+  }
+
+  Result<> remove(const std::string& name) override {
+    if (unlinkat(fd_.get(), name.c_str(), 0) != 0 && errno != ENOENT)
+      return write_error("remove", path_ / name);
+    return {};
+  }
+
+  Result<std::vector<std::string>> list() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return fail(Errc::io, "list {}: {}", path_.native(), error.message());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<> sync() override {
+    if (fsync(fd_.get()) != 0) return os_error(Errc::io, "sync", path_);
+    return {};
+  }
+
+  uint64_t free_bytes() override {
+    struct statvfs status {};
+    return fstatvfs(fd_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+  }
+
+ private:
+  const std::filesystem::path path_;
+  const Descriptor fd_;
+};
+
+Result<> make_directories(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return {};
+  KEEL_TRY(make_directories(path.parent_path()));
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return write_error("make", path);
+  PosixFileSystem parent(path.parent_path());
+  KEEL_TRY(parent.check_open());
+  return parent.sync();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& path) {
+  auto files = std::make_shared<PosixFileSystem>(path);
+  KEEL_TRY(files->check_open());
+  KEEL_TRY(files->lock());
+  return files;
+}
+
+Result<> make_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  KEEL_TRY(make_directories(std::filesystem::absolute(path, error)));
+  if (!std::filesystem::is_directory(path, error)) {
+    return fail(Errc::invalid, "{} is not a directory", path.native());
+  }
+  return {};
+}
+
+}  // namespace keel::storage

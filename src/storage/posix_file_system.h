@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "storage/file_system.h"
+
+namespace keel::storage {
+
+// Opens a directory that exists, and keeps it locked. Errc::conflict if it already is.
+Result<std::shared_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& path);
+
+// Makes the directory and its parents where they are missing: durably, and for their owner alone.
+Result<> make_private_directory(const std::filesystem::path& path);
+
+}  // namespace keel::storage

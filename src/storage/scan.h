@@ -1,0 +1,24 @@
+// The reading half of recovery: what a directory's snapshot and log say. It changes nothing.
+#pragma once
+
+#include "storage/catalog.h"
+#include "storage/file_system.h"
+
+namespace keel::storage {
+
+struct Scan {
+  std::vector<std::string> names;    // Of all files.
+  std::optional<Snapshot> snapshot;  // None in a new directory, or if both copies are damaged.
+  Catalog catalog;                   // Bodies in bulk files are not loaded.
+  LogPoint end;
+  std::vector<uint64_t> live_segments;  // In order.
+  uint64_t bulk_bytes = 0;              // Named by the log since the snapshot.
+  // Not empty if acknowledged records are lost. `catalog` then holds those before them.
+  std::string damage;
+
+  std::vector<uint64_t> numbers(std::string_view prefix) const;  // Of the files with this prefix.
+};
+
+Result<Scan> scan_directory(FileSystem& files);
+
+}  // namespace keel::storage

@@ -1,0 +1,125 @@
+#include "storage/thread_workers.h"
+
+#include <pthread.h>
+
+#include <array>
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "base/lifetime.h"
+
+namespace keel::storage {
+namespace {
+
+constexpr size_t kImageThreads = 4;
+constexpr size_t kOpeningThreads = 8;
+
+class Pool {
+ public:
+  Pool(boost::asio::any_io_executor core, const char* name, size_t most_threads)
+      : core_(std::move(core)), name_(name), most_threads_(most_threads) {}
+
+  ~Pool() {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  void run(Workers::Task task, Workers::Task then) {
+    std::unique_lock lock(mutex_);
+    jobs_.push_back({std::move(task), std::move(then)});
+    const bool short_handed = jobs_.size() > idle_;
+    lock.unlock();
+    if (short_handed && threads_.size() < most_threads_) threads_.emplace_back([this] { work(); });
+    wake_.notify_one();
+  }
+
+ private:
+  struct Job {
+    Workers::Task task;
+    Workers::Task then;
+  };
+
+  void work() {
+    pthread_setname_np(pthread_self(), name_);
+    std::unique_lock lock(mutex_);
+    while (true) {
+      ++idle_;
+      wake_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
+      --idle_;
+      if (stopping_) return;
+      Job job = std::move(jobs_.front());
+      jobs_.pop_front();
+      lock.unlock();
+      job.task();
+      boost::asio::post(core_, std::move(job.then));
+      lock.lock();
+    }
+  }
+
+  const boost::asio::any_io_executor core_;
+  const char* const name_;
+  const size_t most_threads_;
+  std::vector<std::thread> threads_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<Job> jobs_;
+  size_t idle_ = 0;
+  bool stopping_ = false;
+};
+
+class ThreadWorkers final : public Workers {
+ public:
+  explicit ThreadWorkers(const boost::asio::any_io_executor& core)
+      : core_(core),
+        pools_{{{core, "keel-log", 1},
+                {core, "keel-bulk", 1},
+                {core, "keel-images", kImageThreads},
+                {core, "keel-flush", 1}}} {}
+
+  void run(Crew crew, Task task, Task then) override {
+    pools_[static_cast<size_t>(crew)].run(std::move(task), lifetime_.guard(std::move(then)));
+  }
+
+  void after(Duration delay, Task then) override {
+    const auto timer = timers_.emplace(timers_.end(), core_, delay);
+    timer->async_wait(lifetime_.guard([this, timer, then = std::move(then)](boost::system::error_code) {
+      timers_.erase(timer);
+      then();
+    }));
+  }
+
+  void run_now(const std::vector<Task>& tasks) override {
+    std::atomic<size_t> next = 0;
+    std::vector<std::jthread> threads(std::min(tasks.size(), kOpeningThreads));
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        for (size_t index = next++; index < tasks.size(); index = next++) tasks[index]();
+      });
+    }
+  }
+
+ private:
+  const boost::asio::any_io_executor core_;
+  Lifetime lifetime_;
+  std::list<boost::asio::steady_timer> timers_;
+  std::array<Pool, kCrews> pools_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workers> make_thread_workers(const boost::asio::any_io_executor& core) {
+  return std::make_unique<ThreadWorkers>(core);
+}
+
+}  // namespace keel::storage
