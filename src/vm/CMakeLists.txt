@@ -17,7 +17,9 @@ target_include_directories(keel_vm PUBLIC ${PROJECT_SOURCE_DIR}/include)
 add_dependencies(keel_vm keel-runner)
 
 keel_library(keel_vm_testing SOURCES testing/test_vm.cc DEPS keel_vm)
-target_compile_definitions(keel_vm_testing PRIVATE KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
+target_compile_definitions(keel_vm_testing PUBLIC KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
 add_dependencies(keel_vm_testing guest_compute guest_probe guest_settle)
 
 keel_test(vm_test SOURCES resume_test.cc DEPS keel_vm_testing)
+keel_program(vm_bench SOURCES testing/vm_bench.cc DEPS keel_vm_testing)
+set_target_properties(vm_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

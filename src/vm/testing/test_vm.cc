@@ -110,7 +110,7 @@ void TestVm::send_pace() {
 void TestVm::apply_pending() {
   for (; !pending.empty(); pending.pop_front()) {
     Epoch& epoch = pending.front();
-    apply(epoch.changes.view());
+    if (patching) apply(epoch.changes.view());
     untaken_.erase(untaken_.begin(), untaken_.begin() + epoch.inputs_taken);
     swaps.insert(swaps.end(), epoch.swaps.begin(), epoch.swaps.end());
     for (GuestReply& reply : epoch.replies) replies[reply.ticket] = std::move(reply.body);

@@ -61,6 +61,7 @@ class TestVm {
   pid_t runner_pid() const;
 
   bool applying = true;
+  bool patching = true;  // Otherwise applying leaves the images as they are.
   uint64_t window = 16;
   uint64_t epoch_bytes = MiB;
   std::function<void(const Epoch&)> on_epoch;
