@@ -7,8 +7,7 @@ namespace {
 
 // A replica whose host is up is given this many grace periods to keep up, as a copy adds to the load.
 constexpr int kLaggingGraces = 10;
-// A replica may exist for a moment before its record does, under a name that an earlier VM had.
-constexpr Duration kStrangerAfter = 10s;
+
 
 using Vm = std::shared_ptr<const VmRecord>;
 
@@ -67,9 +66,7 @@ class Planner::Look {
     // A host deletes a replica itself, once it hears a record that has no place for it.
     for (const ReplicaStatus& replica : host.report->replicas) {
       const VmRecord* vm = fleet_.vm(replica.name);
-      if (vm == nullptr) continue;
-      if (vm->id == replica.vm ? vm->goal.deleted || !vm->involves(name)
-                               : memory_.strangers_.note({replica.vm, name}) >= kStrangerAfter) {
+      if (vm != nullptr && (vm->id != replica.vm || vm->goal.deleted || !vm->involves(name))) {
         plan_.announcements.emplace_back(name, vm);
       }
     }
@@ -90,7 +87,7 @@ class Planner::Look {
     if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
       count_copy(vm->holder, *joining);
     }
-    if (vm->goal.primary || hand_over_if_unwanted(vm)) return;
+    if (vm->goal.primary || hand_over_if_draining(vm)) return;
     if (at_rest(*vm)) note_need(vm, *status);
   }
 
@@ -113,9 +110,8 @@ class Planner::Look {
     return false;
   }
 
-  // A failover in the middle of a change can leave the VM on the very host that it was leaving.
-  bool hand_over_if_unwanted(const Vm& vm) {
-    if (!shedding(vm->holder) && std::ranges::count(vm->goal.hosts, vm->holder) > 0) return false;
+  bool hand_over_if_draining(const Vm& vm) {
+    if (!shedding(vm->holder)) return false;
     const auto next = best_successor(fleet_, placer_, *vm);
     if (next) change(vm, with_primary(vm->goal, *next), fmt::format("leaving {} for {}", vm->holder, *next));
     return next.has_value();
@@ -175,7 +171,7 @@ class Planner::Look {
 Plan Planner::plan(const Fleet& fleet, Placer& placer, Time now) {
   away_.begin_look(now);
   lagging_.begin_look(now);
-  strangers_.begin_look(now);
+  
   Plan plan = Look(*this, fleet, placer).run();
 
   const size_t hosts_up =

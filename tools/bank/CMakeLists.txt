@@ -6,5 +6,10 @@ keel_library(keel_bank_log
 keel_library(keel_bank_service
   SOURCES imitation.cc service.cc
   DEPS keel_bank_client keel_bank_log keel_ledger)
-keel_program(keel-bank SOURCES main.cc DEPS keel_bank_service keel_conformance)
+keel_program(keel-bank SOURCES load.cc main.cc DEPS keel_bank_service keel_conformance)
 install(TARGETS keel-bank)
+
+keel_test(bank_test
+  SOURCES conformance_test.cc ledger_test.cc log_test.cc service_test.cc
+  DEPS keel_bank_service keel_conformance keel_net_testing)
+keel_fuzzer(bank_log_fuzz SOURCES log_fuzz.cc DEPS keel_bank_log keel_ledger)

@@ -1,6 +1,7 @@
 #include "bank/imitation.h"
 
 #include <algorithm>
+#include <boost/asio/steady_timer.hpp>
 
 namespace keel::bank {
 namespace {
@@ -17,9 +18,7 @@ void Imitation::behave(const Behaviour& behaviour) {
 
 void Imitation::stall(Duration length) {
   stalled_ = true;
-  lifetime_.renew();
-  stall_end_.expires_after(length);
-  stall_end_.async_wait(lifetime_.guard([this](auto) { release(); }));
+  stall_end_.after(length, [this] { release(); });
 }
 
 void Imitation::release() {
@@ -47,7 +46,7 @@ HttpRespond Imitation::spoil(HttpRespond respond) {
   const double sigma = std::log(behaviour_.reply_p99_ms / behaviour_.reply_median_ms) / kNormalP99;
   const double ms = behaviour_.reply_median_ms * std::exp(sigma * std::normal_distribution()(random_));
   const auto delay = std::chrono::round<Duration>(std::min(1ms * ms, 1ms * 100 * behaviour_.reply_p99_ms));
-  return [executor = stall_end_.get_executor(), delay, respond = std::move(respond)](HttpResponse response) {
+  return [executor = executor_, delay, respond = std::move(respond)](HttpResponse response) {
     const auto timer = std::make_shared<boost::asio::steady_timer>(executor, delay);
     timer->async_wait([timer, respond, response = std::move(response)](auto) { respond(response); });
   };

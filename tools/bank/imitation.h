@@ -1,18 +1,19 @@
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
+
 #include <random>
 
 #include "bank/client.h"
-#include "base/lifetime.h"
+
 #include "net/http_server.h"
+#include "net/timer.h"
 
 namespace keel::bank {
 
 // The ways in which a real bank is slow or unreliable, for rehearsals. On the executor's thread.
 class Imitation {
  public:
-  explicit Imitation(const Executor& executor) : stall_end_(executor) {}
+  explicit Imitation(const Executor& executor) : executor_(executor), stall_end_(executor) {}
 
   void behave(const Behaviour& behaviour);
   void stall(Duration length);
@@ -27,10 +28,11 @@ class Imitation {
 
   Behaviour behaviour_;
   std::mt19937_64 random_;
-  boost::asio::steady_timer stall_end_;
+  Executor executor_;
+Timer stall_end_;
   bool stalled_ = false;
   std::vector<std::function<void()>> held_;
-  Lifetime lifetime_;
+  
 };
 
 }  // namespace keel::bank

@@ -17,7 +17,7 @@ constexpr size_t kMaxBacklog = 64 * MiB;
 constexpr size_t kMaxConnections = 65536;
 constexpr Duration kExpiryPeriod = 100ms;
 
-Time now() { return std::chrono::steady_clock::now(); }
+
 
 template <class T, class Write>
 HttpResponse to_response(const Result<T>& result, Write write) {
@@ -82,7 +82,7 @@ class HttpService final : public Service {
     }
     if (is(request, "POST", {"v1", "streams", "*", "send"})) {
       return parse(request.body, read_send).map([&](Send send) {
-        ledger_.send(request.path[2], send.token, std::move(send.batch), now(),
+        ledger_.send(request.path[2], send.token, std::move(send.batch), steady_now(),
                      [this, respond](const Result<std::vector<Outcome>>& outcomes) {
                        answer_when_durable(outcomes ? imitation_.spoil(respond) : respond,
                                            to_response(outcomes, write_outcomes));
@@ -140,9 +140,8 @@ class HttpService final : public Service {
   }
 
   void expire_early_batches() {
-    ledger_.expire(now());
-    expiry_.expires_after(kExpiryPeriod);
-    expiry_.async_wait(lifetime_.guard([this](auto) { expire_early_batches(); }));
+    ledger_.expire(steady_now());
+expiry_.after(kExpiryPeriod, [this] { expire_early_batches(); });
   }
 
   Ledger ledger_{[this](AuditEntry entry) { record(std::move(entry)); }};
@@ -150,9 +149,9 @@ class HttpService final : public Service {
   boost::asio::thread_pool audit_thread_{1};
   std::unique_ptr<LogWriter> log_;
   Imitation imitation_;
-  boost::asio::steady_timer expiry_;
+  Timer expiry_;
   std::unique_ptr<HttpServer> server_;
-  Lifetime lifetime_;
+  
 };
 
 }  // namespace
