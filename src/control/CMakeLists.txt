@@ -2,3 +2,7 @@ keel_library(keel_control
   SOURCES commands.cc control.cc controller.cc drain.cc election.cc fleet.cc fleet_reader.cc goals.cc
           host_record.cc placement_desk.cc placer.cc planner.cc rebalance.cc
   DEPS keel_protocol)
+
+keel_test(control_test
+  SOURCES election_test.cc goals_test.cc placer_test.cc planner_test.cc
+  DEPS keel_control)

@@ -8,7 +8,6 @@ namespace {
 // A replica whose host is up is given this many grace periods to keep up, as a copy adds to the load.
 constexpr int kLaggingGraces = 10;
 
-
 using Vm = std::shared_ptr<const VmRecord>;
 
 }  // namespace
@@ -171,7 +170,7 @@ class Planner::Look {
 Plan Planner::plan(const Fleet& fleet, Placer& placer, Time now) {
   away_.begin_look(now);
   lagging_.begin_look(now);
-  
+
   Plan plan = Look(*this, fleet, placer).run();
 
   const size_t hosts_up =

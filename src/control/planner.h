@@ -35,7 +35,7 @@ class Planner {
   Duration repair_after_;
   Streaks<HostId> away_;
   Streaks<std::pair<VmId, HostId>> lagging_;
-  
+
   std::optional<Time> calm_since_;
   size_t hosts_up_ = 0;
 };

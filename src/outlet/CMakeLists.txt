@@ -1,2 +1,3 @@
 keel_library(keel_outlet SOURCES bank_json.cc http_outlet.cc DEPS keel_api OpenSSL::Crypto)
 keel_library(keel_conformance SOURCES conformance.cc DEPS keel_base)
+keel_fuzzer(bank_json_fuzz SOURCES bank_json_fuzz.cc DEPS keel_outlet)

@@ -15,6 +15,7 @@ enum class Flaw {
   none,
   ignores_attempts,
   never_fences_sends,
+  checks_then_applies,
   takes_empty_for_absent,
   cuts_values_at_nul,
   settles_at_once,
@@ -35,7 +36,20 @@ class FlawedOutlet final : public Outlet {
     run_soon(executor_, [done, opened] { done(opened); });
   }
 
-  void send(const std::string& stream, Token token, Batch batch, Callback<std::vector<Outcome>> done) override {
+  void send(const std::string& stream, Token token, Batch batch,
+            Callback<std::vector<Outcome>> done) override {
+    if (flaw_ != Flaw::checks_then_applies || token != latest_[stream])
+      return apply(stream, token, batch, done);
+    run_soon(executor_, [=, this] { apply(stream, latest_[stream], batch, done); });
+  }
+
+  void ping(Callback<> done) override {
+    run_soon(executor_, [done] { done({}); });
+  }
+
+ private:
+  void apply(const std::string& stream, Token token, Batch batch,
+             const Callback<std::vector<Outcome>>& done) {
     if (flaw_ == Flaw::ignores_attempts) token.attempt = 0;
     if (flaw_ == Flaw::never_fences_sends) token = latest_[stream];
     if (flaw_ == Flaw::renumbers_batches) batch.first = ledger_.last_applied(stream) + 1;
@@ -47,14 +61,10 @@ class FlawedOutlet final : public Outlet {
     ledger_.send(stream, token, std::move(batch), Time{}, [this, done](const auto& outcomes) {
       run_soon(executor_, [done, outcomes] { done(outcomes); });
     });
-    expiry_.after(flaw_ == Flaw::refuses_early_batches ? 0ms : 500ms, [this] { ledger_.expire(Time::max()); });
+    expiry_.after(flaw_ == Flaw::refuses_early_batches ? 0ms : 500ms,
+                  [this] { ledger_.expire(Time::max()); });
   }
 
-  void ping(Callback<> done) override {
-    run_soon(executor_, [done] { done({}); });
-  }
-
- private:
   Executor executor_;
   Timer expiry_;
   Flaw flaw_;
@@ -75,10 +85,11 @@ std::vector<std::string_view> broken_rules(Flaw flaw) {
 TEST(Conformance, NamesTheRuleThatEachFlawBreaks) {
   EXPECT_THAT(broken_rules(Flaw::none), testing::IsEmpty());
   const std::pair<Flaw, std::string> expected[] = {
-      {Flaw::ignores_attempts, "attempts are fenced"},  {Flaw::never_fences_sends, "an open reports all"},
-      {Flaw::takes_empty_for_absent, "an empty value"}, {Flaw::cuts_values_at_nul, "binary keys"},
-      {Flaw::settles_at_once, "outcomes are kept"},     {Flaw::renumbers_batches, "decided twice"},
-      {Flaw::refuses_early_batches, "an early batch"},  {Flaw::keeps_keys_by_stream, "race for a key"}};
+      {Flaw::ignores_attempts, "attempts are fenced"},    {Flaw::never_fences_sends, "are fenced"},
+      {Flaw::checks_then_applies, "an open reports all"}, {Flaw::takes_empty_for_absent, "an empty value"},
+      {Flaw::cuts_values_at_nul, "binary keys"},          {Flaw::settles_at_once, "outcomes are kept"},
+      {Flaw::renumbers_batches, "decided twice"},         {Flaw::refuses_early_batches, "an early batch"},
+      {Flaw::keeps_keys_by_stream, "race for a key"}};
   for (const auto& [flaw, rule] : expected) {
     EXPECT_THAT(broken_rules(flaw), testing::Contains(testing::HasSubstr(rule)));
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include <random>
 
 #include "bank/client.h"
@@ -29,10 +28,9 @@ class Imitation {
   Behaviour behaviour_;
   std::mt19937_64 random_;
   Executor executor_;
-Timer stall_end_;
+  Timer stall_end_;
   bool stalled_ = false;
   std::vector<std::function<void()>> held_;
-  
 };
 
 }  // namespace keel::bank

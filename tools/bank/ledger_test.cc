@@ -47,8 +47,9 @@ TEST_F(LedgerTest, TellsALowerGenerationFromALowerAttempt) {
   EXPECT_EQ(code(send(1, 2, 0, {{1}, 9})), Errc::fenced);
   EXPECT_EQ(code(send(1, 1, 0, {{2}, 1})), Errc::fenced);
   EXPECT_EQ(ledger.open("s", {{1}, 9}).error().code, Errc::fenced);
-  EXPECT_THAT(audit_from(0), ElementsAre(Pair(opened, 0), Pair(stale_generation, 1), Pair(stale_generation, 2),
-                                         Pair(stale_attempt, 1), Pair(stale_generation, 0)));
+  EXPECT_THAT(audit_from(0),
+              ElementsAre(Pair(opened, 0), Pair(stale_generation, 1), Pair(stale_generation, 2),
+                          Pair(stale_attempt, 1), Pair(stale_generation, 0)));
   EXPECT_EQ(ledger.value("key"), std::nullopt);
 }
 
@@ -65,7 +66,8 @@ TEST_F(LedgerTest, EarlyBatchesAreDecidedInOrder) {
   EXPECT_FALSE(second || third);
   send(1, 1);
   EXPECT_EQ(third.value()->front().number, 4);
-  EXPECT_THAT(audit_from(1), ElementsAre(Pair(applied, 1), Pair(applied, 2), Pair(applied, 3), Pair(applied, 4)));
+  EXPECT_THAT(audit_from(1),
+              ElementsAre(Pair(applied, 1), Pair(applied, 2), Pair(applied, 3), Pair(applied, 4)));
 }
 
 TEST_F(LedgerTest, AnEarlyBatchExpiresAndIsNeverApplied) {

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "bank/log_writer.h"
+#include "base/time.h"
 
 namespace keel::bank {
 namespace {
@@ -29,7 +30,8 @@ class LogTest : public testing::Test {
   Result<Numbers> reopen() {
     writer.reset();
     Numbers numbers;
-    return LogWriter::open(files, collect(numbers), [this](Error error) { failure.set_value(std::move(error)); })
+    return LogWriter::open(files, collect(numbers),
+                           [this](Error error) { failure.set_value(std::move(error)); })
         .map([&](auto opened) {
           writer = std::move(opened);
           return numbers;
@@ -114,7 +116,8 @@ TEST_F(LogTest, PagesGiveTheTimeOfTheSyncThatCameBeforeTheAnswer) {
   }
   EXPECT_EQ(numbers, up_to(300));
   EXPECT_GT(pages, 1);
-  for (const uint64_t offset : {uint64_t{8}, UINT64_MAX}) EXPECT_EQ(reader.page(offset).error().code, Errc::invalid);
+  for (const uint64_t offset : {uint64_t{8}, UINT64_MAX})
+    EXPECT_EQ(reader.page(offset).error().code, Errc::invalid);
 }
 
 TEST_F(LogTest, ATornLastFrameIsDroppedWhole) {
@@ -148,7 +151,8 @@ TEST_F(LogTest, DamageToAnythingConfirmedIsRefused) {
     set_first_segment(damaged);
     // Only padding may change unnoticed.
     const auto numbers = recover();
-    ASSERT_TRUE(numbers ? *numbers == up_to(3) && whole[at] == 0 : numbers.error().code == Errc::corrupt) << at;
+    ASSERT_TRUE(numbers ? *numbers == up_to(3) && whole[at] == 0 : numbers.error().code == Errc::corrupt)
+        << at;
   }
 }
 
@@ -170,7 +174,8 @@ TEST_F(LogTest, NothingIsConfirmedAfterAFailedWrite) {
   uint64_t confirmed = 0;
   while (failed.wait_for(0s) != std::future_status::ready) {
     const auto synced = start_write(confirmed + 1, 700);
-    while (synced.wait_for(1ms) != std::future_status::ready && failed.wait_for(0s) != std::future_status::ready) {
+    while (synced.wait_for(1ms) != std::future_status::ready &&
+           failed.wait_for(0s) != std::future_status::ready) {
     }
     if (failed.wait_for(0s) != std::future_status::ready) ++confirmed;
   }

@@ -28,7 +28,7 @@ struct Arguments {
   std::pair<double, double> reply_ms;
   Behaviour behaviour;
   double seconds = 0;
-Load load;
+  Load load;
 };
 
 // Runs `use` with the address and credentials that the arguments name.
@@ -113,7 +113,8 @@ Result<> measure(const Load& load, const Address& address, const Tls& tls) {
   const auto outlet = make_http_outlet(context.get_executor(), tls, address);
   return run_load(context, *outlet, load).map([](const std::vector<Duration>& times) {
     const auto at = [&](size_t per_mille) { return to_ms(times[(times.size() - 1) * per_mille / 1000]); };
-    fmt::print("{} swaps: p50 {:.3f} ms, p99 {:.3f} ms, p99.9 {:.3f} ms, worst {:.3f} ms\n", times.size(), at(500), at(990), at(999), at(1000));
+    fmt::print("{} swaps: p50 {:.3f} ms, p99 {:.3f} ms, p99.9 {:.3f} ms, worst {:.3f} ms\n", times.size(),
+               at(500), at(990), at(999), at(1000));
   });
 }
 
@@ -142,22 +143,27 @@ void add_service_commands(CLI::App& app, Arguments& in, Result<>& result) {
   command->add_option("--from", in.from, "An offset that the HTTP interface gave");
   command->add_flag("--follow", in.follow, "Wait for more");
   command->callback([&] { result = audit(in); });
-
-  }
+}
 
 void add_test_commands(CLI::App& app, Arguments& in, Result<>& result) {
-auto* command = app.add_subcommand("conform", "Test a service against the bank protocol");
+  auto* command = app.add_subcommand("conform", "Test a service against the bank protocol");
   add_link(command, in.link, "--bank", "host");
   command->callback([&] { result = with_link(in.link, conform); });
 
   command = app.add_subcommand("load", "Time a service's answers to a steady flow of swaps");
-add_link(command, in.link, "--bank", "host");
-command->add_option("--rate", in.load.per_s, "Swaps a second, each in a batch of its own")->capture_default_str()->check(CLI::Range(1, 1'000'000));
-command->add_option("--swaps", in.load.swaps, "How many in all")->capture_default_str()->check(CLI::Range(1, 10'000'000));
-command->add_option("--bytes", in.load.bytes, "The size of each value")->capture_default_str()->check(CLI::Range(size_t{16}, limits::kValue));
-command->callback([&] { result = with_link(in.link, std::bind_front(measure, in.load)); });
+  add_link(command, in.link, "--bank", "host");
+  command->add_option("--rate", in.load.per_s, "Swaps a second, each in a batch of its own")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1'000'000));
+  command->add_option("--swaps", in.load.swaps, "How many in all")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 10'000'000));
+  command->add_option("--bytes", in.load.bytes, "The size of each value")
+      ->capture_default_str()
+      ->check(CLI::Range(size_t{16}, limits::kValue));
+  command->callback([&] { result = with_link(in.link, std::bind_front(measure, in.load)); });
 
-command = app.add_subcommand("behave", "Make answers late or lost; with no options, prompt again");
+  command = app.add_subcommand("behave", "Make answers late or lost; with no options, prompt again");
   add_link(command, in.link, "--bank", "operator");
   command->add_option("--reply-ms", in.reply_ms, "The median and p99 of the delay after a decision");
   command->add_option("--lose-reply", in.behaviour.lose_reply, "The share of batches left unanswered");
@@ -188,7 +194,7 @@ int main(int argc, char** argv) {
   Arguments arguments;
   keel::Result<> result;
   add_service_commands(app, arguments, result);
-add_test_commands(app, arguments, result);
+  add_test_commands(app, arguments, result);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -17,8 +17,6 @@ constexpr size_t kMaxBacklog = 64 * MiB;
 constexpr size_t kMaxConnections = 65536;
 constexpr Duration kExpiryPeriod = 100ms;
 
-
-
 template <class T, class Write>
 HttpResponse to_response(const Result<T>& result, Write write) {
   return result ? HttpResponse{.body = write(*result).dump()} : error_response(result.error());
@@ -141,7 +139,7 @@ class HttpService final : public Service {
 
   void expire_early_batches() {
     ledger_.expire(steady_now());
-expiry_.after(kExpiryPeriod, [this] { expire_early_batches(); });
+    expiry_.after(kExpiryPeriod, [this] { expire_early_batches(); });
   }
 
   Ledger ledger_{[this](AuditEntry entry) { record(std::move(entry)); }};
@@ -151,7 +149,6 @@ expiry_.after(kExpiryPeriod, [this] { expire_early_batches(); });
   Imitation imitation_;
   Timer expiry_;
   std::unique_ptr<HttpServer> server_;
-  
 };
 
 }  // namespace

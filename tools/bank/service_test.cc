@@ -35,7 +35,8 @@ class ServiceTest : public testing::Test {
   template <class Use>
   auto as(Role role, Use use) {
     const TlsFiles files = authority.files({"someone", role});
-    const auto client = Client::create({to_string(service->address()), files.ca, files.certificate, files.key});
+    const auto client =
+        Client::create({to_string(service->address()), files.ca, files.certificate, files.key});
     auto result = std::async(std::launch::async, [&] { return use(*client.value()); });
     while (result.wait_for(0s) != std::future_status::ready) test::run_for(context, 1ms);
     return result.get();
@@ -50,7 +51,8 @@ class ServiceTest : public testing::Test {
   }
 
   Result<Outcomes> send(const Batch& batch) {
-    return test::await<Outcomes>(context, [&](auto done) { outlet->send("s", kToken, batch, std::move(done)); });
+    return test::await<Outcomes>(context,
+                                 [&](auto done) { outlet->send("s", kToken, batch, std::move(done)); });
   }
 
   test::Authority authority;
@@ -71,8 +73,8 @@ TEST_F(ServiceTest, KeepsTokensKeysOutcomesAndTheAuditThroughARestart) {
 
   EXPECT_EQ(audit(), before);
   ASSERT_EQ(before.size(), 3);
-  EXPECT_EQ(before[2], (AuditEntry{AuditKind::applied, before[2].decided_ns, before[2].durable_ns, "s", kToken, 2, 0,
-                                   "k", "b", false, "\xff"}));
+  EXPECT_EQ(before[2], (AuditEntry{AuditKind::applied, before[2].decided_ns, before[2].durable_ns, "s",
+                                   kToken, 2, 0, "k", "b", false, "\xff"}));
   EXPECT_EQ(open({{1}, 0}).error().code, Errc::fenced);
   EXPECT_EQ(open()->outcomes, outcomes);
   EXPECT_EQ(send({3, {{"k", "\xff", "c"}}}), (Outcomes{{3, true}}));
@@ -93,7 +95,8 @@ TEST_F(ServiceTest, MalformedBodiesAreRefusedAndChangeNothing) {
   ASSERT_TRUE(open());
   HttpClient client(context.get_executor(), authority.tls({"h1", Role::host}));
   const auto batch = [](std::string_view first, std::string_view requests) {
-    return fmt::format(R"({{"generation":1,"attempt":1,"settled":0,"first":{},"requests":{}}})", first, requests);
+    return fmt::format(R"({{"generation":1,"attempt":1,"settled":0,"first":{},"requests":{}}})", first,
+                       requests);
   };
   const auto with_key = [&](std::string_view key) {
     return batch("1", fmt::format(R"([{{"key":{},"value":""}}])", key));
@@ -109,7 +112,13 @@ TEST_F(ServiceTest, MalformedBodiesAreRefusedAndChangeNothing) {
     EXPECT_EQ(response.value().status, 400) << body.substr(0, 100);
   }
   EXPECT_EQ(open()->last_applied, 0);
-  EXPECT_EQ(as(Role::operator_, [](Client& bank) { return bank.behave({5, 1}); }).error().code, Errc::invalid);
+  EXPECT_EQ(as(Role::operator_,
+               [](Client& bank) {
+                 return bank.behave({5, 1});
+               })
+                .error()
+                .code,
+            Errc::invalid);
 }
 
 TEST_F(ServiceTest, ALostReplyWasDecidedAndTheNextOpenTellsOfIt) {
