@@ -12,11 +12,13 @@ namespace keel {
 
 struct Peer {
   bool silent(Time now) const { return now - heard_at > timing::kSilence; }
+  // It is heard from, but data sent to it does not arrive.
+  bool data_hangs(Time now) const {
+    return !silent(now) && probed_since && now - *probed_since > timing::kSilence;
+  }
   // A holder that cannot hear a replica, or get data to it, stops renewing its lease there. That is how a
   // host that sends but cannot receive, or whose data path hangs, loses its VMs.
-  bool deserves_renewal(Time now) const {
-    return !silent(now) && !(probed_since && now - *probed_since > timing::kSilence);
-  }
+  bool deserves_renewal(Time now) const { return !silent(now) && !data_hangs(now); }
 
   Time heard_at = kLongAgo;
   std::optional<Time> probed_since;  // Data sent to it has gone unanswered since then.

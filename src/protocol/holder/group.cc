@@ -24,7 +24,8 @@ void Group::update(const VmRecord& record) {
   record_ = record;
   std::erase_if(followers_, [&](const auto& follower) { return !record_.involves(follower.first); });
   for (const HostId& host : record_.hosts()) {
-    if (!followers_.contains(host)) fence(host, followers_[host]);
+    const auto [follower, added] = followers_.try_emplace(host, Follower{.enlisted_at = context_.now()});
+    if (added) fence(host, follower->second);
   }
 }
 
@@ -145,7 +146,7 @@ void Group::trim() {
     const bool current =
         follower.feeder && follower.feeder->vote() && follower.feeder->lag(now) < kCurrentLag;
     const bool near = log_.bytes_after(*after) <= context_.config.retained_bytes;
-    const bool heard = now - context_.peers[host].heard_at < kKeepForSilent;
+    const bool heard = now - std::max(context_.peers[host].heard_at, follower.enlisted_at) < kKeepForSilent;
     if (near && heard) needed = std::min(needed, *after);
     if (current) needed_by_current = std::min(needed_by_current, *after);
   }

@@ -8,6 +8,7 @@ namespace keel {
 
 struct Follower {
   std::optional<Promise> promise;
+  Time enlisted_at;
   Time fenced_at = kLongAgo;       // When it was last asked for one.
   Time earlier_until = kLongAgo;   // Its grants to earlier generations have run out by then.
   Time granted_at = kLongAgo;      // When the latest renewal that it granted was sent.

@@ -9,10 +9,15 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Duration pati
       group_(group),
       patience_(patience),
       wake_(std::move(wake)),
-      progress_at_(context.now()) {}
+      began_(context.now()),
+      progress_at_(began_) {}
 
 Result<std::optional<Journal>> Takeover::advance() {
+  if (!context_.trouble.empty()) return fail(Errc::io, "{}", context_.trouble);
   if (step_ == Step::fence) choose_log();
+  if (step_ == Step::fetch && context_.peers[source_].silent(context_.now())) {
+    return fail(Errc::unavailable, "{}, which has the freshest log, has gone silent", source_);
+  }
   if (step_ == Step::fetch) fetch();
   if (step_ > Step::fetch && !local_.whole()) return fail(Errc::corrupt, "this host's replica is damaged");
   if (step_ == Step::settle) settle();
@@ -43,14 +48,29 @@ void Takeover::choose_log() {
     group_.adopt();
     return enter(Step::settle);
   }
+  choose_source();
+}
+
+// The freshest log of all is often that of the last holder, which may have lost the VM because it cannot
+// send data. A source cannot be changed once asked, so give every live member a moment to answer, and take
+// the stalest log that is fresh enough.
+void Takeover::choose_source() {
+  const Time now = context_.now();
+  std::optional<std::pair<Freshness, HostId>> best;
   for (const Member& member : group_.record().members) {
     const Follower* follower = group_.follower(member);
-    if (follower == nullptr || follower == &own || !covers_majority(follower->promise->freshness)) continue;
-    source_ = member.host;
-    local_.note(EventKind::fenced, group_.generation());
-    local_.note(EventKind::fetching, group_.generation(), fmt::format("from {}", source_));
-    return enter(Step::fetch);
+    if (follower == nullptr) {
+      if (now - began_ < timing::kRetry && !context_.peers[member.host].silent(now)) return;
+    } else if (member.host != context_.self() && covers_majority(follower->promise->freshness)) {
+      const std::pair candidate{follower->promise->freshness, member.host};
+      best = std::min(best.value_or(candidate), candidate);
+    }
   }
+  if (!best) return;
+  source_ = best->second;
+  local_.note(EventKind::fenced, group_.generation());
+  local_.note(EventKind::fetching, group_.generation(), fmt::format("from {}", source_));
+  enter(Step::fetch);
 }
 
 void Takeover::fetch() {

@@ -19,6 +19,7 @@ class Takeover {
   enum class Step : uint8_t { fence, fetch, settle, load, wait };
 
   void choose_log();
+  void choose_source();
   bool covers_majority(const Freshness& freshness) const;
   void fetch();
   void settle();
@@ -32,6 +33,7 @@ class Takeover {
   std::function<void()> wake_;
   Step step_ = Step::fence;
   uint64_t progress_ = 0;
+  Time began_;
   Time progress_at_;
   HostId source_;
   Time fetched_at_ = kLongAgo;

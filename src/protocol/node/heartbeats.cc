@@ -25,11 +25,12 @@ void Heartbeats::tick() {
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
   for (auto& [host, heartbeat] : heartbeats) {
-    const Peer& peer = context_.peers[host];
     heartbeat.sent_at = now;
     heartbeat.mine = witness_.mark();
-    heartbeat.yours = peer.marks;
+    heartbeat.yours = context_.peers[host].marks;
     context_.send(host, std::move(heartbeat));
+  }
+  for (const auto& [host, peer] : context_.peers) {
     if (peer.probed_since && !peer.silent(now)) context_.send(host, DataProbe{});
   }
 }

@@ -132,11 +132,17 @@ void Router::look_for(const std::string& name, Waiting& waiting) {
   const Time now = context_.now();
   const VmRecord* record = context_.directory.find(name);
   const bool known = record != nullptr && !record->goal.deleted;
+  const Time waiting_since = calls_.at(*waiting.calls.begin()).began;
   if (known && now - waiting.asked_at >= timing::kRetry / 2) {
     waiting.asked_at = now;
     for (const HostId& host : record->hosts()) context_.send(host, Where{name});
   }
-  if (now < waiting.next_read || (known && now - calls_.at(*waiting.calls.begin()).began < kAskStore)) return;
+  // Running VMs stay reachable while the lease store is down, or hangs.
+  if (record == nullptr && now - waiting_since >= timing::kRetry && now - waiting.asked_at >= kAskStore) {
+    waiting.asked_at = now;
+    for (const HostId& host : context_.ports.network.hosts()) context_.send(host, Where{name});
+  }
+  if (now < waiting.next_read || (known && now - waiting_since < kAskStore)) return;
   waiting.next_read = now + kAskStore;
   context_.directory.read(name,
                           life_.guard([this, name, last_call = last_call_](const Result<VmRecord>& read) {
@@ -145,15 +151,11 @@ void Router::look_for(const std::string& name, Waiting& waiting) {
 }
 
 void Router::on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record) {
-  if (record ? record->goal.deleted : record.error().code == Errc::not_found) {
-    // A call made after the read may be for a VM created since.
-    waiting_[name].next_read = kLongAgo;
-    for (const uint64_t id : calls_for(name)) {
-      id <= last_call ? finish(id, fail(Errc::not_found, "there is no VM named {}", name)) : route(id);
-    }
-  } else if (!record && context_.directory.find(name) == nullptr) {
-    // Running VMs stay reachable while the lease store is down.
-    for (const HostId& host : context_.ports.network.hosts()) context_.send(host, Where{name});
+  if (record ? !record->goal.deleted : record.error().code != Errc::not_found) return;
+  // A call made after the read may be for a VM created since.
+  waiting_[name].next_read = kLongAgo;
+  for (const uint64_t id : calls_for(name)) {
+    id <= last_call ? finish(id, fail(Errc::not_found, "there is no VM named {}", name)) : route(id);
   }
 }
 

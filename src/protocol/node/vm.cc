@@ -85,8 +85,15 @@ void Vm::on(const HostId& from, const Ask& ask) {
   // A holder goes on renewing at its own replica even when it has lost its majority.
   const bool silent = holder_ ? holder_->primary() != nullptr && holder_->lease_lost_for() > timing::kLease
                               : watchdog_.holder_silent();
-  const bool able = !context_.leaving && replica_.backlog(context_.now()) < timing::kSilence;
-  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), silent, able, replica_.freshness()});
+  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), silent, able(), replica_.freshness()});
+}
+
+// A host that lost the VM to its own hung data path has the freshest log, and must not be first to claim.
+bool Vm::able() const {
+  const Time now = context_.now();
+  const auto hangs = [&](const Member& member) { return context_.peers[member.host].data_hangs(now); };
+  return !context_.leaving && replica_.backlog(now) < timing::kSilence &&
+         (record() == nullptr || std::ranges::none_of(record()->members, hangs));
 }
 
 void Vm::on(const HostId& from, const AskAnswer& answer) {

@@ -78,6 +78,7 @@ class Vm {
 
   const VmRecord* record() const;
   bool unwanted() const;
+  bool able() const;
   void refresh_record();
   void watch();
   void tend_offer();
@@ -99,6 +100,7 @@ class Vm {
   Generation released_;  // The last that this host held.
   Generation seen_;      // The latest that the record has shown.
   Duration patience_ = timing::kTakeoverStep;
+  Time abandoned_at_ = kLongAgo;
   bool swapping_ = false;  // A claim, or the first record, is on its way to the lease store.
   std::string store_trouble_;
   Time next_read_ = kLongAgo;

@@ -65,6 +65,7 @@ void Vm::hold(const VmRecord& record, Generation released, const char* why) {
   if (holder_ || !context_.trouble.empty()) return;
   replica_.note(EventKind::claimed, record.generation, why);
   offer_.reset();
+  if (context_.now() - abandoned_at_ > 2 * kMostPatience) patience_ = timing::kTakeoverStep;
   const auto resumed = [this] {
     patience_ = timing::kTakeoverStep;
     on_primary_(replica_.meta().name);
@@ -95,6 +96,7 @@ void Vm::on_ended(std::optional<HostId> heir) {
   if (!heir) {
     // If every disk is slower than the patience, only more patience ends the round of takeovers.
     patience_ = std::min(2 * patience_, kMostPatience);
+    abandoned_at_ = context_.now();
     return;
   }
   offer_ = {*heir, held, context_.now()};
