@@ -1,0 +1,117 @@
+#include "sim/check/audit.h"
+
+#include <charconv>
+
+#include "base/overloaded.h"
+#include "sim/describe.h"
+
+namespace keel::sim {
+
+VmAudit* Audit::find(const std::string& name) {
+  const auto found = names_.find(name);
+  return found == names_.end() ? nullptr : &vm(found->second);
+}
+
+EpochId Audit::open_epoch() {
+  vm_of_epoch_.emplace_back();
+  return vm_of_epoch_.size() - 1;
+}
+
+void Audit::close_epoch(VmId vm, const GuestState& state, uint64_t first_page_sum) {
+  vm_of_epoch_[state.epoch] = vm;
+  epochs_by_sum_[first_page_sum] = state;
+}
+
+const GuestState* Audit::epoch_in(const Checkpoint& checkpoint) const {
+  const GuestState* state = nullptr;
+  std::string_view changes = checkpoint.guest.view();
+  while (const auto patch = take_patch(changes)) {
+    if (patch->header.space != Space::memory || patch->header.page != 0) continue;
+    if (const auto found = epochs_by_sum_.find(patch->header.sum); found != epochs_by_sum_.end()) {
+      state = &found->second;
+    }
+  }
+  return state;
+}
+
+void Audit::released(std::string_view output, std::string_view what) {
+  EpochId epoch = 0;
+  std::from_chars(output.begin(), output.end(), epoch);
+  if (epoch >= vm_of_epoch_.size() || !vm_of_epoch_[epoch]) {
+    return sim_.fail("{} that no guest produced: '{}'", what, output);
+  }
+  vm(vm_of_epoch_[epoch]).released(epoch, what);
+}
+
+void Audit::recorded(const Entry& entry) {
+  if (!entry.key.starts_with(kVmKeyPrefix) || entry.revision == 0) {
+    return sim_.trace("lease store: {} = {}", entry.key, entry.value);
+  }
+  const auto record = decode_record(entry);
+  if (!record) return sim_.fail("{}", record.error().message);
+  if (sim_.tracing()) sim_.trace("lease store: {}", describe(*record));
+  if (VmAudit* before = find(record->name);
+      before != nullptr && before->record().id != record->id && !before->record().goal.deleted) {
+    return sim_.fail("the record of {} was replaced by another VM's", record->name);
+  }
+  names_[record->name] = record->id;
+  vm(record->id).recorded(*record);
+}
+
+void Audit::sent(const HostId& from, const Message& message) {
+  std::visit(
+      Overloaded{
+          [&](const Promise& promise) { vm(promise.route.vm).replica(from).promised(promise); },
+          [&](const Appended& appended) { vm(appended.route.vm).replica(from).acknowledged(appended); },
+          [&](const HeartbeatAnswer& answer) {
+            for (const Renewal& lease : answer.granted) vm(lease.vm).replica(from).granted_lease(lease);
+          },
+          [&](const Submitted& submitted) {
+            const auto* reply = std::get_if<std::string>(&submitted.answer);
+            if (reply != nullptr) released(*reply, "promise 1: a reply was forwarded");
+          },
+          [](const auto&) {},
+      },
+      message);
+}
+
+void Audit::reported(const HostId& host, const Event& event) {
+  if (event.kind == EventKind::replica_created) vm(event.vm_id).replica(host).named(event.replica);
+}
+
+template <class Visit>
+void Audit::for_replicas_on(const HostId& host, Visit visit) {
+  for (auto& [id, audit] : vms_) {
+    if (ReplicaAudit* replica = audit.find_replica(host)) visit(id, *replica);
+  }
+}
+
+void Audit::recovered(const HostId& host, const Recovered& recovered) {
+  if (!recovered.damage.empty()) return sim_.fail("{} reports damage: {}", host, recovered.damage);
+  for_replicas_on(host, [&](VmId id, ReplicaAudit& replica) {
+    const auto found =
+        std::ranges::find(recovered.replicas, id, [](const RecoveredReplica& each) { return each.meta.vm; });
+    replica.recovered(found == recovered.replicas.end() ? nullptr : &*found);
+    vm(id).check_recoverable();
+  });
+}
+
+void Audit::disk_renamed(const HostId& host) {
+  for_replicas_on(host, [](VmId, ReplicaAudit& replica) { replica.renamed(); });
+}
+
+void Audit::disk_lost(const HostId& host) {
+  for_replicas_on(host, [](VmId, ReplicaAudit& replica) { replica.lost(); });
+}
+
+std::optional<Route> write_route(const Message& message) {
+  return std::visit(
+      []<class Kind>(const Kind& request) -> std::optional<Route> {
+        using Writes = boost::mp11::mp_list<Append, CopyBegin, CopyPages, CopyEnd>;
+        if constexpr (boost::mp11::mp_contains<Writes, Kind>::value) return request.route;
+        return std::nullopt;
+      },
+      message);
+}
+
+}  // namespace keel::sim

@@ -1,0 +1,51 @@
+// Routes what the ports see to the audit of the VM that it concerns.
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/event.h"
+#include "sim/check/vm_audit.h"
+
+namespace keel::sim {
+
+class Audit {
+ public:
+  explicit Audit(Simulation& sim) : sim_(sim) {}
+
+  VmAudit& vm(VmId id) { return vms_.try_emplace(id, sim_).first->second; }
+  // The VM that the lease store now has under this name, if any.
+  VmAudit* find(const std::string& name);
+
+  // A guest writes its epoch's id into its first page, so that page's sum identifies an epoch in a
+  // checkpoint.
+  EpochId open_epoch();
+  void close_epoch(VmId vm, const GuestState& state, uint64_t first_page_sum);
+  const GuestState* epoch_in(const Checkpoint& checkpoint) const;
+  // `output` starts with the id of the epoch that produced it.
+  void released(std::string_view output, std::string_view what);
+
+  void recorded(const Entry& entry);
+  void sent(const HostId& from, const Message& message);
+  void reported(const HostId& host, const Event& event);
+  void recovered(const HostId& host, const Recovered& recovered);
+  void disk_renamed(const HostId& host);
+  void disk_lost(const HostId& host);
+
+  // The generation of the request that a host is handling at this moment, if it is handling one.
+  std::optional<Route> handling;
+
+ private:
+  template <class Visit>
+  void for_replicas_on(const HostId& host, Visit visit);
+
+  Simulation& sim_;
+  std::map<VmId, VmAudit> vms_;
+  std::unordered_map<std::string, VmId> names_;
+  std::vector<VmId> vm_of_epoch_{VmId{}};
+  std::unordered_map<uint64_t, GuestState> epochs_by_sum_;
+};
+
+// The route of a request that writes to a replica.
+std::optional<Route> write_route(const Message& message);
+
+}  // namespace keel::sim

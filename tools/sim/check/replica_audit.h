@@ -1,0 +1,66 @@
+// One host's replica of one VM, judged by what its store was told and what the host said. Promise 3 is
+// checked here, with the rule under all five: nothing is acknowledged that a power cut could take back.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "protocol/messages.h"
+#include "sim/check/lineage.h"
+#include "sim/simulation.h"
+
+namespace keel::sim {
+
+class ReplicaAudit {
+ public:
+  ReplicaAudit(Simulation& sim, const Lineage& lineage, HostId host)
+      : sim_(sim), lineage_(lineage), host_(std::move(host)) {}
+
+  // Calls on the store, and their completions.
+  void saved(const ReplicaMeta& meta);
+  void appending(Position position) { tip_ = position; }
+  void appended(Position position);
+  void cutting(CheckpointNumber last_kept);
+  void cut();
+  void restarted_at(Position applied);
+  void applied(Position position) { applied_ = position; }
+  void removing();
+  void written_for(Generation generation);
+
+  // What the host says under a replica's id.
+  void named(ReplicaId id);
+  void promised(const Promise& promise);
+  void acknowledged(const Appended& appended);
+  void granted_lease(const Renewal& renewal);
+
+  void recovered(const RecoveredReplica* found);
+  void renamed() { id_ = {}; }
+  // Its disk was emptied or put back, so none of the ids that it has had may vote again.
+  void lost();
+
+  ReplicaId id() const { return id_; }
+  Position tip() const { return tip_; }  // Of the log, once all calls so far take effect.
+  Position durable() const { return durable_; }
+  Position applied() const { return applied_; }
+  bool ever_held(Position position) const;
+  // What it would be worth in a takeover after a power cut now.
+  Freshness freshness() const;
+
+ private:
+  void note_held();
+
+  Simulation& sim_;
+  const Lineage& lineage_;
+  HostId host_;
+  ReplicaId id_;
+  std::map<ReplicaId, Generation> promised_;  // On the wire, by each id that it has had.
+  std::set<ReplicaId> lost_ids_;
+  std::optional<ReplicaMeta> meta_;  // Durable.
+  Position tip_;
+  Position durable_;
+  Position applied_;
+  std::deque<CheckpointNumber> pending_cuts_;
+  std::map<Generation, CheckpointNumber> held_;
+};
+
+}  // namespace keel::sim

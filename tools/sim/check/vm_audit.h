@@ -1,0 +1,81 @@
+// One VM's history, built from what crosses the ports and never from what the protocol believes.
+// Promises 1, 2 and 4 are checked here, each at the instant that could break it.
+#pragma once
+
+#include <map>
+
+#include "sim/check/replica_audit.h"
+
+namespace keel::sim {
+
+// A fake machine, for as long as it exists.
+struct GuestRun {
+  HostId host;
+  Duration may_run_until{};  // In true time.
+  bool finished = false;
+  Position resumed_from;
+  std::vector<EpochId> epochs;  // Those that it has cut, in order.
+};
+
+class VmAudit {
+ public:
+  explicit VmAudit(Simulation& sim) : sim_(sim) {}
+
+  ReplicaAudit& replica(const HostId& host);
+  ReplicaAudit* find_replica(const HostId& host);
+  const Lineage& lineage() const { return lineage_; }
+
+  void recorded(const VmRecord& record);
+  // `guest` is the epoch that the checkpoint carries, if any.
+  void appending(const HostId& host, const Checkpoint& checkpoint, const GuestState* guest);
+  void applying(const HostId& host, Position position);
+  // The host is about to replace its images, or to delete its replica.
+  void overwriting(const HostId& host);
+  void removing(const HostId& host);
+
+  void guest_created(GuestRun& run);
+  void guest_destroyed(GuestRun& run);
+  void guest_leased(const GuestRun& run);
+  // It is about to run its first instruction, from images with these digests.
+  void guest_resumed(GuestRun& run, uint64_t memory_digest, uint64_t disk_digest, uint64_t next_swap);
+  void guest_paced(const GuestRun& run, uint64_t epochs_applied);
+
+  // Something that this epoch produced is leaving the host.
+  void released(EpochId epoch, std::string_view what);
+  // Whichever majority a takeover hears from, the log that it would adopt has all that is final.
+  void check_recoverable();
+
+  const VmRecord& record() const { return record_; }
+  Position final_position() const { return final_; }  // The latest that was released or applied.
+  GuestState final_guest() const;
+  const GuestRun* running_guest() const;
+  bool has_guest() const { return !guests_.empty(); }
+  // Whether the member's replica is still on its host's disk.
+  bool intact(const Member& member);
+
+  // For scenarios that destroy more than Keel can survive: history may then fork.
+  bool doomed = false;
+
+ private:
+  struct Membership {
+    std::vector<Member> members;
+    Duration until = Duration::max();
+  };
+
+  void add_cut(const HostId& host, const Checkpoint& checkpoint, const GuestState* guest);
+  void make_final(Position position, size_t least_copies, std::string_view what);
+  bool stored_on_majority(Position position, size_t least_copies);
+
+  Simulation& sim_;
+  VmRecord record_;
+  std::vector<Membership> memberships_;
+  std::map<Generation, HostId> holders_;
+  std::map<HostId, ReplicaAudit> replicas_;
+  Lineage lineage_;
+  std::map<EpochId, Position> cut_as_;
+  Position final_;
+  Position released_;
+  std::vector<GuestRun*> guests_;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,84 @@
+#include "sim/clients.h"
+
+#include "base/codec.h"
+
+namespace keel::sim {
+namespace {
+
+constexpr uint32_t kClients = 3;
+
+bool worth_repeating(Errc code) {
+  return code == Errc::unavailable || code == Errc::unknown || code == Errc::busy;
+}
+
+}  // namespace
+
+const Request& Clients::send(const std::string& vm, Order order, std::vector<Host*> through) {
+  order.id = static_cast<uint32_t>(requests_.size());
+  KEEL_ASSERT(order.id < kMaxOrders);
+  Request& request = requests_.emplace_back(Request{
+      .submission = {vm, fmt::format("c{}", order.id % kClients), order.id / kClients + 1, encode(order)},
+      .order = order.id,
+      .through = std::move(through),
+      .sent_at = world_.sim.now()});
+  persist(request);
+  return request;
+}
+
+void Clients::persist(Request& request) {
+  if (!request.open()) return;
+  ask(request, request.through.empty() ? world_.any_host() : *world_.sim.random.pick(request.through));
+  world_.sim.after(world_.sim.random.between(patience / 2, patience), [this, &request] { persist(request); });
+}
+
+void Clients::ask(Request& request, Host& host) {
+  if (request.refusal) return;
+  host.run([this, &host, &request] {
+    world_.sim.trace("{} is given order {} for {}", host.name, request.order, request.submission.vm);
+    host.node().submit(request.submission, [this, &request](const auto& answer) { hear(request, answer); });
+  });
+}
+
+void Clients::hear(Request& request, const Result<Answer>& answer) {
+  Simulation& sim = world_.sim;
+  sim.trace("order {}: {}", request.order, answer ? answer->reply : answer.error().message);
+  if (answer) world_.audit.released(answer->reply, "promise 1: a client got a reply");
+  if (request.refusal) return;
+  if (!answer) {
+    if (worth_repeating(answer.error().code)) return;
+    if (!excused_.contains(request.submission.vm)) {
+      sim.fail("order {} was refused: {}", request.order, answer.error().message);
+    }
+    if (!request.answered_at) request.refusal = answer.error();
+    return;
+  }
+  if (answer->reply.find(fmt::format(" order {} ", request.order)) == std::string::npos) {
+    return sim.fail("order {} got another's reply, '{}'", request.order, answer->reply);
+  }
+  if (request.answered_at) {
+    ++sim.counters[Sight::answers_repeated];
+    if (request.reply == answer->reply) return;
+    return sim.fail("a client got two replies: '{}', then '{}'", request.reply, answer->reply);
+  }
+  ++sim.counters[Sight::requests_answered];
+  request.answered_at = sim.now();
+  request.reply = answer->reply;
+}
+
+void Clients::abandon(const std::string& vm) {
+  for (Request& request : requests_) {
+    if (request.submission.vm == vm) request.refusal = Error{Errc::not_found, "the VM was deleted"};
+  }
+}
+
+size_t Clients::open_count(const std::string& vm) const {
+  return std::ranges::count_if(requests_,
+                               [&](const Request& each) { return each.open() && each.submission.vm == vm; });
+}
+
+const Request* Clients::first_open() const {
+  const auto found = std::ranges::find_if(requests_, &Request::open);
+  return found == requests_.end() ? nullptr : &*found;
+}
+
+}  // namespace keel::sim

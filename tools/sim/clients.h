@@ -1,0 +1,53 @@
+// Clients, which repeat each request until it is answered, and check that they never get two answers.
+#pragma once
+
+#include <deque>
+
+#include "sim/world/world.h"
+
+namespace keel::sim {
+
+struct Request {
+  Submission submission;
+  uint32_t order = 0;
+  std::vector<Host*> through;  // The hosts that it may be sent to. Empty for any.
+  Duration sent_at{};
+  std::optional<Duration> answered_at;
+  std::string reply;
+  std::optional<Error> refusal;
+
+  bool open() const { return !answered_at && !refusal; }
+  Duration took() const { return answered_at ? *answered_at - sent_at : Duration::max(); }
+};
+
+class Clients {
+ public:
+  explicit Clients(World& world) : world_(world) {}
+
+  // The result lives as long as this object.
+  const Request& send(const std::string& vm, Order order, std::vector<Host*> through = {});
+  // Asks once more, whether or not it has been answered.
+  void repeat(const Request& request, Host& host) { ask(requests_[request.order], host); }
+
+  // Its requests may be refused from now on: it is being stopped or given a new program, or its guest exits.
+  void excuse(const std::string& vm) { excused_.insert(vm); }
+  // Gives up on all that was sent to a VM that is being deleted.
+  void abandon(const std::string& vm);
+
+  const std::deque<Request>& requests() const { return requests_; }
+  size_t open_count(const std::string& vm) const;
+  const Request* first_open() const;
+
+  Duration patience = 400ms;
+
+ private:
+  void persist(Request& request);
+  void ask(Request& request, Host& host);
+  void hear(Request& request, const Result<Answer>& answer);
+
+  World& world_;
+  std::deque<Request> requests_;
+  std::set<std::string> excused_;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,235 @@
+#include "sim/nemesis.h"
+
+#include <nlohmann/json.hpp>
+
+#include "storage/format.h"
+
+namespace keel::sim {
+namespace {
+
+const Action kNothingToUndo = [] {};
+
+}  // namespace
+
+void Nemesis::strike(Fault fault, Host& victim, Duration lasting) {
+  const char* name = boost::describe::enum_to_string(fault, "?");
+  world_.sim.trace("FAULT {} on {} for {:.0f} ms", name, victim.name, to_ms(lasting));
+  Action undo = begin(fault, victim);
+  if (!undo) return world_.sim.trace("that fault is skipped");
+  ++world_.sim.counters[fault];
+  world_.sim.after(lasting, lifetime_.guard([this, name, &victim, undo = std::move(undo)] {
+    world_.sim.trace("END of {} on {}", name, victim.name);
+    undo();
+  }));
+}
+
+void Nemesis::relent() {
+  lifetime_.renew();
+  for (Host* host : std::exchange(drained_, {})) host->crash();
+  world_.heal();
+}
+
+// The faults are declared in these groups.
+Action Nemesis::begin(Fault fault, Host& victim) {
+  if (fault < Fault::isolate) return upset_host(fault, victim);
+  if (fault < Fault::slow_disk) return upset_network(fault, victim);
+  if (fault < Fault::lease_outage) return upset_disk(fault, victim);
+  if (fault < Fault::move) return upset_service(fault, victim);
+  return operate(fault, victim);
+}
+
+Action Nemesis::upset_host(Fault fault, Host& victim) {
+  switch (fault) {
+    case Fault::crash:
+    case Fault::power_loss:
+      return stop(victim, fault == Fault::power_loss);
+    case Fault::site_power_loss:
+      for (Host& host : world_.hosts) host.lose_power();
+      return [this] {
+        for (Host& host : world_.hosts) {
+          world_.sim.after(world_.sim.random.spread(1ms, 1s), lifetime_.guard([&host] { host.start(); }));
+        }
+      };
+    case Fault::freeze:
+      victim.freeze();
+      return [&victim] { victim.wake(); };
+    default:
+      return victim.up() && victim.machines().kill_one() ? kNothingToUndo : nullptr;
+  }
+}
+
+Action Nemesis::stop(Host& victim, bool power_too) {
+  if (world_.sim.random.chance(0.5)) {
+    victim.stop_mid_write(power_too);
+  } else if (power_too) {
+    victim.lose_power();
+  } else {
+    victim.crash();
+  }
+  return [&victim] { victim.start(); };
+}
+
+Action Nemesis::upset_network(Fault fault, Host& victim) {
+  Random& random = world_.sim.random;
+  const size_t one = victim.index;
+  const size_t other = (one + 1 + random.below(world_.hosts.size() - 1)) % world_.hosts.size();
+  const bool outward = random.chance(0.5);
+  const bool inward = !outward || random.chance(0.5);
+  switch (fault) {
+    case Fault::isolate:
+      return block([=](const Packet& packet) { return packet.from == one || packet.to == one; });
+    case Fault::one_way:
+      return block([=](const Packet& packet) { return (outward ? packet.from : packet.to) == one; });
+    case Fault::cut_link:
+      return block([=](const Packet& packet) {
+        return (outward && packet.from == one && packet.to == other) ||
+               (inward && packet.from == other && packet.to == one);
+      });
+    case Fault::hang_data:
+    case Fault::deaf_to_data:
+      return block([=](const Packet& packet) {
+        return (fault == Fault::hang_data ? packet.from : packet.to) == one &&
+               flow_of(packet.message).lane == Lane::data;
+      });
+    case Fault::bad_network: {
+      Weather& weather = world_.network.weather;
+      weather.loss = random.one_of({0.0, 0.01, 0.1, 0.4});
+      weather.repeat = random.one_of({0.0, 0.02, 0.3});
+      weather.straggle = random.one_of({0.0, 0.02, 0.3, 1.0});
+      weather.lateness = random.spread(5ms, 5s);
+      return [&weather] { weather.loss = weather.repeat = weather.straggle = 0; };
+    }
+    default:
+      world_.network.cap(one, 64 * KiB << random.below(5));
+      return [this, one] { world_.network.cap(one, 0); };
+  }
+}
+
+Action Nemesis::block(std::function<bool(const Packet&)> affected) {
+  const Fate fate = world_.sim.random.one_of({Fate::drop, Fate::hold});
+  const auto rule = world_.network.add_rule([fate, affected = std::move(affected)](const Packet& packet) {
+    return affected(packet) ? fate : Fate::pass;
+  });
+  return [this, rule] { world_.network.remove_rule(rule); };
+}
+
+Action Nemesis::upset_disk(Fault fault, Host& victim) {
+  FakeDisk& disk = victim.disk;
+  switch (fault) {
+    case Fault::slow_disk:
+      disk.latency = world_.sim.random.spread(5ms, 1s);
+      return [&disk] { disk.latency = FakeDisk::kUsualLatency; };
+    case Fault::failed_sync:
+      disk.files->fail_next_sync();
+      return [&victim] {
+        if (victim.disk_failed()) victim.crash();
+        victim.start();
+      };
+    case Fault::full_disk:
+      disk.files->set_full(true);
+      return [&disk] { disk.files->set_full(false); };
+    case Fault::wipe:
+      if (!may_destroy(victim)) return nullptr;
+      victim.wipe();
+      return [&victim] { victim.start(); };
+    case Fault::rollback:
+      return roll_back(victim);
+    default:
+      if (!victim.up() || !may_destroy(victim) || disk.files->rot(storage::kImagePrefix).empty())
+        return nullptr;
+      rotten_ = &victim;
+      return kNothingToUndo;
+  }
+}
+
+// Each VM may lose one replica, until that has been rebuilt.
+bool Nemesis::may_destroy(Host& victim) {
+  if (rotten_ != nullptr && rotten_ != &victim) return false;
+  return std::ranges::all_of(vms_, [this](const std::string& name) {
+    VmAudit* vm = operator_.find(name);
+    return vm != nullptr && world_.fully_protected(*vm);
+  });
+}
+
+// Copies the disk during a restart, and puts the copy back once the lease store has a later position.
+Action Nemesis::roll_back(Host& victim) {
+  victim.crash();
+  auto copy = victim.disk.files->copy();
+  victim.start();
+  if (!victim.up()) return nullptr;
+  return [this, &victim, copy = std::move(copy), position = victim.store().position()] {
+    const Entry mark = world_.leases.get("/keel/disks/" + victim.name.value);
+    if (mark.revision == 0 || nlohmann::json::parse(mark.value).at("position") <= position) return;
+    if (!may_destroy(victim)) return;
+    ++world_.sim.counters[Sight::disks_put_back];
+    victim.replace_disk(copy);
+    victim.start();
+  };
+}
+
+Action Nemesis::upset_service(Fault fault, Host& victim) {
+  const auto upset = [&](auto& service, Fault outage, Fault cut) -> Action {
+    if (fault == outage) {
+      service.down = true;
+      return [&service] { service.down = false; };
+    }
+    if (fault == cut) {
+      service.cut_off.insert(victim.name);
+      return [&service, &victim] { service.cut_off.erase(victim.name); };
+    }
+    service.flakiness = world_.sim.random.one_of({0.1, 0.5, 0.95});
+    return [&service] { service.flakiness = 0; };
+  };
+  if (fault < Fault::bank_outage) return upset(world_.leases, Fault::lease_outage, Fault::lease_cut);
+  return upset(world_.bank, Fault::bank_outage, Fault::bank_cut);
+}
+
+Action Nemesis::operate(Fault fault, Host& victim) {
+  if (fault == Fault::drain) return drain(victim);
+  const std::string& vm = world_.sim.random.pick(vms_);
+  if (operator_.find(vm) == nullptr) return nullptr;
+  if (fault >= Fault::stop_start) meddled_.insert(vm);
+  switch (fault) {
+    case Fault::move:
+      operator_.move(vm, world_.any_host().name);
+      return kNothingToUndo;
+    case Fault::cancelled_move:
+      operator_.move(vm, world_.any_host().name);
+      world_.sim.after(world_.sim.random.spread(1ms, 300ms), [this, &vm] { operator_.cancel_move(vm); });
+      return kNothingToUndo;
+    case Fault::replace_backup:
+      operator_.replace_backup(vm, world_.any_host().name);
+      return kNothingToUndo;
+    case Fault::stop_start:
+      clients_.excuse(vm);
+      operator_.set_running(vm, false);
+      return [this, &vm] { operator_.set_running(vm, true); };
+    case Fault::guest_exit:
+      clients_.excuse(vm);
+      clients_.send(vm, {.kind = Order::Kind::exit});
+      return [this, &vm] { operator_.restart(vm); };
+    case Fault::new_program:
+      operator_.restart(vm);
+      return kNothingToUndo;
+    default:
+      operator_.recreate(vm);
+      return kNothingToUndo;
+  }
+}
+
+// Through the controller, or as SIGTERM does it.
+Action Nemesis::drain(Host& victim) {
+  if (world_.setup.controller && world_.sim.random.chance(0.5)) {
+    operator_.drain(victim, world_.sim.random.chance(0.5));
+    return [this, &victim] { operator_.end_drain(victim); };
+  }
+  drained_.insert(&victim);
+  victim.run([&victim] { victim.node().leave(); });
+  return [this, &victim] {
+    drained_.erase(&victim);
+    victim.crash();
+    victim.start();
+  };
+}
+
+}  // namespace keel::sim

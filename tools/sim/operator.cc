@@ -1,0 +1,152 @@
+#include "sim/operator.h"
+
+namespace keel::sim {
+namespace {
+
+constexpr Duration kRepeatAfter = 500ms;
+constexpr auto kIgnore = [](const auto& /*result*/) {};
+
+std::vector<HostId> member_hosts(const VmRecord& record) {
+  std::vector<HostId> hosts;
+  for (const Member& member : record.members) hosts.push_back(member.host);
+  return hosts;
+}
+
+}  // namespace
+
+VmAudit* Operator::find(const std::string& vm) {
+  VmAudit* found = world_.audit.find(vm);
+  return found == nullptr || found->record().goal.deleted || deleting_.contains(vm) ? nullptr : found;
+}
+
+void Operator::create(const std::string& vm, ImageSizes sizes, std::vector<HostId> hosts) {
+  if (find(vm) != nullptr) return;
+  world_.sim.after(kRepeatAfter, [=, this] { create(vm, sizes, hosts); });
+  if (!hosts.empty()) return create_on(vm, sizes, hosts);
+  if (Host& host = world_.any_host(); world_.setup.controller) {
+    return host.run([=, this, &host] {
+      host.control().place({vm, sizes}, [=, this](const Result<Placement>& placed) {
+        if (placed) world_.sim.after(1ms, [=, this] { create_on(vm, sizes, *placed); });
+      });
+    });
+  }
+  hosts = world_.names();
+  world_.sim.random.shuffle(hosts);
+  hosts.resize(kReplicas);
+  create_on(vm, sizes, hosts);
+}
+
+void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vector<HostId>& hosts) {
+  Host& host = world_.host(hosts.front());
+  host.run([=, this, &host] {
+    world_.sim.trace("operator: create {} on {}", vm, host.name);
+    host.node().create({vm, sizes, hosts, load_program(world_.sim, world_.audit, sizes)}, kIgnore);
+  });
+}
+
+void Operator::recreate(const std::string& vm) {
+  VmAudit* old = find(vm);
+  if (old == nullptr) return;
+  deleting_.insert(vm);
+  clients_.abandon(vm);
+  await_deletion(vm, *old);
+}
+
+void Operator::await_deletion(const std::string& vm, VmAudit& old) {
+  if (old.record().goal.deleted && !old.has_guest()) {
+    deleting_.erase(vm);
+    return create(vm, old.record().sizes);
+  }
+  change_goal(
+      vm, [id = old.record().id](const VmRecord& record, Goal& goal) { goal.deleted |= record.id == id; });
+  world_.sim.after(kRepeatAfter, [this, vm, &old] { await_deletion(vm, old); });
+}
+
+void Operator::change_goal(const std::string& vm, std::function<void(const VmRecord&, Goal&)> change) {
+  Host& host = world_.any_host();
+  host.run([&host, vm, change = std::move(change)] {
+    const auto changed = [change](const VmRecord& record) -> Result<Goal> {
+      Goal goal = record.goal;
+      if (!goal.deleted) change(record, goal);
+      return goal;
+    };
+    host.node().change_goal(vm, changed, kIgnore);
+  });
+}
+
+void Operator::move(const std::string& vm, const HostId& to) {
+  world_.sim.trace("operator: move {} to {}", vm, to);
+  if (Host& host = world_.any_host(); world_.setup.controller) {
+    return host.run([&host, vm, to] { host.control().move(vm, to, kIgnore); });
+  }
+  change_goal(vm, [to](const VmRecord& record, Goal& goal) {
+    if (record.holder == to || record.members.size() != kReplicas) return;
+    goal.hosts = member_hosts(record);
+    if (record.member_on(to) == nullptr) std::ranges::replace(goal.hosts, record.holder, to);
+    goal.primary = to;
+  });
+}
+
+void Operator::cancel_move(const std::string& vm) {
+  world_.sim.trace("operator: cancel the move of {}", vm);
+  if (Host& host = world_.any_host(); world_.setup.controller) {
+    return host.run([&host, vm] { host.control().cancel_move(vm, kIgnore); });
+  }
+  change_goal(vm, [](const VmRecord& record, Goal& goal) {
+    if (!goal.primary) return;
+    goal.hosts = member_hosts(record);
+    goal.primary.reset();
+  });
+}
+
+void Operator::replace_backup(const std::string& vm, const HostId& with) {
+  world_.sim.trace("operator: replace a backup of {} with {}", vm, with);
+  change_goal(vm, [with, which = world_.sim.random.below(kReplicas)](const VmRecord& record, Goal& goal) {
+    if (record.members.size() != kReplicas || record.member_on(with) != nullptr || goal.primary) return;
+    if (record.members[which].host == record.holder) return;
+    goal.hosts = member_hosts(record);
+    goal.hosts[which] = with;
+  });
+}
+
+void Operator::set_hosts(const std::string& vm, std::vector<HostId> hosts) {
+  change_goal(vm, [hosts = std::move(hosts)](const VmRecord&, Goal& goal) { goal.hosts = hosts; });
+}
+
+void Operator::set_running(const std::string& vm, bool run) {
+  world_.sim.trace("operator: {} {}", run ? "start" : "stop", vm);
+  change_goal(vm, [run](const VmRecord&, Goal& goal) { goal.run = run; });
+}
+
+void Operator::restart(const std::string& vm) {
+  const VmAudit* found = find(vm);
+  if (found == nullptr) return;
+  clients_.excuse(vm);
+  Host& host = world_.host(found->record().holder);
+  host.run([this, &host, vm, sizes = found->record().sizes] {
+    world_.sim.trace("operator: restart {} on {}", vm, host.name);
+    host.node().restart(vm, load_program(world_.sim, world_.audit, sizes), kIgnore);
+  });
+}
+
+void Operator::drain(Host& host, bool for_removal) {
+  world_.sim.trace("operator: drain {}", host.name);
+  Host& asked = world_.any_host();
+  asked.run([&asked, &host, for_removal] { asked.control().drain(host.name, for_removal, kIgnore); });
+}
+
+void Operator::end_drain(Host& host) {
+  if (!world_.setup.controller) return;
+  Host& asked = world_.any_host();
+  asked.run([&asked, &host] { asked.control().uncordon(host.name, kIgnore); });
+}
+
+void Operator::revive(const std::string& vm) {
+  const VmAudit* found = find(vm);
+  if (found == nullptr) return;
+  set_running(vm, true);
+  const auto status = world_.status(found->record());
+  if (status && status->state == VmState::exited) restart(vm);
+}
+
+}  // namespace keel::sim

@@ -1,0 +1,42 @@
+// What an operator can ask of the cluster. Like real commands, all but `create` may fail and are then
+// dropped.
+#pragma once
+
+#include "sim/clients.h"
+
+namespace keel::sim {
+
+class Operator {
+ public:
+  Operator(World& world, Clients& clients) : world_(world), clients_(clients) {}
+
+  // Tries until the VM has a record. With no `hosts`, the controller or chance places it.
+  void create(const std::string& vm, ImageSizes sizes, std::vector<HostId> hosts = {});
+  // Deletes the VM, and creates another under its name once its guest is gone.
+  void recreate(const std::string& vm);
+  // The VM that has this name and is not being deleted, if any.
+  VmAudit* find(const std::string& vm);
+
+  void move(const std::string& vm, const HostId& to);
+  void cancel_move(const std::string& vm);
+  void replace_backup(const std::string& vm, const HostId& with);
+  void set_hosts(const std::string& vm, std::vector<HostId> hosts);
+  void set_running(const std::string& vm, bool run);
+  void restart(const std::string& vm);
+  void drain(Host& host, bool for_removal);
+  void end_drain(Host& host);
+
+  // Repeats the goal to the VM's hosts, and starts it again if it was stopped or has exited.
+  void revive(const std::string& vm);
+
+ private:
+  void change_goal(const std::string& vm, std::function<void(const VmRecord&, Goal&)> change);
+  void create_on(const std::string& vm, ImageSizes sizes, const std::vector<HostId>& hosts);
+  void await_deletion(const std::string& vm, VmAudit& old);
+
+  World& world_;
+  Clients& clients_;
+  std::set<std::string> deleting_;
+};
+
+}  // namespace keel::sim

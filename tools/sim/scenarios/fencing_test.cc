@@ -1,0 +1,150 @@
+// Who may vote, and whose writes count.
+#include "sim/scenarios/scenario.h"
+
+namespace keel::sim {
+namespace {
+
+using Fencing = Scenario;
+
+Match once(Match match) {
+  return [match = std::move(match), used = std::make_shared<bool>()](const Packet& packet) {
+    return match(packet) && !std::exchange(*used, true);
+  };
+}
+
+TEST_F(Fencing, OneFenceIsLostAndTheOldPrimarysWriteArrivesLate) {
+  const auto late_writes = hold(from(A) & a<Append>());
+  const Request& request = settle({&A});
+  wait(50ms);
+  const Position stale = tip(A);
+  const auto cut = drop(touching(A));
+  drop(once(a<Fence>()));
+  ASSERT_TRUE(answered(settle({&B}), kPromised));
+
+  lift(cut);
+  lift(late_writes);
+  drop(touching(A));
+  wait(kPromptly);
+  EXPECT_GT(count(EventKind::refused, &B), 0);
+  EXPECT_GT(count(EventKind::refused, &C), 0);
+  EXPECT_EQ(recover(), "");
+  EXPECT_FALSE(vm().lineage().leads_to(stale, vm().final_position()));
+  EXPECT_TRUE(request.answered_at);
+}
+
+TEST_F(Fencing, AnEmptiedReplicaAnswersFirstDuringATakeover) {
+  drop(touching(B));
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  A.crash();
+  C.wipe();
+  C.start();
+  world.network.heal();
+  const auto slow = hold(from(A));
+  A.start();
+  wait(5s);
+  EXPECT_EQ(count(EventKind::resumed), 0);
+
+  lift(slow);
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_TRUE(answered_again(confirmed));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Fencing, OneBackupIsWipedThePrimaryDiesAndTheOtherBackupIsBehind) {
+  const auto cut = drop(touching(C));
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  B.wipe();
+  A.lose_power();
+  B.start();
+  lift(cut);
+  EXPECT_FALSE(answered(settle(), 10s));
+  EXPECT_EQ(count(EventKind::resumed), 0);
+  EXPECT_NE(C.node().report().replicas.at(0).waiting, "");
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Fencing, ARolledBackReplicaVotesOnlyUnderANewId) {
+  const auto old_disk = B.disk.files->copy();
+  const Member before = *vm().record().member_on(B.name);
+  ASSERT_TRUE(answered(settle(), kPromptly));
+  wait(5s);
+  B.replace_disk(old_disk);
+  EXPECT_EQ(recover(), "");
+  EXPECT_NE(*vm().record().member_on(B.name), before);
+}
+
+TEST_F(Fencing, OneSyncFailsAndTheNextWouldSucceed) {
+  B.disk.files->fail_next_sync();
+  const Position before = tip(B);
+  size_t acknowledgements = 0;
+  drop([&](const Packet& packet) {
+    const Appended* appended = packet.as<Appended>();
+    acknowledgements += packet.from == B.index && appended != nullptr && appended->durable > before.number;
+    return false;
+  });
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_TRUE(answered(settle({&A}), kPromptly));
+    wait(300ms);
+  }
+  EXPECT_TRUE(B.disk_failed());
+  EXPECT_EQ(acknowledgements, 0);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Fencing, TheSwapOfMembersTimesOutAndThenLandsLate) {
+  const Member old_member = *vm().record().member_on(C.name);
+  bool swapping = false;
+  world.leases.rule = [&](const HostId&, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    swapping |= record && record->member_on(D.name) != nullptr;
+    return swapping ? Fate::hold : Fate::pass;
+  };
+  operate.set_hosts("vm", {A.name, B.name, D.name});
+  ASSERT_TRUE(within(kPromised, [&] { return swapping; }));
+
+  drop(touching(B) | touching(D));
+  const Request& request = settle({&A});
+  EXPECT_FALSE(answered(request, 4s));
+  world.leases.release();
+  ASSERT_NE(vm().record().member_on(D.name), nullptr);
+  EXPECT_FALSE(answered(request, 4s));
+  EXPECT_TRUE(vm().intact(old_member));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Fencing, TheBankIsRestoredToAnEarlierState) {
+  const size_t backup = world.bank.log().size();
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(answered(settle(), kPromptly));
+  world.bank.restore(backup);
+  clients.excuse("vm");
+  EXPECT_FALSE(answered(settle(), kPromised));
+  EXPECT_EQ(status().state, VmState::halted);
+  EXPECT_NE(status().reason, "");
+  EXPECT_EQ(running_on(), nullptr);
+  EXPECT_EQ(applied_at_bank(), 1);
+}
+
+TEST_F(Fencing, ThePrimaryDiesAsTheOnlyOtherCopyIsPutBackByASecond) {
+  const auto cut = drop(touching(C));
+  world.leases.cut_off.insert(B.name);
+  const auto a_second_ago = B.disk.files->copy();
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  A.lose_power();
+  B.crash();
+  B.disk.files->restore(a_second_ago);
+  vm().doomed = true;
+  vm().replica(B.name).removing();
+  world.leases.heal();
+  B.start();
+  lift(cut);
+
+  clients.excuse("vm");
+  EXPECT_FALSE(answered(settle(), 5s));
+  EXPECT_EQ(status().state, VmState::halted);
+  EXPECT_NE(status().reason, "");
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
+}  // namespace
+}  // namespace keel::sim

@@ -1,0 +1,252 @@
+#include "sim/trial.h"
+
+#include "sim/nemesis.h"
+
+namespace keel::sim {
+namespace {
+
+constexpr Duration kPromisedOutage = 3s;
+constexpr Duration kUnstalled = 500ms;  // For a VM whose primary and one backup are well.
+constexpr Duration kRecoveryLimit = 40s;
+
+// Each of these takes its victim's guests away, if it lasts.
+constexpr std::array kDeadly{Fault::crash,       Fault::power_loss,  Fault::freeze,
+                             Fault::kill_runner, Fault::isolate,     Fault::one_way,
+                             Fault::hang_data,   Fault::failed_sync, Fault::wipe};
+// After none of these may any VM change hands.
+constexpr std::array kHarmless{Fault::cut_link, Fault::lease_outage, Fault::bank_outage};
+
+// Each seed has its own few kinds of fault, which finds more than mixing all of them every time.
+std::vector<Fault> draw_faults(Random& random) {
+  const double share = random.one_of({0.1, 0.2, 0.4, 0.8});
+  std::vector<Fault> faults;
+  while (faults.empty()) {
+    for (size_t i = 0; i < kCountOf<Fault>; ++i) {
+      if (random.chance(share)) faults.push_back(static_cast<Fault>(i));
+    }
+  }
+  return faults;
+}
+
+Setup draw_setup(uint64_t seed, Random& random, bool storm, const std::vector<Fault>& faults, Tracer tracer) {
+  Setup setup{.seed = seed, .hosts = random.one_of<size_t>({3, 3, 4, 4, 5}), .tracer = std::move(tracer)};
+  setup.racks = setup.hosts;
+  setup.through_wire = random.chance(0.2);
+  setup.drift = random.one_of({0.0, 0.001, 0.024});
+  setup.controller = random.chance(0.3);
+  setup.node.retained_bytes = random.one_of({16 * KiB, 64 * KiB, 256 * KiB, 64 * MiB});
+  setup.node.copy_bytes_per_s = random.one_of({1 * MiB, 400 * MiB});
+  setup.repair_after = random.spread(1s, 8s);
+  if (storm) setup.rebalance_after = 2 * setup.repair_after;
+  setup.habits = {.stirs_every = random.one_of<Duration>({0ms, 60ms, 300ms, 1s}),
+                  .pages = random.one_of<uint32_t>({1, 1, 3, 8}),
+                  .swaps = random.one_of({0.0, 0.2, 1.0})};
+  if (std::ranges::count(faults, Fault::corrupt_page) > 0) setup.store.scrub_bytes_per_s = 4 * MiB;
+  return setup;
+}
+
+class Trial {
+ public:
+  Trial(uint64_t seed, Random plan, Tracer tracer)
+      : storm_(plan.chance(0.85)),
+        faults_(draw_faults(plan)),
+        world_(draw_setup(seed, plan, storm_, faults_, std::move(tracer))),
+        sim_(world_.sim),
+        random_(sim_.random),
+        vms_(plan.chance(0.7) ? std::vector<std::string>{"x"} : std::vector<std::string>{"x", "y"}),
+        clients_(world_),
+        operator_(world_, clients_),
+        nemesis_(world_, clients_, operator_, vms_) {}
+
+  Verdict run() {
+    open_for_business();
+    storm_ ? weather_storm() : time_single_faults();
+    come_to_rest();
+    return {sim_.failure(), sim_.counters};
+  }
+
+ private:
+  void open_for_business() {
+    world_.network.weather = {.delay = random_.spread(30us, 4ms), .jitter = random_.spread(10us, 2ms)};
+    clients_.patience = random_.spread(300ms, 3s);
+    for (const std::string& vm : vms_) {
+      const uint32_t memory_pages =
+          random_.chance(0.05) ? random_.between(100U, 5000U) : random_.between(2U, 12U);
+      operator_.create(vm, {memory_pages, random_.between(2U, 8U)});
+      keep_asking(vm, random_.one_of<Duration>({60ms, 200ms, 500ms, 2s}));
+    }
+  }
+
+  void keep_asking(const std::string& vm, Duration every) {
+    sim_.after(random_.between(0ns, 2 * every), traffic_.guard([this, &vm, every] {
+      keep_asking(vm, every);
+      if (operator_.find(vm) == nullptr || clients_.open_count(vm) >= 12) return;
+      if (!clients_.requests().empty() && random_.chance(0.1)) {
+        clients_.repeat(random_.pick(clients_.requests()), world_.any_host());
+      }
+      for (uint32_t count = random_.chance(0.1) ? random_.between(2U, 6U) : 1; count > 0; --count) {
+        clients_.send(vm,
+                      {.kind = random_.one_of({Order::Kind::echo, Order::Kind::settle, Order::Kind::settle}),
+                       .pages = random_.chance(0.05) ? random_.between(4U, 24U) : random_.between(0U, 1U)});
+      }
+    }));
+  }
+
+  bool await_protection() {
+    const auto all_protected = [this] {
+      return std::ranges::all_of(vms_, [this](const std::string& name) {
+        VmAudit* vm = operator_.find(name);
+        return vm != nullptr && world_.fully_protected(*vm) && vm->running_guest() != nullptr;
+      });
+    };
+    if (!world_.poll_until(all_protected, kRecoveryLimit)) sim_.fail("a VM never became fully protected");
+    return !sim_.failed();
+  }
+
+  // Primaries are hit more often than their share.
+  Host& choose_victim() {
+    const VmAudit* vm = operator_.find(random_.pick(vms_));
+    return vm != nullptr && random_.chance(0.4) ? world_.host(vm->record().holder)
+                                                : random_.pick(world_.hosts);
+  }
+
+  // Many lengths fall close to the lease time, where the timers race.
+  void strike(Host& victim) {
+    const Fault fault = random_.pick(faults_);
+    Duration lasting = random_.chance(0.3) ? random_.between(800ms, 1500ms) : random_.spread(40ms, 5s);
+    if (fault == Fault::rollback) lasting = random_.between(100ms, 4s);
+    nemesis_.strike(fault, victim, lasting);
+  }
+
+  void weather_storm() {
+    if (random_.chance(0.85)) await_protection();
+    // Some faults strike just after a step of the protocol, which chance alone would seldom hit.
+    Lifetime cues;
+    world_.on_event = [&, eagerness = random_.one_of({0.0, 0.03, 0.12}), left = 8](Host& host,
+                                                                                   const Event&) mutable {
+      if (left == 0 || !random_.chance(eagerness)) return;
+      --left;
+      ++sim_.counters[Sight::fault_struck_on_cue];
+      sim_.after(random_.spread(1us, 8ms),
+                 cues.guard([&] { strike(random_.chance(0.6) ? host : choose_victim()); }));
+    };
+    const Duration gap = random_.spread(250ms, 2s);
+    for (const Duration end = sim_.now() + random_.between(4s, 12s); sim_.now() < end && !sim_.failed();) {
+      strike(choose_victim());
+      sim_.run_for(random_.between(0ns, 2 * gap));
+    }
+    world_.on_event = nullptr;
+    cues.renew();
+    sim_.run_for(Host::kStopsWithin);
+    nemesis_.relent();
+    time_recovery();
+  }
+
+  void time_recovery() {
+    std::vector<const Request*> probes;
+    clients_.patience = 300ms;
+    for (const std::string& vm : vms_) {
+      const VmAudit* found = operator_.find(vm);
+      if (found == nullptr || nemesis_.meddled_with(vm) || found->record().members.size() < kReplicas)
+        continue;
+      probes.push_back(&clients_.send(vm, {}));
+    }
+    for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, "after the faults ended");
+  }
+
+  void expect_answer(const Request& probe, Duration limit, std::string_view when) {
+    sim_.run_until([&] { return !probe.open(); }, probe.sent_at + limit - sim_.now());
+    if (probe.took() > limit) {
+      return sim_.fail("promise 5: {} did not answer within {} ms {}", probe.submission.vm, to_ms(limit),
+                       when);
+    }
+    ++sim_.counters[Sight::outages_timed];
+    sim_.counters.worst_outage = std::max(sim_.counters.worst_outage, probe.took());
+  }
+
+  // One fault at a time in a healthy cluster, where exactly what may follow is known.
+  void time_single_faults() {
+    clients_.patience = 300ms;
+    for (int round = 0; round < 3 && await_protection(); ++round) {
+      sim_.run_for(random_.between(1100ms, 1300ms));
+      const bool deadly = random_.chance(0.7);
+      time_fault(deadly ? random_.pick(kDeadly) : random_.pick(kHarmless), choose_victim(), deadly);
+    }
+  }
+
+  void time_fault(Fault fault, Host& victim, bool deadly) {
+    const std::string when =
+        fmt::format("after {} on {}", boost::describe::enum_to_string(fault, "?"), victim.name);
+    std::vector<Host*> others;
+    for (Host& host : world_.hosts) {
+      if (&host != &victim) others.push_back(&host);
+    }
+    std::vector<VmRecord> spared;
+    std::vector<std::pair<const Request*, Duration>> probes;
+    const Duration end = sim_.now() + kPromisedOutage;
+    nemesis_.strike(fault, victim, 2 * kPromisedOutage);
+    sim_.run_for(Host::kStopsWithin);
+    for (const std::string& vm : vms_) {
+      const VmRecord& record = operator_.find(vm)->record();
+      if (deadly && record.holder == victim.name) {
+        probes.emplace_back(&clients_.send(vm, {}, others), end - sim_.now());
+      } else {
+        spared.push_back(record);
+      }
+    }
+    sim_.run_for(random_.between(0ms, 2s));
+    for (const VmRecord& record : spared) {
+      probes.emplace_back(&clients_.send(record.name, {}, {&world_.host(record.holder)}), kUnstalled);
+    }
+    for (const auto& [probe, limit] : probes) expect_answer(*probe, limit, when);
+    nemesis_.relent();
+    await_protection();
+    for (const VmRecord& before : spared) {
+      const VmRecord& now = operator_.find(before.name)->record();
+      if (now.generation != before.generation) sim_.fail("{} changed hands needlessly {}", now.name, when);
+    }
+  }
+
+  void come_to_rest() {
+    traffic_.renew();
+    world_.habits.stirs_every = 0ns;
+    std::string trouble;
+    const auto at_rest = [&] { return (trouble = unfinished()).empty(); };
+    for (const Duration end = sim_.now() + kRecoveryLimit; sim_.now() < end && !sim_.failed();) {
+      if (world_.poll_until(at_rest, 1s)) return;
+      for (Host& host : world_.hosts) operator_.end_drain(host);
+      for (const std::string& vm : vms_) operator_.revive(vm);
+    }
+    sim_.fail("the cluster never came to rest: {}", trouble);
+  }
+
+  std::string unfinished() {
+    if (const Request* open = clients_.first_open())
+      return fmt::format("order {} has no answer", open->order);
+    for (const std::string& name : vms_) {
+      VmAudit* vm = operator_.find(name);
+      const std::string why = vm == nullptr ? "it does not exist" : world_.unsettled(*vm);
+      if (!why.empty()) return fmt::format("{}: {}", name, why);
+    }
+    return {};
+  }
+
+  bool storm_;
+  std::vector<Fault> faults_;
+  World world_;
+  Simulation& sim_;
+  Random& random_;
+  std::vector<std::string> vms_;
+  Clients clients_;
+  Operator operator_;
+  Nemesis nemesis_;
+  Lifetime traffic_;
+};
+
+}  // namespace
+
+Verdict run_trial(uint64_t seed, Tracer tracer) {
+  return Trial(seed, Random(~seed), std::move(tracer)).run();
+}
+
+}  // namespace keel::sim

@@ -1,0 +1,15 @@
+// One seed: a cluster drawn at random, its faults, and the verdict.
+#pragma once
+
+#include "sim/simulation.h"
+
+namespace keel::sim {
+
+struct Verdict {
+  std::string failure;  // Empty if it passed.
+  Counters counters;
+};
+
+Verdict run_trial(uint64_t seed, Tracer tracer = nullptr);
+
+}  // namespace keel::sim

@@ -1,0 +1,59 @@
+// The reference bank's own ledger, behind a network that delays calls and loses answers.
+// It checks that each request arrives once, and always with the same content.
+#pragma once
+
+#include <set>
+
+#include "bank/ledger.h"
+#include "sim/check/audit.h"
+#include "sim/world/process.h"
+
+namespace keel::sim {
+
+class FakeBank {
+ public:
+  FakeBank(Simulation& sim, Audit& audit);
+
+  uint64_t last_applied(VmId vm) const { return ledger_->last_applied(stream_name(vm)); }
+  const std::vector<bank::AuditEntry>& log() const { return log_; }
+  // Fails the run unless this is what the bank decided.
+  void check_outcome(VmId vm, const Outcome& outcome);
+  // Goes back to its state after this many entries of its log.
+  void restore(size_t entries);
+  void heal();
+
+  bool down = false;
+  std::set<HostId> cut_off;
+  double flakiness = 0;  // The share of calls that fail. They may arrive at once, late or never.
+
+ private:
+  friend class BankOutlet;
+
+  void record(const bank::AuditEntry& entry);
+  void start_ledger();
+
+  Simulation& sim_;
+  Audit& audit_;
+  std::unique_ptr<bank::Ledger> ledger_;
+  std::vector<bank::AuditEntry> log_;
+  std::map<std::string, std::vector<Outcome>> decided_;  // By stream.
+};
+
+class BankOutlet final : public Outlet {
+ public:
+  BankOutlet(FakeBank& bank, Process& process) : bank_(bank), process_(process) {}
+
+  void open(const std::string& stream, Token token, Callback<Opened> done) override;
+  void send(const std::string& stream, Token token, Batch batch,
+            Callback<std::vector<Outcome>> done) override;
+  void ping(Callback<> done) override;
+
+ private:
+  template <class T>
+  void call(std::function<void(Callback<T>)> serve, Callback<T> done);
+
+  FakeBank& bank_;
+  Process& process_;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,100 @@
+#include "sim/world/fake_lease_store.h"
+
+namespace keel::sim {
+namespace {
+
+constexpr Duration kAttemptDeadline = 100ms;
+constexpr int kMaxAttempts = 20;
+
+}  // namespace
+
+Entry FakeLeaseStore::get(const std::string& key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? Entry{.key = key} : found->second;
+}
+
+std::vector<Entry> FakeLeaseStore::list(const std::string& prefix) const {
+  std::vector<Entry> entries;
+  for (auto it = entries_.lower_bound(prefix); it != entries_.end() && it->first.starts_with(prefix); ++it) {
+    entries.push_back(it->second);
+  }
+  return entries;
+}
+
+Swapped FakeLeaseStore::swap(const std::string& key, Revision expected,
+                             const std::optional<std::string>& value) {
+  if (Entry now = get(key); now.revision != expected) return {false, std::move(now)};
+  if (value) {
+    entries_[key] = {key, *value, ++revision_};
+  } else {
+    entries_.erase(key);
+  }
+  const Entry now = get(key);
+  on_write_(now);
+  return {true, now};
+}
+
+void FakeLeaseStore::release() {
+  for (const Action& write : std::exchange(held_, {})) write();
+}
+
+void FakeLeaseStore::heal() {
+  down = false;
+  cut_off.clear();
+  flakiness = 0;
+  rule = nullptr;
+  release();
+}
+
+void LeaseClient::get(std::string key, Callback<Entry> done) {
+  attempt<Entry>({[&store = store_, key = std::move(key)] { return store.get(key); }, std::move(done)});
+}
+
+void LeaseClient::list(std::string prefix, Callback<std::vector<Entry>> done) {
+  attempt<std::vector<Entry>>(
+      {[&store = store_, prefix = std::move(prefix)] { return store.list(prefix); }, std::move(done)});
+}
+
+void LeaseClient::swap(std::string key, Revision expected, std::optional<std::string> value,
+                       Callback<Swapped> done) {
+  Entry write{key, value.value_or("")};
+  attempt<Swapped>({[&store = store_, key = std::move(key), expected, value = std::move(value)] {
+                      return store.swap(key, expected, value);
+                    },
+                    std::move(done), std::move(write)});
+}
+
+template <class T>
+void LeaseClient::attempt(Call<T> call) {
+  Simulation& sim = store_.sim_;
+  if (call.attempts++ == 0) ++calls_;
+  if (call.attempts > kMaxAttempts) return call.done(fail(Errc::unknown, "the lease store does not answer"));
+
+  const Fate fate = call.write && store_.rule ? store_.rule(process_.host(), *call.write) : Fate::pass;
+  const bool reached = !store_.down && !store_.cut_off.contains(process_.host());
+  if (fate == Fate::pass && reached && !sim.random.chance(store_.flakiness)) {
+    return sim.after(sim.random.spread(200us, 5ms), [&sim, &process = process_, call = std::move(call)] {
+      process.post(sim.random.spread(200us, 5ms),
+                   [done = call.done, result = call.perform()] { done(result); });
+    });
+  }
+  if (fate == Fate::hold) store_.held_.emplace_back(call.perform);
+  if (fate == Fate::pass && call.write) leave_in_flight(call.perform);
+  process_.post(kAttemptDeadline, [this, call = std::move(call)] { attempt(call); });
+}
+
+void LeaseClient::leave_in_flight(Action write) {
+  Simulation& sim = store_.sim_;
+  if (!sim.random.chance(store_.flakiness > 0 ? 0.6 : 0.05)) return;
+  const Duration delay = sim.random.spread(1ms, 6s);
+  sim.after(delay, [&store = store_, delay, write = std::move(write)] {
+    if (store.down) return;
+    const Revision before = store.revision_;
+    write();
+    if (store.revision_ == before) return;
+    ++store.sim_
+          .counters[delay > kAttemptDeadline ? Sight::lease_write_landed_late : Sight::lease_answer_lost];
+  });
+}
+
+}  // namespace keel::sim

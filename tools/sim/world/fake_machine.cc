@@ -1,0 +1,167 @@
+#include "sim/world/fake_machine.h"
+
+#include "base/lifetime.h"
+#include "sim/world/fake_disk.h"
+
+namespace keel::sim {
+
+class FakeMachines::Runner final : public Machine {
+ public:
+  Runner(FakeMachines& host, MachineStart start)
+      : host_(host),
+        sim_(host.sim_),
+        start_(std::move(start)),
+        audit_(host.audit_.vm(start_.vm)),
+        guest_(sim_, host.audit_, start_.vm, start_.sizes, start_.next_swap),
+        run_{.host = host.process_.host()} {
+    host_.runners_.push_back(this);
+    audit_.guest_created(run_);
+  }
+
+  ~Runner() override {
+    audit_.guest_destroyed(run_);
+    std::erase(host_.runners_, this);
+  }
+
+  void deliver(const GuestInput& input) override {
+    if (const auto* outcome = std::get_if<Outcome>(&input)) host_.bank_.check_outcome(start_.vm, *outcome);
+    inputs_.push_back(input);
+    wake();
+  }
+
+  void lease_until(Time deadline) override {
+    if (run_.finished) return;
+    if (deadline < deadline_) return sim_.fail("{} shortens its guest's lease", run_.host);
+    if (resumed() && !leased()) ++sim_.counters[Sight::guest_outran_lease];
+    deadline_ = deadline;
+    run_.may_run_until = host_.process_.when(deadline);
+    audit_.guest_leased(run_);
+    if (!resumed() && leased()) resume();
+    if (!inputs_.empty() || guest_.has_run()) wake();
+  }
+
+  void pace(const Pace& pace) override {
+    if (pace.applied != pace_.applied) audit_.guest_paced(run_, pace.applied);
+    pace_ = pace;
+    if (!inputs_.empty() || guest_.has_run()) wake();
+  }
+
+  void finish() override {
+    if (run_.finished) return;
+    if (sim_.random.chance(0.5)) take_inputs();
+    cut(true);
+  }
+
+  void die(Error error) {
+    if (run_.finished) return;
+    stop();
+    tell([failed = start_.on_failure, error = std::move(error)] { failed(error); });
+  }
+
+ private:
+  bool resumed() const { return run_.resumed_from.number > 0; }
+  bool leased() const { return sim_.now() < run_.may_run_until; }
+  bool may_cut() const { return run_.epochs.size() < pace_.epochs && bytes_cut_ < pace_.bytes; }
+  bool may_run() const {
+    return resumed() && leased() && !guest_.exited() &&
+           (!guest_.has_run() || guest_.dirty_bytes() < pace_.epoch_bytes);
+  }
+
+  void stop() {
+    run_.finished = true;
+    run_.may_run_until = {};
+  }
+
+  void resume() {
+    for (const Space space : {Space::memory, Space::disk}) {
+      const auto loaded =
+          read_image(host_.store_, start_.vm, space,
+                     [&](uint32_t page, std::string_view bytes) { guest_.load(space, page, bytes); });
+      if (loaded) continue;
+      ++sim_.counters[Sight::guest_met_corrupt_page];
+      return die(loaded.error());
+    }
+    audit_.guest_resumed(run_, guest_.digest(Space::memory), guest_.digest(Space::disk), start_.next_swap);
+    stir();
+  }
+
+  void stir() {
+    const Habits& habits = host_.habits_;
+    if (run_.finished || habits.stirs_every == 0ns) return;
+    if (may_run()) {
+      guest_.scribble(sim_.random.between(1, habits.pages));
+      if (sim_.random.chance(habits.swaps)) guest_.swap_unasked();
+      wake();
+    }
+    sim_.after(sim_.random.between(0ns, 2 * habits.stirs_every), lifetime_.guard([this] { stir(); }));
+  }
+
+  void wake() {
+    if (std::exchange(waking_, true)) return;
+    sim_.after(sim_.random.spread(20us, 2ms), lifetime_.guard([this] { step(); }));
+  }
+
+  // It may be stopped with inputs still waiting.
+  void take_inputs() {
+    while (!inputs_.empty() && may_run()) {
+      guest_.take(inputs_.front());
+      inputs_.pop_front();
+      if (sim_.random.chance(0.3)) break;
+    }
+  }
+
+  void step() {
+    waking_ = false;
+    if (run_.finished) return;
+    take_inputs();
+    if (guest_.has_run() && !may_cut()) {
+      ++sim_.counters[Sight::guest_held_by_pace];
+    } else if (guest_.has_run() && (guest_.has_output() || !may_run() || sim_.random.chance(0.3))) {
+      cut(guest_.exited());
+    }
+    if ((guest_.has_run() && may_cut()) || (!inputs_.empty() && may_run())) wake();
+  }
+
+  void cut(bool last) {
+    auto [id, epoch] = guest_.cut();
+    epoch.last = last;
+    run_.epochs.push_back(id);
+    bytes_cut_ += epoch.changes.size();
+    sim_.trace("{} guest {} cuts epoch {}: took {}, {} swaps, {} replies{}", run_.host, start_.name, id,
+               epoch.inputs_taken, epoch.swaps.size(), epoch.replies.size(), last ? ", last" : "");
+    if (last) stop();
+    tell([on_epoch = start_.on_epoch, epoch = std::move(epoch)]() mutable { on_epoch(std::move(epoch)); });
+  }
+
+  // In order, as through a pipe.
+  void tell(Action news) {
+    told_at_ = std::max(told_at_, sim_.now() + sim_.random.spread(10us, 1ms));
+    host_.process_.post(told_at_ - sim_.now(), lifetime_.guard(std::move(news)));
+  }
+
+  FakeMachines& host_;
+  Simulation& sim_;
+  MachineStart start_;
+  VmAudit& audit_;
+  Guest guest_;
+  GuestRun run_;
+  std::deque<GuestInput> inputs_;
+  Time deadline_ = Time::min();
+  Pace pace_;
+  uint64_t bytes_cut_ = 0;
+  Duration told_at_{};
+  bool waking_ = false;
+  Lifetime lifetime_;
+};
+
+std::unique_ptr<Machine> FakeMachines::start(MachineStart start) {
+  return std::make_unique<Runner>(*this, std::move(start));
+}
+
+bool FakeMachines::kill_one() {
+  if (runners_.empty()) return false;
+  sim_.random.pick(runners_)->die({Errc::io, "the runner was killed"});
+  return true;
+}
+
+}  // namespace keel::sim

@@ -1,0 +1,41 @@
+// Runs a Guest as ports/machine.h demands. It is a process of its own, so it goes on while its daemon is
+// frozen, until its lease ends.
+#pragma once
+
+#include "sim/world/fake_bank.h"
+#include "sim/world/guest.h"
+#include "sim/world/process.h"
+#include "storage/disk_store.h"
+
+namespace keel::sim {
+
+// What a guest does when no request prompts it.
+struct Habits {
+  Duration stirs_every{};  // On average. 0: never.
+  uint32_t pages = 1;      // The most that it dirties each time.
+  double swaps = 0;        // The chance that it also issues a swap.
+};
+
+class FakeMachines final : public Machines {
+ public:
+  FakeMachines(Simulation& sim, Audit& audit, FakeBank& bank, Process& process, storage::DiskStore& store,
+               const Habits& habits)
+      : sim_(sim), audit_(audit), bank_(bank), process_(process), store_(store), habits_(habits) {}
+
+  std::unique_ptr<Machine> start(MachineStart start) override;
+  // Kills one of the host's runners from outside, if it has any.
+  bool kill_one();
+
+ private:
+  class Runner;
+
+  Simulation& sim_;
+  Audit& audit_;
+  FakeBank& bank_;
+  Process& process_;
+  storage::DiskStore& store_;
+  const Habits& habits_;
+  std::vector<Runner*> runners_;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,188 @@
+#include "sim/world/guest.h"
+
+#include <cstring>
+
+#include "base/codec.h"
+
+namespace keel::sim {
+namespace {
+
+// The first page of memory holds the registers, then a slot for each open swap. The first block of the disk
+// has a bit for each order ever taken, which lasts through a change of program.
+constexpr std::pair<Space, uint32_t> kHome{Space::memory, 0};
+constexpr std::pair<Space, uint32_t> kOrdersTaken{Space::disk, 0};
+constexpr size_t kEpochAt = 0;
+constexpr size_t kFirstSwapAt = 8;  // The first that this program issued.
+constexpr size_t kLastOutcomeAt = 16;
+constexpr size_t kSlotsAt = 24;
+constexpr uint32_t kUnasked = UINT32_MAX;
+
+struct Slot {
+  uint64_t ticket = 0;
+  uint64_t order = 0;
+};
+
+size_t slot_of(uint64_t swap) { return kSlotsAt + swap % kMaxOpenSwaps * sizeof(Slot); }
+
+uint64_t weight(uint32_t page, uint64_t sum) { return sum * (Random::mix(page) | 1); }
+
+void fill(Random& random, char* out, size_t size) {
+  const uint64_t first = random.next();
+  const uint64_t stride = random.next();
+  std::array<uint64_t, kPageSize / sizeof(uint64_t)> words;
+  for (size_t i = 0; i * sizeof(uint64_t) < size; ++i) words[i] = first + i * stride;
+  std::memcpy(out, words.data(), size);
+}
+
+// A few dozen pages, spread over the whole image however large it is.
+uint32_t some_page(Random& random, uint32_t pages) {
+  constexpr uint32_t kPlaces = 24;
+  if (pages <= kPlaces) return random.between(1, pages - 1);
+  return static_cast<uint32_t>(uint64_t{random.between(1, kPlaces)} * (pages - 1) / kPlaces);
+}
+
+}  // namespace
+
+Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes) {
+  GuestState state{.epoch = audit.open_epoch()};
+  std::array<char, kPageSize> home{};
+  std::array<char, kPageSize> code{};
+  std::memcpy(home.data() + kEpochAt, &state.epoch, sizeof state.epoch);
+  fill(sim.random, code.data(), kPageSize);
+  const uint32_t code_page = some_page(sim.random, sizes.memory_pages);
+  state.memory_digest = weight(0, page_sum(home.data())) + weight(code_page, page_sum(code.data()));
+  audit.close_epoch({}, state, page_sum(home.data()));
+
+  std::string changes(2 * kMaxPatchSize, 0);
+  char* out = write_page_patch(changes.data(), Space::memory, 0, home.data());
+  changes.resize(write_page_patch(out, Space::memory, code_page, code.data()) - changes.data());
+  return Bytes(std::move(changes));
+}
+
+void Guest::load(Space space, uint32_t page, std::string_view bytes) {
+  Page& loaded = pages_[{space, page}];
+  std::memcpy(loaded.bytes.data(), bytes.data(), kPageSize);
+  resum({space, page}, loaded, page_sum(loaded.bytes.data()));
+}
+
+void Guest::resum(PageId id, Page& page, uint64_t sum) {
+  digests_[static_cast<size_t>(id.first)] += weight(id.second, sum) - weight(id.second, page.sum);
+  page.sum = sum;
+}
+
+char* Guest::change(PageId id, size_t offset, size_t size) {
+  Extent& extent = dirty_[id];
+  extent = {std::min(extent.begin, offset), std::max(extent.end, offset + size)};
+  return pages_[id].bytes.data() + offset;
+}
+
+template <class T>
+T Guest::read(PageId id, size_t offset) {
+  T value;
+  std::memcpy(&value, pages_[id].bytes.data() + offset, sizeof value);
+  return value;
+}
+
+template <class T>
+void Guest::write(PageId id, size_t offset, const T& value) {
+  std::memcpy(change(id, offset, sizeof value), &value, sizeof value);
+}
+
+void Guest::begin_epoch() {
+  if (has_run()) return;
+  previous_ = read<EpochId>(kHome, kEpochAt);
+  epoch_id_ = audit_.open_epoch();
+  write(kHome, kEpochAt, epoch_id_);
+  if (read<uint64_t>(kHome, kFirstSwapAt) != 0) return;
+  write(kHome, kFirstSwapAt, next_swap_);
+  write(kHome, kLastOutcomeAt, next_swap_ - 1);
+  epoch_.console = fmt::format("{} started\n", epoch_id_);
+}
+
+void Guest::take(const GuestInput& input) {
+  begin_epoch();
+  ++epoch_.inputs_taken;
+  if (const auto* request = std::get_if<GuestRequest>(&input)) return take_request(*request);
+  take_outcome(std::get<Outcome>(input));
+}
+
+void Guest::take_request(const GuestRequest& request) {
+  const auto order = decode<Order>(Bytes(request.body));
+  if (!order) return sim_.fail("the guest was given a request that no client sent");
+  const auto taken = read<uint8_t>(kOrdersTaken, order->id / 8);
+  const auto bit = static_cast<uint8_t>(1U << order->id % 8);
+  if ((taken & bit) != 0) return sim_.fail("order {} reached the guest twice", order->id);
+  write<uint8_t>(kOrdersTaken, order->id / 8, taken | bit);
+  scribble(order->pages);
+  if (order->kind == Order::Kind::settle) return issue_swap(request.ticket, order->id);
+  reply(request.ticket, order->id, "done");
+  if (order->kind == Order::Kind::exit) {
+    issue_swap(0, kUnasked);
+    epoch_.exit = GuestExit{.code = 7};
+  }
+}
+
+void Guest::take_outcome(const Outcome& outcome) {
+  if (outcome.number < read<uint64_t>(kHome, kFirstSwapAt)) return;  // An earlier program's.
+  const uint64_t due = read<uint64_t>(kHome, kLastOutcomeAt) + 1;
+  if (outcome.number != due || due >= next_swap_) {
+    return sim_.fail("promise 1: the guest was given outcome {} when {} was due", outcome.number, due);
+  }
+  write(kHome, kLastOutcomeAt, due);
+  const auto slot = read<Slot>(kHome, slot_of(due));
+  if (slot.order == kUnasked) return;
+  reply(slot.ticket, static_cast<uint32_t>(slot.order), outcome.swapped ? "settled" : "refused");
+}
+
+void Guest::swap_unasked() {
+  begin_epoch();
+  if (next_swap_ - read<uint64_t>(kHome, kLastOutcomeAt) < kMaxOpenSwaps / 4) issue_swap(0, kUnasked);
+}
+
+// Some swaps share a key, so that both outcomes occur.
+void Guest::issue_swap(uint64_t ticket, uint32_t order) {
+  const uint64_t number = next_swap_++;
+  write(kHome, slot_of(number), Slot{ticket, order});
+  const uint64_t key = sim_.random.chance(0.3) ? number / 4 : sim_.random.next();
+  epoch_.swaps.push_back({.key = fmt::to_string(key), .value = fmt::format("{} {}", epoch_id_, number)});
+}
+
+void Guest::reply(uint64_t ticket, uint32_t order, std::string_view text) {
+  epoch_.replies.push_back({ticket, fmt::format("{} order {} {}", epoch_id_, order, text)});
+}
+
+void Guest::scribble(uint32_t pages) {
+  begin_epoch();
+  Random& random = sim_.random;
+  for (uint32_t i = 0; i < pages; ++i) {
+    const Space space = random.chance(0.6) ? Space::memory : Space::disk;
+    const PageId id{space, some_page(random, sizes_.pages(space))};
+    const size_t size = random.chance(pages > 3 ? 0.8 : 0.15) ? kPageSize : random.between(1, 200);
+    char* out = change(id, random.below(kPageSize - size + 1), size);
+    if (random.chance(0.1)) {
+      std::memset(out, 0, size);
+    } else {
+      fill(random, out, size);
+    }
+  }
+}
+
+std::pair<EpochId, Epoch> Guest::cut() {
+  if (!has_run()) return {};
+  std::string changes;
+  std::array<char, kMaxPatchSize> patch;
+  for (const auto& [id, extent] : std::exchange(dirty_, {})) {
+    Page& page = pages_[id];
+    const char* end = write_range_patch(patch.data(), id.first, id.second, page.bytes.data(), extent.begin,
+                                        extent.end - extent.begin);
+    std::string_view written(patch.data(), end - patch.data());
+    changes += written;
+    resum(id, page, take_patch(written)->header.sum);
+  }
+  epoch_.changes = Bytes(std::move(changes));
+  audit_.close_epoch(vm_, {epoch_id_, previous_, digest(Space::memory), digest(Space::disk), next_swap_ - 1},
+                     pages_[kHome].sum);
+  return {std::exchange(epoch_id_, 0), std::exchange(epoch_, {})};
+}
+
+}  // namespace keel::sim

@@ -1,0 +1,83 @@
+// The program that every simulated VM runs. Its whole state is in its images, and it draws fresh randomness,
+// so running an epoch again gives a different one. It checks what it is given against its own state.
+#pragma once
+
+#include <map>
+
+#include "protocol/ports/machine.h"
+#include "sim/check/audit.h"
+
+namespace keel::sim {
+
+// The body of a request.
+struct Order {
+  enum class Kind : uint8_t { echo, settle, exit };
+
+  uint32_t id = 0;  // Below kMaxOrders, and unique for its VM.
+  Kind kind = Kind::echo;
+  uint32_t pages = 0;  // To dirty on the way.
+};
+
+inline constexpr uint32_t kMaxOrders = kPageSize * 8;
+inline constexpr size_t kMaxOpenSwaps = 128;
+
+// Changes that load the program.
+Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes);
+
+class Guest {
+ public:
+  Guest(Simulation& sim, Audit& audit, VmId vm, ImageSizes sizes, uint64_t next_swap)
+      : sim_(sim), audit_(audit), vm_(vm), sizes_(sizes), next_swap_(next_swap) {}
+
+  void load(Space space, uint32_t page, std::string_view bytes);
+  uint64_t digest(Space space) const { return digests_[static_cast<size_t>(space)]; }
+
+  // Running.
+  void take(const GuestInput& input);
+  void scribble(uint32_t pages);
+  void swap_unasked();
+
+  bool has_run() const { return epoch_id_ != 0; }
+  bool has_output() const { return !epoch_.swaps.empty() || !epoch_.replies.empty() || exited(); }
+  bool exited() const { return epoch_.exit.has_value(); }
+  size_t dirty_bytes() const { return dirty_.size() * kPageSize; }
+  // Ends the epoch. One in which the guest has not run is empty, and has no id.
+  std::pair<EpochId, Epoch> cut();
+
+ private:
+  struct Page {
+    std::array<char, kPageSize> bytes{};
+    uint64_t sum = 0;
+  };
+  struct Extent {
+    size_t begin = kPageSize;
+    size_t end = 0;
+  };
+  using PageId = std::pair<Space, uint32_t>;
+
+  void begin_epoch();
+  void take_request(const GuestRequest& request);
+  void take_outcome(const Outcome& outcome);
+  void issue_swap(uint64_t ticket, uint32_t order);
+  void reply(uint64_t ticket, uint32_t order, std::string_view text);
+  char* change(PageId id, size_t offset, size_t size);
+  template <class T>
+  T read(PageId id, size_t offset);
+  template <class T>
+  void write(PageId id, size_t offset, const T& value);
+  void resum(PageId id, Page& page, uint64_t sum);
+
+  Simulation& sim_;
+  Audit& audit_;
+  VmId vm_;
+  ImageSizes sizes_;
+  uint64_t next_swap_;
+  std::map<PageId, Page> pages_;
+  std::array<uint64_t, 2> digests_{};
+  std::map<PageId, Extent> dirty_;
+  EpochId epoch_id_ = 0;
+  EpochId previous_ = 0;
+  Epoch epoch_;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,162 @@
+#include "sim/world/host.h"
+
+#include "protocol/timing.h"
+#include "sim/describe.h"
+#include "sim/world/world.h"
+
+namespace keel::sim {
+
+Host::Life::Life(Host& host, Process& process, std::unique_ptr<storage::DiskStore> opened, DiskId disk)
+    : process(process),
+      store(std::move(opened)),
+      audited(host.world_.audit, host.name, *store, disk),
+      leases(host.world_.leases, process),
+      outlet(host.world_.bank, process),
+      machines(host.sim_, host.world_.audit, host.world_.bank, process, *store, host.world_.habits) {}
+
+Host::Host(World& world, size_t index, HostId name, std::string rack)
+    : index(index),
+      name(std::move(name)),
+      rack(std::move(rack)),
+      disk(world.sim.random.next()),
+      world_(world),
+      sim_(world.sim),
+      clock_rate_(1 + world.setup.drift * sim_.random.one_of({-1.0, 1.0, 2 * sim_.random.unit() - 1})) {}
+
+Host::~Host() = default;
+
+void Host::start() {
+  if (up()) return;
+  sim_.trace("{} starts", name);
+  Process& process = processes_.emplace_back(sim_, name, Time(sim_.random.spread(100ms, 2400h)), clock_rate_);
+  auto opened = open_store(process);
+  if (!opened) {
+    sim_.trace("{} cannot open its disk: {}", name, opened.error().message);
+    if (opened.error().code != Errc::busy && opened.error().code != Errc::io) {
+      sim_.fail("{} cannot open its disk: {}", name, opened.error().message);
+    }
+    return process.kill();
+  }
+  world_.audit.recovered(name, opened->recovered);
+  life_ = std::make_unique<Life>(*this, process, std::move(opened->store), opened->recovered.identity.id);
+  const Ports ports{process, *this, life_->audited, life_->leases, life_->machines, life_->outlet, *this};
+  NodeConfig config = world_.setup.node;
+  config.self = name;
+  life_->node = std::make_unique<Node>(config, ports, std::move(opened->recovered));
+  if (world_.setup.controller) life_->control = std::make_unique<Control>(control_config(), node(), ports);
+  keep_ticking(process, sim_.random.between(0ns, timing::kTick));
+}
+
+Result<storage::OpenedStore> Host::open_store(Process& process) {
+  storage::Options options = world_.setup.store;
+  options.on_failure = [this](const std::string& why) {
+    life_->disk_failed = true;
+    node().disk_failed(why);
+  };
+  options.on_corrupt = [this](VmId vm, const std::string& why) { node().replica_damaged(vm, why); };
+  auto workers = disk.workers(sim_, process, [this] { stop(); });
+  return storage::open_store(disk.files, std::move(workers), std::move(options), sim_.random.next());
+}
+
+ControlConfig Host::control_config() {
+  const auto ask = [this](const HostRecord& controller, const PlacementRequest& request,
+                          const Callback<Placement>& done) {
+    const auto answer = [&process = life_->process, done](Result<Placement> placed) {
+      process.post(1ms, [done, placed = std::move(placed)] { done(placed); });
+    };
+    Host& leader = world_.host(controller.name);
+    if (!leader.responsive()) return answer(fail(Errc::unavailable, "{} does not answer", leader.name));
+    leader.control().place_here(request, answer);
+  };
+  return {.self = {name, rack, "peers", "api", 64 * GiB, 1024 * GiB},
+          .repair_after = world_.setup.repair_after,
+          .rebalance_after = world_.setup.rebalance_after,
+          .ask_controller = ask};
+}
+
+void Host::keep_ticking(Process& process, Duration first) {
+  sim_.after(first, [this, &process] {
+    if (!process.alive()) return;
+    if (!process.frozen()) tick();
+    keep_ticking(process, timing::kTick + sim_.random.between(0ns, 500us));
+  });
+}
+
+void Host::tick() {
+  node().tick();
+  if (life_->control) control().tick();
+}
+
+void Host::crash() {
+  if (!up()) return;
+  sim_.trace("{} crashes", name);
+  life_->process.kill();
+  life_.reset();
+  disk.files->restart();
+}
+
+void Host::lose_power() {
+  crash();
+  sim_.trace("{} loses power", name);
+  disk.files->lose_power();
+}
+
+void Host::stop_mid_write(bool power_too) {
+  stop_cuts_power_ = power_too;
+  if (!responsive()) return stop();
+  disk.files->stop_after(sim_.random.below(6));
+  sim_.after(kStopsWithin, [this, &process = life_->process] {
+    if (process.alive()) stop();
+  });
+}
+
+void Host::stop() { stop_cuts_power_ ? lose_power() : crash(); }
+
+void Host::freeze() {
+  if (!up()) return;
+  sim_.trace("{} freezes", name);
+  life_->process.freeze();
+}
+
+void Host::wake() {
+  if (!up() || !life_->process.frozen()) return;
+  sim_.trace("{} wakes", name);
+  life_->process.wake(sim_.random.chance(0.5) ? Action([this] { tick(); }) : nullptr);
+}
+
+void Host::replace_disk(const storage::FakeFileSystem::Copy& contents) {
+  crash();
+  sim_.trace("{} has its disk replaced", name);
+  disk.files->restore(contents);
+  world_.audit.disk_lost(name);
+}
+
+void Host::receive(const HostId& from, Message message) {
+  if (!up()) return;
+  life_->process.run([this, &from, message = std::move(message)]() mutable {
+    if (sim_.tracing()) sim_.trace("{} <- {} {}", name, from, describe(message));
+    world_.audit.handling = write_route(message);
+    node().receive(from, std::move(message));
+    world_.audit.handling.reset();
+  });
+}
+
+void Host::run(Action call) {
+  if (up()) life_->process.run(std::move(call));
+}
+
+void Host::send(const HostId& to, Message message) {
+  world_.audit.sent(name, message);
+  world_.network.send({index, world_.host(to).index, std::move(message)});
+}
+
+std::vector<HostId> Host::hosts() const { return world_.names(); }
+
+void Host::event(const Event& event) {
+  sim_.trace("{} * {} {} g{} {}", name, to_string(event.kind), event.vm, event.generation, event.detail);
+  ++sim_.counters[event.kind];
+  world_.audit.reported(name, event);
+  if (world_.on_event) world_.on_event(*this, event);
+}
+
+}  // namespace keel::sim

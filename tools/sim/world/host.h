@@ -1,0 +1,87 @@
+// One machine: a disk that lasts, and the lives of the daemon that runs on it.
+#pragma once
+
+#include "control/control.h"
+#include "protocol/node.h"
+#include "sim/check/audited_store.h"
+#include "sim/world/fake_disk.h"
+#include "sim/world/fake_lease_store.h"
+#include "sim/world/fake_machine.h"
+
+namespace keel::sim {
+
+class World;
+
+// Each way of stopping it does nothing to a host that is already down, and `start` nothing to one that is up.
+class Host final : public Network, public Observer {
+ public:
+  static constexpr Duration kStopsWithin = 30ms;
+
+  Host(World& world, size_t index, HostId name, std::string rack);
+  ~Host() override;
+
+  void start();
+  void crash();
+  void lose_power();
+  // Stops it inside one of its next few disk operations, or after kStopsWithin.
+  void stop_mid_write(bool power_too);
+  void freeze();
+  void wake();
+  // Powers it off, and puts this in place of what its disk holds.
+  void replace_disk(const storage::FakeFileSystem::Copy& contents);
+  void wipe() { replace_disk({}); }
+
+  void receive(const HostId& from, Message message);
+  // Runs `call` on the daemon's thread, if there is a daemon, once it is awake.
+  void run(Action call);
+
+  bool up() const { return life_ != nullptr; }
+  bool responsive() const { return up() && !life_->process.frozen(); }
+  bool disk_failed() const { return up() && life_->disk_failed; }
+  // These need it to be up.
+  Node& node() { return *life_->node; }
+  Control& control() { return *life_->control; }
+  storage::DiskStore& store() { return *life_->store; }
+  FakeMachines& machines() { return life_->machines; }
+  uint64_t lease_calls() const { return life_->leases.calls(); }
+
+  void send(const HostId& to, Message message) override;
+  std::vector<HostId> hosts() const override;
+  void event(const Event& event) override;
+  void committed(size_t /*bytes*/, Duration /*took*/) override {}
+
+  const size_t index;
+  const HostId name;
+  const std::string rack;
+  FakeDisk disk;
+
+ private:
+  struct Life {
+    Life(Host& host, Process& process, std::unique_ptr<storage::DiskStore> opened, DiskId disk);
+
+    Process& process;
+    std::unique_ptr<storage::DiskStore> store;
+    AuditedStore audited;
+    LeaseClient leases;
+    BankOutlet outlet;
+    FakeMachines machines;
+    std::unique_ptr<Node> node;
+    std::unique_ptr<Control> control;
+    bool disk_failed = false;
+  };
+
+  Result<storage::OpenedStore> open_store(Process& process);
+  ControlConfig control_config();
+  void keep_ticking(Process& process, Duration first);
+  void tick();
+  void stop();
+
+  World& world_;
+  Simulation& sim_;
+  double clock_rate_;
+  std::deque<Process> processes_;
+  std::unique_ptr<Life> life_;
+  bool stop_cuts_power_ = false;
+};
+
+}  // namespace keel::sim

@@ -1,0 +1,116 @@
+#include "sim/world/world.h"
+
+#include "sim/describe.h"
+
+namespace keel::sim {
+
+World::World(Setup chosen)
+    : setup(std::move(chosen)),
+      habits(setup.habits),
+      sim(setup.seed, setup.tracer),
+      audit(sim),
+      network(sim, setup.through_wire,
+              [this](Packet packet) {
+                hosts[packet.to].receive(hosts[packet.from].name, std::move(packet.message));
+              }),
+      leases(sim, [this](const Entry& entry) { audit.recorded(entry); }),
+      bank(sim, audit) {
+  for (size_t i = 0; i < setup.hosts; ++i) {
+    const HostId name{setup.hosts <= 26 ? std::string(1, static_cast<char>('A' + i)) : fmt::format("h{}", i)};
+    by_name_[name.value] = &hosts.emplace_back(*this, i, name, fmt::format("r{}", i % setup.racks));
+    names_.push_back(name);
+  }
+  for (Host& each : hosts) each.start();
+}
+
+Host& World::any_host() {
+  const size_t first = sim.random.below(hosts.size());
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    Host& candidate = hosts[(first + i) % hosts.size()];
+    if (candidate.responsive()) return candidate;
+  }
+  return hosts[first];
+}
+
+bool World::poll_until(const std::function<bool()>& reached, Duration limit) {
+  const Duration end = sim.now() + limit;
+  while (!reached()) {
+    if (sim.now() >= end || sim.failed()) return false;
+    sim.run_for(25ms);
+  }
+  return true;
+}
+
+void World::heal() {
+  sim.trace("the world heals");
+  network.heal();
+  leases.heal();
+  bank.heal();
+  for (Host& each : hosts) {
+    each.disk.latency = FakeDisk::kUsualLatency;
+    each.disk.files->set_full(false);
+    std::ignore = each.disk.files->sync();  // Uses up a failure that has yet to strike.
+    each.wake();
+    if (each.disk_failed()) each.crash();
+    each.start();
+  }
+}
+
+std::optional<VmStatus> World::status(const VmRecord& record) {
+  Host& holder = host(record.holder);
+  if (!holder.up()) return std::nullopt;
+  HostReport report = holder.node().report(record.name);
+  const auto found = std::ranges::find(report.vms, record.id, &VmStatus::id);
+  return found == report.vms.end() ? std::nullopt : std::optional(std::move(*found));
+}
+
+bool World::fully_protected(VmAudit& vm) {
+  const VmRecord& record = vm.record();
+  const auto sound = [&](const Member& member) {
+    return vm.intact(member) && vm.replica(member.host).freshness().whole &&
+           vm.replica(member.host).freshness().stamp == record.generation;
+  };
+  if (record.members.size() != kReplicas || !std::ranges::all_of(record.members, sound)) return false;
+  const auto seen = status(record);
+  return seen && seen->fully_protected && seen->state != VmState::starting && seen->state != VmState::paused;
+}
+
+std::string World::unsettled(VmAudit& vm) {
+  const VmRecord& record = vm.record();
+  if (!fully_protected(vm)) return "it is not fully protected";
+  if (record.goal.primary) return "its move has not ended";
+  for (const HostId& wanted : record.goal.hosts) {
+    if (record.member_on(wanted) == nullptr) return fmt::format("it has no replica on {}", wanted);
+  }
+  for (const Member& member : record.members) {
+    const ReplicaAudit& replica = vm.replica(member.host);
+    if (replica.tip() != vm.final_position() || replica.applied() != vm.final_position()) {
+      return fmt::format("{} has applied {} of {}, and {} is final", member.host, describe(replica.applied()),
+                         describe(replica.tip()), describe(vm.final_position()));
+    }
+  }
+  if (const uint64_t issued = vm.final_guest().swaps_issued; bank.last_applied(record.id) != issued) {
+    return fmt::format("the bank has {} of its {} swaps", bank.last_applied(record.id), issued);
+  }
+  return images_differ(record);
+}
+
+std::string World::images_differ(const VmRecord& record) {
+  std::optional<uint64_t> first;
+  for (const Member& member : record.members) {
+    if (!host(member.host).up()) return fmt::format("{} is down", member.host);
+    uint64_t digest = 0;
+    for (const Space space : kSpaces) {
+      const auto read =
+          read_image(host(member.host).store(), record.id, space, [&](uint32_t page, auto bytes) {
+            digest += hash64(bytes, uint64_t{page} << 2 | static_cast<uint64_t>(space));
+          });
+      if (!read) return fmt::format("on {}, {}", member.host, read.error().message);
+    }
+    if (first.value_or(digest) != digest) return fmt::format("the images on {} differ", member.host);
+    first = digest;
+  }
+  return {};
+}
+
+}  // namespace keel::sim

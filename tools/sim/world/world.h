@@ -1,0 +1,63 @@
+// A whole cluster and everything around it, under audit.
+#pragma once
+
+#include <deque>
+
+#include "sim/world/host.h"
+
+namespace keel::sim {
+
+struct Setup {
+  uint64_t seed = 1;
+  size_t hosts = 3;
+  size_t racks = 3;  // Host i is on rack i % racks.
+  bool through_wire = true;
+  double drift = 0;  // The most that a clock's rate differs from true time.
+  bool controller = false;
+  Duration repair_after = 30s;
+  Duration rebalance_after = 1h;
+  Habits habits;
+  NodeConfig node;
+  storage::Options store{.sizes = storage::LogSizes::tiny(), .scrub_bytes_per_s = 0};
+  Tracer tracer;
+};
+
+// Hosts are named A, B, C and so on, and start with the world.
+class World {
+ public:
+  explicit World(Setup chosen);
+
+  Host& host(const HostId& name) { return *by_name_.at(name.value); }
+  const std::vector<HostId>& names() const { return names_; }
+  // One of those that can answer now, or any if none can.
+  Host& any_host();
+
+  // Like Simulation::run_until, for conditions that are too costly to test after every step.
+  bool poll_until(const std::function<bool()>& reached, Duration limit);
+  // Ends every fault, and restarts the hosts that are down or whose disks have failed.
+  void heal();
+
+  // Why the VM is not yet at rest, with three equal replicas where its goal wants them. Empty if it is.
+  std::string unsettled(VmAudit& vm);
+  // Whether three intact members follow a running holder closely.
+  bool fully_protected(VmAudit& vm);
+  std::optional<VmStatus> status(const VmRecord& record);
+
+  const Setup setup;
+  Habits habits;
+  Simulation sim;
+  Audit audit;
+  FakeNetwork network;
+  FakeLeaseStore leases;
+  FakeBank bank;
+  std::function<void(Host&, const Event&)> on_event;  // From inside the Node, so it may only schedule.
+  std::deque<Host> hosts;
+
+ private:
+  std::string images_differ(const VmRecord& record);
+
+  std::vector<HostId> names_;
+  std::unordered_map<std::string, Host*> by_name_;
+};
+
+}  // namespace keel::sim
