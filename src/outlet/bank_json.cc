@@ -7,13 +7,35 @@
 namespace keel::bank {
 namespace {
 
-const Json& read_array(const Json& in, const char* field) {
-  const Json& array = in.at(field);
-  if (!array.is_array()) throw std::invalid_argument(fmt::format("{} is not an array", field));
-  return array;
+using boost::json::value;
+
+const value& require(const Object& in, const char* field, std::string_view what, bool (*fits)(const value&)) {
+  const value* found = in.if_contains(field);
+  if (found == nullptr || !fits(*found))
+    throw std::invalid_argument(fmt::format("{} must be {}", field, what));
+  return *found;
 }
 
 }  // namespace
+
+std::string_view read_text(const Object& in, const char* field) {
+  return require(in, field, "a string", [](const value& it) { return it.is_string(); }).get_string();
+}
+
+uint64_t read_count(const Object& in, const char* field) {
+  const auto is_count = [](const value& it) {
+    return it.is_uint64() || (it.is_int64() && it.get_int64() >= 0);
+  };
+  return require(in, field, "a whole number", is_count).to_number<uint64_t>();
+}
+
+bool read_flag(const Object& in, const char* field) {
+  return require(in, field, "true or false", [](const value& it) { return it.is_bool(); }).get_bool();
+}
+
+const boost::json::array& read_array(const Object& in, const char* field) {
+  return require(in, field, "an array", [](const value& it) { return it.is_array(); }).get_array();
+}
 
 std::string to_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -22,60 +44,58 @@ std::string to_base64(std::string_view bytes) {
   return text;
 }
 
-std::string read_base64(const Json& in, const char* field) {
-  const auto& text = in.at(field).get_ref<const std::string&>();
+std::string read_base64(const Object& in, const char* field) {
+  const std::string_view text = read_text(in, field);
   std::string bytes(text.size() / 4 * 3, '\0');
   const size_t padding = text.size() - std::min(text.find('='), text.size());
   // OpenSSL takes '=' anywhere, and counts it as zeros.
   if (text.size() % 4 != 0 || padding > 2 || (padding > 0 && text.back() != '=') ||
       EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), reinterpret_cast<const uint8_t*>(text.data()),
                       static_cast<int>(text.size())) != static_cast<int>(bytes.size())) {
-    throw std::invalid_argument(fmt::format("{} is not padded base64", field));
+    throw std::invalid_argument(fmt::format("{} must be padded base64", field));
   }
   bytes.resize(bytes.size() - padding);
   return bytes;
 }
 
-std::optional<std::string> read_optional_base64(const Json& in, const char* field) {
+std::optional<std::string> read_optional_base64(const Object& in, const char* field) {
   if (!in.contains(field) || in.at(field).is_null()) return std::nullopt;
   return read_base64(in, field);
 }
 
-uint64_t read_count(const Json& in, const char* field) {
-  const Json& value = in.at(field);
-  if (!value.is_number_unsigned()) throw std::invalid_argument(fmt::format("{} is not a count", field));
-  return value;
+Object write_token(Token token) {
+  return {{"generation", token.generation.value}, {"attempt", token.attempt}};
 }
 
-Json write_token(Token token) { return {{"generation", token.generation.value}, {"attempt", token.attempt}}; }
+Token read_token(const Object& in) { return {{read_count(in, "generation")}, read_count(in, "attempt")}; }
 
-Token read_token(const Json& in) { return {{read_count(in, "generation")}, read_count(in, "attempt")}; }
-
-Json write_opened(const Opened& opened) {
-  Json out = write_outcomes(opened.outcomes);
+Object write_opened(const Opened& opened) {
+  Object out = write_outcomes(opened.outcomes);
   out["last_applied"] = opened.last_applied;
   return out;
 }
 
-Opened read_opened(const Json& in) { return {read_count(in, "last_applied"), read_outcomes(in)}; }
+Opened read_opened(const Object& in) { return {read_count(in, "last_applied"), read_outcomes(in)}; }
 
-Json write_send(Token token, const Batch& batch) {
-  Json out = write_token(token);
+Object write_send(Token token, const Batch& batch) {
+  Object out = write_token(token);
   out["first"] = batch.first;
   out["settled"] = batch.settled;
-  Json& requests = out["requests"] = Json::array();
+  auto& requests = out["requests"].emplace_array();
   for (const SwapRequest& request : batch.requests) {
-    Json& item = requests.emplace_back();
+    Object& item = requests.emplace_back(nullptr).emplace_object();
     item["key"] = to_base64(request.key);
-    item["value"] = to_base64(request.value);
     if (request.expected) item["expected"] = to_base64(*request.expected);
+    item["value"] = to_base64(request.value);
   }
   return out;
 }
 
-Send read_send(const Json& in) {
-  Send send{read_token(in), {.first = read_count(in, "first"), .settled = read_count(in, "settled")}};
-  for (const Json& item : read_array(in, "requests")) {
+Send read_send(const Object& in) {
+  const Token token = read_token(in);
+  Send send{token, {.first = read_count(in, "first"), .settled = read_count(in, "settled")}};
+  for (const value& element : read_array(in, "requests")) {
+    const Object& item = element.as_object();
     SwapRequest& request = send.batch.requests.emplace_back();
     request.key = read_base64(item, "key");
     request.expected = read_optional_base64(item, "expected");
@@ -84,11 +104,11 @@ Send read_send(const Json& in) {
   return send;
 }
 
-Json write_outcomes(const std::vector<Outcome>& outcomes) {
-  Json out;
-  Json& list = out["outcomes"] = Json::array();
+Object write_outcomes(const std::vector<Outcome>& outcomes) {
+  Object out;
+  auto& list = out["outcomes"].emplace_array();
   for (const Outcome& outcome : outcomes) {
-    Json& item = list.emplace_back();
+    Object& item = list.emplace_back(nullptr).emplace_object();
     item["number"] = outcome.number;
     item["swapped"] = outcome.swapped;
     if (outcome.found) item["found"] = to_base64(*outcome.found);
@@ -96,12 +116,13 @@ Json write_outcomes(const std::vector<Outcome>& outcomes) {
   return out;
 }
 
-std::vector<Outcome> read_outcomes(const Json& in) {
+std::vector<Outcome> read_outcomes(const Object& in) {
   std::vector<Outcome> outcomes;
-  for (const Json& item : read_array(in, "outcomes")) {
+  for (const value& element : read_array(in, "outcomes")) {
+    const Object& item = element.as_object();
     Outcome& outcome = outcomes.emplace_back();
     outcome.number = read_count(item, "number");
-    outcome.swapped = item.at("swapped");
+    outcome.swapped = read_flag(item, "swapped");
     if (!outcome.swapped) outcome.found = read_optional_base64(item, "found");
   }
   return outcomes;

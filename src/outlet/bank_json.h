@@ -1,8 +1,12 @@
-// The bodies of docs/bank-protocol.md, for both of its ends.
+// The bodies of docs/bank-protocol.md, for both of its ends. Every instruction passes through here, so it
+// uses Boost.JSON, which reads and writes long strings many times faster than the API's library.
 #pragma once
 
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
 #include "api/errors.h"
-#include "api/json.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel::bank {
@@ -12,25 +16,31 @@ struct Send {
   Batch batch;
 };
 
+using Object = boost::json::object;
+using boost::json::serialize;
+
 // Each `read_` throws on a value of the wrong shape, so call them through `parse`.
-Json write_token(Token token);
-Token read_token(const Json& in);
-Json write_opened(const Opened& opened);
-Opened read_opened(const Json& in);
-Json write_send(Token token, const Batch& batch);
-Send read_send(const Json& in);
-Json write_outcomes(const std::vector<Outcome>& outcomes);
-std::vector<Outcome> read_outcomes(const Json& in);
+Object write_token(Token token);
+Token read_token(const Object& in);
+Object write_opened(const Opened& opened);
+Opened read_opened(const Object& in);
+Object write_send(Token token, const Batch& batch);
+Send read_send(const Object& in);
+Object write_outcomes(const std::vector<Outcome>& outcomes);
+std::vector<Outcome> read_outcomes(const Object& in);
 
 std::string to_base64(std::string_view bytes);
-std::string read_base64(const Json& in, const char* field);
-std::optional<std::string> read_optional_base64(const Json& in, const char* field);
-uint64_t read_count(const Json& in, const char* field);
+std::string read_base64(const Object& in, const char* field);
+std::optional<std::string> read_optional_base64(const Object& in, const char* field);
+std::string_view read_text(const Object& in, const char* field);
+uint64_t read_count(const Object& in, const char* field);
+bool read_flag(const Object& in, const char* field);
+const boost::json::array& read_array(const Object& in, const char* field);
 
 template <class Read>
-auto parse(std::string_view text, Read read) -> Result<std::invoke_result_t<Read, Json>> {
+auto parse(std::string_view text, Read read) -> Result<std::invoke_result_t<Read, Object>> {
   try {
-    return read(Json::parse(text));
+    return read(boost::json::parse(text).as_object());
   } catch (const std::exception& error) {
     return fail(Errc::invalid, "malformed body: {}", error.what());
   }

@@ -64,11 +64,12 @@ class HttpOutlet final : public Outlet {
   }
 
  private:
-  void post(const std::string& stream, std::string_view verb, const Json& body, Callback<HttpResponse> done) {
+  void post(const std::string& stream, std::string_view verb, const bank::Object& body,
+            Callback<HttpResponse> done) {
     client_.send(bank_,
                  {.method = "POST",
                   .target = fmt::format("/v1/streams/{}/{}", url_escape(stream), verb),
-                  .body = body.dump(),
+                  .body = serialize(body),
                   .timeout = kCallTimeout},
                  std::move(done));
   }

@@ -14,7 +14,7 @@ class HttpsClient final : public Client {
 
   Result<int64_t> ping() override {
     return parse_response(call({.target = "/v1/ping", .timeout = 500ms}),
-                          [](const Json& in) { return in.at("now_ns").get<int64_t>(); });
+                          [](const Object& in) { return read_time(in, "now_ns"); });
   }
 
   Result<AuditPage> audit(uint64_t offset) override {
@@ -33,8 +33,8 @@ class HttpsClient final : public Client {
     return client_.send(bank_, std::move(request));
   }
 
-  Result<> put(const std::string& target, const Json& body) {
-    return call({.method = "PUT", .target = target, .body = body.dump()})
+  Result<> put(const std::string& target, const Object& body) {
+    return call({.method = "PUT", .target = target, .body = serialize(body)})
         .and_then(check_response)
         .map([](const HttpResponse&) {});
   }

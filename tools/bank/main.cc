@@ -64,7 +64,7 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
 }
 
 void print_entries(const std::vector<AuditEntry>& entries) {
-  for (const AuditEntry& entry : entries) fmt::print("{}\n", write_entry(entry).dump());
+  for (const AuditEntry& entry : entries) fmt::print("{}\n", serialize(write_entry(entry)));
   std::fflush(stdout);
 }
 

@@ -8,12 +8,13 @@ namespace keel::bank {
 
 inline constexpr double kMaxStallSeconds = 86'400;
 
-Json write_entry(const AuditEntry& entry);
-Json write_page(const AuditPage& page);
-AuditPage read_page(const Json& in);
-Json write_behaviour(const Behaviour& behaviour);
-Behaviour read_behaviour(const Json& in);
-Json write_stall(Duration length);
-Duration read_stall(const Json& in);
+int64_t read_time(const Object& in, const char* field);
+Object write_entry(const AuditEntry& entry);
+Object write_page(const AuditPage& page);
+AuditPage read_page(const Object& in);
+Object write_behaviour(const Behaviour& behaviour);
+Behaviour read_behaviour(const Object& in);
+Object write_stall(Duration length);
+Duration read_stall(const Object& in);
 
 }  // namespace keel::bank

@@ -19,7 +19,7 @@ constexpr Duration kExpiryPeriod = 100ms;
 
 template <class T, class Write>
 HttpResponse to_response(const Result<T>& result, Write write) {
-  return result ? HttpResponse{.body = write(*result).dump()} : error_response(result.error());
+  return result ? HttpResponse{.body = serialize(write(*result))} : error_response(result.error());
 }
 
 bool is(const HttpRequest& request, std::string_view method, std::initializer_list<std::string_view> path) {
@@ -109,7 +109,7 @@ class HttpService final : public Service {
       return fail(Errc::not_found, "the bank has no such request for the role {}",
                   to_string(request.caller.role));
     }
-    respond({.body = Json{{"now_ns", wall_clock_ns()}}.dump()});
+    respond({.body = serialize(Object{{"now_ns", wall_clock_ns()}})});
     return {};
   }
 
