@@ -1,0 +1,69 @@
+"""Fixtures for tests on real processes. tools/harness has the classes that they give."""
+
+import itertools
+import json
+import shutil
+from contextlib import ExitStack, contextmanager, nullcontext
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, Cluster, network
+from harness.cluster import run
+
+ISOLATED = network.leave_the_machines_network()
+WORKLOADS = Path(__file__).parent / "workloads"
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "network_faults: cuts or slows links, which needs user namespaces")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("network_faults") and not ISOLATED:
+        pytest.skip("this machine forbids user namespaces")
+
+
+@contextmanager
+def running_cluster(directory, **options):
+    """Its logs stay in the directory, and its data does not."""
+    with network.fresh_network() if ISOLATED else nullcontext():
+        try:
+            with Cluster.start(directory, **options) as cluster:
+                yield cluster
+                logs = {name: server["log"] for name, server in cluster.servers.items()}
+                ended = [logs[s["name"]] for s in cluster.dev("status")["servers"] if s["state"] == "exited"]
+                assert not ended, "a server ended by itself, or a test killed it and did not restart it"
+        finally:
+            for data in [*directory.glob("servers/*/data"), *directory.glob("snapshots")]:
+                shutil.rmtree(data)
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """start_cluster(hosts=6, racks=3) takes the options of `keel dev up`. Only the latest can be reached."""
+    numbers = itertools.count(1)
+    with ExitStack() as clusters:
+        yield lambda **options: clusters.enter_context(
+            running_cluster(tmp_path / f"cluster{next(numbers)}", **options))
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Four hosts on four racks, with three lease store members and the bank."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """The same, for all of a file's tests that break nothing."""
+    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def bench():
+    """bench(NAME) gives the report of tests/workloads/NAME.toml, whose checks and limits must all hold."""
+    def run_workload(name):
+        return json.loads(run(BUILD / "bin/keel", "--json", "bench", WORKLOADS / f"{name}.toml", timeout=600))
+    return run_workload

@@ -1,0 +1,163 @@
+"""A local cluster, started by `keel dev up`."""
+
+import itertools
+import json
+import os
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlencode
+
+from harness.api import Api, Response, tls_context
+
+BUILD = Path(os.environ.get("KEEL_BUILD_DIR", Path(__file__).parents[2] / "build")).absolute()
+Json = dict[str, Any]
+T = TypeVar("T")
+
+
+class CommandFailed(Exception):
+    def __init__(self, code: int, message: str) -> None:
+        super().__init__(f"exit {code}: {message}")
+        self.code = code
+        self.message = message
+
+
+def flags(options: dict[str, object]) -> list[str]:
+    """only_daemon=True becomes --only-daemon, and delay_ms=5 becomes --delay-ms 5."""
+    words = []
+    for name, value in options.items():
+        if value is not None and value is not False:
+            values = [] if value is True else value if isinstance(value, list) else [value]
+            words += ["--" + name.strip("_").replace("_", "-"), *map(str, values)]
+    return words
+
+
+def run(program: Path, *arguments: object, timeout: float = 120) -> str:
+    done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+    if done.returncode != 0:
+        raise CommandFailed(done.returncode, done.stderr)
+    return done.stdout
+
+
+def keel(*arguments: object, **options: object) -> Any:
+    """Runs `keel --json` and returns what it printed."""
+    return json.loads(run(BUILD / "bin/keel", "--json", *arguments, *flags(options)))
+
+
+def wait_for(probe: Callable[[], T | None], what: str, timeout: float = 30) -> T:
+    """Returns the probe's first true value."""
+    deadline = time.monotonic() + timeout
+    while not (value := probe()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout} s for {what}")
+        time.sleep(0.05)
+    return value
+
+
+class Cluster:
+    """Hosts are named h1, h2, ..., lease store members lease1, ..., and racks r1, ...."""
+
+    @classmethod
+    @contextmanager
+    def start(cls, directory: Path, programs: Path = BUILD / "bin", **options: object) -> Iterator["Cluster"]:
+        """Takes the options of `keel dev up`. The cluster ends with the block, or with this thread."""
+        command = ["setpriv", "--pdeathsig", "KILL", str(programs / "keel"), "--json", "dev", "up", "--foreground"]
+        with subprocess.Popen([*command, "--dir", str(directory), *flags(options)], text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True) as up:
+            try:
+                assert up.stdout
+                status = json.loads("".join(itertools.takewhile("}\n".__ne__, up.stdout)) + "}")
+                if "error" in status:
+                    raise CommandFailed(up.wait(), status["message"])
+                yield cls(directory, status)
+            finally:
+                try:
+                    keel("dev", "down", dir=directory)
+                finally:
+                    up.kill()
+
+    def __init__(self, directory: Path, status: Json) -> None:
+        self.directory = directory
+        self.profile = Path(status["profile"])
+        self.tls = tls_context(directory)
+        self.servers: dict[str, Json] = {server["name"]: server for server in status["servers"]}
+        self.hosts = [name for name, server in self.servers.items() if server["kind"] == "host"]
+        self.lease_members = [name for name, server in self.servers.items() if server["kind"] == "lease_member"]
+        self.numbers = itertools.count(1)
+
+    def keel(self, *arguments: object, **options: object) -> Any:
+        """Runs `keel --json` as this cluster's operator."""
+        return keel("--profile", self.profile, *arguments, **options)
+
+    def dev(self, *arguments: object, **options: object) -> Any:
+        """Runs `keel dev`: dev("kill", "h1", wipe=True), dev("partition", "h1", from_=["h2"]), dev("heal")."""
+        return keel("dev", "--dir", self.directory, *arguments, **options)
+
+    def server(self, name: str) -> Json:
+        """With its present state and pid."""
+        return next(server for server in self.dev("status")["servers"] if server["name"] == name)
+
+    def lease_leader(self, other_than: str = "") -> str:
+        return str(wait_for(lambda: (name := self.dev("status")["lease_leader"]) != other_than and name,
+                            "a leader of the lease store"))
+
+    def api(self, hosts: Sequence[str] = (), patience: float = 0.5) -> Api:
+        return Api([self.servers[host]["address"] for host in hosts or self.hosts], self.tls, patience)
+
+    def call(self, method: str, target: str, body: bytes = b"", via: Sequence[str] = (),
+             patience: float = 2, timeout: float = 30) -> Response:
+        """Asks the first of these hosts, or of all, that answers."""
+        with closing(self.api(via, patience)) as api:
+            return api.call(method, target, body, timeout)
+
+    def get(self, target: str, via: Sequence[str] = (), patience: float = 2) -> Any:
+        response = self.call("GET", target, via=via, patience=patience)
+        assert response.status == 200, response.body
+        return json.loads(response.body)
+
+    def create_vm(self, name: str, guest: str = "settle", memory_mib: int = 16, disk_mib: int = 0,
+                  args: Sequence[str] = (), hosts: Sequence[str] = ()) -> Json:
+        """Runs a program from build/guests, and returns the VM once it is protected."""
+        query = {"memory_mib": memory_mib, "disk_mib": disk_mib, "args": json.dumps(list(args))}
+        query |= {"hosts": ",".join(hosts)} if hosts else {}
+        program = (BUILD / "guests" / guest).read_bytes()
+        response = self.call("PUT", f"/v1/vms/{name}?{urlencode(query)}", program, patience=30)
+        assert response.status in (200, 201), response.body
+        return self.wait_until_protected(name)
+
+    def vm(self, name: str, via: Sequence[str] = ()) -> Json:
+        return dict(self.get(f"/v1/vms/{name}", via))
+
+    def wait_for_vm(self, name: str, condition: Callable[[Json], object], via: Sequence[str] = (),
+                    timeout: float = 30) -> Json:
+        try:
+            return wait_for(lambda: vm if condition(vm := self.vm(name, via)) else None, name, timeout)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}, which is {self.vm(name, via)}") from None
+
+    def wait_until_protected(self, name: str, via: Sequence[str] = (), timeout: float = 60) -> Json:
+        return self.wait_for_vm(name, lambda vm: vm["state"] == "running" and vm["protected"], via, timeout)
+
+    def send(self, vm: str, request: str, via: Sequence[str] = (), patience: float = 0.5,
+             timeout: float = 30) -> str:
+        """Gets the guest's reply to a new request."""
+        target = f"/v1/vms/{vm}/inbox/harness/{next(self.numbers)}"
+        response = self.call("PUT", target, request.encode(), via, patience, timeout)
+        assert response.status == 200, response.body
+        return response.body.decode()
+
+    def events(self, **wanted: object) -> list[Json]:
+        """From all hosts' logs, in order of time, such as events(kind="claimed", detail="failover")."""
+        logs = [Path(self.servers[host]["events"]).read_text() for host in self.hosts]
+        events = [json.loads(line) for log in logs for line in log.split("\n")[:-1]]
+        return sorted((e for e in events if wanted.items() <= e.items()), key=lambda e: int(e["time_ns"]))
+
+    def audit(self) -> list[Json]:
+        """The bank's audit log."""
+        tls = {"ca": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
+        options = flags({flag: self.directory / file for flag, file in tls.items()})
+        lines = run(BUILD / "bin/keel-bank", "audit", "--bank", self.servers["bank"]["address"], *options)
+        return [json.loads(line) for line in lines.splitlines()]

@@ -1,0 +1,26 @@
+"""Prints one line that sums up the JUnit files given. A missing file counts as a failure."""
+
+import sys
+from collections import Counter
+from pathlib import Path
+from xml.etree import ElementTree
+
+
+def outcome(case: ElementTree.Element) -> str:
+    details = {child.tag for child in case}
+    if details & {"failure", "error"}:
+        return "failed"
+    return "skipped" if "skipped" in details else "passed"
+
+
+def main() -> None:
+    counts: Counter[str] = Counter()
+    for report in map(Path, sys.argv[1:]):
+        counts.update(map(outcome, ElementTree.parse(report).iter("testcase")) if report.exists() else ["failed"])
+    if counts["skipped"]:
+        print(f"{counts['skipped']} skipped")
+    print(f"{counts['passed']} passed, {counts['failed']} failed")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,109 @@
+"""Streams instructions through a few VMs, kills one primary's host, freezes another, and counts."""
+
+import signal
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from harness import network
+from harness.cluster import Cluster, Json, wait_for
+from harness.teller import Teller, tally
+
+VMS = ["cash", "bonds", "equities", "futures"]
+FREEZE_S = 10
+START = time.monotonic()
+
+
+def say(text: str) -> None:
+    print(f"[{time.monotonic() - START:5.1f} s] {text}", flush=True)
+
+
+def held_by(cluster: Cluster, host: str) -> list[Json]:
+    return [vm for vm in cluster.get("/v1/vms")["vms"] if vm["primary"] == host]
+
+
+def show_vms(cluster: Cluster) -> None:
+    for name in VMS:
+        vm = cluster.wait_until_protected(name)
+        backups = " and ".join(sorted({replica["host"] for replica in vm["replicas"]} - {vm["primary"]}))
+        say(f"  {name:<8} runs on {vm['primary']} in generation {vm['generation']}, backed up on {backups}")
+
+
+def show_takeovers(cluster: Cluster, tellers: dict[str, Teller], vms: list[Json], fault_ns: int) -> None:
+    for vm in vms:
+        outage = tellers[vm["name"]].outage_s(fault_ns)
+        resumed = wait_for(lambda: [event for event in cluster.events(kind="resumed", vm=vm["name"])
+                                    if event["time_ns"] > fault_ns], "a takeover")[0]
+        say(f"  {resumed['host']} took over {vm['name']} after {(resumed['time_ns'] - fault_ns) / 1e9:.2f} s, in "
+            f"generation {resumed['generation']}; a new instruction settled after {outage:.2f} s")
+
+
+def kill_a_primary(cluster: Cluster, tellers: dict[str, Teller]) -> str:
+    host = str(cluster.vm(VMS[0])["primary"])
+    vms = held_by(cluster, host)
+    say(f"Killing {host}")
+    show_takeovers(cluster, tellers, vms, cluster.dev("kill", host)["time_ns"])
+    say(f"Restarting {host}, which catches up")
+    cluster.dev("restart", host)
+    show_vms(cluster)
+    return host
+
+
+def show_fencing(cluster: Cluster, host: str, vm: Json) -> None:
+    name, old = vm["name"], vm["generation"]
+    wait_for(lambda: cluster.events(kind="deposed", vm=name, host=host, generation=old), "the old primary to yield")
+    now = cluster.wait_until_protected(name)
+    promised = [cluster.get(f"/v1/hosts/{replica['host']}/replicas/{name}")["promised"] for replica in now["replicas"]]
+    say(f"  {host} is fenced out of {name}: it held generation {old}, and all three replicas now refuse anything "
+        f"below {min(promised)}. It stopped its guest and is a backup")
+
+
+def freeze_a_primary(cluster: Cluster, tellers: dict[str, Teller], spared: str) -> None:
+    host = next(primary for name in reversed(VMS) if (primary := cluster.vm(name)["primary"]) != spared)
+    vms = held_by(cluster, host)
+    say(f"Freezing {host} for {FREEZE_S} s")
+    frozen_ns = cluster.dev("pause", host)["time_ns"]
+    show_takeovers(cluster, tellers, vms, frozen_ns)
+    time.sleep(max(0, FREEZE_S - (time.time_ns() - frozen_ns) / 1e9))
+    say(f"Waking {host}, which still believes that it is a primary")
+    cluster.dev("resume", host)
+    for vm in vms:
+        show_fencing(cluster, host, vm)
+    show_vms(cluster)
+
+
+def run(cluster: Cluster) -> bool:
+    say(f"Started {len(cluster.hosts)} hosts, {len(cluster.lease_members)} etcd members and a bank")
+    for name in VMS:
+        cluster.create_vm(name, memory_mib=32)
+    show_vms(cluster)
+
+    with ExitStack() as streams:
+        tellers = {name: streams.enter_context(Teller(cluster, name)) for name in VMS}
+        say("Instructions are streaming through every VM")
+        time.sleep(2)
+        freeze_a_primary(cluster, tellers, spared=kill_a_primary(cluster, tellers))
+        time.sleep(1)
+
+    count = tally(cluster, *tellers.values())
+    say(f"From the bank's audit log: {count.sent} sent, {count.applied} applied, {count.duplicated} duplicated, "
+        f"{count.lost} lost")
+    if not count.exactly_once():
+        say(f"A promise was broken: {count}")
+    return count.exactly_once()
+
+
+def main() -> int:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    network.leave_the_machines_network()  # Where that is allowed, a killed host sends its peers no reset.
+    try:
+        with tempfile.TemporaryDirectory(prefix="keel-demo-") as folder, Cluster.start(Path(folder)) as cluster:
+            return 0 if run(cluster) else 1
+    except KeyboardInterrupt:
+        return 130
+
+
+if __name__ == "__main__":
+    sys.exit(main())
