@@ -1,4 +1,4 @@
-// The outlet to a stock etcd.
+// The outlet to a stock etcd. docs/etcd.md gives the layout of its keys.
 #pragma once
 
 #include <memory>

@@ -1,0 +1,117 @@
+#include "lease/etcd_client.h"
+
+#include <algorithm>
+#include <random>
+
+namespace keel {
+namespace {
+
+constexpr Duration kPatience = 100ms;  // With one member, before another is asked as well.
+constexpr Duration kAfterRefusal = 50ms;
+constexpr Duration kDeadline = 2s;
+constexpr Duration kStatusDeadline = 400ms;
+
+// Makes a member that knows of no leader refuse at once, where it would hold the request.
+constexpr std::pair<std::string_view, std::string_view> kRequireLeader{"hasleader", "true"};
+
+bool matches(const etcd::TxnResponse& response, const etcd::TxnRequest& request) {
+  return std::ranges::equal(response.responses(),
+                            response.succeeded() ? request.success() : request.failure(),
+                            [](const etcd::ResponseOp& answer, const etcd::RequestOp& asked) {
+                              return matches(answer.response_txn(), asked.request_txn());
+                            });
+}
+
+void describe(EtcdMember& member, const Result<std::string>& answer) {
+  etcd::StatusResponse status;
+  member.answers = answer && status.ParseFromString(*answer);
+  member.leader = status.leader() != 0 && status.leader() == status.header().member_id();
+  member.problem = answer ? fmt::format("{}", fmt::join(status.errors(), "; ")) : answer.error().message;
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(const Executor& executor, const Tls& tls, const EtcdOptions& options)
+    : executor_(executor) {
+  KEEL_ASSERT(!options.members.empty());
+  for (const Address& member : options.members) channels_.emplace_back(executor, tls, member, options.source);
+  preferred_ = std::random_device()() % channels_.size();  // Spreads a fleet over the members.
+}
+
+void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent,
+                     Callback<etcd::TxnResponse> done) {
+  const uint64_t id = ++last_id_;
+  Pending& pending = pending_.try_emplace(id, executor_).first->second;
+  pending.request = std::move(request);
+  pending.sent = sent;
+  pending.done = std::move(done);
+  pending.first_member = preferred_;
+  pending.deadline.after(kDeadline, [this, id, &pending] {
+    const Errc code = pending.unsent == pending.attempts.size() ? Errc::unavailable : Errc::unknown;
+    finish(id, fail(code, "etcd is unavailable: {}", pending.problem));
+  });
+  attempt(id);
+}
+
+void EtcdClient::attempt(uint64_t id) {
+  Pending& pending = pending_.at(id);
+  const size_t member = (pending.first_member + pending.attempts.size()) % channels_.size();
+  const auto call = channels_[member].call(
+      {"/etcdserverpb.KV/Txn", pending.request.SerializeAsString(), kRequireLeader, pending.sent},
+      [this, id, member](const Result<std::string>& answer) { answered(id, member, answer); });
+  pending.attempts.emplace_back(member, call);
+  // A store that is merely slow must not be flooded, so each round of the members is slower.
+  const size_t round = 1 + (pending.attempts.size() - pending.unsent - 1) / std::max(channels_.size(), 3UL);
+  pending.next_attempt.after(kPatience * round, [this, id] { attempt(id); });
+}
+
+void EtcdClient::answered(uint64_t id, size_t member, const Result<std::string>& answer) {
+  Pending& pending = pending_.at(id);
+  etcd::TxnResponse response;
+  if (answer && response.ParseFromString(*answer) && matches(response, pending.request)) {
+    preferred_ = member;
+    return finish(id, std::move(response));
+  }
+  const Error error = answer ? Error{Errc::unknown, "its answer is malformed"} : answer.error();
+  if (error.code != Errc::unavailable && error.code != Errc::unknown) {
+    return finish(id, fail(error.code, "etcd refuses: {}", error.message));
+  }
+  pending.problem = error.message;
+  if (error.code == Errc::unavailable) ++pending.unsent;
+  // A member that is down costs no time, until all have been tried.
+  const bool at_once = error.code == Errc::unavailable && pending.attempts.size() % channels_.size() != 0;
+  pending.next_attempt.after(at_once ? Duration() : kAfterRefusal, [this, id] { attempt(id); });
+}
+
+void EtcdClient::finish(uint64_t id, Result<etcd::TxnResponse> result) {
+  const auto done = std::move(pending_.at(id).done);
+  forget(id);
+  done(std::move(result));
+}
+
+void EtcdClient::forget(uint64_t id) {
+  for (const auto& [member, call] : pending_.at(id).attempts) channels_[member].cancel(call);
+  pending_.erase(id);
+}
+
+void EtcdClient::members(std::function<void(std::vector<EtcdMember>)> done) {
+  const uint64_t id = ++last_id_;
+  Pending& pending = pending_.try_emplace(id, executor_).first->second;
+  const auto found = std::make_shared<std::vector<EtcdMember>>();
+  const auto waiting = std::make_shared<size_t>(channels_.size());
+  const auto report = [this, id, found, done = std::move(done)] {
+    forget(id);
+    done(*found);
+  };
+  for (size_t member = 0; member < channels_.size(); ++member) {
+    found->push_back({.address = channels_[member].address(), .problem = "it does not answer"});
+    const auto take = [=](const Result<std::string>& answer) {
+      describe(found->at(member), answer);
+      if (--*waiting == 0) report();
+    };
+    pending.attempts.emplace_back(member, channels_[member].call({"/etcdserverpb.Maintenance/Status"}, take));
+  }
+  pending.deadline.after(kStatusDeadline, report);
+}
+
+}  // namespace keel

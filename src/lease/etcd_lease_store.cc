@@ -1,0 +1,165 @@
+#include "lease/etcd_lease_store.h"
+
+#include <boost/asio/io_context.hpp>
+#include <set>
+
+#include "lease/etcd_client.h"
+#include "protocol/record.h"
+
+namespace keel {
+namespace {
+
+// A nested transaction may use only the operations that its parent leaves, and a swap needs one.
+constexpr size_t kBatchCalls = EtcdClient::kMaxOperations - 1;
+constexpr size_t kBatchBytes = 512 * KiB;  // etcd takes 1.5 MiB by default.
+constexpr size_t kMaxOpenCalls = 32768;
+constexpr int64_t kPage = 1000;
+
+Entry entry_of(const mvccpb::KeyValue& pair) { return {pair.key(), pair.value(), pair.mod_revision()}; }
+
+Entry entry_in(const etcd::RangeResponse& range, const std::string& key) {
+  return range.kvs().empty() ? Entry{key} : entry_of(range.kvs(0));
+}
+
+class BatchingStore final : public EtcdLeaseStore {
+ public:
+  BatchingStore(const Executor& executor, const Tls& tls, const EtcdOptions& options)
+      : executor_(executor), client_(executor, tls, options) {
+    client_.connect();
+  }
+
+  void get(std::string key, Callback<Entry> done) override {
+    etcd::RequestOp operation;
+    set_get(&operation, key);
+    enqueue(key, std::move(operation), [key, done = std::move(done)](const Result<Answer>& answer) {
+      done(answer.map([&](const Answer& got) { return entry_in(got.response->response_range(), key); }));
+    });
+  }
+
+  void swap(std::string key, Revision expected, std::optional<std::string> value,
+            Callback<Swapped> done) override {
+    etcd::RequestOp operation;
+    etcd::TxnRequest& txn = *operation.mutable_request_txn();
+    require_revision(txn, key, expected);
+    value ? set_put(txn.add_success(), key, *value) : set_delete(txn.add_success(), key);
+    set_get(txn.add_failure(), key);
+    enqueue(key, std::move(operation), [key, value, done = std::move(done)](const Result<Answer>& answer) {
+      done(answer.map([&](const Answer& got) {
+        const etcd::TxnResponse& response = got.response->response_txn();
+        if (!response.succeeded()) return Swapped{false, entry_in(found_at(response, 0), key)};
+        return Swapped{true, value ? Entry{key, *value, got.revision} : Entry{key}};
+      }));
+    });
+  }
+
+  void list(std::string prefix, Callback<std::vector<Entry>> done) override {
+    etcd::RequestOp first_page;
+    set_get(&first_page, prefix.empty() ? std::string(1, '\0') : prefix, prefix_end(prefix)).set_limit(kPage);
+    list_from(std::move(first_page), {}, std::move(done));
+  }
+
+  void members(std::function<void(std::vector<EtcdMember>)> done) override {
+    client_.members(std::move(done));
+  }
+
+  LeaseRequests requests() const override { return {vm_requests_, other_requests_}; }
+
+ private:
+  struct Answer {
+    const etcd::ResponseOp* response = nullptr;
+    Revision revision = 0;
+  };
+  using Take = std::function<void(const Result<Answer>&)>;
+
+  struct Batch {
+    etcd::TxnRequest txn;
+    std::vector<Take> takers;
+    std::set<std::string> keys;
+    size_t bytes = 0;
+  };
+
+  std::atomic<uint64_t>* counter_for(const std::set<std::string>& keys) {
+    const auto key = keys.lower_bound(std::string(kVmKeyPrefix));
+    return key != keys.end() && key->starts_with(kVmKeyPrefix) ? &vm_requests_ : &other_requests_;
+  }
+
+  void enqueue(const std::string& key, etcd::RequestOp operation, Take take) {
+    if (open_calls_ >= kMaxOpenCalls) {
+      return run_soon(executor_, lifetime_.guard([take = std::move(take)] {
+        take(fail(Errc::busy, "too many requests are waiting for etcd"));
+      }));
+    }
+    const size_t size = operation.ByteSizeLong();
+    // etcd refuses a transaction that could write one key twice.
+    if (batch_.takers.size() == kBatchCalls || batch_.bytes + size > kBatchBytes ||
+        batch_.keys.contains(key)) {
+      flush();
+    }
+    if (batch_.takers.empty()) run_soon(executor_, lifetime_.guard([this] { flush(); }));
+    *batch_.txn.add_success() = std::move(operation);
+    batch_.takers.push_back(std::move(take));
+    batch_.keys.insert(key);
+    batch_.bytes += size;
+    ++open_calls_;
+  }
+
+  void flush() {
+    if (batch_.takers.empty()) return;
+    Batch batch = std::exchange(batch_, {});
+    client_.run(std::move(batch.txn), counter_for(batch.keys),
+                [this, takers = std::move(batch.takers)](const Result<etcd::TxnResponse>& result) {
+                  open_calls_ -= takers.size();
+                  auto give = lifetime_.guard([&](int index) {
+                    takers[index](result.map([&](const etcd::TxnResponse& response) {
+                      return Answer{&response.responses(index), response.header().revision()};
+                    }));
+                  });
+                  for (int index = 0; index < std::ssize(takers); ++index) give(index);
+                });
+  }
+
+  // Later pages are read at the first one's revision, so the list is of one instant.
+  void list_from(etcd::RequestOp page, std::vector<Entry> entries, Callback<std::vector<Entry>> done) {
+    etcd::TxnRequest txn;
+    *txn.add_success() = page;
+    auto* counter = counter_for({page.request_range().key()});
+    client_.run(std::move(txn), counter,
+                [this, page = std::move(page), entries = std::move(entries),
+                 done = std::move(done)](const Result<etcd::TxnResponse>& result) mutable {
+                  if (!result) return done(pass_on(result));
+                  const etcd::RangeResponse& found = found_at(*result, 0);
+                  for (const mvccpb::KeyValue& pair : found.kvs()) entries.push_back(entry_of(pair));
+                  if (!found.more() || found.kvs().empty()) return done(std::move(entries));
+                  etcd::RangeRequest& range = *page.mutable_request_range();
+                  range.set_key(entries.back().key + '\0');
+                  if (range.revision() == 0) range.set_revision(result->header().revision());
+                  list_from(std::move(page), std::move(entries), std::move(done));
+                });
+  }
+
+  const Executor executor_;
+  std::atomic<uint64_t> vm_requests_ = 0;
+  std::atomic<uint64_t> other_requests_ = 0;
+  EtcdClient client_;
+  Batch batch_;
+  size_t open_calls_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<EtcdLeaseStore> EtcdLeaseStore::start(const Executor& executor, const Tls& tls,
+                                                      const EtcdOptions& options) {
+  return std::make_unique<BatchingStore>(executor, tls, options);
+}
+
+std::vector<EtcdMember> ask_etcd_members(const Tls& tls, const EtcdOptions& options) {
+  boost::asio::io_context context(1);
+  EtcdClient client(context.get_executor(), tls, options);
+  std::vector<EtcdMember> members;
+  client.members([&](std::vector<EtcdMember> found) { members = std::move(found); });
+  while (members.empty()) context.run_one();
+  return members;
+}
+
+}  // namespace keel

@@ -1,0 +1,160 @@
+#include "outlet/etcd_outlet.h"
+
+#include <algorithm>
+#include <list>
+
+#include "lease/etcd_client.h"
+#include "outlet/etcd_stream.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kEarlyWait = 1s;
+constexpr Duration kEarlyPoll = 100ms;
+constexpr Duration kBatchDeadline = 2s;  // The transaction that is then under way may take as long again.
+
+// The batches of one stream and token. One transaction is under way at a time, and takes all that it can.
+class BatchQueue {
+ public:
+  // `drained` destroys it.
+  BatchQueue(const Executor& executor, EtcdClient& client, EtcdStream stream, std::function<void()> drained)
+      : client_(client), stream_(std::move(stream)), drained_(std::move(drained)), timer_(executor) {}
+
+  void add(Batch batch, Callback<std::vector<Outcome>> done) {
+    const auto place =
+        std::ranges::find_if(waiting_, [&](const Waiting& it) { return it.next() > batch.first; });
+    waiting_.insert(place, {std::move(batch), std::move(done), steady_now()});
+    if (!busy_) timer_.after({}, [this] { step(); });
+  }
+
+ private:
+  struct Waiting {
+    Batch batch;
+    Callback<std::vector<Outcome>> done;
+    Time since;
+    std::vector<Outcome> outcomes;
+    bool sent = false;  // Even a batch that only settles is answered only after its token was checked.
+
+    uint64_t next() const { return batch.first + outcomes.size(); }
+    bool decided() const { return outcomes.size() == batch.requests.size(); }
+  };
+
+  // An etcd transaction cannot write a key twice, so a run ends before a repeated one.
+  Run next_run() {
+    Run run{.first = waiting_.front().next()};
+    for (Waiting& waiting : waiting_) {
+      if (waiting.next() != run.first + run.requests.size()) break;
+      waiting.sent = true;
+      run.settled = std::max(run.settled, waiting.batch.settled);
+      for (const SwapRequest& request : std::span(waiting.batch.requests).subspan(waiting.outcomes.size())) {
+        if (run.requests.size() == width_ ||
+            std::ranges::count(run.requests, request.key, &SwapRequest::key)) {
+          return run;
+        }
+        const auto known = values_.find(request.key);
+        run.guesses.push_back(known == values_.end() ? request.expected : known->second);
+        run.requests.push_back(request);
+      }
+    }
+    return run;
+  }
+
+  void step() {
+    if (waiting_.empty()) return std::function<void()>{drained_}();
+    busy_ = true;
+    Run run = next_run();
+    etcd::TxnRequest txn = stream_.decide(run);
+    client_.run(std::move(txn), nullptr, [this, run = std::move(run)](const auto& response) {
+      busy_ = false;
+      take(run, response.and_then([&](const auto& got) { return stream_.decided(run, got); }));
+    });
+  }
+
+  void take(const Run& run, Result<RunResult> result) {
+    if (!result) return finish([&](const Waiting&) { return result.error(); }, {});
+    // A guess that was right a moment ago is now wrong: others are changing these keys. A shorter run is
+    // more likely to get through.
+    const bool contested = !result->values.empty() && !values_.empty();
+    width_ = contested ? (run.requests.size() + 1) / 2 : std::min(width_ + 1, Run::kMost);
+    values_ = std::move(result->values);
+    for (Waiting& waiting : waiting_) {
+      for (const Outcome& outcome : result->outcomes) {
+        if (!waiting.decided() && outcome.number == waiting.next()) waiting.outcomes.push_back(outcome);
+      }
+    }
+    const bool early = result->early && waiting_.front().next() == run.first;
+    const Time overdue = steady_now() - (early ? kEarlyWait : kBatchDeadline);
+    const Error late = early ? Error{Errc::conflict, "the batches before this one did not come"}
+                             : Error{Errc::unknown, "etcd did not decide the batch in time"};
+    finish([&](const Waiting& it) { return it.since < overdue ? std::optional(late) : std::nullopt; },
+           early ? kEarlyPoll : Duration());
+  }
+
+  // Answers the batches that are decided, and those for which `failure` gives an error.
+  void finish(const std::function<std::optional<Error>(const Waiting&)>& failure, Duration pause) {
+    std::vector<std::function<void()>> answers;
+    for (auto waiting = waiting_.begin(); waiting != waiting_.end();) {
+      const auto error = failure(*waiting);
+      if (!error && !(waiting->sent && waiting->decided())) {
+        ++waiting;
+        continue;
+      }
+      Result<std::vector<Outcome>> result = std::move(waiting->outcomes);
+      if (error) result = tl::unexpected(*error);
+      answers.emplace_back(lifetime_.guard(std::bind_front(std::move(waiting->done), std::move(result))));
+      waiting = waiting_.erase(waiting);
+    }
+    timer_.after(pause, [this] { step(); });
+    for (const auto& answer : answers) answer();
+  }
+
+  EtcdClient& client_;
+  const EtcdStream stream_;
+  const std::function<void()> drained_;
+  std::list<Waiting> waiting_;  // In the order of their numbers.
+  std::map<std::string, std::optional<std::string>> values_;
+  size_t width_ = Run::kMost;
+  bool busy_ = false;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+class EtcdOutlet final : public Outlet {
+ public:
+  EtcdOutlet(const Executor& executor, const Tls& tls, const EtcdOptions& options)
+      : executor_(executor), client_(executor, tls, options) {
+    client_.connect();
+  }
+
+  void open(const std::string& name, Token token, Callback<Opened> done) override {
+    const EtcdStream stream(name, token);
+    client_.run(stream.open(), nullptr, [stream, done = std::move(done)](const auto& response) {
+      done(response.and_then([&](const auto& got) { return stream.opened(got); }));
+    });
+  }
+
+  void send(const std::string& name, Token token, Batch batch, Callback<std::vector<Outcome>> done) override {
+    const std::pair key{name, token};
+    queues_.try_emplace(key, executor_, client_, EtcdStream(name, token), [this, key] { queues_.erase(key); })
+        .first->second.add(std::move(batch), std::move(done));
+  }
+
+  void ping(Callback<> done) override {
+    client_.run(EtcdStream::ping(), nullptr,
+                [done = std::move(done)](const auto& response) { done(response.map([](const auto&) {})); });
+  }
+
+ private:
+  const Executor executor_;
+  EtcdClient client_;
+  std::map<std::pair<std::string, Token>, BatchQueue> queues_;
+};
+
+}  // namespace
+
+std::unique_ptr<Outlet> make_etcd_outlet(const Executor& executor, const Tls& tls,
+                                         const EtcdOptions& options) {
+  return std::make_unique<EtcdOutlet>(executor, tls, options);
+}
+
+}  // namespace keel

@@ -1,0 +1,143 @@
+#include "outlet/etcd_outlet.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <list>
+#include <random>
+
+#include "lease/etcd_client.h"
+#include "lease/test_etcd.h"
+#include "outlet/conformance.h"
+
+namespace keel {
+namespace {
+
+// Sends a script of requests as a primary does: several batches at a time, and opening again after an error.
+struct Primary {
+  Outlet& outlet;
+  std::string stream;
+  std::vector<SwapRequest> script;
+  std::map<uint64_t, Outcome> outcomes;
+  Token token;
+  uint64_t next = 1;
+  uint64_t settled = 0;
+
+  void open() {
+    ++token.attempt;
+    outlet.open(stream, token, [this, mine = token](const Result<Opened>& opened) {
+      if (mine != token) return;
+      if (!opened) return open();
+      learn(opened->outcomes);
+      EXPECT_EQ(settled, opened->last_applied);
+      next = settled + 1;
+      for (int i = 0; i < 4; ++i) send();
+    });
+  }
+
+  void send() {
+    Batch batch{.first = next, .settled = settled};
+    while (next <= script.size() && batch.requests.size() <= batch.first % 7) {
+      batch.requests.push_back(script[next++ - 1]);
+    }
+    if (batch.requests.empty()) return;
+    outlet.send(stream, token, batch, [this, mine = token](const Result<std::vector<Outcome>>& answer) {
+      if (answer) learn(*answer);
+      if (mine == token) answer ? send() : open();
+    });
+  }
+
+  void learn(const std::vector<Outcome>& told) {
+    for (const Outcome& outcome : told)
+      EXPECT_EQ(outcomes.try_emplace(outcome.number, outcome).first->second, outcome);
+    while (outcomes.contains(settled + 1)) ++settled;
+  }
+};
+
+template <size_t kMembers>
+class EtcdOutletTest : public testing::Test {
+ protected:
+  // The outlet's keys at one revision, or at the latest, and the revision read.
+  std::pair<std::map<std::string, std::string>, int64_t> keys_at(int64_t revision) {
+    etcd::TxnRequest txn;
+    const std::string folder = "/keel-outlet/v1/";
+    set_get(txn.add_success(), folder, prefix_end(folder)).set_revision(revision);
+    const auto response =
+        test::await<etcd::TxnResponse>(context, [&](auto done) { reader.run(txn, nullptr, done); });
+    std::map<std::string, std::string> keys;
+    for (const auto& pair : found_at(response.value(), 0).kvs())
+      keys[pair.key().substr(folder.size())] = pair.value();
+    return {keys, response->header().revision()};
+  }
+
+  // Replays each revision's requests on a map. It must explain every outcome, and every change of a key.
+  void check_history(const std::list<Primary>& primaries) {
+    std::map<std::string, std::string> model;
+    std::map<std::string, uint64_t> applied;
+    for (int64_t revision = 1, latest = keys_at(0).second; revision <= latest; ++revision) {
+      auto keys = keys_at(revision).first;
+      for (const Primary& primary : primaries) {
+        const uint64_t last = std::stoull("0" + keys["streams/" + primary.stream + "/last"]);
+        ASSERT_GE(last, applied[primary.stream]);
+        for (uint64_t& number = applied[primary.stream]; number < last;) {
+          const SwapRequest& request = primary.script.at(number++);
+          const std::string key = "keys/" + request.key;
+          const auto held = model.contains(key) ? std::optional(model[key]) : std::nullopt;
+          const bool swapped = held == request.expected;
+          if (swapped) model[key] = request.value;
+          ASSERT_EQ(primary.outcomes.at(number), (Outcome{number, swapped, swapped ? std::nullopt : held}));
+        }
+      }
+      std::erase_if(keys, [](const auto& pair) { return !pair.first.starts_with("keys/"); });
+      ASSERT_EQ(keys, model) << "at revision " << revision;
+    }
+    for (const Primary& primary : primaries) EXPECT_EQ(applied[primary.stream], primary.script.size());
+  }
+
+  boost::asio::io_context context;
+  test::Authority authority;
+  test::Etcd etcd{authority, kMembers};
+  Tls tls = authority.tls({"h1", Role::host});
+  std::unique_ptr<Outlet> outlet = make_etcd_outlet(context.get_executor(), tls, etcd.options());
+  EtcdClient reader{context.get_executor(), tls, etcd.options()};
+};
+
+using OutletToOneEtcd = EtcdOutletTest<1>;
+using OutletToThreeEtcds = EtcdOutletTest<3>;
+
+TEST_F(OutletToOneEtcd, Conforms) {
+  for (const Verdict& verdict : check_conformance(context, *outlet))
+    EXPECT_EQ(verdict.failure, "") << verdict.rule;
+}
+
+// Values toggle, so a request that was applied twice would often succeed twice.
+TEST_F(OutletToThreeEtcds, ItsHistoryShowsEachContestedRequestOnceThroughFaults) {
+  std::mt19937 random(7);
+  const std::array<std::optional<std::string>, 3> values{"", "x", std::nullopt};
+  std::list<Primary> primaries;
+  for (const std::string stream : {"a", "b", "c", "d"}) {
+    Primary& primary = primaries.emplace_back(Primary{*outlet, stream});
+    for (int i = 0; i < 400; ++i) {
+      primary.script.push_back({std::to_string(random() % 12), values[random() % 3], *values[random() % 2]});
+    }
+    primary.open();
+  }
+  const auto reach = [&](uint64_t number) {
+    return test::run_until(context, [&] {
+      return std::ranges::all_of(primaries, [&](const Primary& it) { return it.settled >= number; });
+    });
+  };
+  for (const uint64_t number : {30, 120, 210, 300}) {
+    ASSERT_TRUE(reach(number));
+    const size_t leader = etcd.leader();
+    number % 60 == 0 ? etcd.kill(leader) : etcd.signal(leader, SIGSTOP);
+    primaries.front().open();
+    ASSERT_TRUE(reach(number + 45));
+    number % 60 == 0 ? etcd.start(leader) : etcd.signal(leader, SIGCONT);
+  }
+  ASSERT_TRUE(reach(400));
+  check_history(primaries);
+}
+
+}  // namespace
+}  // namespace keel

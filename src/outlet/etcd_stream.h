@@ -1,0 +1,55 @@
+// A stream's keys in etcd, and the transactions on them. Each transaction is safe to run twice.
+#pragma once
+
+#include <map>
+
+#include "lease/etcd_txn.h"
+#include "protocol/ports/outlet.h"
+
+namespace keel {
+
+// Consecutive requests, each to a different key, that one transaction decides. etcd cannot copy what a key
+// holds into an outcome. So the outcomes are worked out here from a guess at each key, and the transaction
+// writes them only if every guess is right.
+struct Run {
+  // Each takes a write of its key and of its outcome, out of a transaction's 128 operations.
+  static constexpr size_t kMost = 60;
+
+  uint64_t first = 0;
+  std::vector<SwapRequest> requests;
+  std::vector<std::optional<std::string>> guesses;
+  uint64_t settled = 0;
+};
+
+struct RunResult {
+  std::vector<Outcome> outcomes;  // From the run's first request on, decided now or earlier.
+  bool early = false;             // The stream has not reached the run.
+  std::map<std::string, std::optional<std::string>> values;  // If a guess was wrong: what the keys hold.
+};
+
+class EtcdStream {
+ public:
+  EtcdStream(const std::string& name, Token token);
+
+  static etcd::TxnRequest ping();  // A linearizable read, so it needs a quorum.
+
+  etcd::TxnRequest open() const;
+  Result<Opened> opened(const etcd::TxnResponse& response) const;
+
+  etcd::TxnRequest decide(const Run& run) const;
+  Result<RunResult> decided(const Run& run, const etcd::TxnResponse& response) const;
+
+ private:
+  std::string outcome_key(uint64_t number) const;
+  Result<std::vector<Outcome>> outcomes_in(const etcd::RangeResponse& found, uint64_t first) const;
+  Result<uint64_t> last_in(const etcd::RangeResponse& found) const;
+  tl::unexpected<Error> wrong_token(const etcd::RangeResponse& found) const;
+
+  const std::string name_;
+  const std::string token_;
+  const std::string folder_;
+  const std::string token_key_ = folder_ + "token";
+  const std::string last_key_ = folder_ + "last";
+};
+
+}  // namespace keel
