@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 keel_program(keel
   SOURCES
     cli.cc
+    doctor.cc
     events.cc
     host.cc
     main.cc
@@ -18,5 +19,6 @@ keel_program(keel
   DEPS
     keel_api
     keel_cpu_check
+    keel_host
     CLI11::CLI11)
 target_compile_definitions(keel PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

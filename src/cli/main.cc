@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_host_commands(cli);
   add_replica_commands(cli);
   add_events_command(cli);
+  add_doctor_command(cli);
 
   try {
     app.parse(argc, argv);

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "config/toml_reader.h"
 #include "net/tls.h"
+#include "storage/options.h"
 
 namespace keel {
 
@@ -31,13 +32,16 @@ struct HostConfig {
   std::optional<uint64_t> disk_mib;
   uint64_t copy_mib_per_s = 400;
   double repair_after_s = 30;
+  uint64_t log_mib = storage::LogSizes{}.log / MiB;
+  uint64_t bulk_mib = storage::LogSizes{}.bulk / MiB;
+  uint64_t scrub_mib_per_s = storage::Options{}.scrub_bytes_per_s / MiB;
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);
 // Paths are written as they are, so relative ones count from the folder that the text is saved in.
 std::string to_toml(const HostConfig& config);
 
-// The tables that a cluster file has too: [outlet], and [capacity] with [repair].
+// The tables that a cluster file has too: [outlet], and the optional ones.
 void read_outlet(const TomlTable& outlet, HostConfig& config);
 void read_tuning(const TomlTable& root, HostConfig& config);
 

@@ -1,0 +1,174 @@
+// keel doctor: whether this machine is fit to be a host.
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/describe.hpp>
+#include <cstring>
+
+#include "cli/cli.h"
+#include "cli/text.h"
+#include "config/host_config.h"
+#include "host/configured_outlet.h"
+#include "lease/etcd_lease_store.h"
+#include "net/timer.h"
+#include "vm/machines.h"
+
+namespace keel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+BOOST_DEFINE_ENUM_CLASS(Verdict, ok, warning, failed)
+
+struct Finding {
+  Verdict verdict = Verdict::ok;
+  std::string found;
+  std::string fix;
+};
+
+Finding judge(bool good, Verdict otherwise, std::string found, std::string fix) {
+  return {good ? Verdict::ok : otherwise, std::move(found), good ? "" : std::move(fix)};
+}
+
+Finding check_guests() {
+  const Result<Tracker> tracker = probe_host();
+  if (!tracker)
+    return {Verdict::failed, tracker.error().message, "Use an x86-64-v3 CPU and Linux 5.9 or later"};
+  const bool fast = *tracker != Tracker::mprotect;
+  return judge(fast, Verdict::warning,
+               fmt::format("guests can run; writes are tracked with {}", fast ? "userfaultfd" : "mprotect"),
+               "Allow userfaultfd (Linux 5.11 or later, and the container's seccomp profile): it is faster");
+}
+
+Finding check_descriptors() {
+  constexpr rlim_t kWanted = 16'384;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return judge(limit.rlim_max >= kWanted, Verdict::warning,
+               fmt::format("at most {} open files", limit.rlim_max),
+               fmt::format("Raise the hard limit (LimitNOFILE) to {} or more", kWanted));
+}
+
+// Sorted times of small overwrites, each followed by a sync, as the log makes them.
+Result<std::vector<Duration>> time_syncs(const fs::path& folder) {
+  constexpr size_t kSamples = 200;
+  constexpr Duration kLongest = 3s;
+  const std::string block(16 * KiB, 'k');
+  const int file = open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  const auto write_once = [&] {
+    return pwrite(file, block.data(), block.size(), 0) > 0 && fdatasync(file) == 0;
+  };
+  std::vector<Duration> times;
+  bool good = file >= 0 && write_once();
+  for (const Time first = steady_now(); good && times.size() < kSamples && steady_now() - first < kLongest;) {
+    const Time began = steady_now();
+    good = write_once();
+    times.push_back(steady_now() - began);
+  }
+  const int error = errno;
+  close(file);
+  if (!good) return fail(Errc::io, "cannot write and sync in {}: {}", folder.string(), std::strerror(error));
+  std::ranges::sort(times);
+  return times;
+}
+
+Finding check_disk(fs::path folder) {
+  while (!fs::exists(folder)) folder = folder.parent_path();
+  struct statfs system {};
+  if (statfs(folder.c_str(), &system) == 0 &&
+      (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC)) {
+    return {Verdict::failed, folder.string() + " is in memory, so a power cut would empty it",
+            "Put data_dir on a disk"};
+  }
+  const Result<std::vector<Duration>> times = time_syncs(folder);
+  if (!times)
+    return {Verdict::failed, times.error().message, "Give keeld's user a data_dir on a local disk with room"};
+  const Duration p99 = times->at(times->size() * 99 / 100);
+  const uint64_t free = fs::space(folder).available;
+  std::string found = fmt::format("a sync takes {:.2f} ms (median) and {:.2f} ms (p99); {} GiB are free",
+                                  to_ms(times->at(times->size() / 2)), to_ms(p99), free / GiB);
+  if (free < GiB) return {Verdict::warning, std::move(found), "Make room in data_dir"};
+  return judge(p99 < 5ms, Verdict::warning, std::move(found),
+               "Every reply waits for a sync: use an SSD with power-loss protection");
+}
+
+Finding check_certificate(const HostConfig& config, const Result<Tls>& tls) {
+  constexpr std::chrono::days kNotice(30);
+  const char* reissue = "Issue this host's certificate with `keel init`, and send keeld SIGHUP";
+  if (!tls) return {Verdict::failed, tls.error().message, reissue};
+  if ((fs::status(config.tls.key).permissions() & fs::perms::others_all) != fs::perms::none) {
+    return {Verdict::failed, "anyone on this machine can read the key",
+            "chmod 600 " + config.tls.key.string()};
+  }
+  const auto left = std::chrono::floor<std::chrono::days>(tls->expires() - std::chrono::system_clock::now());
+  return judge(left > kNotice, Verdict::warning, fmt::format("valid for {} more days", left.count()),
+               reissue);
+}
+
+Finding check_lease_store(const HostConfig& config, const Tls& tls) {
+  const std::vector<EtcdMember> members =
+      ask_etcd_members(tls, {config.lease_store, config.peer_address.host});
+  std::vector<std::string> problems;
+  for (const EtcdMember& member : members) {
+    if (!member.problem.empty()) problems.push_back(fmt::format("{}: {}", member.address, member.problem));
+  }
+  const bool led = std::ranges::any_of(members, &EtcdMember::leader);
+  if (led && problems.empty()) return {Verdict::ok, fmt::format("{} members, with a leader", members.size())};
+  if (!led) problems.insert(problems.begin(), "no leader");
+  return {led ? Verdict::warning : Verdict::failed, fmt::format("{}", fmt::join(problems, "; ")),
+          "Start the missing members, and check lease_store.addresses and the firewall"};
+}
+
+Finding check_outlet(const HostConfig& config, const Tls& tls) {
+  boost::asio::io_context context(1);
+  const auto busy = boost::asio::make_work_guard(context);
+  const std::unique_ptr<Outlet> outlet = host::make_outlet(context.get_executor(), tls, config);
+  std::optional<Result<>> answer;
+  outlet->ping([&](Result<> pinged) { answer = std::move(pinged); });
+  while (!answer) context.run_one();
+  return judge(answer->has_value(), Verdict::failed, *answer ? "it answers" : answer->error().message,
+               "Check outlet.addresses, and that the service trusts this cluster's authority");
+}
+
+Result<> doctor(Cli& cli, const std::string& file) {
+  const Result<HostConfig> config = load_host_config(file);
+  if (!config) return fail(Errc::invalid, "{}", config.error().message);
+  const Result<Tls> tls = load_host_tls(*config);
+  std::vector<std::pair<const char*, Finding>> findings{{"cpu and kernel", check_guests()},
+                                                        {"descriptors", check_descriptors()},
+                                                        {"disk", check_disk(config->data_dir)},
+                                                        {"certificate", check_certificate(*config, tls)}};
+  if (tls) {
+    findings.emplace_back("lease store", check_lease_store(*config, *tls));
+    findings.emplace_back("outlet", check_outlet(*config, *tls));
+  }
+  Json checks = Json::array();
+  std::vector<std::vector<std::string>> rows;
+  for (const auto& [name, finding] : findings) {
+    const char* verdict = boost::describe::enum_to_string(finding.verdict, "");
+    checks.push_back({{"check", name}, {"verdict", verdict}, {"found", finding.found}, {"fix", finding.fix}});
+    rows.push_back({verdict, name, printable(finding.found)});
+    if (!finding.fix.empty()) rows.push_back({"", "", "-> " + finding.fix});
+    if (finding.verdict == Verdict::failed) cli.set_exit(Exit::failed);
+  }
+  cli.print({{"checks", checks}}, table(rows));
+  return {};
+}
+
+}  // namespace
+
+void add_doctor_command(Cli& cli) {
+  const auto file = std::make_shared<std::string>("/etc/keel/keeld.toml");
+  cli.command(cli.root(), "doctor", "Check that this machine is fit to be a host, and say what to fix",
+              [&cli, file] { return doctor(cli, *file); })
+      ->add_option("--config", *file, "The host's keeld.toml")
+      ->type_name("FILE")
+      ->capture_default_str();
+}
+
+}  // namespace keel::cli

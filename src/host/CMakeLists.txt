@@ -1,0 +1,17 @@
+find_package(CLI11 REQUIRED)
+find_package(prometheus-cpp REQUIRED)
+
+keel_library(keel_host
+  SOURCES
+    api/cluster_routes.cc api/deadline.cc api/exchange.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
+    api/overview.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
+    api/spool.cc api/views.cc api/vm_routes.cc api/vm_view.cc
+    daemon.cc address_book.cc event_log.cc metrics.cc process_usage.cc
+  DEPS
+    keel_api keel_control keel_etcd_outlet keel_lease keel_outlet keel_protocol keel_storage keel_vm
+    prometheus-cpp::core spdlog::spdlog)
+
+keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
+target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
+
+keel_test(host_test SOURCES api/views_test.cc event_log_test.cc DEPS keel_host keel_net_testing)

@@ -1,0 +1,122 @@
+#include "host/address_book.h"
+
+#include <set>
+#include <sstream>
+#include <utility>
+
+namespace keel::host {
+namespace {
+
+constexpr Duration kRefresh = 60s;
+constexpr Duration kRefreshRetry = 3s;
+constexpr Duration kSeekAgain = 500ms;
+constexpr size_t kMaxWaitingMessages = 16;  // For each host being looked up. The protocol repeats the rest.
+
+}  // namespace
+
+AddressBook::AddressBook(PeerNetwork& peers, LeaseStore& leases, Clock& clock, HostRecord self,
+                         std::string_view remembered, std::function<void(std::string)> remember)
+    : peers_(peers), leases_(leases), clock_(clock), self_(self.name), remember_(std::move(remember)) {
+  records_[self_] = std::move(self);
+  std::istringstream lines{std::string(remembered)};
+  for (std::string key, value; lines >> key && std::getline(lines, value);) {
+    if (const Result<HostRecord> record = decode_host({key, value, 1})) learn(*record);
+  }
+}
+
+void AddressBook::send(const HostId& to, Message message) {
+  if (records_.contains(to)) {
+    peers_.send(to, std::move(message));
+  } else if (to != kOperator) {
+    seek(to, std::move(message));
+  } else if (to_operator_) {
+    to_operator_(message);
+  }
+}
+
+std::vector<HostId> AddressBook::hosts() const {
+  std::vector<HostId> names;
+  names.reserve(records_.size());
+  for (const auto& [name, record] : records_) names.push_back(name);
+  return names;
+}
+
+void AddressBook::tick() {
+  if (clock_.now() < next_refresh_) return;
+  next_refresh_ = clock_.now() + kRefreshRetry;
+  refresh([](const Result<>&) {});
+}
+
+const HostRecord* AddressBook::find(const HostId& host) const {
+  const auto found = records_.find(host);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+void AddressBook::look_up(const HostId& host, Callback<HostRecord> done) {
+  if (const HostRecord* known = find(host)) return done(*known);
+  leases_.get(host_key(host),
+              lifetime_.guard([this, host, done = std::move(done)](const Result<Entry>& entry) {
+                if (entry && entry->revision == 0)
+                  return done(fail(Errc::not_found, "there is no host named {}", host));
+                const Result<HostRecord> record = entry.and_then(decode_host);
+                if (record && learn(*record)) remember();
+                done(record);
+              }));
+}
+
+void AddressBook::refresh(Callback<> done) {
+  // A host that is learnt while the listing is on its way may be missing from it.
+  auto listed = [this, absent = hosts(), done = std::move(done)](Result<std::vector<Entry>> entries) mutable {
+    if (!entries) return done(pass_on(entries));
+    bool changed = false;
+    std::set<HostId> gone(absent.begin(), absent.end());
+    gone.erase(self_);
+    for (const Entry& entry : *entries) {
+      const Result<HostRecord> record = decode_host(entry);
+      if (!record) continue;
+      gone.erase(record->name);
+      changed = learn(*record) || changed;
+    }
+    for (const HostId& host : gone) {
+      records_.erase(host);
+      peers_.remove_peer(host);
+    }
+    if (changed || !gone.empty()) remember();
+    next_refresh_ = clock_.now() + kRefresh / 2 + Duration(clock_.random() % kRefresh.count());
+    done({});
+  };
+  leases_.list(std::string(kHostKeyPrefix), lifetime_.guard(std::move(listed)));
+}
+
+// Returns whether the host is new, or has a new address.
+bool AddressBook::learn(const HostRecord& record) {
+  const Result<Address> address = parse_address(record.peer_address);
+  if (!address) return false;
+  HostRecord& known = records_[record.name];
+  const bool moved = known.peer_address != record.peer_address || known.api_address != record.api_address;
+  if (record.name == self_ && moved) return false;  // An earlier life's.
+  known = record;
+  if (moved) peers_.set_peer(record.name, *address);
+  if (auto sought = sought_.extract(record.name)) {
+    for (Message& message : sought.mapped().waiting) peers_.send(record.name, std::move(message));
+  }
+  return moved;
+}
+
+void AddressBook::remember() const {
+  std::string lines;
+  for (const auto& [name, record] : records_) {
+    if (name != self_) lines += fmt::format("{} {}\n", host_key(name), encode_host(record));
+  }
+  remember_(std::move(lines));
+}
+
+void AddressBook::seek(const HostId& host, Message message) {
+  Sought& sought = sought_[host];
+  const bool due = clock_.now() - sought.asked_at >= kSeekAgain;
+  if (due) sought = {.asked_at = clock_.now()};
+  if (sought.waiting.size() < kMaxWaitingMessages) sought.waiting.push_back(std::move(message));
+  if (due) look_up(host, [](const Result<HostRecord>&) {});
+}
+
+}  // namespace keel::host

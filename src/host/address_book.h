@@ -1,0 +1,59 @@
+// Where the other hosts are. It learns their addresses from the host records in the lease store, and is
+// the Network that the Node sees.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/lifetime.h"
+#include "control/host_record.h"
+#include "net/peer_network.h"
+
+namespace keel::host {
+
+// For the core thread. A host is looked up when it is first needed, and all are listed about once a
+// minute, to notice those that have left or changed address.
+class AddressBook : public Network {
+ public:
+  // `remembered` is what `remember` was last given, so that a host which restarts while the lease store is
+  // down can still answer its primaries.
+  AddressBook(PeerNetwork& peers, LeaseStore& leases, Clock& clock, HostRecord self,
+              std::string_view remembered, std::function<void(std::string)> remember);
+
+  void send(const HostId& to, Message message) override;
+  std::vector<HostId> hosts() const override;
+
+  void tick();
+  const HostRecord* find(const HostId& host) const;
+  const std::map<HostId, HostRecord>& records() const { return records_; }
+  // Asks the lease store if the host is not known yet.
+  void look_up(const HostId& host, Callback<HostRecord> done);
+  void refresh(Callback<> done);
+
+  // The sender of a message that an operator offers. No host can have this name.
+  static inline const HostId kOperator{"an operator"};
+  void catch_answers(std::function<void(const Message&)> receiver) { to_operator_ = std::move(receiver); }
+
+ private:
+  struct Sought {
+    Time asked_at = kLongAgo;
+    std::vector<Message> waiting;
+  };
+
+  bool learn(const HostRecord& record);
+  void remember() const;
+  void seek(const HostId& host, Message message);
+
+  PeerNetwork& peers_;
+  LeaseStore& leases_;
+  Clock& clock_;
+  const HostId self_;
+  std::function<void(std::string)> remember_;
+  std::function<void(const Message&)> to_operator_;
+  std::map<HostId, HostRecord> records_;
+  std::map<HostId, Sought> sought_;
+  Time next_refresh_ = kLongAgo;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel::host

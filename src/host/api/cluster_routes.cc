@@ -1,0 +1,75 @@
+// The cluster as a whole, and operations on hosts.
+#include "host/api/overview.h"
+#include "host/api/placement_call.h"
+#include "host/api/routes.h"
+
+namespace keel::host {
+namespace {
+
+Callback<HostRecord> reply_with_host(const Exchange& exchange) {
+  return exchange.then([exchange](const HostRecord& record) { exchange.reply(host_record_json(record)); });
+}
+
+void status(const Services& services, const Exchange& exchange) {
+  gather_status(services, [exchange](const Overview& overview) { exchange.reply(status_json(overview)); });
+}
+
+void list(const Services& services, const Exchange& exchange) {
+  gather_cluster(services, [exchange](const Overview& overview) {
+    const auto& error = overview.lease_store_error;
+    exchange.reply({{"hosts", hosts_json(overview)}, {"lease_store_error", error ? Json(*error) : Json()}});
+  });
+}
+
+void cordon(const Services& services, const Exchange& exchange) {
+  services.control.cordon(exchange.names().host, reply_with_host(exchange));
+}
+
+void uncordon(const Services& services, const Exchange& exchange) {
+  services.control.uncordon(exchange.names().host, reply_with_host(exchange));
+}
+
+void drain(const Services& services, const Exchange& exchange) {
+  const std::string replicas = exchange.parameter("replicas").value_or("false");
+  if (replicas != "true" && replicas != "false") {
+    return exchange.refuse(fail(Errc::invalid, "replicas must be true or false"));
+  }
+  services.control.drain(exchange.names().host, replicas == "true",
+                         exchange.then([exchange](const DrainProgress& progress) {
+                           exchange.reply({{"host", exchange.names().host.value},
+                                           {"finished", progress.finished},
+                                           {"primaries", progress.primaries},
+                                           {"replicas", progress.replicas},
+                                           {"stuck", progress.stuck}});
+                         }));
+}
+
+void ok_to_stop(const Services& services, const Exchange& exchange) {
+  std::vector<HostId> hosts = exchange.hosts("also");
+  hosts.insert(hosts.begin(), exchange.names().host);
+  services.control.ok_to_stop(hosts, [exchange](const Result<>& verdict) {
+    if (!verdict && verdict.error().code != Errc::conflict) return exchange.refuse(verdict.error());
+    exchange.reply({{"ok", verdict.has_value()}, {"reason", verdict ? "" : verdict.error().message}});
+  });
+}
+
+void remove(const Services& services, const Exchange& exchange) {
+  services.control.remove_host(exchange.names().host, exchange.then([exchange] {
+    exchange.reply({{"removed", exchange.names().host.value}});
+  }));
+}
+
+}  // namespace
+
+void add_cluster_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/status", on_core(services, status)});
+  router.add({"GET", "/v1/hosts", on_core(services, list)});
+  router.add({"POST", "/v1/hosts/{host}/cordon", on_core(services, cordon)});
+  router.add({"POST", "/v1/hosts/{host}/uncordon", on_core(services, uncordon)});
+  router.add({"POST", "/v1/hosts/{host}/drain", on_core(services, drain), {"replicas"}});
+  router.add({"GET", "/v1/hosts/{host}/ok-to-stop", on_core(services, ok_to_stop), {"also"}});
+  router.add({"DELETE", "/v1/hosts/{host}", on_core(services, remove)});
+  router.add({"POST", kPlacementPattern, on_core(services, answer_as_controller), {}, Access::hosts});
+}
+
+}  // namespace keel::host

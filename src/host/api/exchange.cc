@@ -1,0 +1,45 @@
+#include "host/api/exchange.h"
+
+#include <charconv>
+#include <sstream>
+#include <utility>
+
+#include "api/errors.h"
+
+namespace keel::host {
+
+std::optional<std::string> Exchange::parameter(std::string_view name) const {
+  const auto found = request().query.find(name);
+  if (found == request().query.end()) return std::nullopt;
+  return found->second;
+}
+
+Result<uint64_t> Exchange::number(std::string_view name, std::optional<uint64_t> fallback) const {
+  if (const auto text = parameter(name)) return parse_number(*text, name);
+  if (fallback) return *fallback;
+  return fail(Errc::invalid, "the parameter {} is missing", name);
+}
+
+std::vector<HostId> Exchange::hosts(std::string_view name) const {
+  std::vector<HostId> all;
+  std::istringstream list(parameter(name).value_or(""));
+  for (std::string host; std::getline(list, host, ',');) all.push_back({host});
+  return all;
+}
+
+void Exchange::respond(HttpResponse response) const {
+  std::exchange(state_->respond, nullptr)(std::move(response));
+}
+
+void Exchange::reply(const Json& body, int status) const { respond({status, to_text(body) + "\n"}); }
+
+void Exchange::refuse(const Error& error) const { respond(error_response(error)); }
+
+Result<uint64_t> parse_number(std::string_view text, std::string_view what) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) return value;
+  return fail(Errc::invalid, "{} must be a whole number below 2^64", what);
+}
+
+}  // namespace keel::host

@@ -1,0 +1,68 @@
+// One API request, on its way to an answer.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "api/json.h"
+#include "base/ids.h"
+#include "net/http_server.h"
+
+namespace keel::host {
+
+// The variable parts of a route's path.
+struct PathNames {
+  std::string vm;
+  std::string client;
+  std::string number;
+  HostId host;
+};
+
+// Copies share one request. It may pass from thread to thread, and is answered once.
+class Exchange {
+ public:
+  Exchange(HttpRequest request, PathNames names, HttpRespond respond)
+      : state_(std::make_shared<State>(State{std::move(request), std::move(names), std::move(respond)})) {}
+
+  HttpRequest& request() const { return state_->request; }
+  const PathNames& names() const { return state_->names; }
+
+  std::optional<std::string> parameter(std::string_view name) const;
+  // Without a fallback it is required.
+  Result<uint64_t> number(std::string_view name, std::optional<uint64_t> fallback = {}) const;
+  // Names with commas between.
+  std::vector<HostId> hosts(std::string_view name) const;
+
+  void respond(HttpResponse response) const;
+  void reply(const Json& body, int status = 200) const;
+  void refuse(const Error& error) const;
+  void refuse(const tl::unexpected<Error>& error) const { refuse(error.value()); }
+
+  // A callback that answers with its error, or else goes on to `next` with its value.
+  template <class Next>
+  auto then(Next next) const {
+    return [self = *this, next = std::move(next)]<class T>(Result<T> result) mutable {
+      if (!result) {
+        self.refuse(result.error());
+      } else if constexpr (std::is_void_v<T>) {
+        next();
+      } else {
+        next(std::move(*result));
+      }
+    };
+  }
+
+ private:
+  struct State {
+    HttpRequest request;
+    PathNames names;
+    HttpRespond respond;
+  };
+
+  std::shared_ptr<State> state_;
+};
+
+// Decimal digits and nothing else. `what` is for the message.
+Result<uint64_t> parse_number(std::string_view text, std::string_view what);
+
+}  // namespace keel::host

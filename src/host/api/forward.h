@@ -1,0 +1,28 @@
+// Passing a request on to the host that can serve it. All of these start on the core thread.
+#pragma once
+
+#include "host/api/deadline.h"
+#include "host/api/exchange.h"
+#include "host/services.h"
+
+namespace keel::host {
+
+// Answers the exchange with what `host` answers. A request is passed on once at most.
+void forward(const Services& services, const Exchange& exchange, const HostId& host, Duration timeout = 10s);
+
+// Runs `serve` if this host holds the VM in the path, and otherwise forwards the request to the one that
+// does.
+void on_holder(const Services& services, const Exchange& exchange, std::function<void()> serve);
+
+// The record of a VM that has not been deleted, or the newest that this host knows if the lease store
+// does not answer promptly.
+void find_record(const Services& services, const std::string& vm, Callback<VmRecord> done);
+
+// For a call to the Node on a VM's holder, which never answers if the host loses the VM meanwhile.
+template <class T>
+Callback<T> while_holding(const Services& services, Callback<T> done) {
+  const Error late{Errc::unknown, "the VM did not commit it in time"};
+  return with_deadline(services.core, 8s, late, std::move(done));
+}
+
+}  // namespace keel::host

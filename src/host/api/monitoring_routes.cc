@@ -1,0 +1,82 @@
+// Health, metrics and events.
+#include "api/client.h"
+#include "host/api/deadline.h"
+#include "host/api/routes.h"
+
+namespace keel::host {
+namespace {
+
+constexpr uint64_t kMaxEventWaitMs = 30'000;
+constexpr Duration kEventPoll = 50ms;
+
+Result<> readiness(const Services& services, const HostReport& report) {
+  if (!report.trouble.empty()) return fail(Errc::unavailable, "{}", report.trouble);
+  if (report.leaving) return fail(Errc::unavailable, "shutting down");
+  if (!services.control.registered()) return fail(Errc::unavailable, "not yet registered in the lease store");
+  return {};
+}
+
+void health(const Services& services, const Exchange& exchange) {
+  exchange.reply({{"host", services.config.name.value},
+                  {"boot", to_hex(services.boot.value)},
+                  {"time_ns", wall_clock_ns()}});
+}
+
+void ready(const Services& services, const Exchange& exchange) {
+  const Result<> verdict = readiness(services, services.node.report());
+  verdict ? health(services, exchange) : exchange.refuse(verdict.error());
+}
+
+void metrics(const Services& services, const Exchange& exchange) {
+  Readings readings{.report = services.node.report(),
+                    .network = services.peers.counters(),
+                    .leases = services.leases.requests(),
+                    .store = services.store.stats(),
+                    .certificate_expiry = services.tls.expires()};
+  readings.ready = readiness(services, readings.report).has_value();
+  services.on_worker([&services, exchange, readings = std::move(readings)] {
+    exchange.respond(
+        {.body = services.metrics.render(readings), .content_type = "text/plain; version=0.0.4"});
+  });
+}
+
+// On the worker.
+void read_events(const Services& services, const Exchange& exchange, const std::string& cursor, Time until) {
+  Result<EventPage> page = services.events.read(cursor);
+  if (!page) return exchange.refuse(page.error());
+  if (!page->lines.empty() || steady_now() >= until) {
+    return exchange.respond({.body = std::move(page->lines),
+                             .content_type = "application/x-ndjson",
+                             .headers = {{kCursorHeader, page->cursor}}});
+  }
+  run_after(services.worker, kEventPoll, [&services, exchange, next = page->cursor, until] {
+    read_events(services, exchange, next, until);
+  });
+}
+
+void events(const Services& services, const Exchange& exchange) {
+  const Result<uint64_t> wait_ms = exchange.number("wait_ms", 0);
+  if (!wait_ms) return exchange.refuse(wait_ms.error());
+  if (*wait_ms > kMaxEventWaitMs) {
+    return exchange.refuse(fail(Errc::too_large, "wait_ms may be at most {}", kMaxEventWaitMs));
+  }
+  const Time until = steady_now() + std::chrono::milliseconds(*wait_ms);
+  services.on_worker([&services, exchange, until] {
+    read_events(services, exchange, exchange.parameter("after").value_or(""), until);
+  });
+}
+
+}  // namespace
+
+void add_monitoring_routes(Router& router, const Services& services) {
+  router.add({"GET", "/healthz", on_core(services, health), {}, Access::anyone});
+  router.add({"GET", "/readyz", on_core(services, ready), {}, Access::anyone});
+  router.add({"GET", "/metrics", on_core(services, metrics)});
+  router.add({.method = "GET",
+              .pattern = "/v1/hosts/{host}/events",
+              .handler = on_named_host(services, events),
+              .parameters = {"after", "wait_ms"},
+              .awaited = false});
+}
+
+}  // namespace keel::host

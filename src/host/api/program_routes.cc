@@ -1,0 +1,154 @@
+// The routes whose body is a program: creating a VM, and restarting one.
+#include <algorithm>
+#include <set>
+
+#include "base/hash.h"
+#include "host/api/forward.h"
+#include "host/api/routes.h"
+#include "host/api/views.h"
+#include "protocol/limits.h"
+#include "vm/loader.h"
+
+namespace keel::host {
+namespace {
+
+Result<uint32_t> read_pages(const Exchange& exchange, std::string_view name, size_t least, size_t most) {
+  const Result<uint64_t> mib = exchange.number(name, least == 0 ? std::optional<uint64_t>(0) : std::nullopt);
+  if (!mib) return pass_on(mib);
+  if (*mib < least / MiB || *mib > most / MiB) {
+    return fail(*mib < least / MiB ? Errc::invalid : Errc::too_large, "{} must be from {} to {}", name,
+                least / MiB, most / MiB);
+  }
+  return static_cast<uint32_t>(*mib * MiB / kPageSize);
+}
+
+// On the worker.
+Result<Bytes> load(const Exchange& exchange, uint32_t memory_pages) {
+  const Json arguments = parse_json(exchange.parameter("args").value_or("[]")).value_or(Json());
+  if (!arguments.is_array() || !std::ranges::all_of(arguments, &Json::is_string)) {
+    return fail(Errc::invalid, "args must be a JSON array of strings");
+  }
+  return load_program(exchange.request().body, arguments, memory_pages);
+}
+
+// On the worker.
+Result<NewVm> read_new_vm(const Exchange& exchange) {
+  const Result<uint32_t> memory = read_pages(exchange, "memory_mib", kMinMemory, limits::kMemory);
+  if (!memory) return pass_on(memory);
+  const Result<uint32_t> disk = read_pages(exchange, "disk_mib", 0, limits::kDisk);
+  if (!disk) return pass_on(disk);
+  Result<Bytes> image = load(exchange, *memory);
+  if (!image) return pass_on(image);
+  const Json asked{*memory, *disk, exchange.parameter("args").value_or("[]"),
+                   exchange.parameter("request").value_or("")};
+  return NewVm{.name = exchange.names().vm,
+               .sizes = {*memory, *disk},
+               .hosts = exchange.hosts("hosts"),
+               .image = std::move(*image),
+               .fingerprint = hash64(exchange.request().body, hash64(to_text(asked)))};
+}
+
+// Takes a loaded program to a VM's record: through the host that was asked, and then the chosen primary.
+class Creation : public std::enable_shared_from_this<Creation> {
+ public:
+  Creation(const Services& services, Exchange exchange, NewVm vm)
+      : services_(services), exchange_(std::move(exchange)), vm_(std::move(vm)) {}
+
+  void start() {
+    unless_name_taken([this] { exchange_.parameter("hosts") ? check_chosen_hosts() : place(); });
+  }
+
+ private:
+  void unless_name_taken(std::function<void()> next) {
+    services_.node.read_record(
+        vm_.name, [this, self = shared_from_this(), next](const Result<VmRecord>& record) {
+          if (!record)
+            return record.error().code == Errc::not_found ? next() : exchange_.refuse(record.error());
+          if (record->fingerprint == vm_.fingerprint) return exchange_.reply(record_json(*record));
+          exchange_.refuse(fail(Errc::conflict, "there is already a VM named {}", vm_.name));
+        });
+  }
+
+  void place() {
+    services_.control.place(
+        {vm_.name, vm_.sizes}, exchange_.then([this, self = shared_from_this()](Placement hosts) {
+          vm_.hosts = std::move(hosts);
+          exchange_.request().query["hosts"] = fmt::format("{}", fmt::join(vm_.hosts, ","));
+          create_on_primary();
+        }));
+  }
+
+  void check_chosen_hosts(size_t checked = 0) {
+    const auto named = [](const HostId& host) { return limits::valid_name(host.value); };
+    if (vm_.hosts.size() != kReplicas || !std::ranges::all_of(vm_.hosts, named)) {
+      return exchange_.refuse(fail(Errc::invalid, "hosts must name three hosts, with commas between"));
+    }
+    if (checked == kReplicas) return create_on_primary();
+    const auto found = [this, self = shared_from_this(), checked](const HostRecord& host) {
+      if (racks_.insert(host.rack).second) return check_chosen_hosts(checked + 1);
+      exchange_.refuse(
+          fail(Errc::conflict, "the hosts must be on three racks, and two are on {}", host.rack));
+    };
+    services_.addresses.look_up(vm_.hosts[checked], exchange_.then(found));
+  }
+
+  void create_on_primary() {
+    if (vm_.hosts.front() != services_.config.name) return forward(services_, exchange_, vm_.hosts.front());
+    services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
+      if (record) return exchange_.reply(record_json(*record), 201);
+      if (record.error().code != Errc::conflict) return exchange_.refuse(record.error());
+      // Another attempt of the same request may have won the name.
+      unless_name_taken([this, error = record.error()] { exchange_.refuse(error); });
+    });
+  }
+
+  const Services& services_;
+  Exchange exchange_;
+  NewVm vm_;
+  std::set<std::string> racks_;
+};
+
+void create(const Services& services, const Exchange& exchange) {
+  services.on_worker([&services, exchange] {
+    Result<NewVm> vm = read_new_vm(exchange);
+    if (!vm) return exchange.refuse(vm.error());
+    services.on_core(
+        [creation = std::make_shared<Creation>(services, exchange, std::move(*vm))] { creation->start(); });
+  });
+}
+
+void restart_here(const Services& services, const Exchange& exchange, const VmRecord& record) {
+  services.on_worker([&services, exchange, record] {
+    const Result<Bytes> image = load(exchange, record.sizes.memory_pages);
+    if (!image) return exchange.refuse(image.error());
+    services.on_core([&services, exchange, record, image = *image] {
+      const auto reply = [exchange, record] { exchange.reply(record_json(record)); };
+      services.node.restart(record.name, image, while_holding<void>(services, exchange.then(reply)));
+    });
+  });
+}
+
+void restart(const Services& services, const Exchange& exchange) {
+  on_holder(services, exchange, [&services, exchange] {
+    find_record(services, exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
+      restart_here(services, exchange, record);
+    }));
+  });
+}
+
+}  // namespace
+
+void add_program_routes(Router& router, const Services& services) {
+  router.add({.method = "PUT",
+              .pattern = "/v1/vms/{vm}",
+              .handler = on_core(services, create),
+              .parameters = {"memory_mib", "disk_mib", "args", "hosts", "request"},
+              .max_body = limits::kProgram});
+  router.add({.method = "POST",
+              .pattern = "/v1/vms/{vm}/restart",
+              .handler = on_core(services, restart),
+              .parameters = {"args"},
+              .max_body = limits::kProgram});
+}
+
+}  // namespace keel::host

@@ -1,0 +1,112 @@
+// One host's replicas, laid open so that the promises can be checked from outside.
+#include "api/client.h"
+#include "host/api/routes.h"
+#include "host/api/spool.h"
+#include "host/api/views.h"
+
+namespace keel::host {
+namespace {
+
+Result<ReplicaStatus> find_replica(const Services& services, const std::string& vm) {
+  const std::vector<ReplicaStatus> replicas = services.node.report(vm).replicas;
+  if (replicas.empty()) return fail(Errc::not_found, "{} has no replica of {}", services.config.name, vm);
+  if (replicas.size() == 1) return replicas.front();
+  return fail(Errc::busy, "{} is still removing an earlier VM named {}", services.config.name, vm);
+}
+
+void report(const Services& services, const Exchange& exchange) {
+  exchange.reply(report_json(services.config.name, services.node.report()));
+}
+
+void describe(const Services& services, const Exchange& exchange) {
+  const Result<ReplicaStatus> replica = find_replica(services, exchange.names().vm);
+  if (!replica) return exchange.refuse(replica.error());
+  services.store.digest(
+      replica->vm, [exchange, replica = *replica](const Result<storage::ImageDigests>& read) {
+        if (!read && read.error().code != Errc::busy) return exchange.refuse(read.error());
+        Json out = replica_json(replica);
+        out["stable"] = read && read->applied.number == replica.last.number;
+        out["digests"] = !read ? Json()
+                               : Json{{"checkpoint", read->applied.number},
+                                      {"memory", to_hex(read->digests[static_cast<size_t>(Space::memory)])},
+                                      {"disk", to_hex(read->digests[static_cast<size_t>(Space::disk)])},
+                                      {"state", to_hex(read->digests[static_cast<size_t>(Space::state)])}};
+        exchange.reply(out);
+      });
+}
+
+// The pages go through a file, so that a slow reader holds up neither the store nor memory.
+void export_images(const Services& services, const Exchange& exchange) {
+  if (exchange.names().host != services.config.name) {
+    return exchange.refuse(fail(Errc::invalid, "ask {} itself for an export", exchange.names().host));
+  }
+  const Result<ReplicaStatus> replica = find_replica(services, exchange.names().vm);
+  if (!replica) return exchange.refuse(replica.error());
+  const auto spool = std::make_shared<Spool>(services.config.data_dir);
+  const auto sink = [spool](Space space, uint32_t page, std::string_view bytes) -> Result<> {
+    if (space == Space::state) return {};
+    std::array<char, kMaxPatchSize> patch;
+    return spool->append({patch.data(), write_page_patch(patch.data(), space, page, bytes.data())});
+  };
+  const auto source = [&services, spool](Callback<std::string> done) {
+    services.on_worker([spool, done = std::move(done)] { done(spool->take()); });
+  };
+  services.store.export_images(
+      replica->vm, sink, exchange.then([exchange, source, vm = replica->vm](Position at) {
+        exchange.respond(
+            {.content_type = "application/octet-stream",
+             .headers = {{kCheckpointHeader, std::to_string(at.number)}, {kVmIdHeader, to_hex(vm.value)}},
+             .stream = source});
+      }));
+}
+
+// What a deposed primary would send next: a well-formed, committed checkpoint that follows the replica's log.
+Append stale_append(const ReplicaStatus& replica, Generation generation) {
+  const std::string content(kPageSize, '!');
+  std::string changes(kMaxPatchSize, '\0');
+  changes.resize(write_page_patch(changes.data(), Space::memory, 0, content.data()) - changes.data());
+  const Position next{generation, replica.last.number + 1};
+  return {.route = {replica.vm, replica.id, BootId{}, generation},
+          .previous = replica.last,
+          .checkpoints = {Checkpoint::seal(next, Bytes(std::move(changes)), {})},
+          .committed = next.number};
+}
+
+void offer_stale_write(const Services& services, const Exchange& exchange) {
+  const Result<ReplicaStatus> before = find_replica(services, exchange.names().vm);
+  if (!before) return exchange.refuse(before.error());
+  const Result<uint64_t> offered = exchange.number("generation", before->promised.value - 1);
+  if (!offered) return exchange.refuse(offered.error());
+  // A promise never falls, and nothing runs between this check and the offer.
+  if (*offered >= before->promised.value) {
+    return exchange.refuse(
+        fail(Errc::invalid, "the replica has promised generation {}; offer a lower one", before->promised));
+  }
+  std::optional<Refusal> refusal;
+  services.addresses.catch_answers([&](const Message& answer) {
+    if (const auto* refused = std::get_if<Refusal>(&answer)) refusal = *refused;
+  });
+  services.node.receive(AddressBook::kOperator, stale_append(*before, {*offered}));
+  services.addresses.catch_answers(nullptr);
+  const Result<ReplicaStatus> after = find_replica(services, exchange.names().vm);
+  exchange.reply({{"host", services.config.name.value},
+                  {"offered", *offered},
+                  {"refused", refusal.has_value()},
+                  {"promised", (refusal ? refusal->promised : before->promised).value},
+                  {"unchanged", after && after->last == before->last}});
+}
+
+}  // namespace
+
+void add_replica_routes(Router& router, const Services& services) {
+  const std::string replica = "/v1/hosts/{host}/replicas/{vm}";
+  router.add({"GET", "/v1/hosts/{host}/report", on_named_host(services, report)});
+  router.add({"GET", replica, on_named_host(services, describe)});
+  router.add({.method = "GET",
+              .pattern = replica + "/export",
+              .handler = on_core(services, export_images),
+              .awaited = false});
+  router.add({"POST", replica + "/stale-write", on_named_host(services, offer_stale_write), {"generation"}});
+}
+
+}  // namespace keel::host

@@ -1,0 +1,102 @@
+#include "host/api/router.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "api/errors.h"
+#include "protocol/limits.h"
+
+namespace keel::host {
+namespace {
+
+bool fits(const std::vector<std::string>& segments, const std::vector<std::string>& path) {
+  return std::ranges::equal(segments, path, [](const std::string& segment, const std::string& part) {
+    return segment.front() == '{' || segment == part;
+  });
+}
+
+Result<PathNames> read_names(const std::vector<std::string>& segments, const std::vector<std::string>& path,
+                             const HostId& self) {
+  PathNames names;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    const std::string_view segment = segments[i];
+    if (segment == "{number}") {
+      names.number = path[i];
+    } else if (segment == "{host}" && path[i] == "-") {
+      names.host = self;
+    } else if (segment.front() == '{') {
+      if (!limits::valid_name(path[i])) {
+        return fail(Errc::invalid, "the {} name must be {}", segment.substr(1, segment.size() - 2),
+                    limits::kNameRule);
+      }
+      (segment == "{vm}" ? names.vm : segment == "{client}" ? names.client : names.host.value) = path[i];
+    }
+  }
+  return names;
+}
+
+Result<> authorise(const Identity& caller, Access access, const std::string& vm) {
+  if (access == Access::anyone || caller.role == Role::host) return {};
+  if (caller.role == Role::operator_ && access != Access::hosts) return {};
+  if (caller.role == Role::client && access == Access::clients) {
+    if (caller.may_reach(vm)) return {};
+    return fail(Errc::forbidden, "the certificate of {} does not name the VM {}", caller.name, vm);
+  }
+  return fail(Errc::forbidden, "this needs the role {}, and the certificate of {} has the role {}",
+              access == Access::hosts ? "host" : "operator", caller.name, to_string(caller.role));
+}
+
+}  // namespace
+
+void Router::add(ApiRoute route) {
+  std::vector<std::string> segments;
+  std::istringstream pattern(route.pattern.substr(1));
+  for (std::string segment; std::getline(pattern, segment, '/');) segments.push_back(segment);
+  entries_.push_back({std::move(route), std::move(segments)});
+}
+
+Result<Router::Match> Router::match(const HttpRequest& request) const {
+  std::vector<std::string_view> other_methods;
+  for (const auto& [route, segments] : entries_) {
+    if (!fits(segments, request.path)) continue;
+    if (route.method != request.method) {
+      other_methods.push_back(route.method);
+      continue;
+    }
+    Result<PathNames> names = read_names(segments, request.path, self_);
+    if (!names) return pass_on(names);
+    if (const Result<> allowed = authorise(request.caller, route.access, names->vm); !allowed) {
+      return pass_on(allowed);
+    }
+    for (const auto& [name, value] : request.query) {
+      if (std::ranges::count(route.parameters, name) == 0) {
+        return fail(Errc::invalid, "{} {} has no parameter {}", route.method, route.pattern, name);
+      }
+    }
+    return Match{&route, std::move(*names)};
+  }
+  if (other_methods.empty()) return fail(Errc::not_found, "there is no such route");
+  return fail(Errc::invalid, "this route takes {}", fmt::join(other_methods, " or "));
+}
+
+size_t Router::body_limit(const HttpRequest& request) const {
+  // A refused request may still have a small body, so that it learns the real reason.
+  const Result<Match> found = match(request);
+  return found ? found->route->max_body : limits::kRequest;
+}
+
+void Router::handle(HttpRequest request, HttpRespond respond) {
+  if (closed_) return;
+  Result<Match> found = match(request);
+  if (!found) return respond(error_response(found.error()));
+  if (found->route->awaited) {
+    ++open_;
+    respond = [this, inner = std::move(respond)](HttpResponse response) {
+      inner(std::move(response));
+      --open_;
+    };
+  }
+  found->route->handler(Exchange(std::move(request), std::move(found->names), std::move(respond)));
+}
+
+}  // namespace keel::host

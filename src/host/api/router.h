@@ -1,0 +1,61 @@
+// Finds a request's route, and checks its caller, names and parameters before any handler sees it.
+#pragma once
+
+#include <atomic>
+
+#include "host/api/exchange.h"
+
+namespace keel::host {
+
+enum class Access : uint8_t {
+  operators,  // And hosts, which pass on operators' requests.
+  clients,    // Also the clients of the VM in the path.
+  hosts,
+  anyone,  // With a certificate from the cluster's authority.
+};
+
+struct ApiRoute {
+  std::string method;
+  std::string pattern;  // With {vm}, {client}, {number} or {host} for a variable part.
+  std::function<void(const Exchange&)> handler;
+  std::vector<std::string> parameters;  // All that its query may have.
+  Access access = Access::operators;
+  size_t max_body = 1 * KiB;
+  bool awaited = true;  // A daemon that is shutting down waits for its answer.
+};
+
+// Routes are added before the server starts. After that it is thread-safe.
+class Router {
+ public:
+  // The host name "-" in a path stands for `self`.
+  explicit Router(HostId self) : self_(std::move(self)) {}
+
+  void add(ApiRoute route);
+
+  size_t body_limit(const HttpRequest& request) const;
+  // Runs the handler on the calling thread.
+  void handle(HttpRequest request, HttpRespond respond);
+
+  // From now on a new request has its connection closed, so that its client goes to another host.
+  void close() { closed_ = true; }
+  size_t open_requests() const { return open_; }
+
+ private:
+  struct Entry {
+    ApiRoute route;
+    std::vector<std::string> segments;
+  };
+  struct Match {
+    const ApiRoute* route = nullptr;
+    PathNames names;
+  };
+
+  Result<Match> match(const HttpRequest& request) const;
+
+  HostId self_;
+  std::vector<Entry> entries_;
+  std::atomic<size_t> open_ = 0;
+  std::atomic<bool> closed_ = false;
+};
+
+}  // namespace keel::host

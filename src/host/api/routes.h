@@ -1,0 +1,32 @@
+// The routes of docs/http-api.md, in groups. Handlers start on the core thread.
+#pragma once
+
+#include "host/api/router.h"
+#include "host/services.h"
+
+namespace keel::host {
+
+using Handler = void(const Services&, const Exchange&);
+
+// Runs `handler` on the core thread.
+std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler);
+// Runs it on the host that the path names, passing the request on if that is another.
+std::function<void(const Exchange&)> on_named_host(const Services& services, Handler* handler);
+
+void add_inbox_routes(Router& router, const Services& services);
+void add_program_routes(Router& router, const Services& services);
+void add_vm_routes(Router& router, const Services& services);
+void add_cluster_routes(Router& router, const Services& services);
+void add_replica_routes(Router& router, const Services& services);
+void add_monitoring_routes(Router& router, const Services& services);
+
+inline void add_routes(Router& router, const Services& services) {
+  add_inbox_routes(router, services);  // First, since routes are tried in order.
+  add_program_routes(router, services);
+  add_vm_routes(router, services);
+  add_cluster_routes(router, services);
+  add_replica_routes(router, services);
+  add_monitoring_routes(router, services);
+}
+
+}  // namespace keel::host

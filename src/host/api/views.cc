@@ -1,0 +1,250 @@
+#include "host/api/views.h"
+
+#include <algorithm>
+
+#include "host/api/vm_view.h"
+
+namespace keel::host {
+namespace {
+
+constexpr size_t kMaxProblems = 20;
+
+Json name_or_null(const HostId& host) { return host ? Json(host.value) : Json(); }
+uint64_t to_mib(uint64_t pages) { return pages * kPageSize / MiB; }
+
+Json follower_json(const FollowerStatus& follower) {
+  return {{"host", follower.host.value},        {"member", follower.member},
+          {"state", to_string(follower.state)}, {"durable", follower.durable},
+          {"applied", follower.applied},        {"copy_pass", follower.copy_pass},
+          {"copy_share", follower.copy_share},  {"copied_bytes", follower.copied_bytes}};
+}
+
+Json held_vm_json(const VmStatus& status) {
+  Json replicas = Json::array();
+  for (const FollowerStatus& follower : status.replicas) replicas.push_back(follower_json(follower));
+  return {{"name", status.name},
+          {"id", to_hex(status.id.value)},
+          {"state", to_string(status.state)},
+          {"reason", status.reason},
+          {"exit", status.exit ? Json{{"code", status.exit->code}, {"signal", status.exit->signal}} : Json()},
+          {"generation", status.generation.value},
+          {"protected", status.fully_protected},
+          {"checkpoint", status.last},
+          {"committed", status.committed},
+          {"swaps_issued", status.swaps_issued},
+          {"swaps_answered", status.swaps_answered},
+          {"open_requests", status.open_requests},
+          {"replicas", std::move(replicas)}};
+}
+
+// With no holder to ask, each replica speaks for itself.
+Json unheld_vm_json(const VmView& view, const Overview& overview) {
+  VmStatus status{view.name, view.id, view.generation, view.state(), view.reason(overview)};
+  std::map<HostId, const ReplicaStatus*> replicas = view.replicas;
+  if (view.record != nullptr) {
+    for (const Member& member : view.record->members) replicas.try_emplace(member.host);
+  }
+  Json followers = Json::array();
+  for (const auto& [host, replica] : replicas) {
+    Json follower = follower_json({host, view.record == nullptr || view.record->member_on(host) != nullptr});
+    if (replica != nullptr) {
+      follower.update(
+          {{"state", "unknown"}, {"durable", replica->last.number}, {"applied", replica->applied}});
+      status.generation = std::max(status.generation, replica->promised);
+      status.last = std::max(status.last, replica->last.number);
+      status.committed = std::max(status.committed, replica->applied);
+    }
+    followers.push_back(std::move(follower));
+  }
+  Json out = held_vm_json(status);
+  out["replicas"] = std::move(followers);
+  return out;
+}
+
+void add_record_fields(Json& out, const VmRecord& record) {
+  Json hosts = Json::array();
+  for (const HostId& host : record.goal.hosts) hosts.push_back(host.value);
+  out["memory_mib"] = to_mib(record.sizes.memory_pages);
+  out["disk_mib"] = to_mib(record.sizes.disk_pages);
+  out["goal"] = {{"hosts", std::move(hosts)},
+                 {"primary", name_or_null(record.goal.primary.value_or(HostId{}))},
+                 {"run", record.goal.run}};
+}
+
+Json vm_json(const VmView& view, const Overview& overview) {
+  Json out = view.status != nullptr ? held_vm_json(*view.status) : unheld_vm_json(view, overview);
+  out["primary"] = name_or_null(view.primary);
+  out["memory_mib"] = out["disk_mib"] = out["goal"] = nullptr;
+  if (view.record != nullptr) add_record_fields(out, *view.record);
+  for (Json& replica : out["replicas"]) {
+    const auto host = overview.hosts.find({replica["host"]});
+    replica["rack"] = host == overview.hosts.end() ? "" : host->second.rack;
+  }
+  return out;
+}
+
+std::string why_unprotected(const VmStatus& status) {
+  std::vector<std::string> causes;
+  for (const FollowerStatus& replica : status.replicas) {
+    if (replica.state == ReplicaState::current) continue;
+    causes.push_back(fmt::format("{} is {}", replica.host, to_string(replica.state)));
+  }
+  if (causes.empty()) causes.emplace_back("its members are changing");
+  return fmt::format("not protected: {}", fmt::join(causes, ", "));
+}
+
+// Lower is worse; nothing for a VM that needs no attention.
+std::optional<int> problem_rank(const VmView& view) {
+  if (view.state() == VmState::halted) return 0;
+  if (view.state() == VmState::paused) return 1;
+  if (view.state() == VmState::starting) return 2;
+  if (view.state() == VmState::running && !view.status->reason.empty()) return 3;
+  if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
+  return view.is_protected() ? std::nullopt : std::optional(5);
+}
+
+Json problems_json(const std::vector<VmView>& views, const Overview& overview) {
+  std::multimap<int, const VmView*> ranked;
+  for (const VmView& view : views) {
+    if (const auto rank = problem_rank(view)) ranked.emplace(*rank, &view);
+  }
+  Json problems = Json::array();
+  for (const auto& [rank, view] : ranked) {
+    if (problems.size() == kMaxProblems) break;
+    std::string reason = view->reason(overview);
+    if (reason.empty() && !view->is_protected()) reason = why_unprotected(*view->status);
+    problems.push_back({{"vm", view->name}, {"state", to_string(view->state())}, {"reason", reason}});
+  }
+  return problems;
+}
+
+Json lease_store_json(const Overview& overview) {
+  Json members = Json::array();
+  for (const EtcdMember& member : overview.lease_members) {
+    members.push_back({{"address", to_string(member.address)},
+                       {"answers", member.answers},
+                       {"leader", member.leader},
+                       {"problem", member.problem}});
+  }
+  return {{"ok", !overview.lease_store_error},
+          {"error", overview.lease_store_error ? Json(*overview.lease_store_error) : Json()},
+          {"members", std::move(members)}};
+}
+
+Json host_summary_json(const Overview& overview) {
+  Json down = Json::array();
+  Json troubled = Json::array();
+  Json inactive = Json::array();
+  for (const auto& [name, record] : overview.hosts) {
+    const auto report = overview.reports.find(name);
+    if (report == overview.reports.end()) {
+      down.push_back(name.value);
+    } else if (!report->second.trouble.empty()) {
+      troubled.push_back({{"host", name.value}, {"trouble", report->second.trouble}});
+    }
+    if (record.mode != HostMode::active)
+      inactive.push_back({{"host", name.value}, {"mode", to_string(record.mode)}});
+  }
+  return {{"total", overview.hosts.size()},
+          {"up", overview.hosts.size() - down.size()},
+          {"down", down},
+          {"troubled", troubled},
+          {"inactive", inactive}};
+}
+
+}  // namespace
+
+Json vms_json(const Overview& overview) {
+  Json all = Json::array();
+  for (const VmView& view : view_vms(overview)) all.push_back(vm_json(view, overview));
+  return all;
+}
+
+Json hosts_json(const Overview& overview) {
+  struct Load {
+    size_t primaries = 0, replicas = 0;
+    uint64_t memory_pages = 0, disk_pages = 0;
+  };
+  std::map<HostId, Load> loads;
+  for (const VmView& view : view_vms(overview)) {
+    ++loads[view.primary].primaries;
+    if (view.record == nullptr) {
+      for (const auto& [host, replica] : view.replicas) ++loads[host].replicas;
+      continue;
+    }
+    const ImageSizes& sizes = view.record->sizes;
+    loads[view.primary].memory_pages += sizes.memory_pages;
+    for (const HostId& host : view.record->hosts()) {
+      ++loads[host].replicas;
+      loads[host].disk_pages += uint64_t{sizes.memory_pages} + sizes.disk_pages;
+    }
+  }
+  Json all = Json::array();
+  for (const auto& [name, record] : overview.hosts) {
+    const auto report = overview.reports.find(name);
+    const bool up = report != overview.reports.end();
+    const Load& load = loads[name];
+    all.push_back(host_record_json(record));
+    all.back().update({{"up", up},
+                       {"trouble", up ? report->second.trouble : ""},
+                       {"leaving", up && report->second.leaving},
+                       {"primaries", load.primaries},
+                       {"replicas", load.replicas},
+                       {"memory_used_mib", to_mib(load.memory_pages)},
+                       {"disk_used_mib", to_mib(load.disk_pages)}});
+  }
+  return all;
+}
+
+Json status_json(const Overview& overview) {
+  const std::vector<VmView> views = view_vms(overview);
+  Json vms{{"total", views.size()}, {"protected", std::ranges::count_if(views, &VmView::is_protected)}};
+  for (const VmState state : kVmStates)
+    vms[to_string(state)] = std::ranges::count(views, state, &VmView::state);
+  return {{"answered_by", overview.answered_by.value},
+          {"lease_store", lease_store_json(overview)},
+          {"controller", name_or_null(overview.controller)},
+          {"hosts", host_summary_json(overview)},
+          {"vms", std::move(vms)},
+          {"problems", problems_json(views, overview)}};
+}
+
+Json record_json(const VmRecord& record) {
+  Json out{{"name", record.name},
+           {"id", to_hex(record.id.value)},
+           {"primary", record.holder.value},
+           {"generation", record.generation.value}};
+  add_record_fields(out, record);
+  return out;
+}
+
+Json host_record_json(const HostRecord& record) {
+  return {{"name", record.name.value},          {"rack", record.rack},
+          {"api_address", record.api_address},  {"peer_address", record.peer_address},
+          {"mode", to_string(record.mode)},     {"memory_mib", record.memory_bytes / MiB},
+          {"disk_mib", record.disk_bytes / MiB}};
+}
+
+Json report_json(const HostId& host, const HostReport& report) {
+  Json vms = Json::array();
+  Json replicas = Json::array();
+  for (const VmStatus& status : report.vms) vms.push_back(held_vm_json(status));
+  for (const ReplicaStatus& replica : report.replicas) replicas.push_back(replica_json(replica));
+  return {{"host", host.value},        {"trouble", report.trouble},
+          {"leaving", report.leaving}, {"free_disk_bytes", report.free_disk_bytes},
+          {"vms", std::move(vms)},     {"replicas", std::move(replicas)}};
+}
+
+Json replica_json(const ReplicaStatus& replica) {
+  return {{"vm", replica.name},
+          {"vm_id", to_hex(replica.vm.value)},
+          {"id", to_hex(replica.id.value)},
+          {"promised", replica.promised.value},
+          {"stamp", replica.stamp.value},
+          {"last", {{"generation", replica.last.generation.value}, {"number", replica.last.number}}},
+          {"applied", replica.applied},
+          {"copying", replica.copying},
+          {"waiting", replica.waiting}};
+}
+
+}  // namespace keel::host

@@ -1,0 +1,39 @@
+// The API's JSON, made from records and reports. No I/O.
+#pragma once
+
+#include <map>
+
+#include "api/json.h"
+#include "control/host_record.h"
+#include "lease/etcd_options.h"
+#include "protocol/record.h"
+#include "protocol/status.h"
+
+namespace keel::host {
+
+inline constexpr std::array kVmStates{VmState::starting, VmState::running, VmState::paused,
+                                      VmState::stopped,  VmState::exited,  VmState::halted};
+
+// What could be learnt about the cluster just now.
+struct Overview {
+  HostId answered_by;
+  std::map<HostId, HostRecord> hosts;
+  std::map<HostId, HostReport> reports;  // From those that answered.
+  std::vector<VmRecord> records;         // Tombstones too.
+  // If set, `records` is empty and the VMs are those that the reports mention.
+  std::optional<std::string> lease_store_error;
+  std::vector<EtcdMember> lease_members;
+  HostId controller;
+};
+
+Json vms_json(const Overview& overview);  // An array, by name.
+Json hosts_json(const Overview& overview);
+Json status_json(const Overview& overview);
+
+// What the answer to a change says: the VM as its record alone gives it.
+Json record_json(const VmRecord& record);
+Json host_record_json(const HostRecord& record);
+Json report_json(const HostId& host, const HostReport& report);
+Json replica_json(const ReplicaStatus& replica);
+
+}  // namespace keel::host

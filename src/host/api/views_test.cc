@@ -1,0 +1,69 @@
+#include "host/api/views.h"
+
+#include <gmock/gmock.h>
+
+namespace keel::host {
+namespace {
+
+using ::testing::HasSubstr;
+
+const HostId kA{"a"}, kB{"b"}, kC{"c"};
+
+class ViewsTest : public ::testing::Test {
+ protected:
+  ViewsTest() {
+    overview_.records.push_back({.name = "teller",
+                                 .id = {1},
+                                 .generation = {2},
+                                 .holder = kB,
+                                 .members = {{kA, {1}}, {kB, {2}}, {kC, {3}}}});
+  }
+
+  void runs_on(const HostId& host, uint64_t generation, VmId id = {1}) {
+    overview_.reports[host].vms.push_back({"teller", id, {generation}, VmState::running});
+  }
+  Json vm() const { return vms_json(overview_).at(0); }
+
+  Overview overview_;
+};
+
+TEST_F(ViewsTest, ADeposedHolderIsNotShownAsRunningIt) {
+  runs_on(kA, 1);
+  EXPECT_EQ(vm().at("state"), "paused");
+  EXPECT_EQ(vm().at("primary"), "b");
+  EXPECT_THAT(vm().at("reason"), HasSubstr("its primary b does not answer"));
+}
+
+TEST_F(ViewsTest, AHolderNewerThanTheRecordWins) {
+  runs_on(kA, 3);
+  runs_on(kB, 2);
+  EXPECT_EQ(vm().at("primary"), "a");
+  EXPECT_EQ(vm().at("generation"), 3);
+}
+
+TEST_F(ViewsTest, AnEarlierVmOfTheSameNameIsLeftOut) {
+  runs_on(kA, 9, {77});
+  EXPECT_EQ(vms_json(overview_).size(), 1);
+  EXPECT_EQ(vm().at("state"), "paused");
+  overview_.records[0].goal.deleted = true;
+  EXPECT_EQ(vms_json(overview_).size(), 0);
+}
+
+TEST_F(ViewsTest, ASurvivorSaysWhyItHasNotTakenOver) {
+  overview_.reports[kC].replicas.push_back({.name = "teller", .vm = {1}, .waiting = "no majority"});
+  EXPECT_THAT(status_json(overview_).at("problems").at(0).at("reason"), HasSubstr("c: no majority"));
+  EXPECT_EQ(vm().at("replicas").at(0).at("state"), "unreachable");
+  EXPECT_EQ(vm().at("replicas").at(2).at("state"), "unknown");
+}
+
+TEST_F(ViewsTest, WithoutTheLeaseStoreTheHostsAreBelieved) {
+  overview_.records.clear();
+  overview_.lease_store_error = "down";
+  runs_on(kB, 2);
+  EXPECT_EQ(vm().at("state"), "running");
+  EXPECT_EQ(vm().at("goal"), nullptr);
+  EXPECT_EQ(status_json(overview_).at("lease_store").at("ok"), false);
+}
+
+}  // namespace
+}  // namespace keel::host

@@ -1,0 +1,88 @@
+// Looking at VMs, and changing their goals.
+#include "host/api/forward.h"
+#include "host/api/overview.h"
+#include "host/api/routes.h"
+
+namespace keel::host {
+namespace {
+
+Callback<VmRecord> reply_with_record(const Exchange& exchange) {
+  return exchange.then([exchange](const VmRecord& record) { exchange.reply(record_json(record)); });
+}
+
+void list(const Services& services, const Exchange& exchange) {
+  gather_cluster(services, [exchange](const Overview& overview) {
+    const auto& error = overview.lease_store_error;
+    exchange.reply({{"vms", vms_json(overview)}, {"lease_store_error", error ? Json(*error) : Json()}});
+  });
+}
+
+void show(const Services& services, const Exchange& exchange) {
+  find_record(services, exchange.names().vm, [&services, exchange](Result<VmRecord> record) {
+    if (!record && record.error().code == Errc::not_found) return exchange.refuse(record.error());
+    gather_vm(services, exchange.names().vm, std::move(record), [exchange](const Overview& overview) {
+      const Json found = vms_json(overview);
+      if (!found.empty()) return exchange.reply(found.front());
+      exchange.refuse(fail(Errc::unavailable, "no host that answers knows {}, and {}", exchange.names().vm,
+                           overview.lease_store_error.value_or("")));
+    });
+  });
+}
+
+template <bool run>
+void set_running(const Services& services, const Exchange& exchange) {
+  const auto change = [](const VmRecord& record) {
+    Goal goal = record.goal;
+    goal.run = run;
+    return goal;
+  };
+  services.node.change_goal(exchange.names().vm, change, reply_with_record(exchange));
+}
+
+void remove(const Services& services, const Exchange& exchange) {
+  const auto change = [id = exchange.parameter("id")](const VmRecord& record) -> Result<Goal> {
+    if (id && *id != to_hex(record.id.value)) {
+      return fail(Errc::conflict, "{} is now another VM, with id {}", record.name, to_hex(record.id.value));
+    }
+    Goal goal = record.goal;
+    goal.deleted = true;
+    return goal;
+  };
+  services.node.change_goal(exchange.names().vm, change, reply_with_record(exchange));
+}
+
+void move(const Services& services, const Exchange& exchange) {
+  std::optional<HostId> to;
+  if (const auto name = exchange.parameter("to")) to = HostId{*name};
+  services.control.move(exchange.names().vm, to, reply_with_record(exchange));
+}
+
+void cancel_move(const Services& services, const Exchange& exchange) {
+  services.control.cancel_move(exchange.names().vm, reply_with_record(exchange));
+}
+
+void console(const Services& services, const Exchange& exchange) {
+  on_holder(services, exchange, [&services, exchange] {
+    const auto reply = exchange.then([exchange](std::string text) {
+      exchange.respond({.body = std::move(text),
+                        .content_type = "text/plain; charset=utf-8",
+                        .headers = {{"x-content-type-options", "nosniff"}}});
+    });
+    services.node.read_console(exchange.names().vm, while_holding<std::string>(services, reply));
+  });
+}
+
+}  // namespace
+
+void add_vm_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/vms", on_core(services, list)});
+  router.add({"GET", "/v1/vms/{vm}", on_core(services, show)});
+  router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id"}});
+  router.add({"POST", "/v1/vms/{vm}/stop", on_core(services, set_running<false>)});
+  router.add({"POST", "/v1/vms/{vm}/start", on_core(services, set_running<true>)});
+  router.add({"POST", "/v1/vms/{vm}/move", on_core(services, move), {"to"}});
+  router.add({"DELETE", "/v1/vms/{vm}/move", on_core(services, cancel_move)});
+  router.add({"GET", "/v1/vms/{vm}/console", on_core(services, console)});
+}
+
+}  // namespace keel::host

@@ -1,0 +1,54 @@
+#include "host/api/vm_view.h"
+
+#include <algorithm>
+
+namespace keel::host {
+
+std::string VmView::reason(const Overview& overview) const {
+  if (status != nullptr) return status->reason;
+  std::string why = !primary ? "no primary answers"
+                    : overview.reports.contains(primary)
+                        ? fmt::format("{} is not running it", primary)
+                        : fmt::format("its primary {} does not answer", primary);
+  for (const auto& [host, replica] : replicas) {
+    if (!replica->waiting.empty()) return fmt::format("{}; {}: {}", why, host, replica->waiting);
+  }
+  if (replicas.size() <= kReplicas / 2) {
+    why += fmt::format("; no majority: {} of {} replicas answer", replicas.size(), kReplicas);
+  }
+  return why;
+}
+
+std::vector<VmView> view_vms(const Overview& overview) {
+  std::map<VmId, VmView> by_id;
+  for (const VmRecord& record : overview.records) {
+    if (record.goal.deleted) continue;
+    by_id[record.id] = {record.name, record.id, &record, nullptr, record.holder, record.generation};
+  }
+  // Records decide which VMs exist, if there are records: a host may still hold part of a deleted one.
+  const auto find = [&](VmId id, const std::string& name) -> VmView* {
+    if (overview.lease_store_error) by_id.try_emplace(id, VmView{name, id});
+    const auto found = by_id.find(id);
+    return found == by_id.end() ? nullptr : &found->second;
+  };
+  for (const auto& [host, report] : overview.reports) {
+    for (const ReplicaStatus& replica : report.replicas) {
+      if (VmView* view = find(replica.vm, replica.name)) view->replicas[host] = &replica;
+    }
+    for (const VmStatus& status : report.vms) {
+      // A deposed holder may not know it yet, and a new one may be newer than the record that was read.
+      VmView* view = find(status.id, status.name);
+      if (view == nullptr || status.generation < view->generation) continue;
+      view->status = &status;
+      view->primary = host;
+      view->generation = status.generation;
+    }
+  }
+  std::vector<VmView> views;
+  views.reserve(by_id.size());
+  for (auto& [id, view] : by_id) views.push_back(std::move(view));
+  std::ranges::sort(views, {}, &VmView::name);
+  return views;
+}
+
+}  // namespace keel::host

@@ -1,0 +1,236 @@
+#include "host/daemon.h"
+
+#include <fcntl.h>
+#include <openssl/rand.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "config/files.h"
+#include "host/api/placement_call.h"
+#include "host/api/routes.h"
+#include "host/configured_outlet.h"
+#include "host/io_thread.h"
+#include "protocol/timing.h"
+#include "storage/directory.h"
+#include "vm/machines.h"
+
+namespace keel::host {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kKnownHostsName = "known-hosts";
+constexpr size_t kMaxKnownHosts = 16 * MiB;
+constexpr Duration kHandOverWait = 3s;  // A VM with no current backup cannot leave, and fails over instead.
+constexpr Duration kRequestWait = 5s;
+constexpr Duration kFlushWait = 60ms;  // For the last answers and messages to leave their sockets.
+
+class SystemClock : public Clock {
+ public:
+  Time now() override { return steady_now(); }
+  uint64_t random() override {
+    uint64_t value = 0;
+    KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1);
+    return value;
+  }
+};
+
+HostRecord describe_host(const HostConfig& config) {
+  constexpr uint64_t kPercentForVms = 90;
+  const uint64_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t disk = fs::space(config.data_dir).capacity;
+  return {.name = config.name,
+          .rack = config.rack,
+          .peer_address = to_string(config.peer_address),
+          .api_address = to_string(config.api_address),
+          .memory_bytes = config.memory_mib.value_or(memory / MiB * kPercentForVms / 100) * MiB,
+          .disk_bytes = config.disk_mib.value_or(disk / MiB * kPercentForVms / 100) * MiB};
+}
+
+class Daemon : Observer {
+ public:
+  Daemon(const HostConfig& config, Tls tls) : config_(config), tls_(std::move(tls)), router_(config.name) {}
+
+  Result<> run() {
+    Result<> started =
+        open_disk().and_then([this] { return connect(); }).and_then([this] { return serve(); });
+    if (!started) return started;
+    spdlog::info("{} on rack {} serves the API at {}", config_.name, config_.rack, config_.api_address);
+    api_.start("api");
+    worker_.start("worker");
+    await_signal();
+    tick();
+    core_.run();
+    api_.stop();
+    worker_.stop();
+    return {};
+  }
+
+ private:
+  enum class Phase : uint8_t { serving, handing_over, answering, flushing };
+
+  Result<> open_disk() {
+    auto opened = storage::open_directory(
+        config_.data_dir, core_.get_executor(),
+        {.sizes = {.log = config_.log_mib * MiB, .bulk = config_.bulk_mib * MiB},
+         .scrub_bytes_per_s = config_.scrub_mib_per_s * MiB,
+         .on_failure = [this](const std::string& why) { node_->disk_failed(why); },
+         .on_corrupt = [this](VmId vm, const std::string& why) { node_->replica_damaged(vm, why); }});
+    if (!opened) return pass_on(opened);
+    store_ = std::move(opened->store);
+    recovered_ = std::move(opened->recovered);
+    return EventLog::open(config_.log_dir / kEventLogName, config_.name, boot_).map([this](auto events) {
+      events_ = std::move(events);
+    });
+  }
+
+  Result<ImageDescriptors> open_image(VmId vm, Space space) {
+    return store_->open_image(vm, space).map([](const storage::ImageFiles& files) {
+      return ImageDescriptors{fcntl(files.pages->descriptor(), F_DUPFD_CLOEXEC, 0),
+                              fcntl(files.sums->descriptor(), F_DUPFD_CLOEXEC, 0)};
+    });
+  }
+
+  Result<> connect() {
+    const Executor core = core_.get_executor();
+    auto peers = PeerNetwork::start(
+        core, tls_,
+        {.listen = config_.peer_address, .on_message = [this](const HostId& from, Message message) {
+           node_->receive(from, std::move(message));
+         }});
+    if (!peers) return pass_on(peers);
+    peers_ = std::move(*peers);
+    const std::string& source = config_.peer_address.host;
+    leases_ = EtcdLeaseStore::start(core, tls_, {config_.lease_store, source});
+    outlet_ = make_outlet(core, tls_, config_);
+    machines_ =
+        make_machines(core, {.runner = fs::read_symlink("/proc/self/exe").parent_path() / "keel-runner",
+                             .open_image = [this](VmId vm, Space space) { return open_image(vm, space); }});
+    http_.emplace(worker_.executor(), tls_, HttpClientOptions{.source = source, .spare_connections = 0});
+
+    const HostRecord self = describe_host(config_);
+    addresses_.emplace(*peers_, *leases_, clock_, self,
+                       read_file(config_.log_dir / kKnownHostsName, kMaxKnownHosts).value_or(""),
+                       [this](std::string hosts) { remember_hosts(std::move(hosts)); });
+    start_protocol(self);
+    return {};
+  }
+
+  void remember_hosts(std::string hosts) {
+    run_soon(worker_.executor(), [this, hosts = std::move(hosts)] {
+      const Result<> saved = replace_file(config_.log_dir / kKnownHostsName, hosts);
+      if (!saved) spdlog::warn("{}", saved.error().message);
+    });
+  }
+
+  void start_protocol(const HostRecord& self) {
+    const Ports ports{clock_, *addresses_, *store_, *leases_, *machines_, *outlet_, *this};
+    node_.emplace(NodeConfig{config_.name, config_.copy_mib_per_s * MiB}, ports, std::move(recovered_));
+    const std::chrono::duration<double> repair_after(config_.repair_after_s);
+    control_.emplace(ControlConfig{.self = self,
+                                   .repair_after = std::chrono::duration_cast<Duration>(repair_after),
+                                   .ask_controller =
+                                       [this](const HostRecord& controller, const PlacementRequest& request,
+                                              Callback<Placement> done) {
+                                         ask_controller(*services_, controller, request, std::move(done));
+                                       }},
+                     *node_, ports);
+  }
+
+  Result<> serve() {
+    services_.emplace(Services{config_, boot_, tls_, *events_, metrics_, core_.get_executor(),
+                               worker_.executor(), *node_, *control_, *addresses_, *peers_, *leases_, *store_,
+                               *http_});
+    add_routes(router_, *services_);
+    return HttpServer::start(api_.executor(), tls_,
+                             {.listen = config_.api_address,
+                              .handler = std::bind_front(&Router::handle, &router_),
+                              .body_limit = std::bind_front(&Router::body_limit, &router_)})
+        .map([this](auto server) { server_ = std::move(server); });
+  }
+
+  void tick() {
+    addresses_->tick();
+    node_->tick();
+    if (phase_ == Phase::serving) control_->tick();
+    if (phase_ != Phase::serving) wind_down();
+    ticker_.after(timing::kTick, [this] { tick(); });
+  }
+
+  void await_signal() {
+    signals_.async_wait([this](const auto&, int signal) {
+      if (signal == SIGHUP) {
+        const Result<> reloaded = tls_.reload();
+        spdlog::info("certificates: {}", reloaded ? "read again" : reloaded.error().message);
+      } else if (phase_ == Phase::serving) {
+        spdlog::info("handing over, to shut down");
+        node_->leave();
+        enter(Phase::handing_over, kHandOverWait);
+      } else {
+        core_.stop();  // Asked twice. It is no worse than a crash.
+      }
+      await_signal();
+    });
+  }
+
+  void enter(Phase phase, Duration longest) {
+    phase_ = phase;
+    phase_ends_ = clock_.now() + longest;
+  }
+
+  void wind_down() {
+    const bool late = clock_.now() >= phase_ends_;
+    if (phase_ == Phase::handing_over && (late || node_->report().vms.empty())) {
+      router_.close();
+      enter(Phase::answering, kRequestWait);
+    } else if (phase_ == Phase::answering && (late || router_.open_requests() == 0)) {
+      enter(Phase::flushing, kFlushWait);
+    } else if (phase_ == Phase::flushing && late) {
+      core_.stop();
+    }
+  }
+
+  void event(const Event& event) override {
+    events_->record(event);
+    metrics_.count(event);
+  }
+  void committed(size_t bytes, Duration took) override { metrics_.committed(bytes, took); }
+
+  const HostConfig& config_;
+  const Tls tls_;
+  SystemClock clock_;
+  const BootId boot_{clock_.random()};
+  Metrics metrics_;
+  Router router_;
+
+  // Jobs left on the core and the worker hold unanswered requests, which need the API's context.
+  IoThread api_;
+  IoThread worker_;
+  boost::asio::io_context core_{1};
+  Timer ticker_{core_.get_executor()};
+  boost::asio::signal_set signals_{core_, SIGTERM, SIGINT, SIGHUP};
+  Phase phase_ = Phase::serving;
+  Time phase_ends_;
+
+  std::unique_ptr<EventLog> events_;
+  std::unique_ptr<storage::DiskStore> store_;
+  Recovered recovered_;
+  std::unique_ptr<PeerNetwork> peers_;
+  std::unique_ptr<EtcdLeaseStore> leases_;
+  std::unique_ptr<Outlet> outlet_;
+  std::unique_ptr<Machines> machines_;
+  std::optional<HttpClient> http_;
+  std::optional<AddressBook> addresses_;
+  std::optional<Node> node_;
+  std::optional<Control> control_;
+  std::optional<Services> services_;
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace
+
+Result<> run_daemon(const HostConfig& config, const Tls& tls) { return Daemon(config, tls).run(); }
+
+}  // namespace keel::host

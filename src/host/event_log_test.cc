@@ -1,0 +1,81 @@
+#include "host/event_log.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "api/json.h"
+#include "config/files.h"
+#include "net/test_support.h"
+
+namespace keel::host {
+namespace {
+
+class EventLogTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<EventLog> open(size_t rotate_at = 1 * MiB) {
+    return EventLog::open(file_, {"h1"}, {7}, rotate_at).value();
+  }
+
+  // Closing the log waits for its writer, however slow the disk is.
+  void record(int count, size_t rotate_at = 1 * MiB) {
+    const auto log = open(rotate_at);
+    for (int i = 0; i < count; ++i) log->record({.kind = EventKind::promised, .generation = {++generation_}});
+  }
+
+  std::vector<uint64_t> read_generations(std::string& cursor) {
+    std::vector<uint64_t> generations;
+    for (EventPage page; !(page = open()->read(cursor).value()).lines.empty(); cursor = page.cursor) {
+      std::istringstream lines(page.lines);
+      for (std::string line; std::getline(lines, line);) {
+        if (const Result<Json> event = parse_json(line)) generations.push_back(event->at("generation"));
+      }
+    }
+    return generations;
+  }
+
+  test::Authority temporary_;
+  std::filesystem::path file_ = temporary_.folder() / "log" / "events.jsonl";
+  uint64_t generation_ = 0;
+};
+
+using Generations = std::vector<uint64_t>;
+
+TEST_F(EventLogTest, AnyDetailStaysOneLineOfJson) {
+  open()->record({EventKind::halted, "teller", {1}, {2}, {3}, "a \"quoted\"\nline \xff"});
+  const Json event = parse_json(read_file(file_, MiB).value()).value();
+  EXPECT_EQ(event.at("kind"), "halted");
+  EXPECT_EQ(event.at("seq"), 1);
+  EXPECT_EQ(event.at("detail"), "a \"quoted\"\nline \xef\xbf\xbd");
+}
+
+TEST_F(EventLogTest, ACursorFollowsThroughRestartsAndARotation) {
+  std::string cursor;
+  record(2);
+  EXPECT_EQ(read_generations(cursor), (Generations{1, 2}));
+  record(1);
+  record(1, 1);
+  record(1);
+  EXPECT_EQ(read_generations(cursor), (Generations{3, 4, 5}));
+  EXPECT_EQ(read_generations(cursor), Generations{});
+}
+
+TEST_F(EventLogTest, EndSkipsToThePresent) {
+  record(3);
+  std::string cursor = open()->read("end").value().cursor;
+  record(1);
+  EXPECT_EQ(read_generations(cursor), Generations{4});
+  EXPECT_EQ(open()->read("nonsense").error().code, Errc::invalid);
+}
+
+TEST_F(EventLogTest, ATornLineDoesNotSpoilTheNext) {
+  record(1);
+  std::ofstream(file_, std::ios::app) << R"({"time_ns":12)";
+  record(1);
+  std::string cursor;
+  EXPECT_EQ(read_generations(cursor), (Generations{1, 2}));
+}
+
+}  // namespace
+}  // namespace keel::host

@@ -1,0 +1,59 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "host/daemon.h"
+#include "vm/machines.h"
+
+namespace {
+
+constexpr int kBadConfiguration = 2;
+
+int complain(const keel::Error& error, int exit_code) {
+  fmt::print(stderr, "keeld: {}\n", error.message);
+  return exit_code;
+}
+
+void prepare_process() {
+  umask(077);  // Images hold guests' memory.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  // Each replica, guest, peer and client takes descriptors, and the usual soft limit is 1,024.
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("keeld"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  using namespace keel;
+  std::string file;
+  bool check_only = false;
+  CLI::App app("One host of a Keel cluster.", "keeld");
+  app.set_version_flag("--version", "keeld " KEEL_VERSION);
+  app.add_option("--config", file, "The host's keeld.toml")->required()->type_name("FILE");
+  app.add_flag("--check", check_only, "Read the configuration and certificates, and exit");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kBadConfiguration;
+  }
+
+  const Result<HostConfig> config = load_host_config(file);
+  const Result<Tls> tls = config.and_then(load_host_tls);
+  if (!tls) return complain(tls.error(), kBadConfiguration);
+  if (check_only) return EXIT_SUCCESS;
+  if (const auto able = probe_host(); !able) return complain(able.error(), EXIT_FAILURE);
+
+  prepare_process();
+  const Result<> ran = host::run_daemon(*config, *tls);
+  return ran ? EXIT_SUCCESS : complain(ran.error(), EXIT_FAILURE);
+}

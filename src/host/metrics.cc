@@ -1,0 +1,125 @@
+#include "host/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+
+#include "api/errors.h"
+#include "host/api/views.h"
+#include "host/process_usage.h"
+
+namespace keel::host {
+namespace {
+
+using prometheus::Counter;
+using prometheus::Family;
+using prometheus::Gauge;
+using prometheus::Histogram;
+using prometheus::Registry;
+
+Family<Counter>& counters(Registry& registry, const char* name, const char* help) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
+}
+
+Family<Gauge>& gauges(Registry& registry, const char* name, const char* help) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
+}
+
+Histogram& latency(Registry& registry, const char* name, const char* help) {
+  const Histogram::BucketBoundaries seconds{0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 3};
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add({}, seconds);
+}
+
+template <class Metric, class Number>
+void put(Family<Metric>& family, const prometheus::Labels& labels, Number value) {
+  family.Add(labels).Increment(static_cast<double>(value));
+}
+
+void add_costs(Registry& out, const Readings& readings) {
+  const ProcessUsage usage = measure_process_usage();
+  auto& cpu = counters(out, "keel_cpu_seconds_total", "CPU time.");
+  put(cpu, {{"of", "daemon"}}, usage.daemon_cpu_s);
+  put(cpu, {{"of", "guests"}}, usage.guests_cpu_s);
+  auto& memory = gauges(out, "keel_memory_bytes", "Resident memory that is not page cache.");
+  put(memory, {{"of", "daemon"}}, usage.daemon_memory);
+  put(memory, {{"of", "guests"}}, usage.guests_memory);
+  auto& disk = counters(out, "keel_disk_bytes_total", "Bytes that the daemon moved to or from storage.");
+  put(disk, {{"direction", "written"}}, usage.disk_written);
+  put(disk, {{"direction", "read"}}, usage.disk_read);
+  auto& network = counters(out, "keel_network_bytes_total", "Traffic with other hosts.");
+  put(network, {{"direction", "sent"}}, readings.network.sent_bytes);
+  put(network, {{"direction", "received"}}, readings.network.received_bytes);
+  auto& leases = counters(out, "keel_lease_requests_total", "Requests to the lease store.");
+  put(leases, {{"about", "vm"}}, readings.leases.vm);
+  put(leases, {{"about", "other"}}, readings.leases.other);
+  put(counters(out, "keel_log_syncs_total", "Syncs of the replicas' log."), {}, readings.store.syncs);
+  put(gauges(out, "keel_peer_connections", "Connections with other hosts."), {},
+      readings.network.connections);
+}
+
+void add_condition(Registry& out, const Readings& readings) {
+  const HostReport& report = readings.report;
+  auto& vms = gauges(out, "keel_vms", "VMs that this host holds.");
+  for (const VmState state : kVmStates) {
+    put(vms, {{"state", std::string(to_string(state))}},
+        std::ranges::count(report.vms, state, &VmStatus::state));
+  }
+  put(gauges(out, "keel_vms_unprotected", "VMs held here that lack three current replicas."), {},
+      std::ranges::count(report.vms, false, &VmStatus::fully_protected));
+  put(gauges(out, "keel_replicas", "Replicas on this host."), {}, report.replicas.size());
+  put(gauges(out, "keel_replicas_waiting", "Replicas whose VM has a silent holder and no successor yet."), {},
+      std::ranges::count_if(report.replicas, [](const ReplicaStatus& r) { return !r.waiting.empty(); }));
+  put(gauges(out, "keel_ready", "1 while /readyz answers 200."), {}, readings.ready);
+  put(gauges(out, "keel_disk_free_bytes", "Room left for replicas."), {}, report.free_disk_bytes);
+  put(gauges(out, "keel_certificate_expiry_timestamp_seconds", "When this host's certificate expires."), {},
+      std::chrono::system_clock::to_time_t(readings.certificate_expiry));
+}
+
+double seconds(Duration duration) { return to_ms(duration) / 1000; }
+
+}  // namespace
+
+struct Metrics::Parts {
+  Registry registry;
+  Family<Counter>& events = counters(registry, "keel_events_total", "Events.");
+  Counter& failovers =
+      counters(registry, "keel_failovers_total", "VMs claimed from a silent holder.").Add({});
+  Counter& checkpoint_bytes =
+      counters(registry, "keel_checkpoint_bytes_total", "Sizes of committed checkpoints.").Add({});
+  Family<Counter>& inbox_errors = counters(registry, "keel_inbox_errors_total", "Failed inbox requests.");
+  Histogram& commit = latency(registry, "keel_commit_seconds", "From cutting a checkpoint to its commit.");
+  Histogram& inbox = latency(registry, "keel_inbox_seconds", "From an inbox request to its reply.");
+};
+
+Metrics::Metrics() : parts_(std::make_unique<Parts>()) {}
+Metrics::~Metrics() = default;
+
+void Metrics::count(const Event& event) {
+  put(parts_->events, {{"kind", std::string(to_string(event.kind))}}, 1);
+  if (event.kind == EventKind::claimed && event.detail == "failover") parts_->failovers.Increment();
+}
+
+void Metrics::committed(size_t bytes, Duration took) {
+  parts_->checkpoint_bytes.Increment(static_cast<double>(bytes));
+  parts_->commit.Observe(seconds(took));
+}
+
+void Metrics::inbox_answered(Duration took) { parts_->inbox.Observe(seconds(took)); }
+
+void Metrics::inbox_failed(Errc code) {
+  put(parts_->inbox_errors, {{"code", std::string(error_code(code))}}, 1);
+}
+
+std::string Metrics::render(const Readings& readings) const {
+  Registry now;
+  add_costs(now, readings);
+  add_condition(now, readings);
+  const prometheus::TextSerializer text;
+  return text.Serialize(parts_->registry.Collect()) + text.Serialize(now.Collect());
+}
+
+}  // namespace keel::host

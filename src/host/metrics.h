@@ -1,0 +1,43 @@
+// What /metrics serves. docs/http-api.md lists the metrics.
+#pragma once
+
+#include <chrono>
+#include <memory>
+
+#include "lease/etcd_lease_store.h"
+#include "net/peer_network.h"
+#include "protocol/event.h"
+#include "storage/disk_store.h"
+
+namespace keel::host {
+
+// What other parts count for themselves, taken at the time of a scrape.
+struct Readings {
+  HostReport report;
+  bool ready = false;
+  PeerCounters network;
+  LeaseRequests leases;
+  storage::StoreStats store;
+  std::chrono::system_clock::time_point certificate_expiry;
+};
+
+// Thread-safe.
+class Metrics {
+ public:
+  Metrics();
+  ~Metrics();
+
+  void count(const Event& event);
+  void committed(size_t bytes, Duration took);
+  void inbox_answered(Duration took);
+  void inbox_failed(Errc code);
+
+  // In Prometheus's text format. Reads /proc, so it is not for the core thread.
+  std::string render(const Readings& readings) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace keel::host

@@ -1,0 +1,40 @@
+// What the API's handlers work with.
+#pragma once
+
+#include "config/host_config.h"
+#include "control/control.h"
+#include "host/address_book.h"
+#include "host/event_log.h"
+#include "host/metrics.h"
+#include "net/http_client.h"
+#include "net/timer.h"
+
+namespace keel::host {
+
+// The daemon owns all of it, and stops its threads before any of it goes.
+struct Services {
+  // For any thread.
+  const HostConfig& config;
+  BootId boot;
+  Tls tls;
+  EventLog& events;
+  Metrics& metrics;
+  Executor core;
+  Executor worker;  // For what would hold up commits: large JSON, loading programs, reading files.
+
+  // For the core thread.
+  Node& node;
+  Control& control;
+  AddressBook& addresses;
+  PeerNetwork& peers;
+  EtcdLeaseStore& leases;
+  storage::DiskStore& store;
+
+  // For the worker.
+  HttpClient& http;
+
+  void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
+  void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }
+};
+
+}  // namespace keel::host
