@@ -3,9 +3,11 @@ find_package(CLI11 REQUIRED)
 keel_program(keel
   SOURCES
     cli.cc
+    dev.cc
     doctor.cc
     events.cc
     host.cc
+    init.cc
     main.cc
     replica.cc
     status.cc
@@ -18,6 +20,7 @@ keel_program(keel
     wait.cc
   DEPS
     keel_api
+    keel_cluster
     keel_cpu_check
     keel_host
     CLI11::CLI11)

@@ -55,6 +55,8 @@ class Cli {
 // From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
 bool interrupted();
 
+void add_dev_commands(Cli& cli);
+void add_init_commands(Cli& cli);
 void add_status_commands(Cli& cli);
 void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm);
 void add_vm_show_commands(Cli& cli, CLI::App& vm);

@@ -6,6 +6,8 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "keel " KEEL_VERSION);
   Cli cli(app);
 
+  add_init_commands(cli);
+  add_dev_commands(cli);
   add_status_commands(cli);
   CLI::App& vm = cli.group("vm", "Create, inspect and move VMs");
   add_vm_lifecycle_commands(cli, vm);

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,10 +21,11 @@ inline constexpr size_t kMaxLocalHosts = 200;
 struct LocalOptions {
   // Created if missing. If it already holds a cluster, that one starts again with its data and its shape.
   std::filesystem::path directory;
-  size_t hosts = 4;          // Named h1, h2, ...
-  size_t racks = 4;          // Named r1, r2, ...; the hosts are dealt out in turn.
-  size_t lease_members = 0;  // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
-  bool etcd_outlet = false;  // Guests' swaps go to the lease store's etcd, not to the bank.
+  size_t hosts = 4;            // Named h1, h2, ...
+  size_t racks = 4;            // Named r1, r2, ...; the hosts are dealt out in turn.
+  size_t lease_members = 0;    // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
+  bool etcd_outlet = false;    // Guests' swaps go to the lease store's etcd, not to the bank.
+  double repair_after_s = 30;  // How long a host may be away before its replicas are rebuilt elsewhere.
   std::vector<std::string> bank_arguments;  // Added to keel-bank's command line.
   std::filesystem::path programs;           // Where keeld and keel-bank are; by default, beside this program.
 };
@@ -38,7 +40,8 @@ struct Server {
   std::string address;  // IPv4.
   uint16_t port = 0;    // Where clients reach it, over mutual TLS.
   std::filesystem::path data;
-  std::filesystem::path log;  // Its standard output and error, kept across restarts.
+  std::filesystem::path log;     // Its standard output and error, kept across restarts.
+  std::filesystem::path events;  // A host's event log.
 };
 
 enum class ServerState : uint8_t {
@@ -76,6 +79,8 @@ class LocalCluster {
   // silent crashes, call enter_private_network() first.
   static Result<std::unique_ptr<LocalCluster>> start(const LocalOptions& options);
   ~LocalCluster();
+  // Deletes the files of a cluster that is not running, and nothing else in its directory.
+  static Result<> erase(const std::filesystem::path& directory);
 
   // The hosts, then the lease store members, then the bank.
   const std::vector<Server>& servers() const;
@@ -96,9 +101,12 @@ class LocalCluster {
   // Returns when the fault ended. A restarted server has been started, but may not be listening yet.
   Result<Time> heal(FaultId id);
   Result<Time> heal_all();
+  std::map<FaultId, Fault> faults() const;  // Those not yet healed.
+  // Waits until a server that was just restarted answers.
+  Result<> await(std::string_view name) const;
 
-  // Copies the targets' disks as of one instant. Their daemons are frozen meanwhile, for about a second
-  // for each GiB of data.
+  // Copies the targets' disks as of one instant, near the end of the call. Their daemons are frozen only
+  // while a first copy is compared and corrected.
   Result<SnapshotId> snapshot(const Names& targets);
   void discard(SnapshotId id);
 

@@ -6,6 +6,9 @@
 
 namespace keel::cluster {
 
+// Begins the name of each device that fault injection adds.
+inline constexpr std::string_view kDevicePrefix = "keel-";
+
 // Moves this process into a new private network, which has only a loopback device. The kernel refuses
 // once the process has started a thread.
 Result<> enter_private_network();

@@ -1,0 +1,74 @@
+// keel init and keel cert: a cluster's configuration and certificates. Neither contacts the cluster.
+#include "cluster/init.h"
+
+#include "cli/cli.h"
+#include "cluster/files.h"
+
+namespace keel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct InitOptions {
+  fs::path file;
+  fs::path directory;
+  std::string name;
+  std::vector<std::string> vms;
+  bool as_operator = false;
+};
+
+Result<> init(const Cli& cli, const InitOptions& options) {
+  auto spec = cluster::load_cluster_spec(options.file);
+  if (!spec) return fail(Errc::invalid, "{}", spec.error().message);
+  KEEL_TRY(cluster::write_cluster(*spec, options.directory));
+
+  Json servers = Json::array();
+  std::string text = "Copy each folder to its machine, and start its `run` there:\n";
+  auto list = [&](const std::string& name, const Address& address) {
+    std::string folder = options.directory / cluster::kServersFolder / name;
+    servers.push_back({{"name", name}, {"address", address.host}, {"folder", folder}});
+    text += fmt::format("  {:<16} {}\n", address.host, folder);
+  };
+  for (const auto& member : spec->lease_members) list(member.name, member.client);
+  if (spec->bank) list(cluster::kBankName, *spec->bank);
+  for (const auto& host : spec->hosts) list(host.name, host.api);
+  std::string profile = options.directory / cluster::kProfileFile;
+  cli.print({{"profile", profile}, {"servers", servers}},
+            text + fmt::format("The operator's profile: {}\n", profile));
+  return {};
+}
+
+Result<> issue(const Cli& cli, const InitOptions& options) {
+  if (options.vms.empty() != options.as_operator)
+    return fail(Errc::invalid, "give either --vm or --operator");
+  Identity identity{options.name, options.as_operator ? Role::operator_ : Role::client, options.vms};
+  return cluster::issue_profile(options.directory, identity).map([&](const fs::path& profile) {
+    TlsFiles files = cluster::tls_files(profile.parent_path());
+    cli.print(
+        {{"profile", profile}, {"ca", files.ca}, {"certificate", files.certificate}, {"key", files.key}},
+        profile.string() + "\n");
+  });
+}
+
+}  // namespace
+
+void add_init_commands(Cli& cli) {
+  auto options = std::make_shared<InitOptions>();
+  CLI::App* command = cli.command(cli.root(), "init", "Write a cluster's certificates and configuration",
+                                  [&cli, options] { return init(cli, *options); });
+  command->add_option("file", options->file, "The cluster file")->required();
+  command->add_option("--dir", options->directory, "Where to write; an authority already there is kept")
+      ->required();
+
+  options->directory = fs::path(kLocalProfile).parent_path();
+  command = cli.command(cli.group("cert", "Issue certificates"), "issue",
+                        "Write a certificate and a profile for a client or an operator",
+                        [&cli, options] { return issue(cli, *options); });
+  command->add_option("name", options->name, "Its holder")->required();
+  command->add_option("--vm", options->vms, "A VM whose inbox the client may reach, or * for all");
+  command->add_flag("--operator", options->as_operator, "Let it administer the cluster");
+  command->add_option("--dir", options->directory, "What `keel init` or `keel dev up` wrote")
+      ->capture_default_str();
+}
+
+}  // namespace keel::cli

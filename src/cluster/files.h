@@ -1,0 +1,69 @@
+// Small helpers over the operating system's files.
+#pragma once
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include "base/result.h"
+#include "config/files.h"
+
+namespace keel::cluster {
+
+// The error in errno.
+inline tl::unexpected<Error> os_error(std::string_view action) {
+  return fail(Errc::io, "cannot {}: {}", action, std::strerror(errno));
+}
+
+// Owns a file descriptor, or the -1 of a call that failed.
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int fd) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor() {
+    if (fd_ >= 0) close(fd_);
+  }
+
+  explicit operator bool() const { return fd_ >= 0; }
+  int operator*() const { return fd_; }
+
+ private:
+  int fd_ = -1;
+};
+
+// Empty if the file cannot be read, as when a process has left /proc.
+inline std::string read_text(const std::filesystem::path& path) {
+  return read_file(path, SIZE_MAX).value_or("");
+}
+
+// In place, as files under /proc need.
+inline Result<> write_text(const std::filesystem::path& path, std::string_view text) {
+  if (!(std::ofstream(path) << text << std::flush)) return os_error("write " + path.string());
+  return {};
+}
+
+// Creates missing parents too. Only its owner can enter a directory that this makes.
+inline Result<> make_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (create_directories(path, error)) permissions(path, std::filesystem::perms::owner_all, error);
+  if (error) return fail(Errc::io, "cannot create {}: {}", path.string(), error.message());
+  return {};
+}
+
+}  // namespace keel::cluster
+
+// Returns from the calling function if `result` holds an error.
+#define KEEL_TRY(result)                                               \
+  do {                                                                 \
+    if (auto outcome_ = (result); !outcome_) return pass_on(outcome_); \
+  } while (false)

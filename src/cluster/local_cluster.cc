@@ -1,0 +1,305 @@
+#include "cluster/local_cluster.h"
+
+#include <mutex>
+#include <ranges>
+#include <thread>
+
+#include "cluster/init.h"
+#include "cluster/local_plan.h"
+#include "cluster/local_server.h"
+#include "cluster/mirror.h"
+#include "cluster/network_faults.h"
+#include "lease/etcd_lease_store.h"
+#include "net/http_client.h"
+
+namespace keel::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStartTimeout = 120s;
+constexpr Duration kStartPoll = 10ms;
+constexpr size_t kLogTail = 2000;
+constexpr char kSnapshotsFolder[] = "snapshots";
+
+}  // namespace
+
+struct LocalCluster::State {
+  LocalPlan plan;
+  fs::path programs;
+  Tls tls;
+
+  std::mutex mutex;
+  std::unique_ptr<NetworkFaults> network;  // Null outside a private network.
+  std::map<std::string, std::unique_ptr<LocalServer>, std::less<>> servers;
+  std::map<FaultId, Fault> faults;
+  std::atomic<uint64_t> last_id = 0;
+
+  fs::path snapshot_path(SnapshotId id) const {
+    return plan.directory / kSnapshotsFolder / std::to_string(id.value);
+  }
+
+  Result<> check_names(const Names& names) const {
+    for (const std::string& name : names) {
+      if (!servers.contains(name)) return fail(Errc::not_found, "the cluster has no server named {}", name);
+    }
+    return {};
+  }
+
+  // Makes whatever the fault needs.
+  Result<> prepare(const Fault& fault) const {
+    KEEL_TRY(validate(fault));
+    if (std::holds_alternative<Pause>(fault)) return {};
+    if (std::holds_alternative<SlowDisk>(fault)) {
+      if (exists(programs / kSlowDiskFolder / kSlowDiskLibrary)) return {};
+      return fail(Errc::not_found, "cannot slow a disk: {} is not installed", kSlowDiskLibrary);
+    }
+    if (!network) {
+      if (std::holds_alternative<Crash>(fault)) return {};
+      return fail(Errc::conflict, "network faults need a cluster that was started under `keel dev isolate`");
+    }
+    if (const auto* slow = std::get_if<SlowNet>(&fault)) {
+      if (slow->mbit_s > 0) KEEL_TRY(network->prepare_rates());
+      if (slow->delay + slow->jitter > 0s) KEEL_TRY(network->prepare_delays());
+    }
+    return network->prepare_filter();
+  }
+
+  Result<> check_disks(const Crash& crash) const {
+    for (const std::string& name : crash.targets) {
+      if (crash.restore && !exists(snapshot_path(*crash.restore) / name)) {
+        return fail(Errc::not_found, "snapshot {} has no disk of {}", *crash.restore, name);
+      }
+      const std::vector<LeaseMemberSpec>& members = plan.spec.lease_members;
+      if ((crash.wipe || crash.restore) && members.size() == 1 && members.front().name == name) {
+        return fail(Errc::conflict, "the lease store's only member could not rejoin without its disk");
+      }
+    }
+    return {};
+  }
+
+  Result<> replace_disks(const Crash& crash) {
+    if (!crash.wipe && !crash.restore) return {};
+    for (const std::string& name : crash.targets) {
+      KEEL_TRY(servers.at(name)->replace_disk(crash.restore ? snapshot_path(*crash.restore) / name : ""));
+    }
+    return {};
+  }
+
+  struct Steps {
+    Time halted;
+    Time settled;
+  };
+
+  // Brings everything into line with `faults`. A crashing server is stopped, then cut off, and only then
+  // killed, so that the kernel's resets reach nobody.
+  Result<Steps> reconcile() {
+    Effects effects;
+    for (const auto& [id, fault] : faults) effects.add(fault);
+    for (auto& [name, wanted] : effects.servers) wanted.crashed = servers.at(name)->down_under(wanted);
+
+    for (const auto& [name, server] : servers) server->halt(effects.on(name));
+    Time halted = Time::clock::now();
+    Result<> outcome = network ? network->apply(effects) : Result<>();
+    for (const auto& [name, server] : servers) {
+      if (Result<> settled = server->settle(effects.on(name)); outcome) outcome = settled;
+    }
+    return outcome.map([&] { return Steps{halted, Time::clock::now()}; });
+  }
+
+  bool answers(const Server& server, const char* host_route) const {
+    Address address{server.address, server.port};
+    if (server.kind == ServerKind::lease_member) return ask_etcd_members(tls, {{address}}).front().answers;
+    auto response = BlockingHttpClient(tls).send(
+        address, {.target = server.kind == ServerKind::host ? host_route : "/v1/ping", .timeout = 2s});
+    return response && response->status == 200;
+  }
+
+  // Gives up at once if the server ends.
+  Result<> await(const Server& server, const char* host_route) {
+    for (Time limit = Time::clock::now() + kStartTimeout; !answers(server, host_route);) {
+      std::unique_lock lock(mutex);
+      if (servers.at(server.name)->status().state != ServerState::up || Time::clock::now() > limit) {
+        std::string log = read_text(server.log);
+        return fail(Errc::io, "{} did not start. {} ends with:\n{}", server.name, server.log.string(),
+                    log.substr(log.size() - std::min(log.size(), kLogTail)));
+      }
+      lock.unlock();
+      std::this_thread::sleep_for(kStartPoll);
+    }
+    return {};
+  }
+};
+
+LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+// All at one instant, so that no survivor starts a takeover.
+LocalCluster::~LocalCluster() {
+  for (const auto& [name, server] : state_->servers) server->halt({.crashed = true});
+  for (const auto& [name, server] : state_->servers) (void)server->settle({.crashed = true});
+}
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalOptions& given) {
+  LocalOptions options = given;
+  options.programs = given.programs.empty() ? own_directory() : absolute(given.programs);
+  auto plan = plan_local_cluster(options);
+  if (!plan) return pass_on(plan);
+  auto tls = Tls::load(tls_files(plan->directory));
+  if (!tls) return pass_on(tls);
+
+  std::unique_ptr<State> state(new State{std::move(*plan), options.programs, *tls});
+  fs::remove_all(state->plan.directory / kSnapshotsFolder);
+  if (state->plan.isolated) state->network = std::make_unique<NetworkFaults>(state->plan.subnets);
+  for (const Server& server : state->plan.servers) {
+    auto created = LocalServer::create(server, options, state->plan.isolated);
+    if (!created) return pass_on(created);
+    state->servers[server.name] = std::move(*created);
+  }
+  // Hosts come last, so that they do not begin by waiting out failed connections.
+  for (bool hosts : {false, true}) {
+    auto stage = state->plan.servers | std::views::filter([&](const Server& server) {
+                   return (server.kind == ServerKind::host) == hosts;
+                 });
+    for (const Server& server : stage) KEEL_TRY(state->servers[server.name]->settle({}));
+    for (const Server& server : stage) KEEL_TRY(state->await(server, "/readyz"));
+  }
+  return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));
+}
+
+Result<> LocalCluster::erase(const fs::path& directory) {
+  if (!exists(directory / kShapeFile)) return {};
+  auto lock = lock_directory(directory);
+  if (!lock) return pass_on(lock);
+  const TlsFiles pem = tls_files({});
+  std::error_code error;
+  for (const fs::path& name :
+       std::vector<fs::path>{kServersFolder, kSnapshotsFolder, kClientsFolder, pem.ca, pem.certificate,
+                             pem.key, kProfileFile, kAuthorityFolder, kShapeFile}) {
+    fs::remove_all(directory / name, error);
+    if (error) return fail(Errc::io, "cannot delete {}: {}", (directory / name).string(), error.message());
+  }
+  fs::remove(directory, error);  // Fails, as it should, if anything else is there.
+  return {};
+}
+
+const std::vector<Server>& LocalCluster::servers() const { return state_->plan.servers; }
+
+const Server* LocalCluster::find(std::string_view name) const {
+  auto found = std::ranges::find(servers(), name, &Server::name);
+  return found == servers().end() ? nullptr : &*found;
+}
+
+Names LocalCluster::rack(std::string_view name) const {
+  Names names;
+  for (const Server& server : servers()) {
+    if (!name.empty() && server.rack == name) names.push_back(server.name);
+  }
+  return names;
+}
+
+fs::path LocalCluster::profile() const { return state_->plan.directory / kProfileFile; }
+
+TlsFiles LocalCluster::operator_credentials() const { return tls_files(state_->plan.directory); }
+
+Result<ServerStatus> LocalCluster::status(std::string_view name) const {
+  KEEL_TRY(state_->check_names({std::string(name)}));
+  std::lock_guard lock(state_->mutex);
+  return state_->servers.find(name)->second->status();
+}
+
+Result<std::string> LocalCluster::lease_leader() const {
+  EtcdOptions running;
+  for (const LeaseMemberSpec& member : state_->plan.spec.lease_members) {
+    if (status(member.name)->state == ServerState::up) running.members.push_back(member.client);
+  }
+  if (running.members.empty()) return fail(Errc::unavailable, "no member of the lease store is running");
+  for (const EtcdMember& answer : ask_etcd_members(state_->tls, running)) {
+    if (answer.leader) return std::ranges::find(servers(), answer.address.host, &Server::address)->name;
+  }
+  return fail(Errc::unavailable, "the lease store has no leader");
+}
+
+Usage LocalCluster::usage() const {
+  std::lock_guard lock(state_->mutex);
+  Usage total{.net_bytes = state_->network ? state_->network->bytes_carried() : 0};
+  for (const auto& [name, server] : state_->servers) {
+    if (name == kBankName) continue;
+    Usage usage = server->usage();
+    total.cpu += usage.cpu;
+    total.disk_bytes += usage.disk_bytes;
+    total.overhead_bytes += usage.overhead_bytes;
+  }
+  return total;
+}
+
+Result<> LocalCluster::can_inject(const Fault& fault) const {
+  std::lock_guard lock(state_->mutex);
+  return state_->prepare(fault);
+}
+
+Result<Injected> LocalCluster::inject(const Fault& fault) {
+  std::lock_guard lock(state_->mutex);
+  const auto* crash = std::get_if<Crash>(&fault);
+  KEEL_TRY(state_->check_names(targets_of(fault)));
+  KEEL_TRY(state_->prepare(fault));
+  if (crash != nullptr) KEEL_TRY(state_->check_disks(*crash));
+
+  FaultId id{++state_->last_id};
+  state_->faults[id] = fault;
+  auto steps = state_->reconcile();
+  if (!steps) {
+    state_->faults.erase(id);
+    (void)state_->reconcile();
+    return pass_on(steps);
+  }
+  if (crash != nullptr) KEEL_TRY(state_->replace_disks(*crash));
+  return Injected{id,
+                  crash != nullptr || std::holds_alternative<Pause>(fault) ? steps->halted : steps->settled};
+}
+
+Result<Time> LocalCluster::heal(FaultId id) {
+  std::lock_guard lock(state_->mutex);
+  if (state_->faults.erase(id) == 0) return fail(Errc::not_found, "no fault {} is in force", id);
+  return state_->reconcile().map([](State::Steps steps) { return steps.settled; });
+}
+
+Result<Time> LocalCluster::heal_all() {
+  std::lock_guard lock(state_->mutex);
+  state_->faults.clear();
+  return state_->reconcile().map([](State::Steps steps) { return steps.settled; });
+}
+
+std::map<FaultId, Fault> LocalCluster::faults() const {
+  std::lock_guard lock(state_->mutex);
+  return state_->faults;
+}
+
+Result<> LocalCluster::await(std::string_view name) const {
+  KEEL_TRY(state_->check_names({std::string(name)}));
+  return state_->await(*find(name), "/healthz");
+}
+
+Result<SnapshotId> LocalCluster::snapshot(const Names& targets) {
+  KEEL_TRY(state_->check_names(targets));
+  const SnapshotId id{++state_->last_id};
+  const fs::path copies = state_->snapshot_path(id);
+  KEEL_TRY(make_directory(copies));
+  for (const std::string& name : targets) (void)mirror(find(name)->data, copies / name);
+
+  auto frozen = inject(Pause{targets, true});
+  if (!frozen) return pass_on(frozen);
+  Result<> copied;
+  for (const std::string& name : targets) {
+    std::lock_guard lock(state_->mutex);
+    if (copied) copied = state_->servers.at(name)->copy_disk(copies / name);
+  }
+  KEEL_TRY(heal(frozen->id));
+  return copied.map([&] { return id; });
+}
+
+void LocalCluster::discard(SnapshotId id) {
+  std::error_code ignored;
+  fs::remove_all(state_->snapshot_path(id), ignored);
+}
+
+}  // namespace keel::cluster

@@ -1,0 +1,51 @@
+// One server of a local cluster: its process, across restarts, and its disk.
+#pragma once
+
+#include "cluster/disk_queue.h"
+#include "cluster/effects.h"
+#include "cluster/local_cluster.h"
+#include "cluster/process.h"
+
+namespace keel::cluster {
+
+// A change of effects takes two steps, so that the network can change between them: `halt` stops what must
+// stop, without a word on the wire, and `settle` kills, starts and thaws. Not thread-safe.
+class LocalServer {
+ public:
+  // `server` must outlive it. It starts at the first `settle`.
+  static Result<std::unique_ptr<LocalServer>> create(const Server& server, const LocalOptions& options,
+                                                     bool isolated);
+
+  void halt(const ServerEffects& effects);
+  Result<> settle(const ServerEffects& effects);
+  // Whether it is down under these effects. One that is paused as its crash ends stays down for the pause.
+  bool down_under(const ServerEffects& effects) const;
+
+  // While it is down. An empty path leaves the disk empty; otherwise that copy is moved into place.
+  Result<> replace_disk(const std::filesystem::path& copy);
+  // While it is frozen or down.
+  Result<> copy_disk(const std::filesystem::path& copy) const;
+
+  ServerStatus status() const;
+  Usage usage() const;
+
+ private:
+  LocalServer(const Server& server, Command command) : server_(server), command_(std::move(command)) {}
+  std::filesystem::path file(std::string_view name) const { return server_.data.parent_path() / name; }
+  Result<> start();
+  void thaw(Freeze wanted);
+  Result<> set_disk_rate(std::optional<double> mib_per_s);
+  Result<> delay_syncs(double mib_per_s);
+
+  const Server& server_;
+  Command command_;
+  std::unique_ptr<DiskQueue, DiskQueue::Unmap> disk_queue_;
+  std::unique_ptr<Process> process_;  // Kept after a crash, since waiting for a large process to go is slow.
+  std::unique_ptr<Process> tracer_;
+  bool down_ = true;
+  Freeze freeze_ = Freeze::none;
+  std::optional<double> disk_mib_per_s_;
+  Usage spent_;  // By earlier processes.
+};
+
+}  // namespace keel::cluster

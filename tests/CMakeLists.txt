@@ -1,0 +1,1 @@
+keel_guest(spinner guests/spinner.c)
