@@ -1,0 +1,53 @@
+# Batches to the bank overlap
+
+## The problem
+
+Latency runs to the bank's decision, but a real bank's answer comes later: the workloads use a median of 2 ms and
+a p99 of 10 ms. A stream must be applied in order. If a host waits for one batch's answer before it sends the
+next, every slow answer delays the next decision, and the bank's p99 becomes Keel's.
+
+## Options
+
+Measured with a throwaway sender on one stream: 500 Poisson arrivals a second for 5 s, answers delayed by
+[2, 10] ms, from arrival to the durable decision. The runs alternated, on a machine that others were using.
+
+| Design | p50, ms | p99, ms |
+|---|---|---|
+| One batch in flight | 1.59, 1.60, 1.52 | 9.86, 10.76, 12.06 |
+| Up to 32 in flight, each on its own connection | 0.26, 0.27, 0.24 | 0.71, 0.83, 12.56 |
+
+The last p99 of the second row is out of line with its median and the other runs. Builds were running on the same
+disk, which is the likely cause; it was not traced.
+
+Two more were considered and not built:
+
+- **HTTP/1.1 pipelining** keeps the order, but most servers and proxies read the next request only after
+  answering the last, which is the first row again.
+- **One HTTP/2 or WebSocket stream** keeps the order too, but asks far more of a bank than two POST handlers, and
+  one lost answer would cut off every VM on the connection.
+
+## The choice
+
+Batches overlap. They can then arrive out of order, so the bank holds an early one for up to a second. That is the
+only cost to a bank, and a bank that refuses early batches is slower, not wrong. The bound of 32 a stream keeps
+what it holds small.
+
+## The reference bank itself
+
+Its own time is in every figure that `keel bench` reports, so it was measured at 10,000 swaps a second of 1,000
+bytes (`keel-bank load`), three alternating runs each.
+
+| JSON library | Send to answer, p50 | p99 | Network thread, per swap |
+|---|---|---|---|
+| nlohmann (commit 2b25ff6) | 0.32, 0.32, 0.31 ms | 0.55, 0.62, 0.69 ms | 58 µs |
+| Boost.JSON | 0.27, 0.27, 0.26 ms | 0.46, 0.45, 0.42 ms | 42 µs |
+
+nlohmann's lexer appends a string a character at a time, and perf put about a quarter of the thread there.
+
+A wrong guess: O_DIRECT was expected to beat a buffered write and fdatasync. For 1,200-byte appends into a
+prewritten file, interleaved, the medians were 0.080 and 0.082 ms and the p99s 0.20 ms for both; O_DSYNC changed
+nothing either. The log stays buffered, which needs no alignment.
+
+The time of a decision is taken before its sync, and reporting it would hide the bank's disk from the benchmark.
+A frame cannot hold the time of its own sync, so the next frame does. That also gave recovery its way to tell a
+torn write from damage: a frame with a successor had been synced.
