@@ -12,3 +12,16 @@ keel_library(keel_storage
 keel_library(keel_storage_fake
   SOURCES fake/file_system.cc
   DEPS keel_storage_core)
+
+keel_test(storage_test
+  SOURCES crash_test.cc directory_test.cc disk_store_test.cc recovery_test.cc test_host.cc
+  DEPS keel_storage keel_storage_fake)
+
+keel_fuzzer(storage_recovery_fuzz
+  SOURCES recovery_fuzz.cc
+  DEPS keel_storage_fake)
+
+keel_program(storage-bench
+  SOURCES bench/bench_host.cc bench/main.cc bench/traffic.cc
+  DEPS keel_storage)
+set_target_properties(storage-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

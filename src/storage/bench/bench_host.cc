@@ -1,0 +1,158 @@
+#include "storage/bench/bench_host.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace keel::storage {
+namespace {
+
+constexpr size_t kBurstInFlight = 8;  // Appended and not yet applied.
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+BenchHost::BenchHost(const BenchSettings& settings, size_t index)
+    : settings_(settings),
+      directory_(settings.directory / fmt::format("host{}", index)),
+      maker_(std::random_device()()) {
+  for (const Traffic& traffic : settings.replicas) {
+    vms_.push_back({VmId{vms_.size() + 1}, traffic, boost::asio::steady_timer(io_)});
+  }
+}
+
+std::vector<Recovered> BenchHost::open() {
+  const Options options{settings_.sizes, 0, [](const std::string& why) { throw std::runtime_error(why); }};
+  std::vector<Recovered> recovered;
+  for (Vm& vm : vms_) {
+    if (stores_.empty() || settings_.log_per_vm) {
+      auto opened = open_directory(directory_ / std::to_string(vm.id.value), io_.get_executor(), options);
+      if (!opened) throw std::runtime_error(opened.error().message);
+      stores_.push_back(std::move(opened->store));
+      recovered.push_back(std::move(opened->recovered));
+    }
+    vm.store = stores_.back().get();
+  }
+  return recovered;
+}
+
+void BenchHost::wait_for(const std::function<void(Store::Done)>& call) {
+  bool done = false;
+  call([&done] { done = true; });
+  while (!done) io_.run_one();
+}
+
+void BenchHost::fill() {
+  open();
+  for (Vm& vm : vms_) {
+    ReplicaMeta meta{.vm = vm.id, .name = "bench", .sizes = vm.traffic.sizes, .copying_over = 0};
+    vm.store->save(meta, [] {});
+    vm.store->begin_copy(vm.id, [] {});
+    std::vector<uint32_t> pages(256);
+    for (uint32_t first = 0; first < vm.traffic.filled_pages; first += pages.size()) {
+      std::iota(pages.begin(), pages.end(), first);
+      wait_for([&](auto done) { vm.store->write_pages(vm.id, maker_.whole_pages(pages), done); });
+    }
+    vm.store->end_copy(vm.id, {}, [] {});
+    meta.copying_over.reset();
+    wait_for([&](auto done) { vm.store->save(meta, done); });
+  }
+}
+
+void BenchHost::run(Time start) {
+  start_ = start;
+  uint64_t pages_in_fill = 0;
+  for (const auto& store : stores_) pages_in_fill += store->stats().image_pages;
+  for (Vm& vm : vms_) {
+    ++unfinished_;
+    vm.traffic.burst_pages > 0 ? start_burst(vm, start + settings_.duration / 4) : arrive(vm, start);
+  }
+  while (unfinished_ > 0) io_.run_one();
+  for (const auto& store : stores_) {
+    measured_.stats.syncs += store->stats().syncs;
+    measured_.stats.log_bytes += store->stats().log_bytes;
+    measured_.stats.image_pages += store->stats().image_pages;
+  }
+  measured_.stats.image_pages -= pages_in_fill;
+}
+
+double BenchHost::rate(const Vm& vm, Time at) const {
+  const bool in_spike = std::chrono::abs(at - start_ - settings_.duration / 2) < settings_.duration / 20;
+  return in_spike && vm.traffic.spike_appends > 0 ? vm.traffic.spike_appends : vm.traffic.appends;
+}
+
+void BenchHost::arrive(Vm& vm, Time previous) {
+  const std::chrono::duration<double> gap(-std::log(1 - maker_.uniform()) / rate(vm, previous));
+  const Time due = previous + std::chrono::duration_cast<Duration>(gap);
+  if (due > start_ + settings_.duration) {
+    --unfinished_;
+    return;
+  }
+  vm.timer.expires_at(due);
+  vm.timer.async_wait([this, &vm, due](boost::system::error_code) {
+    const auto durable = [this, due, in_burst = burst_start_.has_value()] {
+      measured_.append_ms.push_back(to_ms(now() - due));
+      if (in_burst) measured_.append_in_burst_ms.push_back(measured_.append_ms.back());
+    };
+    commit(vm, maker_.small(vm.traffic, rate(vm, due), ++vm.last), durable, [] {});
+    arrive(vm, due);
+  });
+}
+
+void BenchHost::start_burst(Vm& vm, Time at) {
+  if (at > start_ + settings_.duration) {
+    --unfinished_;
+    return;
+  }
+  vm.timer.expires_at(at);
+  vm.timer.async_wait([this, &vm, at](boost::system::error_code) {
+    burst_start_ = at;
+    burst_sent_ = burst_applied_ = 0;
+    feed_burst(vm);
+  });
+}
+
+void BenchHost::feed_burst(Vm& vm) {
+  if (burst_applied_ == settings_.burst.size()) {
+    measured_.burst_ms.push_back(to_ms(now() - *burst_start_));
+    return start_burst(vm, *std::exchange(burst_start_, {}) + settings_.duration / 2);
+  }
+  while (burst_sent_ < std::min(settings_.burst.size(), burst_applied_ + kBurstInFlight)) {
+    const auto applied = [this, &vm] {
+      ++burst_applied_;
+      feed_burst(vm);
+    };
+    commit(
+        vm, Checkpoint::seal({Generation{1}, ++vm.last}, settings_.burst[burst_sent_++], {}), [] {}, applied);
+  }
+}
+
+void BenchHost::commit(Vm& vm, const Checkpoint& checkpoint, Store::Done durable, Store::Done applied) {
+  ++unfinished_;
+  vm.store->append(vm.id, checkpoint,
+                   [this, &vm, checkpoint, durable = std::move(durable), applied = std::move(applied)] {
+                     durable();
+                     vm.store->apply(vm.id, checkpoint, [this, applied, began = now()] {
+                       measured_.apply_ms.push_back(to_ms(now() - began));
+                       applied();
+                       --unfinished_;
+                     });
+                   });
+}
+
+void BenchHost::reopen() {
+  stores_.clear();
+  const Time began = now();
+  const std::vector<Recovered> all = open();
+  measured_.reopen_ms.push_back(to_ms(now() - began));
+  size_t whole = 0;
+  for (const Recovered& recovered : all) {
+    if (!recovered.damage.empty()) throw std::runtime_error(recovered.damage);
+    for (const RecoveredReplica& replica : recovered.replicas) {
+      if (replica.applied.number + replica.log.size() == vms_.at(replica.meta.vm.value - 1).last) ++whole;
+    }
+  }
+  if (whole != vms_.size()) throw std::runtime_error("a replica lost checkpoints");
+}
+
+}  // namespace keel::storage

@@ -1,0 +1,123 @@
+// Times the store alone: several hosts on one disk, under the disk load of the standard workloads.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <future>
+
+#include "storage/bench/bench_host.h"
+
+namespace keel::storage {
+namespace {
+
+constexpr uint32_t pages(size_t bytes) { return bytes / kPageSize; }
+
+// Sets one host's replicas, and returns the number of hosts.
+size_t choose_load(const std::string& load, size_t writers, std::vector<Traffic>& replicas) {
+  if (load == "steady") {
+    replicas.assign(2, {{pages(2 * GiB), pages(512 * MiB)}, pages(128 * MiB), 300, 300, 1500, 225});
+    replicas.insert(replicas.end(), 28,
+                    {{pages(128 * MiB), pages(64 * MiB)}, pages(16 * MiB), 50, 335, 200, 50});
+    return 6;
+  }
+  if (load == "burst") {
+    replicas.assign(
+        1, {.sizes = {pages(2 * GiB), 0}, .filled_pages = pages(2 * GiB), .burst_pages = pages(614 * MiB)});
+    replicas.insert(replicas.end(), 28, {{pages(64 * MiB), pages(32 * MiB)}, pages(8 * MiB), 50, 0, 100, 20});
+    return 3;
+  }
+  replicas.assign(writers * 3 / 4,
+                  {{pages(256 * MiB), pages(256 * MiB)}, pages(32 * MiB), 100, 0, 500, 5000});
+  return 4;
+}
+
+void on_each(std::deque<BenchHost>& hosts, const std::function<void(BenchHost&)>& work) {
+  std::vector<std::future<void>> running;
+  running.reserve(hosts.size());
+  for (BenchHost& host : hosts) running.push_back(std::async(std::launch::async, work, std::ref(host)));
+  for (auto& one : running) one.get();
+}
+
+void print_times(std::string_view name, const std::deque<BenchHost>& hosts,
+                 std::vector<double> Measured::*field) {
+  std::vector<double> all;
+  for (const BenchHost& host : hosts) std::ranges::copy(host.measured().*field, std::back_inserter(all));
+  if (all.empty()) return;
+  std::ranges::sort(all);
+  const auto at = [&](size_t thousandths) { return all[(all.size() - 1) * thousandths / 1000]; };
+  fmt::print("{:<16}{:>8} times   p50 {:7.2f}   p99 {:7.2f}   p99.9 {:7.2f}   max {:7.2f} ms\n", name,
+             all.size(), at(500), at(990), at(999), at(1000));
+}
+
+void report(const std::deque<BenchHost>& hosts, double seconds, double cpu_seconds) {
+  print_times("append", hosts, &Measured::append_ms);
+  print_times("append in burst", hosts, &Measured::append_in_burst_ms);
+  print_times("apply", hosts, &Measured::apply_ms);
+  print_times("burst", hosts, &Measured::burst_ms);
+  print_times("reopen", hosts, &Measured::reopen_ms);
+  const auto per_s = [&](uint64_t StoreStats::*field) {
+    double sum = 0;
+    for (const BenchHost& host : hosts) sum += static_cast<double>(host.measured().stats.*field);
+    return sum / seconds;
+  };
+  fmt::print(
+      "each second: {:.0f} syncs, {:.0f} MiB logged, {:.0f} pages written back; {:.2f} cores with the load\n",
+      per_s(&StoreStats::syncs), per_s(&StoreStats::log_bytes) / MiB, per_s(&StoreStats::image_pages),
+      cpu_seconds / seconds);
+}
+
+void measure(const BenchSettings& settings, size_t host_count) {
+  std::deque<BenchHost> hosts;
+  for (size_t index = 0; index < host_count; ++index) hosts.emplace_back(settings, index);
+  on_each(hosts, &BenchHost::fill);
+  const Time start = std::chrono::steady_clock::now() + 100ms;
+  const std::clock_t cpu_before = std::clock();
+  on_each(hosts, [start](BenchHost& host) { host.run(start); });
+  const double cpu_seconds = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
+  const double seconds = to_ms(std::chrono::steady_clock::now() - start) / 1000;
+  for (BenchHost& host : hosts) host.reopen();
+  report(hosts, seconds, cpu_seconds);
+}
+
+}  // namespace
+}  // namespace keel::storage
+
+int main(int argc, char** argv) {
+  using namespace keel::storage;
+  BenchSettings settings;
+  std::string load;
+  std::filesystem::path parent = ".";
+  size_t seconds = 30;
+  size_t writers = 8;
+  size_t burst_checkpoint = keel::MiB;
+  const CLI::AsSizeValue size(false);
+
+  CLI::App app("Times Keel's store on this disk. It needs up to 10 GB there, which it frees afterwards.");
+  app.add_option("load", load)->required()->check(CLI::IsMember({"steady", "burst", "disk"}));
+  app.add_option("--in", parent, "A directory on the disk to time")->check(CLI::ExistingDirectory);
+  app.add_option("--seconds", seconds)->check(CLI::PositiveNumber)->capture_default_str();
+  app.add_option("--writers", writers, "VMs in the disk load")
+      ->check(CLI::Range(2, 200))
+      ->capture_default_str();
+  app.add_option("--burst-checkpoint", burst_checkpoint)
+      ->transform(size)
+      ->check(CLI::Range(keel::kPageSize, keel::GiB));
+  app.add_option("--log", settings.sizes.log)->transform(size);
+  app.add_option("--bulk-from", settings.sizes.bulk_from)->transform(size);
+  app.add_flag("--log-per-vm", settings.log_per_vm, "Give each replica a log of its own");
+  CLI11_PARSE(app, argc, argv);
+
+  settings.directory = parent / fmt::format("storage-bench-{}", getpid());
+  settings.duration = std::chrono::seconds(seconds);
+  const size_t hosts = choose_load(load, writers, settings.replicas);
+  if (load == "burst")
+    settings.burst = ChangeMaker(std::random_device()()).burst(settings.replicas[0], burst_checkpoint);
+  int status = 0;
+  try {
+    measure(settings, hosts);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "storage-bench: {}\n", error.what());
+    status = 1;
+  }
+  std::filesystem::remove_all(settings.directory);
+  return status;
+}

@@ -1,0 +1,178 @@
+// The store on real files and threads.
+#include "storage/directory.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "storage/test_host.h"
+
+namespace keel::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Directory : public testing::Test {
+ protected:
+  Directory() {
+    std::string name = KEEL_BUILD_DIR "/storage-test-XXXXXX";
+    root = mkdtemp(name.data());
+    path = root / "made" / "data";
+    options.on_failure = [](const std::string& why) { FAIL() << why; };
+  }
+
+  ~Directory() override {
+    opened.store.reset();
+    fs::remove_all(root);
+  }
+
+  void open() {
+    opened.store.reset();
+    opened = open_directory(path, io.get_executor(), options).value();
+  }
+
+  void run_until(const std::function<bool()>& finished) {
+    while (!finished()) ASSERT_GT(io.run_one_for(60s), 0);
+  }
+
+  void wait(const std::function<void(Store::Done)>& call) {
+    bool done = false;
+    call([&] { done = true; });
+    run_until([&] { return done; });
+  }
+
+  void commit(const Checkpoint& checkpoint) {
+    wait([&](auto done) { opened.store->append(kVm, checkpoint, done); });
+    wait([&](auto done) { opened.store->apply(kVm, checkpoint, done); });
+  }
+
+  void create(VmId vm = kVm, ImageSizes sizes = kTestSizes) {
+    wait([&](auto done) { opened.store->save(test_meta(vm, sizes), done); });
+  }
+
+  fs::path root;
+  fs::path path;
+  boost::asio::io_context io;
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work{io.get_executor()};
+  Options options{LogSizes::tiny()};
+  OpenedStore opened;
+};
+
+TEST_F(Directory, ManyVmsWorkSideBySideAndSurviveARestart) {
+  constexpr size_t kVms = 5;
+  constexpr CheckpointNumber kEach = 150;
+  options.scrub_bytes_per_s = GiB;
+  options.on_corrupt = [](VmId, const std::string& why) { FAIL() << why; };
+  open();
+  std::mt19937_64 random(1);
+  std::array<ModelImages, kVms> models;
+  for (size_t index = 0; index < kVms; ++index) create(VmId{index + 1});
+  size_t unapplied = 0;
+  for (CheckpointNumber number = 1; number <= kEach; ++number) {
+    for (size_t index = 0; index < kVms; ++index, ++unapplied) {
+      const VmId vm{index + 1};
+      const Checkpoint checkpoint = models[index].mutate(random, {Generation{1}, number}, random() % 12);
+      opened.store->append(vm, checkpoint, [=, this, &unapplied] {
+        opened.store->apply(vm, checkpoint, [&unapplied] { --unapplied; });
+      });
+    }
+    run_until([&] { return unapplied < 20; });
+  }
+  run_until([&] { return unapplied == 0; });
+
+  open();
+  ASSERT_EQ(opened.recovered.damage, "");
+  ASSERT_EQ(opened.recovered.replicas.size(), kVms);
+  for (const RecoveredReplica& replica : opened.recovered.replicas) {
+    EXPECT_EQ(last_of(replica), kEach);
+    for (const Checkpoint& checkpoint : replica.log) {
+      wait([&](auto done) { opened.store->apply(replica.meta.vm, checkpoint, done); });
+    }
+    EXPECT_EQ(read_files(*opened.store, replica.meta.vm), models.at(replica.meta.vm.value - 1));
+  }
+}
+
+TEST_F(Directory, ALargeCheckpointComesBackWhole) {
+  options.sizes = {};
+  open();
+  create(kVm, {3000, 0});
+  const Checkpoint large = filling(1, 0, 3000, 'x');
+  wait([&](auto done) { opened.store->append(kVm, large, done); });
+  open();
+  EXPECT_TRUE(opened.recovered.replicas.at(0).log.at(0).guest == large.guest);
+}
+
+TEST_F(Directory, ARunnersMappingSeesWhatIsApplied) {
+  open();
+  create();
+  const ImageFiles image = opened.store->open_image(kVm, Space::memory).value();
+  EXPECT_EQ(write(image.pages->descriptor(), "x", 1), -1);
+  void* mapping = mmap(nullptr, kPageSize, PROT_READ, MAP_PRIVATE, image.pages->descriptor(), 0);
+  const volatile char& first = *static_cast<char*>(mapping);
+  commit(filling(1, 0, 1, 'a'));
+  EXPECT_EQ(char{first}, 'a');
+  std::string clear(sizeof(PatchHeader), '\0');
+  write_clear_patch(clear.data(), Space::memory);
+  commit(Checkpoint::seal({Generation{1}, 2}, Bytes(clear), {}));
+  EXPECT_EQ(char{first}, '\0');
+  munmap(mapping, kPageSize);
+}
+
+TEST_F(Directory, TwoDaemonsCannotShareIt) {
+  open();
+  const auto second = open_directory(path, io.get_executor(), options);
+  ASSERT_FALSE(second);
+  EXPECT_EQ(second.error().code, Errc::conflict);
+}
+
+TEST_F(Directory, AllItsFilesAreTheOwnersAlone) {
+  open();
+  create();
+  commit(filling(1, 0, 8, 'a'));
+  size_t seen = 0;
+  for (const auto& entry : fs::recursive_directory_iterator(root)) {
+    EXPECT_EQ(entry.status().permissions() & (fs::perms::group_all | fs::perms::others_all), fs::perms::none)
+        << entry.path();
+    ++seen;
+  }
+  EXPECT_GT(seen, 10);
+}
+
+TEST_F(Directory, OtherFilesInItAreLeftAlone) {
+  fs::create_directories(path);
+  const std::array names{"log-1.txt", "log-01", "image-7.png", "bulk-", "notes"};
+  for (const char* name : names) std::ofstream(path / name) << "mine";
+  open();
+  EXPECT_EQ(opened.recovered.damage, "");
+  for (const char* name : names) EXPECT_EQ(fs::file_size(path / name), 4);
+}
+
+TEST_F(Directory, APathThatIsAFileGetsAClearError) {
+  std::ofstream(root / "file") << "text";
+  const auto result = open_directory(root / "file", io.get_executor(), options);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("is not a directory"));
+}
+
+TEST_F(Directory, TheDumpShowsEachReplica) {
+  EXPECT_EQ(dump_directory(path).error().code, Errc::not_found);
+  EXPECT_EQ(dump_directory(root).error().code, Errc::not_found);
+  open();
+  create();
+  commit(filling(1, 0, 1, 'a'));
+  commit(filling(2, 0, 1, 'b'));
+  opened.store.reset();
+  const auto dump = nlohmann::json::parse(dump_directory(path).value());
+  EXPECT_EQ(dump["position"], 3);
+  EXPECT_EQ(dump["damage"], nullptr);
+  EXPECT_EQ(dump["replicas"][0]["name"], "vm7");
+  EXPECT_EQ(dump["replicas"][0]["promised"], 1);
+  EXPECT_EQ(dump["replicas"][0]["last"]["number"], 2);
+}
+
+}  // namespace
+}  // namespace keel::storage
