@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 keel_program(keel
   SOURCES
+    bench.cc
     cli.cc
     dev.cc
     doctor.cc
@@ -20,6 +21,7 @@ keel_program(keel
     wait.cc
   DEPS
     keel_api
+    keel_bench
     keel_cluster
     keel_cpu_check
     keel_host

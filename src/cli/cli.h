@@ -64,6 +64,7 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm);
 void add_vm_move_command(Cli& cli, CLI::App& vm);
 void add_vm_export_command(Cli& cli, CLI::App& vm);
 void add_events_command(Cli& cli);
+void add_bench_commands(Cli& cli);
 void add_doctor_command(Cli& cli);
 void add_host_commands(Cli& cli);
 void add_replica_commands(Cli& cli);

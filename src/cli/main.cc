@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   add_replica_commands(cli);
   add_events_command(cli);
   add_doctor_command(cli);
+  add_bench_commands(cli);
 
   try {
     app.parse(argc, argv);

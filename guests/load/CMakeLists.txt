@@ -1,0 +1,11 @@
+set(sources content.cc disk_load.cc ledger.cc load_guest.cc memory_load.cc numbers.cc teller.cc)
+
+keel_guest(load main.cc ${sources} DEPS Boost::headers)
+target_include_directories(guest_load PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/guests)
+
+# The same code for the bench, which reads the guest's values, and for tests.
+keel_library(keel_load SOURCES ${sources} DEPS keel_base)
+target_include_directories(keel_load PUBLIC ${PROJECT_SOURCE_DIR}/guests)
+install(TARGETS guest_load DESTINATION lib/keel/guests)
+
+keel_test(load_test SOURCES load_guest_test.cc random_test.cc DEPS keel_load)

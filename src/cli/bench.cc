@@ -1,0 +1,175 @@
+// keel bench and keel check.
+#include <sys/resource.h>
+
+#include <cstring>
+
+#include "bench/chaos.h"
+#include "bench/floor.h"
+#include "bench/report.h"
+#include "bench/run.h"
+#include "cli/cli.h"
+#include "cluster/private_network.h"
+
+namespace keel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace bench;
+
+struct BenchOptions {
+  std::string file;
+  std::optional<uint64_t> seed;
+  std::optional<double> duration;
+  std::optional<double> rate_scale;
+  bool chaos = false;
+  bool series = false;
+  bool keep = false;
+  std::string history;
+  std::string directory = "/var/tmp";  // Unlike /tmp it is on a disk, so a sync is real.
+  std::string bank;
+};
+
+struct CheckOptions {
+  std::string history;
+  std::string faults;
+  std::string timeline;
+  bool series = false;
+};
+
+Result<Workload> choose_workload(const BenchOptions& options) {
+  if (options.file.empty() && !options.chaos)
+    return fail(Errc::invalid, "name a workload file, or say --chaos");
+  Result<Workload> read = options.file.empty() ? Chaos::default_workload() : read_workload(options.file);
+  if (!read) return fail(Errc::invalid, "{}", read.error().message);
+  Workload& workload = *read;
+  workload.seed = options.seed.value_or(workload.seed);
+  workload.rate_scale = options.rate_scale.value_or(workload.rate_scale);
+  workload.duration = options.duration.value_or(workload.duration);
+  std::erase_if(workload.faults,
+                [&](const FaultPlan& fault) { return options.chaos || fault.at > workload.duration; });
+  for (BurstPlan& burst : workload.bursts)
+    std::erase_if(burst.at, [&](Seconds at) { return at > workload.duration; });
+  return read;
+}
+
+Result<fs::path> make_run_directory(const fs::path& parent) {
+  std::string path = fs::absolute(parent / "keel-bench-XXXXXX");
+  if (mkdtemp(path.data()) == nullptr) {
+    return fail(Errc::invalid, "cannot make a folder in {}: {}", parent.string(), std::strerror(errno));
+  }
+  return path;
+}
+
+// Each request in flight has a connection.
+void allow_many_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+bool print_verdict(Cli& cli, const History& history, bool series) {
+  const Report report = judge(history, series);
+  cli.print(Json(report), report_text(report));
+  if (!report["passed"]) cli.set_exit(Exit::failed);
+  return report["passed"];
+}
+
+// Unless they are to be kept, the hosts' disks go with the cluster. Their logs stay.
+Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const Workload& workload,
+                            const fs::path& directory) {
+  const Result<double> floor = measure_floor(directory);
+  if (!floor) return pass_on(floor);
+  Result<Site> site = options.bank.empty() ? Site::start(workload, directory / "cluster")
+                                           : Site::join(cli.profile_option(), options.bank);
+  if (!site) return pass_on(site);
+  Result<History> history = run(*site, workload, {options.chaos, options.keep, interrupted});
+  if (history) history->floor_p99_ms = *floor;
+  if (site->local && !options.keep) {
+    const std::vector<cluster::Server> servers = site->local->servers();
+    site->local.reset();
+    for (const cluster::Server& server : servers) fs::remove_all(server.data);
+  }
+  return history;
+}
+
+Result<> bench_command(Cli& cli, const BenchOptions& options) {
+  const Result<Workload> workload = choose_workload(options);
+  if (!workload) return pass_on(workload);
+  if (options.bank.empty() && !cli.profile_option().empty()) {
+    return fail(Errc::invalid, "to drive the cluster of a profile, give its bank's address with --bank");
+  }
+  if (options.bank.empty() && !cluster::in_private_network()) {
+    const Result<> entered = cluster::enter_private_network();
+    if (!entered) progress("running without a private network: " + entered.error().message);
+  }
+  interrupted();
+  allow_many_files();
+  const Result<fs::path> directory = make_run_directory(options.directory);
+  if (!directory) return pass_on(directory);
+
+  const Result<History> history = run_at_site(cli, options, *workload, *directory);
+  const bool passed = history && print_verdict(cli, *history, options.series);
+  const bool instructive = history ? !passed : history.error().code != Errc::invalid && !interrupted();
+  Result<> saved;
+  if (history && !options.history.empty()) saved = save_history(*history, options.history);
+  if (options.keep || instructive || !saved) {
+    if (history) std::ignore = save_history(*history, *directory / "history");
+    progress(fmt::format("the logs{} are in {}", history ? " and the history" : "", directory->string()));
+  } else {
+    fs::remove_all(*directory);
+  }
+  return history ? saved : pass_on(history);
+}
+
+Result<> check_command(Cli& cli, const CheckOptions& options) {
+  Result<History> history = load_history(options.history);
+  if (!history) return fail(Errc::invalid, "{}", history.error().message);
+  if (!options.faults.empty()) {
+    const Result<> used = use_outside_faults(*history, options.faults);
+    if (!used) return fail(Errc::invalid, "{}", used.error().message);
+  }
+  if (options.timeline.empty()) {
+    print_verdict(cli, *history, options.series);
+    return {};
+  }
+  return timeline_text(*history, options.timeline).map([&](const std::string& text) {
+    cli.print({{"timeline", text}}, text);
+  });
+}
+
+}  // namespace
+
+void add_bench_commands(Cli& cli) {
+  constexpr const char* kSeriesHelp = "Add latency by tenths of a second to the JSON report";
+
+  const auto bench = std::make_shared<BenchOptions>();
+  CLI::App& run = *cli.command(cli.root(), "bench", "Run a workload, check the promises and report",
+                               [&cli, bench] { return bench_command(cli, *bench); });
+  run.add_option("file", bench->file, "The workload")->type_name("FILE.toml");
+  run.add_option("--seed", bench->seed, "In place of the file's")->check(CLI::NonNegativeNumber);
+  run.add_option("--duration", bench->duration, "Seconds, in place of the file's")
+      ->check(CLI::Range(0.001, 1e6));
+  run.add_option("--rate-scale", bench->rate_scale, "In place of the file's")->check(CLI::Range(0.0, 1e6));
+  run.add_flag("--chaos", bench->chaos, "Draw faults from the seed, in place of the file's");
+  run.add_option("--history", bench->history, "Save the history here, for keel check")->type_name("FILE");
+  run.add_flag("--series", bench->series, kSeriesHelp);
+  run.add_option("--dir", bench->directory, "Where to put the cluster's disks")
+      ->type_name("DIR")
+      ->capture_default_str();
+  run.add_flag("--keep", bench->keep, "Keep the cluster's disks, or the VMs of a running cluster");
+  run.add_option("--bank", bench->bank, "Drive the profile's cluster, whose bank is here")
+      ->type_name("IP:PORT");
+
+  const auto check = std::make_shared<CheckOptions>();
+  CLI::App& judge = *cli.command(cli.root(), "check", "Judge a history that keel bench saved",
+                                 [&cli, check] { return check_command(cli, *check); });
+  judge.add_option("history", check->history, "The history")->type_name("FILE")->required();
+  judge.add_option("--faults", check->faults, "The exact times of faults from outside")
+      ->type_name("FILE.toml");
+  judge.add_option("--timeline", check->timeline, "List the faults and events instead")
+      ->type_name("CLASS/N|all");
+  judge.add_flag("--series", check->series, kSeriesHelp);
+}
+
+}  // namespace keel::cli

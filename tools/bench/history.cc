@@ -1,0 +1,91 @@
+#include "bench/history.h"
+
+#include "base/codec.h"
+#include "bench/fault_file.h"
+#include "config/files.h"
+
+namespace keel::bench {
+namespace {
+
+constexpr std::string_view kMagic = "keel history ";
+constexpr std::string_view kHeading = "keel history 1\n";
+constexpr size_t kLargestFile = 64 * GiB;
+
+bool refers_only_to_its_vms(const History& history) {
+  const auto known = [&](VmIndex vm) { return vm < history.vms.size(); };
+  return std::ranges::all_of(history.events,
+                             [&](const auto& event) { return !event.vm || known(*event.vm); }) &&
+         std::ranges::all_of(history.bursts, known, &BurstRecord::vm) &&
+         std::ranges::all_of(history.faults,
+                             [&](const auto& fault) { return std::ranges::all_of(fault.vms, known); });
+}
+
+FaultRecord read_outside_fault(const TomlTable& in, const History& history) {
+  const auto time = [&](double unix_s) { return unix_s - static_cast<double>(history.origin_ns) * 1e-9; };
+  FaultRecord fault{.kind = read_fault_kind(in),
+                    .at = time(in.get<double>("at_unix_s")),
+                    .healed = time(in.get<double>("until_unix_s", kNever)),
+                    .servers = in.get<Names>("hosts")};
+  if (fault.kind >= FaultKind::move) in.reject("kind", "must be a fault of hosts");
+  if (fault.at > history.end) in.reject("at_unix_s", "is after the end of the run");
+  if (fault.healed < fault.at) in.reject("until_unix_s", "is before at_unix_s");
+  fault.sure = fault.at + in.within<double>("within_s", 0, 3600, 0);
+
+  Names all{std::string(kBank), std::string(kLeaseStore)};
+  for (const HostEvent& event : history.events) {
+    if (std::ranges::count(all, event.host) == 0) all.push_back(event.host);
+  }
+  for (const std::string& host : fault.servers) {
+    if (std::erase(all, host) == 0)
+      in.reject("hosts", fmt::format("has {}, which is not in the history", host));
+  }
+  std::erase(all, kBank);
+  if (fault.kind == FaultKind::partition) fault.groups = {fault.servers, in.get<Names>("from", all)};
+  return fault;
+}
+
+}  // namespace
+
+std::string encode_history(const History& history) {
+  const std::string body = encode(history);
+  return std::string(kHeading) + encode(hash64(body)) + body;
+}
+
+Result<History> decode_history(std::string contents) {
+  if (!contents.starts_with(kMagic)) return fail(Errc::invalid, "is not a history from keel bench");
+  if (!contents.starts_with(kHeading)) return fail(Errc::invalid, "is a history in another version's format");
+  const Bytes rest = Bytes(std::move(contents)).slice(kHeading.size());
+  const size_t sum_size = std::min(sizeof(uint64_t), rest.size());
+  const Bytes body = rest.slice(sum_size);
+  if (rest.view().substr(0, sum_size) == encode(hash64(body.view()))) {
+    Result<History> history = decode<History>(body);
+    if (history && refers_only_to_its_vms(*history)) return history;
+  }
+  return fail(Errc::invalid, "is damaged or cut short");
+}
+
+Result<> save_history(const History& history, const std::filesystem::path& file) {
+  return replace_file(file, encode_history(history));
+}
+
+Result<History> load_history(const std::filesystem::path& file) {
+  Result<std::string> contents = read_file(file, kLargestFile);
+  if (!contents) return pass_on(contents);
+  Result<History> history = decode_history(std::move(*contents));
+  if (!history) return fail(Errc::invalid, "{} {}", file.string(), history.error().message);
+  return history;
+}
+
+Result<> use_outside_faults(History& history, const std::filesystem::path& file) {
+  const auto outside = read_toml(file, [&](const TomlTable& in) {
+    std::vector<FaultRecord> faults;
+    for (const TomlTable& table : in.tables("fault")) faults.push_back(read_outside_fault(table, history));
+    return faults;
+  });
+  if (!outside) return pass_on(outside);
+  std::erase_if(history.faults, [](const FaultRecord& fault) { return fault.kind == FaultKind::silence; });
+  history.faults.insert(history.faults.end(), outside->begin(), outside->end());
+  return {};
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,158 @@
+#include "bench/host_faults.h"
+
+#include <future>
+
+#include "bench/conditions.h"
+#include "cluster/private_network.h"
+
+namespace keel::bench {
+namespace {
+
+constexpr Seconds kPoll = 0.005;
+
+cluster::Fault as_fault(const FaultPlan& plan, const Names& servers, const std::vector<Names>& sides,
+                        std::optional<cluster::SnapshotId> restore) {
+  switch (plan.kind) {
+    case FaultKind::pause:
+      return cluster::Pause{servers, plan.only_daemon};
+    case FaultKind::partition:
+      return cluster::Partition{sides, plan.one_way};
+    case FaultKind::slow_net:
+      return cluster::SlowNet{servers, to_duration(plan.delay_ms / 1000), to_duration(plan.jitter_ms / 1000),
+                              plan.loss, plan.mbit_s};
+    case FaultKind::slow_disk:
+      return cluster::SlowDisk{servers, plan.mib_per_s};
+    default:
+      return cluster::Crash{servers, plan.kind == FaultKind::wipe, restore};
+  }
+}
+
+}  // namespace
+
+Result<> HostFaults::can_inject(const Site& site, const FaultPlan& plan) {
+  if (!site.local) {
+    return fail(Errc::invalid, "{} cannot be injected into a cluster elsewhere: cause it from outside",
+                to_string(plan.kind));
+  }
+  const cluster::Fault fault = as_fault(plan, {}, {}, {});
+  if (std::holds_alternative<cluster::Crash>(fault) && !cluster::in_private_network()) {
+    return fail(Errc::invalid, "a silent {} needs a network namespace, which this machine does not allow",
+                to_string(plan.kind));
+  }
+  return site.local->can_inject(fault);
+}
+
+Result<std::vector<Names>> HostFaults::sides(const FaultPlan& plan, const std::vector<Names>& groups) {
+  if (plan.kind != FaultKind::partition) return {};
+  if (groups.size() > 1 && !plan.from) return groups;
+  Result<std::vector<Names>> from = std::vector{stage_.site.hosts(), stage_.site.lease_members};
+  if (plan.from) from = stage_.targets.servers(*plan.from);
+  if (!from) return from;
+  Names target = flatten(groups);
+  Names others = flatten(*from);
+  const auto without = [](Names& names, const Names& unwanted) {
+    std::erase_if(names, [&](const std::string& name) { return std::ranges::count(unwanted, name) > 0; });
+  };
+  // Where one holds the other, as a rack holds its host, the smaller is cut from the rest of the larger.
+  if (others.size() < target.size() && plan.from) {
+    without(target, others);
+  } else {
+    without(others, target);
+  }
+  if (others.empty())
+    return fail(Errc::conflict, "the partition's `from` is its own target, {}", fmt::join(target, ","));
+  return std::vector{target, others};
+}
+
+Result<> HostFaults::inject(const FaultPlan& plan, const std::vector<Names>& groups,
+                            std::shared_ptr<Copies> copies) {
+  Result<std::vector<Names>> cut = sides(plan, groups);
+  // Two random targets can be one host.
+  for (int draws = 0; !cut && draws < 20; ++draws) cut = sides(plan, groups);
+  if (!cut) return pass_on(cut);
+  const Names servers = flatten(groups);
+  if (plan.spread == 0 && !copies) return strike(plan, servers, *cut, {});
+
+  const Seconds start = stage_.now();
+  for (const std::string& server : servers) {
+    std::vector<Names> own = *cut;
+    std::erase_if(own, [&](const Names& side) { return std::ranges::count(side, server) > 0; });
+    if (!cut->empty()) own = {{server}, flatten(own)};
+    ++active_;
+    stage_.timeline.at(start + random_.between(0, plan.spread), [=, this] {
+      --active_;
+      return strike(plan, {server}, own, copies);
+    });
+  }
+  return {};
+}
+
+Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::vector<Names> sides,
+                            const std::shared_ptr<Copies>& copies) {
+  std::optional<cluster::SnapshotId> restore;
+  if (copies) restore = copies->of.extract(servers.front()).mapped();
+  cluster::LocalCluster& local = *stage_.site.local;
+  const Result<cluster::Injected> injected = local.inject(as_fault(plan, servers, sides, restore));
+  if (!injected) return pass_on(injected);
+
+  FaultRecord& record = stage_.faults.emplace_back(FaultRecord{.kind = plan.kind,
+                                                               .at = stage_.timeline.clock().of(injected->at),
+                                                               .sure = stage_.now(),
+                                                               .servers = servers,
+                                                               .groups = std::move(sides)});
+  const std::vector<Placement> placements = stage_.watcher.placements();
+  for (VmIndex vm = 0; vm < placements.size(); ++vm) {
+    if (touches(record, placements[vm])) stage_.generator.probe_until_answered(vm);
+  }
+  const std::string what = fmt::format("{} of {}", to_string(plan.kind), fmt::join(servers, ","));
+  stage_.tell(what);
+
+  ++active_;
+  stage_.timeline.at(stage_.end_of(plan, record.at), [=, this, &local, &record]() -> Result<> {
+    const Result<Time> healed = local.heal(injected->id);
+    if (!healed) return pass_on(healed);
+    if (restore) local.discard(*restore);
+    record.healed = stage_.timeline.clock().of(*healed);
+    --active_;
+    stage_.tell("end of the " + what);
+    return {};
+  });
+  return {};
+}
+
+std::shared_ptr<Copies> HostFaults::copy_disks(Names servers) {
+  auto copies = std::make_shared<Copies>();
+  ++active_;
+  copy_next(std::move(servers), copies);
+  return copies;
+}
+
+// A copy can take seconds, so it is made on another thread.
+void HostFaults::copy_next(Names servers, const std::shared_ptr<Copies>& copies) {
+  if (servers.empty()) {
+    copies->taken = stage_.now();
+    --active_;
+    return;
+  }
+  const std::string server = servers.back();
+  servers.pop_back();
+  const std::shared_future<Result<cluster::SnapshotId>> copy = std::async(
+      std::launch::async, [&local = *stage_.site.local, server] { return local.snapshot({server}); });
+  FaultRecord& record = stage_.faults.emplace_back(FaultRecord{
+      .kind = FaultKind::snapshot, .at = stage_.now(), .sure = stage_.now(), .servers = {server}});
+  stage_.timeline.when(
+      kPoll, [copy] { return copy.wait_for(0s) == std::future_status::ready; },
+      [=, this, &record]() -> Result<> {
+        if (!copy.get()) return pass_on(copy.get());
+        record.healed = stage_.now();
+        copies->of[server] = *copy.get();
+        copy_next(servers, copies);
+        return {};
+      });
+}
+
+void HostFaults::discard(Copies& copies) {
+  for (const auto& [server, copy] : std::exchange(copies.of, {})) stage_.site.local->discard(copy);
+}
+
+}  // namespace keel::bench

@@ -1,0 +1,81 @@
+// Gets requests into one VM's inbox whatever fails, and as directly as it can.
+//
+// Requests go straight to the primary. Once it falls silent, new ones go through the VM's other hosts, and
+// so does a copy of the oldest. Those hosts hold them through the failover, and the first answer names the
+// new primary. Every retry has the number and the body of the first attempt.
+#pragma once
+
+#include <map>
+
+#include "bench/history.h"
+#include "config/profile.h"
+#include "net/http_client.h"
+#include "net/timer.h"
+
+namespace keel::bench {
+
+// What the clients of one VM know and have seen.
+struct VmRoute {
+  std::string name;
+  std::string primary;
+  Names members;
+  uint64_t refused_as_busy = 0;
+  std::vector<std::string> wrong_answers;
+};
+
+// Lives on the thread of `executor`.
+class InboxClient {
+ public:
+  InboxClient(const Executor& executor, HttpClient& http, const Profile& profile, VmRoute& route,
+              std::string client);
+
+  // `done` fails only if the inbox refuses the request for good.
+  void submit(std::string body, Callback<std::string> done);
+  // From the oldest unanswered number to the next. The inbox remembers only so many.
+  uint64_t span() const { return open_.empty() ? 0 : next_number_ - open_.begin()->first; }
+
+ private:
+  struct Request {
+    std::string body;
+    Callback<std::string> done;
+    std::string host;
+    Time sent;
+    std::optional<HttpClient::CallId> call;  // Nothing while it waits for a retry.
+    unsigned failures = 0;
+  };
+
+  // A copy sent through another host, or a first attempt that its copy has overtaken.
+  struct Extra {
+    HttpClient::CallId call = 0;
+    uint64_t number = 0;
+    std::string host;
+    std::optional<std::string> reply;  // What the other attempt got, and
+    Time overtaken;                    // when.
+  };
+
+  HttpClient::CallId call(uint64_t number, const Request& request, const std::string& host);
+  void send(uint64_t number, Request& request, std::string host);
+  void on_response(uint64_t number, HttpClient::CallId call, const std::string& host,
+                   Result<HttpResponse> response);
+  void on_reply(uint64_t number, const std::string& host, HttpResponse response);
+  void on_failure(uint64_t number, Request& request, const Result<HttpResponse>& response);
+  void resend_if(const std::function<bool(const Request&)>& stuck);
+  void watch();
+  void on_tick();
+  bool silent() const;
+  std::string other_host();
+
+  HttpClient& http_;
+  const Profile& profile_;
+  VmRoute& route_;
+  std::string client_;
+  Timer timer_;
+  bool watching_ = false;
+  uint64_t next_number_ = 1;
+  std::map<uint64_t, Request> open_;
+  std::vector<Extra> extras_;
+  Time heard_;  // The last reply, or when the wait for one began.
+  size_t turn_ = 0;
+};
+
+}  // namespace keel::bench

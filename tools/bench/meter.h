@@ -1,0 +1,57 @@
+// Adds up the hosts' counters, across their restarts.
+#pragma once
+
+#include <atomic>
+
+#include "bench/clocks.h"
+#include "bench/site.h"
+#include "net/io_thread.h"
+
+namespace keel::bench {
+
+// The sum of the samples in Prometheus text that start with `prefix`.
+double sum_of_metric(std::string_view text, std::string_view prefix);
+
+// Safe from any thread. Reading costs the hosts a little, so it happens only when asked for.
+class Meter {
+ public:
+  Meter(const Site& site, RunClock clock);
+  ~Meter();
+
+  // Asks every host, and does not wait.
+  void read();
+  // The first begins the measured time, and the second ends it. Neither waits.
+  void begin() { mark(at_begin_); }
+  void end() { mark(at_end_); }
+  // Waits for the answers that are still to come.
+  void finish(History& history);
+
+ private:
+  struct Counters {
+    double cpu_seconds = 0;
+    double net_bytes = 0;
+    double disk_bytes = 0;
+    double lease_requests = 0;
+  };
+
+  void read_then(std::function<void()> done);
+  void mark(Costs& into);
+  void take(const HostId& host, std::string_view text);
+  Costs costs() const;
+
+  const Site& site_;
+  RunClock clock_;
+  IoThread thread_{"bench-meter"};
+
+  // On the meter's thread.
+  std::map<HostId, Counters> last_;
+  std::map<HostId, double> memory_bytes_;
+  Counters total_;
+  std::vector<LeaseCount> lease_counts_;
+  Costs at_begin_;
+  Costs at_end_;
+  std::atomic<size_t> rounds_ = 0;  // Under way.
+  HttpClient http_;                 // Last, as dropping its calls ends their rounds.
+};
+
+}  // namespace keel::bench

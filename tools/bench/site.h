@@ -1,0 +1,36 @@
+// The cluster that a run uses: one that it starts on this machine, or one that is running elsewhere.
+#pragma once
+
+#include <functional>
+
+#include "api/client.h"
+#include "bank/client.h"
+#include "bench/history.h"
+#include "cluster/local_cluster.h"
+
+namespace keel::bench {
+
+// Constant once made, and safe from any thread.
+struct Site {
+  std::unique_ptr<cluster::LocalCluster> local;  // Null for a cluster elsewhere.
+  Profile profile;                               // With every host.
+  Tls tls;
+  std::unique_ptr<bank::Client> bank;
+  std::map<std::string, std::string> racks;  // Of each host.
+  Names lease_members;
+
+  static Result<Site> start(const Workload& workload, const std::filesystem::path& directory);
+  static Result<Site> join(const std::filesystem::path& profile, const std::string& bank_address);
+
+  Names hosts() const;
+  // A client for one thread. Different `turn`s prefer different hosts.
+  ApiClient api(size_t turn = 0) const;
+
+  // Calls `work(api, index)` for each index below `count`, on several threads. The first failure ends it.
+  Result<> in_parallel(size_t count, const std::function<Result<>(ApiClient&, size_t)>& work) const;
+};
+
+// One line of progress, on stderr.
+void progress(std::string_view line);
+
+}  // namespace keel::bench

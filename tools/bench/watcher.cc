@@ -1,0 +1,169 @@
+#include "bench/watcher.h"
+
+#include <thread>
+
+namespace keel::bench {
+namespace {
+
+constexpr Duration kPing = 100ms;
+constexpr Duration kPingTimeout = 400ms;
+constexpr Duration kEventWait = 1s;
+constexpr Duration kEventTimeout = 2s;
+constexpr Duration kBetweenReads = 10ms;  // So that a storm of events is not a storm of requests.
+
+}  // namespace
+
+void Silences::answered(Seconds at) {
+  if (silent()) records_.back().healed = at;
+  heard_ = at;
+}
+
+bool Silences::missed(const std::string& server, Seconds asked) {
+  if (silent()) return false;
+  records_.push_back(
+      {.kind = FaultKind::silence, .at = heard_.value_or(asked), .sure = asked, .servers = {server}});
+  return true;
+}
+
+Watcher::Watcher(const Site& site, const Names& vms, RunClock clock, Hooks hooks)
+    : local_(site.local != nullptr),
+      clock_(clock),
+      hooks_(std::move(hooks)),
+      http_(thread_.executor(), site.tls, {.spare_connections = 0}),
+      placements_(vms.size()) {
+  for (const std::string& name : vms) vms_.emplace(name, vms_.size());
+  for (const auto& [name, address] : site.profile.hosts) {
+    hosts_.push_back(std::make_unique<Host>(thread_.executor(), name.value, address));
+  }
+  run_soon(thread_.executor(), [this] {
+    for (const auto& host : hosts_) {
+      if (!local_) ping(*host);
+      read_events(*host);
+    }
+  });
+}
+
+Watcher::~Watcher() { thread_.stop(); }
+
+void Watcher::ping(Host& host) {
+  const Time asked = steady_now();
+  http_.send(host.address, {.target = "/healthz", .timeout = kPingTimeout},
+             [=, this, &host](Result<HttpResponse> response) {
+               const Time answered = steady_now();
+               host.ping_timer.at(asked + kPing, [this, &host] { ping(host); });
+               const Result<Json> health =
+                   response.and_then([](const HttpResponse& got) { return parse_json(got.body); });
+               const std::lock_guard lock(mutex_);
+               if (health && health->contains("time_ns")) {
+                 host.clock.sample(asked, health->at("time_ns"), answered);
+                 host.silences.answered(clock_.of(answered));
+               } else if (host.silences.missed(host.name, clock_.of(asked))) {
+                 for (VmIndex vm = 0; vm < placements_.size(); ++vm) {
+                   if (placements_.latest(vm).has_member(host.name)) hooks_.troubled(vm);
+                 }
+               }
+             });
+}
+
+void Watcher::read_events(Host& host) {
+  const auto again = [this, &host](Duration delay) {
+    host.events_timer.after(delay, [this, &host] { read_events(host); });
+  };
+  if (local_) host.clock.sample_own();
+  if (!host.clock.known()) return again(kPing);
+
+  std::string target = fmt::format("/v1/hosts/-/events?wait_ms={}", kEventWait / 1ms);
+  if (!host.cursor.empty()) target += "&after=" + url_escape(host.cursor);
+  const Time asked = steady_now();
+  http_.send(host.address, {.target = target, .timeout = kEventTimeout},
+             [=, this, &host](Result<HttpResponse> response) {
+               if (!response || response->status != 200) return again(kPing);
+               host.cursor = response->headers["keel-cursor"];
+               const std::lock_guard lock(mutex_);
+               if (response->body.empty()) host.read_to_end = asked + kEventWait;
+               for (std::string_view rest = response->body; !rest.empty();) {
+                 const std::string_view line = rest.substr(0, rest.find('\n'));
+                 rest.remove_prefix(std::min(line.size() + 1, rest.size()));
+                 // A power cut can tear a line.
+                 if (const Result<Json> event = parse_json(line); event && event->is_object())
+                   take_event(host, *event);
+               }
+               again(kBetweenReads);
+             });
+}
+
+void Watcher::take_event(Host& host, const Json& line) {
+  HostEvent event{.at = clock_.of(host.clock.convert(line.value("time_ns", int64_t{0}))),
+                  .host = host.name,
+                  .kind = line.value("kind", ""),
+                  .replica = line.value("replica", ""),
+                  .generation = line.value("generation", uint64_t{0}),
+                  .detail = line.value("detail", "")};
+  if (const std::string name = line.value("vm", ""); !name.empty()) {
+    const auto vm = vms_.find(name);
+    if (vm == vms_.end()) return;
+    event.vm = vm->second;
+    const size_t changes = placements_.changes(*event.vm).size();
+    placements_.add(event);
+    if (placements_.changes(*event.vm).size() > changes) {
+      hooks_.placed(*event.vm, placements_.latest(*event.vm));
+    }
+    // A partition from outside leaves the pings answered.
+    if (!local_ && event.kind == "suspected" && event.at > 0) hooks_.troubled(*event.vm);
+  }
+  events_.push_back(std::move(event));
+}
+
+Placement Watcher::placement(VmIndex vm) const {
+  const std::lock_guard lock(mutex_);
+  return placements_.latest(vm);
+}
+
+std::vector<Placement> Watcher::placements() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Placement> all;
+  for (VmIndex vm = 0; vm < placements_.size(); ++vm) all.push_back(placements_.latest(vm));
+  return all;
+}
+
+size_t Watcher::count_protected() const {
+  const std::lock_guard lock(mutex_);
+  size_t count = 0;
+  for (VmIndex vm = 0; vm < placements_.size(); ++vm) count += placements_.latest(vm).is_protected ? 1 : 0;
+  return count;
+}
+
+std::map<std::string, size_t> Watcher::takeovers() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, std::map<std::string, size_t>> by_reason;
+  for (const HostEvent& event : events_) {
+    if (event.kind == "claimed") ++by_reason[event.detail][event.host];
+  }
+  return by_reason[by_reason.contains("failover") ? "failover" : "handover"];
+}
+
+bool Watcher::silent(const std::string& host) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      hosts_, [&](const auto& known) { return known->name == host && known->silences.silent(); });
+}
+
+void Watcher::finish(Time deadline, History& history) {
+  const Time since = steady_now();
+  // A host elsewhere may stay down, and then its log is what was read before.
+  const auto unread = [&](const auto& host) { return host->read_to_end < since && !host->silences.silent(); };
+  for (;; std::this_thread::sleep_for(kBetweenReads)) {
+    const std::lock_guard lock(mutex_);
+    if (steady_now() > deadline || std::ranges::none_of(hosts_, unread)) break;
+  }
+  thread_.stop();
+  for (const auto& host : hosts_) {
+    if (unread(host))
+      history.mishaps.push_back(fmt::format("the event log of {} could not be read", host->name));
+    const std::vector<FaultRecord>& silences = host->silences.records();
+    history.faults.insert(history.faults.end(), silences.begin(), silences.end());
+  }
+  history.events = std::move(events_);
+}
+
+}  // namespace keel::bench
