@@ -22,6 +22,13 @@ constexpr Duration kStartPoll = 10ms;
 constexpr size_t kLogTail = 2000;
 constexpr char kSnapshotsFolder[] = "snapshots";
 
+// New etcd members that start together call each other before any answers, and lose a second on each call.
+void let_member_open(const Server& member) {
+  for (Time limit = Time::clock::now() + 1s; Time::clock::now() < limit; std::this_thread::sleep_for(kStartPoll)) {
+    if (read_text(member.log).find("serving peer traffic") != std::string::npos) return;
+  }
+}
+
 }  // namespace
 
 struct LocalCluster::State {
@@ -160,7 +167,10 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalOptions& gi
     auto stage = state->plan.servers | std::views::filter([&](const Server& server) {
                    return (server.kind == ServerKind::host) == hosts;
                  });
-    for (const Server& server : stage) KEEL_TRY(state->servers[server.name]->settle({}));
+    for (const Server& server : stage) {
+      KEEL_TRY(state->servers[server.name]->settle({}));
+      if (server.kind == ServerKind::lease_member) let_member_open(server);
+    }
     for (const Server& server : stage) KEEL_TRY(state->await(server, "/readyz"));
   }
   return std::unique_ptr<LocalCluster>(new LocalCluster(std::move(state)));

@@ -25,6 +25,7 @@ constexpr uint16_t kEtcdClientPort = 7479;  // Not etcd's own, which the machine
 constexpr uint16_t kEtcdPeerPort = 7480;
 // The hosts share one machine's memory and disk, so placement has no true figure to go by.
 constexpr uint64_t kCapacityMib = uint64_t{1} << 24;
+constexpr uint64_t kHostsWithFullLogs = 25;  // More hosts than this share the same room on the disk.
 
 // What cannot change once the cluster has data.
 struct Shape {
@@ -133,6 +134,9 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   if (!shape.etcd_outlet) spec.shared.outlet = {*spec.bank};
   spec.shared.outlet_kind = shape.etcd_outlet ? OutletKind::etcd : OutletKind::bank;
   spec.shared.memory_mib = spec.shared.disk_mib = kCapacityMib;
+  const uint64_t crowding = (shape.hosts + kHostsWithFullLogs - 1) / kHostsWithFullLogs;
+  spec.shared.log_mib /= crowding;
+  spec.shared.bulk_mib /= crowding;
   spec.shared.repair_after_s = options.repair_after_s;
   return spec;
 }
