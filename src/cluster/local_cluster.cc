@@ -231,7 +231,7 @@ Result<std::string> LocalCluster::lease_leader() const {
 
 Usage LocalCluster::usage() const {
   std::lock_guard lock(state_->mutex);
-  Usage total{.net_bytes = state_->network ? state_->network->bytes_carried() : 0};
+  Usage total;
   for (const auto& [name, server] : state_->servers) {
     if (name == kBankName) continue;
     Usage usage = server->usage();

@@ -60,7 +60,6 @@ struct ServerStatus {
 struct Usage {
   Duration cpu{};
   uint64_t disk_bytes = 0;  // Written.
-  uint64_t net_bytes = 0;   // Everything that crossed the private network; 0 outside one.
   uint64_t overhead_bytes =
       0;  // Memory that daemons and runners hold now, less guests' pages and page cache.
 };

@@ -165,10 +165,4 @@ Result<> NetworkFaults::install_queues(const std::string& commands) {
   return feed({"tc", "-batch", "-"}, script);
 }
 
-uint64_t NetworkFaults::bytes_carried() const {
-  std::string devices = read_text("/proc/net/dev");
-  uint64_t received = std::stoull(devices.substr(devices.find(" lo:") + 4));
-  return received - (relay_ ? std::min(received, relay_->bytes_relayed()) : 0);
-}
-
 }  // namespace keel::cluster

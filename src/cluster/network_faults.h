@@ -25,8 +25,6 @@ class NetworkFaults {
   // Replaces the effects in force. A crashed server neither sends nor receives.
   Result<> apply(const Effects& effects);
 
-  uint64_t bytes_carried() const;
-
  private:
   std::string filter_rules(const Effects& effects) const;
   std::string queue_commands(const Effects& effects) const;

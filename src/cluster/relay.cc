@@ -9,6 +9,8 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include <atomic>
+
 namespace keel::cluster {
 namespace {
 
@@ -115,7 +117,7 @@ void Relay::release_due() {
        held_.erase(held_.begin())) {
     const std::string& packet = held_.begin()->second;
     held_bytes_ -= packet.size();
-    if (send(*output_, packet.data(), packet.size(), 0) > 0) bytes_relayed_ += packet.size() - kIpHeader;
+    send(*output_, packet.data(), packet.size(), 0);
   }
 }
 

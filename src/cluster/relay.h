@@ -5,7 +5,6 @@
 
 #include <netinet/in.h>
 
-#include <atomic>
 #include <boost/asio/ip/network_v4.hpp>
 #include <map>
 #include <memory>
@@ -40,7 +39,6 @@ class Relay {
   ~Relay();
 
   void set_delays(std::vector<Delay> delays);
-  uint64_t bytes_relayed() const { return bytes_relayed_; }
 
  private:
   Relay() = default;
@@ -55,7 +53,6 @@ class Relay {
 
   std::mutex mutex_;
   std::vector<Delay> delays_;
-  std::atomic<uint64_t> bytes_relayed_ = 0;
 
   // Only the thread uses these.
   size_t next_frame_ = 0;
