@@ -201,6 +201,7 @@ struct CopyDone {
 
 struct Where {
   std::string name;
+  Revision known = 0;  // Of the sender's record. Only a later one is worth an answer.
 };
 
 struct Announce {

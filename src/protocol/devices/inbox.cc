@@ -9,14 +9,15 @@ namespace {
 
 // A client that gave up leaves its waiter behind, so the oldest make way.
 constexpr size_t kWaitersPerRequest = 16;
+constexpr int kTicketBits = 40;  // For each generation.
 
 }  // namespace
 
-Inbox::Inbox(Journal& journal, AfterCommit after_commit)
-    : journal_(journal), after_commit_(std::move(after_commit)) {
-  const auto& open = journal_.state().open;
-  if (!open.empty()) last_ticket_ = open.rbegin()->first;
-}
+// No ticket is ever used twice, so a guest's second reply to a request cannot answer a later one.
+Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit)
+    : journal_(journal),
+      after_commit_(std::move(after_commit)),
+      last_ticket_(generation.value << kTicketBits) {}
 
 std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::string> done,
                                           const std::string& closed) {

@@ -11,7 +11,7 @@ class Inbox {
   // Runs an action once the journal as it now stands is committed.
   using AfterCommit = std::function<void(std::function<void()>)>;
 
-  Inbox(Journal& journal, AfterCommit after_commit);
+  Inbox(Journal& journal, Generation generation, AfterCommit after_commit);
 
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
   std::optional<GuestRequest> submit(Submission submission, Callback<std::string> done,
@@ -40,7 +40,7 @@ class Inbox {
 
   Journal& journal_;
   AfterCommit after_commit_;
-  uint64_t last_ticket_ = 0;
+  uint64_t last_ticket_;
   std::map<RequestKey, uint64_t> queued_;  // Admitted and not yet taken, with their digests.
   size_t queued_bytes_ = 0;
   std::map<RequestKey, std::vector<Waiter>> waiters_;

@@ -33,7 +33,8 @@ class InboxTest : public testing::Test {
 
   Journal journal = Journal::load({}).value();
   std::vector<std::function<void()>> held;
-  Inbox inbox{journal, [this](std::function<void()> action) { held.push_back(std::move(action)); }};
+  Inbox inbox{journal, Generation{1},
+              [this](std::function<void()> action) { held.push_back(std::move(action)); }};
   std::vector<GuestRequest> queue;
   int runs = 0;
 };

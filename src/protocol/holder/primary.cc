@@ -17,7 +17,8 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
       group_(group),
       wake_(std::move(wake)),
       journal_(std::move(journal)),
-      inbox_(journal_, [this](std::function<void()> action) { after_commit(std::move(action)); }),
+      inbox_(journal_, group.generation(),
+             [this](std::function<void()> action) { after_commit(std::move(action)); }),
       stream_(context, local, group.generation(), journal_.state(),
               {.deliver = [this](Outcome outcome) { offer(std::move(outcome)); },
                .verified =

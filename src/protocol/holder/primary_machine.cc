@@ -41,6 +41,7 @@ void Primary::start_machine() {
                                             .name = meta.name,
                                             .sizes = meta.sizes,
                                             .next_swap = journal_.state().issued() + 1,
+                                            .oldest_open_swap = journal_.state().learned + 1,
                                             .on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); },
                                             .on_failure = [this](const Error& error) { on_failure(error); }});
   for (const GuestInput& input : untaken_) machine_->deliver(input);

@@ -112,8 +112,8 @@ void Node::Parts::receive(const HostId& from, Message message) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
                  },
                  [&](Where& m) {
-                   if (const VmRecord* record = context.directory.find(m.name))
-                     context.send(from, Announce{*record});
+                   const VmRecord* record = context.directory.find(m.name);
+                   if (record != nullptr && record->revision > m.known) context.send(from, Announce{*record});
                  },
                  [&](Announce& m) { context.directory.learn(m.record); },
                  [&](OneOf<Submit, Submitted> auto& m) { router.on(from, std::move(m)); },

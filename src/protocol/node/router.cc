@@ -135,7 +135,7 @@ void Router::look_for(const std::string& name, Waiting& waiting) {
   const Time waiting_since = calls_.at(*waiting.calls.begin()).began;
   if (known && now - waiting.asked_at >= timing::kRetry / 2) {
     waiting.asked_at = now;
-    for (const HostId& host : record->hosts()) context_.send(host, Where{name});
+    for (const HostId& host : record->hosts()) context_.send(host, Where{name, record->revision});
   }
   // Running VMs stay reachable while the lease store is down, or hangs.
   if (record == nullptr && now - waiting_since >= timing::kRetry && now - waiting.asked_at >= kAskStore) {

@@ -58,10 +58,10 @@ void Vm::refresh_record() {
     const bool answered = read || read.error().code == Errc::not_found;
     next_read_ = context_.now() + (answered ? kReadAgain : timing::kRetry);
     store_trouble_ = read ? "" : read.error().message;
-    // A program that was stored for a record that never was.
-    const bool unpublished =
-        answered && record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
-    removable_ = !holder_ && !swapping_ && ((read && unwanted()) || unpublished);
+    if (holder_ || swapping_) return;
+    removable_ = read && unwanted();
+    const bool unpublished = record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
+    if (unpublished && !removable_ && (read ? read->goal.deleted : answered)) bury(read ? read->revision : 0);
   }));
 }
 

@@ -23,10 +23,27 @@ void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecor
     if (!now && context_.now() < give_up_at) return publish(record, give_up_at, done);
     swapping_ = false;
     if (!now) return done(now);
+    if (now->id != record.id && now->goal.deleted) {
+      return done(fail(Errc::busy, "an earlier VM named {} was being cleared away; try again", record.name));
+    }
     if (now->id != record.id) return done(fail(Errc::conflict, "a VM named {} already exists", record.name));
     if (now->generation == record.generation && !unwanted()) hold(*now, {}, "create");
     done(now);
   }));
+}
+
+// A program was stored for a record that has not appeared. It still may, so a tombstone must take its place
+// before the program can go.
+void Vm::bury(Revision revision) {
+  const ReplicaMeta& meta = replica_.meta();
+  const VmRecord tombstone{.name = meta.name,
+                           .id = meta.vm,
+                           .sizes = meta.sizes,
+                           .generation = meta.promised,
+                           .holder = context_.self(),
+                           .goal = {.deleted = true},
+                           .revision = revision};
+  context_.directory.swap(tombstone, [](const Result<VmRecord>&) {});
 }
 
 void Vm::claim(const VmRecord& seen, Generation released, const char* why) {

@@ -74,7 +74,8 @@ struct MachineStart {
   VmId vm;
   std::string name;
   ImageSizes sizes;
-  uint64_t next_swap = 1;  // The number that the guest's next swap will have.
+  uint64_t next_swap = 1;         // The number that the guest's next swap will have.
+  uint64_t oldest_open_swap = 1;  // The first whose outcome it has not taken, perhaps an earlier program's.
   std::function<void(Epoch)> on_epoch;
   // The host's failure, not the guest's: the runner was killed or could not start (Errc::io), or a page
   // could not be read or failed its checksum (Errc::corrupt). Nothing follows it.

@@ -3,7 +3,7 @@
 namespace keel {
 namespace {
 
-constexpr size_t kAppendBytes = 1 * MiB;  // Checkpoints share a message up to this size.
+constexpr uint64_t kAppendsPerWindow = 32;  // Checkpoints share a message, up to this part of the window.
 constexpr uint64_t kUntoldCommitBytes = 1 * MiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
@@ -24,7 +24,7 @@ void Feeder::follow_from(const LogShape& shape) {
     return go_back(*shared);
   }
   ++round_;
-  stamped_ = false;
+  vote_.reset();
   durable_ = applied_ = 0;
   unanswered_since_.reset();
   copier_ = std::make_unique<Copier>(feed_, to_, route_,
@@ -51,7 +51,7 @@ void Feeder::pump() {
   };
   while (has_room()) {
     std::vector<Checkpoint> batch;
-    for (size_t bytes = 0; bytes < kAppendBytes && has_room(); bytes += batch.back().size()) {
+    for (size_t bytes = 0; bytes < window / kAppendsPerWindow && has_room(); bytes += batch.back().size()) {
       batch.push_back(log.at(++sent_));
       unapplied_.push_back({sent_, batch.back().size(), log.pushed_at(sent_)});
       unapplied_bytes_ += batch.back().size();
@@ -86,7 +86,7 @@ void Feeder::tick() {
   if (unanswered_since_ && now - *unanswered_since_ > timing::kRetry && !peer.probed_since)
     peer.probed_since = now;
   pump();
-  const bool done = stamped_ && applied_ >= feed_.log.last().number;
+  const bool done = vote_ && applied_ >= feed_.log.last().number;
   if (!done && now - sent_at_ >= kNudge) send({});
 }
 
@@ -98,7 +98,8 @@ void Feeder::heard() {
 void Feeder::on(const Appended& appended) {
   if (copying() || appended.durable > feed_.log.last().number) return;
   heard();
-  stamped_ = stamped_ || appended.stamped;
+  // An answer from before a copy can arrive after it, so its stamp vouches only for its own number.
+  if (appended.stamped) vote_ = std::max(vote_.value_or(0), appended.durable);
   durable_ = std::max(durable_, appended.durable);
   applied_ = std::max(applied_, appended.applied);
   sent_ = std::max(sent_, durable_);

@@ -19,7 +19,7 @@ class Feeder {
   void on(const CopyDone& done);
 
   // What it is known to hold durably under this generation's stamp, and so may count towards a commit.
-  std::optional<CheckpointNumber> vote() const { return stamped_ ? std::optional(durable_) : std::nullopt; }
+  std::optional<CheckpointNumber> vote() const { return vote_; }
   CheckpointNumber applied() const { return applied_; }
   bool copying() const { return copier_ && !copier_->finished(); }
   const Copier* copier() const { return copier_.get(); }
@@ -46,8 +46,8 @@ class Feeder {
   const Feed& feed_;
   HostId to_;
   Route route_;
-  CheckpointNumber
-      stamp_at_;  // It may be unable to apply anything before it holds this, so no window applies.
+  // It may be unable to apply anything before it holds this, so no window applies.
+  CheckpointNumber stamp_at_;
   std::unique_ptr<Copier> copier_;
   bool diverged_ = false;  // It has committed what this log lacks, so it may be the only true copy.
 
@@ -59,7 +59,7 @@ class Feeder {
   std::deque<Sent> unapplied_;
   uint64_t unapplied_bytes_ = 0;
 
-  bool stamped_ = false;
+  std::optional<CheckpointNumber> vote_;
   CheckpointNumber durable_ = 0;
   CheckpointNumber applied_ = 0;
   uint64_t applied_bytes_ = 0;

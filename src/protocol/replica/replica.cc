@@ -54,7 +54,6 @@ void Replica::promise(const Fence& fence) {
   meta_.promised = fence.record.generation;
   matched_ = 0;
   last_answer_.reset();
-  accepted_ = false;
   pass_ = 0;
   pass_open_ = false;
   whole_at_.reset();
@@ -103,8 +102,9 @@ void Replica::note(EventKind kind, Generation generation, std::string detail) co
   context_.ports.observer.event({kind, meta_.name, meta_.vm, id(), generation, std::move(detail)});
 }
 
-void Replica::note_accepted() {
-  if (!std::exchange(accepted_, true)) note(EventKind::accepted, meta_.promised);
+void Replica::note_accepted(const Route& route) {
+  if (std::exchange(accepted_, route.generation) != route.generation)
+    note(EventKind::accepted, route.generation);
 }
 
 }  // namespace keel

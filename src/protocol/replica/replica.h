@@ -43,7 +43,7 @@ class Replica {
   ReplicaId id() const { return {meta_.salt ^ context_.disk.value}; }
   Route route() const { return {meta_.vm, id(), context_.boot, meta_.promised}; }
   bool whole() const { return !meta_.copying_over; }
-  bool has_accepted() const { return accepted_; }  // Anything from the promised generation.
+  bool has_accepted() const { return accepted_ == meta_.promised; }  // Anything from the promised generation.
   Freshness freshness() const;
   LogShape shape() const;
   const Log& log() const { return log_; }
@@ -69,7 +69,7 @@ class Replica {
 
   void grant() { granted_until_ = context_.now() + timing::kLease; }
   void promise(const Fence& fence);
-  void note_accepted();
+  void note_accepted(const Route& route);
   bool needs_copy() const { return !whole() && !whole_at_; }
   bool extend(const Append& append);
   void cut(CheckpointNumber last_kept);
@@ -89,7 +89,8 @@ class Replica {
   CheckpointNumber applied_ = 0;
   CheckpointNumber keep_after_ = 0;
   std::deque<Write> writes_;
-  uint64_t cuts_ = 0;  // A write from before a cut says nothing of what has that number now.
+  uint64_t cuts_ = 0;    // A write from before a cut says nothing of what has that number now.
+  Generation accepted_;  // Whose writes it last took.
   uint64_t work_done_ = 0;
   uint64_t unreported_bytes_ = 0;  // Applied since the last answer.
 
@@ -99,7 +100,6 @@ class Replica {
   // For the promised generation only.
   CheckpointNumber matched_ = 0;  // The log is known to be the holder's up to here.
   std::optional<std::pair<HostId, Appended>> last_answer_;
-  bool accepted_ = false;
   uint64_t pass_ = 0;
   bool pass_open_ = false;
   std::optional<CheckpointNumber> whole_at_;

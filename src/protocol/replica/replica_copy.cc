@@ -22,7 +22,7 @@ void Replica::on(const HostId& from, const CopyBegin& begin) {
     meta_.copying_over = log_.last().number;
     save();
   }
-  note_accepted();
+  note_accepted(begin.route);
   pass_ = begin.pass;
   pass_open_ = true;
   whole_at_.reset();

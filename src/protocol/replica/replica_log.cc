@@ -18,7 +18,7 @@ void Replica::on(const HostId& from, const Append& append) {
     context_.send(from, Rejected{append.route, append.round, shape()});
     return;
   }
-  note_accepted();
+  note_accepted(append.route);
   take_stamp(append.adopted);
   committed_ = std::max(committed_, std::min(append.committed, matched_));
   keep_after_ = append.keep_after;
