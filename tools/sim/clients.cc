@@ -41,7 +41,7 @@ void Clients::ask(Request& request, Host& host) {
 
 void Clients::hear(Request& request, const Result<Answer>& answer) {
   Simulation& sim = world_.sim;
-  sim.trace("order {}: {}", request.order, answer ? answer->reply : answer.error().message);
+  sim.trace("order {}: {:.60}", request.order, answer ? answer->reply : answer.error().message);
   if (answer) world_.audit.released(answer->reply, "promise 1: a client got a reply");
   if (request.refusal) return;
   if (!answer) {
@@ -58,7 +58,7 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   if (request.answered_at) {
     ++sim.counters[Sight::answers_repeated];
     if (request.reply == answer->reply) return;
-    return sim.fail("a client got two replies: '{}', then '{}'", request.reply, answer->reply);
+    return sim.fail("a client got two replies: '{:.30}', then '{:.30}'", request.reply, answer->reply);
   }
   ++sim.counters[Sight::requests_answered];
   request.answered_at = sim.now();

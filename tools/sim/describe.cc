@@ -32,7 +32,9 @@ std::string text(const T& value) {
     return fmt::format("{}B", value.size());
   } else if constexpr (std::is_enum_v<T>) {
     return fmt::to_string(static_cast<int>(value));
-  } else if constexpr (std::is_arithmetic_v<T> || std::is_same_v<T, std::string>) {
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    return fmt::format("{:?}", value.substr(0, 60));
+  } else if constexpr (std::is_arithmetic_v<T>) {
     return fmt::to_string(value);
   } else if constexpr (kIsA<T, std::optional>) {
     return value ? text(*value) : "-";

@@ -7,6 +7,7 @@
 namespace keel::sim {
 namespace {
 
+constexpr uint64_t kMostExits = 3;  // Each one that is still queued at the end costs the operator a round.
 const Action kNothingToUndo = [] {};
 
 }  // namespace
@@ -91,6 +92,14 @@ Action Nemesis::upset_network(Fault fault, Host& victim) {
         return (fault == Fault::hang_data ? packet.from : packet.to) == one &&
                flow_of(packet.message).lane == Lane::data;
       });
+    case Fault::lose_kinds: {
+      const uint64_t kinds = random.next() & random.next() & (outward ? random.next() : UINT64_MAX);
+      const double share = random.one_of({0.2, 0.6, 1.0});
+      return block([=, &random, everywhere = random.chance(0.4)](const Packet& packet) {
+        return (kinds >> packet.message.index() & 1) != 0 &&
+               (everywhere || packet.from == one || packet.to == one) && random.chance(share);
+      });
+    }
     case Fault::bad_network: {
       Weather& weather = world_.network.weather;
       weather.loss = random.one_of({0.0, 0.01, 0.1, 0.4});
@@ -114,11 +123,15 @@ Action Nemesis::block(std::function<bool(const Packet&)> affected) {
 }
 
 Action Nemesis::upset_disk(Fault fault, Host& victim) {
+  Random& random = world_.sim.random;
   FakeDisk& disk = victim.disk;
   switch (fault) {
     case Fault::slow_disk:
-      disk.latency = world_.sim.random.spread(5ms, 1s);
-      return [&disk] { disk.latency = FakeDisk::kUsualLatency; };
+      disk.set_latency(random.spread(5ms, 1s));
+      return [&disk] { disk.set_latency(); };
+    case Fault::slow_crew:
+      random.pick(disk.latency) = random.spread(20ms, 2s);
+      return [&disk] { disk.set_latency(); };
     case Fault::failed_sync:
       disk.files->fail_next_sync();
       return [&victim] {
@@ -135,16 +148,24 @@ Action Nemesis::upset_disk(Fault fault, Host& victim) {
     case Fault::rollback:
       return roll_back(victim);
     default:
-      if (!victim.up() || !may_destroy(victim) || disk.files->rot(storage::kImagePrefix).empty())
-        return nullptr;
-      rotten_ = &victim;
-      return kNothingToUndo;
+      return rot(victim, fault == Fault::corrupt_page);
   }
+}
+
+// A page rots while its host runs; any file may while it is down.
+Action Nemesis::rot(Host& victim, bool page) {
+  if (!victim.up() || !may_destroy(victim)) return nullptr;
+  if (!page) victim.crash();
+  world_.sim.trace("a bit flips in '{}'", victim.disk.files->rot(page ? storage::kImagePrefix : ""));
+  world_.audit.rotten = victim.name;
+  victim.start();
+  return kNothingToUndo;
 }
 
 // Each VM may lose one replica, until that has been rebuilt.
 bool Nemesis::may_destroy(Host& victim) {
-  if (rotten_ != nullptr && rotten_ != &victim) return false;
+  // Rot may lie unnoticed, so no other host's disk is harmed after it.
+  if (world_.audit.rotten.value_or(victim.name) != victim.name) return false;
   return std::ranges::all_of(vms_, [this](const std::string& name) {
     VmAudit* vm = operator_.find(name);
     return vm != nullptr && world_.fully_protected(*vm);
@@ -205,6 +226,7 @@ Action Nemesis::operate(Fault fault, Host& victim) {
       operator_.set_running(vm, false);
       return [this, &vm] { operator_.set_running(vm, true); };
     case Fault::guest_exit:
+      if (world_.sim.counters[fault] == kMostExits) return nullptr;
       clients_.excuse(vm);
       clients_.send(vm, {.kind = Order::Kind::exit});
       return [this, &vm] { operator_.restart(vm); };

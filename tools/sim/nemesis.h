@@ -30,6 +30,7 @@ class Nemesis {
 
   Action block(std::function<bool(const Packet&)> affected);
   Action stop(Host& victim, bool power_too);
+  Action rot(Host& victim, bool page);
   Action roll_back(Host& victim);
   Action drain(Host& victim);
   bool may_destroy(Host& victim);
@@ -40,7 +41,6 @@ class Nemesis {
   std::vector<std::string> vms_;
   std::set<std::string> meddled_;
   std::set<Host*> drained_;
-  Host* rotten_ = nullptr;  // Rot may lie unnoticed, so no other host's disk is harmed after it.
   Lifetime lifetime_;
 };
 

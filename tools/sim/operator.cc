@@ -129,6 +129,16 @@ void Operator::restart(const std::string& vm) {
   });
 }
 
+void Operator::read_console(const std::string& vm) {
+  Host& host = world_.host(find(vm)->record().holder);
+  host.run([this, &host, vm] {
+    host.node().read_console(vm, [this](const Result<std::string>& text) {
+      if (!text || text->empty()) return;
+      world_.audit.released(text->substr(text->rfind('\n') + 1), "promise 1: the console was read");
+    });
+  });
+}
+
 void Operator::drain(Host& host, bool for_removal) {
   world_.sim.trace("operator: drain {}", host.name);
   Host& asked = world_.any_host();

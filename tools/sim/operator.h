@@ -23,6 +23,7 @@ class Operator {
   void set_hosts(const std::string& vm, std::vector<HostId> hosts);
   void set_running(const std::string& vm, bool run);
   void restart(const std::string& vm);
+  void read_console(const std::string& vm);
   void drain(Host& host, bool for_removal);
   void end_drain(Host& host);
 

@@ -16,6 +16,12 @@ constexpr std::array kDeadly{Fault::crash,       Fault::power_loss,  Fault::free
 // After none of these may any VM change hands.
 constexpr std::array kHarmless{Fault::cut_link, Fault::lease_outage, Fault::bank_outage};
 
+// Steps that leave something half done.
+constexpr std::array kRareSteps{EventKind::fetching,         EventKind::log_cut,
+                                EventKind::copy_started,     EventKind::copy_finished,
+                                EventKind::members_changing, EventKind::guest_stopped,
+                                EventKind::replica_damaged,  EventKind::claim_lost};
+
 // Each seed has its own few kinds of fault, which finds more than mixing all of them every time.
 std::vector<Fault> draw_faults(Random& random) {
   const double share = random.one_of({0.1, 0.2, 0.4, 0.8});
@@ -40,8 +46,10 @@ Setup draw_setup(uint64_t seed, Random& random, bool storm, const std::vector<Fa
   if (storm) setup.rebalance_after = 2 * setup.repair_after;
   setup.habits = {.stirs_every = random.one_of<Duration>({0ms, 60ms, 300ms, 1s}),
                   .pages = random.one_of<uint32_t>({1, 1, 3, 8}),
-                  .swaps = random.one_of({0.0, 0.2, 1.0})};
-  if (std::ranges::count(faults, Fault::corrupt_page) > 0) setup.store.scrub_bytes_per_s = 4 * MiB;
+                  .swaps = random.one_of({0.0, 0.2, 1.0}),
+                  .padding = random.chance(0.08) ? 16000U : 0U};
+  if (std::ranges::count(faults, Fault::corrupt_page) + std::ranges::count(faults, Fault::corrupt_file) > 0)
+    setup.store.scrub_bytes_per_s = 4 * MiB;
   return setup;
 }
 
@@ -84,6 +92,7 @@ class Trial {
       if (!clients_.requests().empty() && random_.chance(0.1)) {
         clients_.repeat(random_.pick(clients_.requests()), world_.any_host());
       }
+      if (random_.chance(0.05)) operator_.read_console(vm);
       for (uint32_t count = random_.chance(0.1) ? random_.between(2U, 6U) : 1; count > 0; --count) {
         clients_.send(vm,
                       {.kind = random_.one_of({Order::Kind::echo, Order::Kind::settle, Order::Kind::settle}),
@@ -122,15 +131,18 @@ class Trial {
     if (random_.chance(0.85)) await_protection();
     // Some faults strike just after a step of the protocol, which chance alone would seldom hit.
     Lifetime cues;
-    world_.on_event = [&, eagerness = random_.one_of({0.0, 0.03, 0.12}), left = 8](Host& host,
-                                                                                   const Event&) mutable {
-      if (left == 0 || !random_.chance(eagerness)) return;
+    auto cue = [&, eagerness = random_.one_of({0.0, 0.02, 0.1}), left = 10](Host& host,
+                                                                            double rarity) mutable {
+      if (left == 0 || !random_.chance(eagerness * rarity)) return;
       --left;
       ++sim_.counters[Sight::fault_struck_on_cue];
       sim_.after(random_.spread(1us, 8ms),
                  cues.guard([&] { strike(random_.chance(0.6) ? host : choose_victim()); }));
     };
-    const Duration gap = random_.spread(250ms, 2s);
+    world_.on_event = [&](Host& host, const Event& event) {
+      cue(host, std::ranges::count(kRareSteps, event.kind) > 0 ? 6 : 1);
+    };
+    const Duration gap = random_.spread(120ms, 2s);
     for (const Duration end = sim_.now() + random_.between(4s, 12s); sim_.now() < end && !sim_.failed();) {
       strike(choose_victim());
       sim_.run_for(random_.between(0ns, 2 * gap));

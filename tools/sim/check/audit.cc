@@ -87,7 +87,11 @@ void Audit::for_replicas_on(const HostId& host, Visit visit) {
 }
 
 void Audit::recovered(const HostId& host, const Recovered& recovered) {
-  if (!recovered.damage.empty()) return sim_.fail("{} reports damage: {}", host, recovered.damage);
+  if (!recovered.damage.empty()) {
+    if (rotten != host) return sim_.fail("{} reports damage: {}", host, recovered.damage);
+    ++sim_.counters[Sight::damage_found_at_start];
+    disk_lost(host);
+  }
   for_replicas_on(host, [&](VmId id, ReplicaAudit& replica) {
     const auto found =
         std::ranges::find(recovered.replicas, id, [](const RecoveredReplica& each) { return each.meta.vm; });

@@ -33,6 +33,7 @@ class Audit {
 
   // The generation of the request that a host is handling at this moment, if it is handling one.
   std::optional<Route> handling;
+  std::optional<HostId> rotten;  // The one host that has reason to report damage.
 
  private:
   template <class Visit>

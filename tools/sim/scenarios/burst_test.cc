@@ -30,7 +30,7 @@ TEST_F(Burst, EveryVmBurstsOnACappedLinkWithASlowDisk) {
   launch("second", {A.name, B.name, C.name});
   launch("third", {B.name, C.name, A.name});
   cap_every_link();
-  for (Host& host : world.hosts) host.disk.latency = 30ms;
+  for (Host& host : world.hosts) host.disk.set_latency(30ms);
   world.habits = kBursting;
   for (int i = 0; i < 5; ++i) {
     EXPECT_TRUE(answered(settle(), kPromised));

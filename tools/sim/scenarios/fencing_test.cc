@@ -6,12 +6,6 @@ namespace {
 
 using Fencing = Scenario;
 
-Match once(Match match) {
-  return [match = std::move(match), used = std::make_shared<bool>()](const Packet& packet) {
-    return match(packet) && !std::exchange(*used, true);
-  };
-}
-
 TEST_F(Fencing, OneFenceIsLostAndTheOldPrimarysWriteArrivesLate) {
   const auto late_writes = hold(from(A) & a<Append>());
   const Request& request = settle({&A});

@@ -177,8 +177,17 @@ TEST_F(Lease, ThePrimarySendsButCannotReceive) {
 
 TEST_F(Lease, ThePrimarysDataPathHangsWhileItHeartbeats) {
   hold(from(A) & on_data_lane());
+  // A has the freshest log, and is the first to answer a fence.
+  world.network.add_rule([this](const Packet& packet) {
+    if (packet.from == A.index || packet.as<Promise>() == nullptr) return Fate::pass;
+    world.sim.after(5ms, [this, packet] {
+      world.hosts[packet.to].receive(world.hosts[packet.from].name, packet.message);
+    });
+    return Fate::drop;
+  });
   EXPECT_TRUE(answered(settle({&B}), kPromised));
   EXPECT_NE(running_on(), &A);
+  EXPECT_EQ(generation(), 2);
 }
 
 }  // namespace

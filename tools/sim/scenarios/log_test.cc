@@ -18,7 +18,7 @@ TEST_F(Log, ThePrimaryDiesWithACheckpointOnlyOnItsOwnReplica) {
 }
 
 TEST_F(Log, ThePrimaryDiesWithACheckpointOnlyOnOneBackup) {
-  A.disk.latency = 10s;
+  A.disk.set_latency(10s);
   drop(from(A) & to(C));
   settle({&A}, 8);
   ASSERT_TRUE(within(kPromptly, [&] { return tip(B) != tip(A); }));
@@ -80,8 +80,7 @@ TEST_F(Log, AnOldCheckpointReachesAMajorityThatALaterGenerationCanStillOverrule)
   settle({&A});
   ASSERT_TRUE(within(kPromptly, [&] { return tip(A) != tip(B); }));
   const Position first = tip(A);
-  A.node().forget_client("vm", clients.requests().front().submission.client, [](const Result<>&) {});
-  ASSERT_TRUE(within(kPromptly, [&] { return tip(A) != first; }));
+  cut_one_more();
   A.crash();
 
   // g2 settles on B alone, without them.

@@ -34,6 +34,12 @@ Match operator|(Match first, Match second) {
   };
 }
 
+Match once(Match match) {
+  return [match = std::move(match), used = std::make_shared<bool>()](const Packet& packet) {
+    return match(packet) && !std::exchange(*used, true);
+  };
+}
+
 Match on_data_lane() {
   return [](const Packet& packet) { return flow_of(packet.message).lane == Lane::data; };
 }
@@ -63,6 +69,12 @@ Host* Scenario::running_on() {
 
 const Request& Scenario::settle(std::vector<Host*> through, uint32_t pages) {
   return clients.send("vm", {.kind = Order::Kind::settle, .pages = pages}, std::move(through));
+}
+
+void Scenario::cut_one_more() {
+  const Position before = tip(A);
+  A.node().forget_client("vm", clients.requests().front().submission.client, [](const Result<>&) {});
+  ASSERT_TRUE(within(kPromptly, [&] { return tip(A) != before; }));
 }
 
 bool Scenario::answered(const Request& request, Duration within) {

@@ -18,6 +18,7 @@ Match to(const Host& receiver);
 Match touching(const Host& host);
 Match operator&(Match first, Match second);
 Match operator|(Match first, Match second);
+Match once(Match match);
 Match on_data_lane();
 template <class Kind>
 Match a() {
@@ -41,6 +42,8 @@ class Scenario : public testing::Test {
   uint64_t applied_at_bank() { return world.bank.last_applied(vm().record().id); }
 
   const Request& settle(std::vector<Host*> through = {}, uint32_t pages = 1);
+  // Has A cut a checkpoint, however many are uncommitted, and waits until its own replica holds it.
+  void cut_one_more();
   bool answered(const Request& request, Duration within);
   // Asks again, and says whether an answer came. The client checks that it is the same one.
   bool answered_again(const Request& request);

@@ -14,9 +14,10 @@ class FakeWorkers final : public storage::Workers {
 
   void run(storage::Crew crew, Task task, Task then) override {
     Queue& queue = queues_[static_cast<size_t>(crew)];
+    const Duration latency = disk_.latency[static_cast<size_t>(crew)];
     const bool ordered = crew != storage::Crew::images;
     const Duration start = ordered ? std::max(queue.free_at, sim_.now()) : sim_.now();
-    queue.free_at = start + sim_.random.between(disk_.latency / 10, disk_.latency);
+    queue.free_at = start + sim_.random.between(latency / 10, latency);
     // The callback comes a little after the task, so that a crash can fall between them.
     queue.told_at = std::max(ordered ? queue.told_at : 0ns, queue.free_at + sim_.random.between(1us, 200us));
     after(queue.free_at - sim_.now(), [this, task = std::move(task)] {

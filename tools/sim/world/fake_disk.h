@@ -8,15 +8,15 @@
 namespace keel::sim {
 
 struct FakeDisk {
-  explicit FakeDisk(uint64_t seed) : files(std::make_shared<storage::FakeFileSystem>(seed)) {}
+  explicit FakeDisk(uint64_t seed) : files(std::make_shared<storage::FakeFileSystem>(seed)) { set_latency(); }
 
   // `on_stop` runs if the file system stops the host in the middle of a task (FakeFileSystem::stop_after).
   std::unique_ptr<storage::Workers> workers(Simulation& sim, Process& process, Action on_stop);
 
-  static constexpr Duration kUsualLatency = 1ms;
+  void set_latency(Duration longest = 1ms) { latency.fill(longest); }
 
   std::shared_ptr<storage::FakeFileSystem> files;
-  Duration latency = kUsualLatency;  // The longest that one task takes.
+  std::array<Duration, storage::kCrews> latency{};  // The longest that one task of each crew takes.
 };
 
 // Gives each page of an image that is not zeros, checked against its sum as a runner checks it.

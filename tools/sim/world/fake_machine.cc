@@ -12,7 +12,7 @@ class FakeMachines::Runner final : public Machine {
         sim_(host.sim_),
         start_(std::move(start)),
         audit_(host.audit_.vm(start_.vm)),
-        guest_(sim_, host.audit_, start_.vm, start_.sizes, start_.next_swap),
+        guest_(sim_, host.audit_, host.habits_, start_.vm, start_.sizes, start_.next_swap),
         run_{.host = host.process_.host()} {
     host_.runners_.push_back(this);
     audit_.guest_created(run_);

@@ -9,13 +9,6 @@
 
 namespace keel::sim {
 
-// What a guest does when no request prompts it.
-struct Habits {
-  Duration stirs_every{};  // On average. 0: never.
-  uint32_t pages = 1;      // The most that it dirties each time.
-  double swaps = 0;        // The chance that it also issues a swap.
-};
-
 class FakeMachines final : public Machines {
  public:
   FakeMachines(Simulation& sim, Audit& audit, FakeBank& bank, Process& process, storage::DiskStore& store,

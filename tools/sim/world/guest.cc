@@ -93,10 +93,10 @@ void Guest::begin_epoch() {
   previous_ = read<EpochId>(kHome, kEpochAt);
   epoch_id_ = audit_.open_epoch();
   write(kHome, kEpochAt, epoch_id_);
+  if (sim_.random.chance(0.3)) epoch_.console = fmt::format("\n{} was here", epoch_id_);
   if (read<uint64_t>(kHome, kFirstSwapAt) != 0) return;
   write(kHome, kFirstSwapAt, next_swap_);
   write(kHome, kLastOutcomeAt, next_swap_ - 1);
-  epoch_.console = fmt::format("{} started\n", epoch_id_);
 }
 
 void Guest::take(const GuestInput& input) {
@@ -148,7 +148,8 @@ void Guest::issue_swap(uint64_t ticket, uint32_t order) {
 }
 
 void Guest::reply(uint64_t ticket, uint32_t order, std::string_view text) {
-  epoch_.replies.push_back({ticket, fmt::format("{} order {} {}", epoch_id_, order, text)});
+  const std::string padding(sim_.random.between(0U, habits_.padding), sim_.random.one_of({'\0', '.'}));
+  epoch_.replies.push_back({ticket, fmt::format("{} order {} {}", epoch_id_, order, text) + padding});
 }
 
 void Guest::scribble(uint32_t pages) {

@@ -18,6 +18,13 @@ struct Order {
   uint32_t pages = 0;  // To dirty on the way.
 };
 
+struct Habits {
+  Duration stirs_every{};  // How often it acts with no request to prompt it, on average. 0: never.
+  uint32_t pages = 1;      // The most that it dirties each time.
+  double swaps = 0;        // The chance that it also issues a swap.
+  uint32_t padding = 0;  // The most that it adds to a reply, so that the state image grows and is rewritten.
+};
+
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;
 inline constexpr size_t kMaxOpenSwaps = 128;
 
@@ -26,8 +33,8 @@ Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes);
 
 class Guest {
  public:
-  Guest(Simulation& sim, Audit& audit, VmId vm, ImageSizes sizes, uint64_t next_swap)
-      : sim_(sim), audit_(audit), vm_(vm), sizes_(sizes), next_swap_(next_swap) {}
+  Guest(Simulation& sim, Audit& audit, const Habits& habits, VmId vm, ImageSizes sizes, uint64_t next_swap)
+      : sim_(sim), audit_(audit), habits_(habits), vm_(vm), sizes_(sizes), next_swap_(next_swap) {}
 
   void load(Space space, uint32_t page, std::string_view bytes);
   uint64_t digest(Space space) const { return digests_[static_cast<size_t>(space)]; }
@@ -69,6 +76,7 @@ class Guest {
 
   Simulation& sim_;
   Audit& audit_;
+  const Habits& habits_;
   VmId vm_;
   ImageSizes sizes_;
   uint64_t next_swap_;

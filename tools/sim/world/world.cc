@@ -47,12 +47,17 @@ void World::heal() {
   leases.heal();
   bank.heal();
   for (Host& each : hosts) {
-    each.disk.latency = FakeDisk::kUsualLatency;
+    each.disk.set_latency();
     each.disk.files->set_full(false);
     std::ignore = each.disk.files->sync();  // Uses up a failure that has yet to strike.
     each.wake();
-    if (each.disk_failed()) each.crash();
     each.start();
+    // The news of a failed sync may still be on its way.
+    sim.after(1ms, [&each] {
+      if (!each.disk_failed()) return;
+      each.crash();
+      each.start();
+    });
   }
 }
 
@@ -87,6 +92,12 @@ std::string World::unsettled(VmAudit& vm) {
     if (replica.tip() != vm.final_position() || replica.applied() != vm.final_position()) {
       return fmt::format("{} has applied {} of {}, and {} is final", member.host, describe(replica.applied()),
                          describe(replica.tip()), describe(vm.final_position()));
+    }
+  }
+  for (Host& each : hosts) {
+    const size_t wanted = record.member_on(each.name) != nullptr ? 1 : 0;
+    if (each.up() && each.node().report(record.name).replicas.size() != wanted) {
+      return fmt::format("{} keeps a replica that nothing uses", each.name);
     }
   }
   if (const uint64_t issued = vm.final_guest().swaps_issued; bank.last_applied(record.id) != issued) {

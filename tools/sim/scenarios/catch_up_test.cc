@@ -1,0 +1,87 @@
+// Replicas that are made, repaired and caught up.
+#include "sim/scenarios/scenario.h"
+#include "storage/format.h"
+
+namespace keel::sim {
+namespace {
+
+using CatchUp = Scenario;
+
+TEST_F(CatchUp, AnAcknowledgementFromBeforeACopyArrivesAfterIt) {
+  // One of C's answers is delayed, and two checkpoints reach only A.
+  const auto stale = hold(once(from(C) & a<Appended>()));
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  wait(kPromptly);
+  drop(to(B) & a<Append>());
+  const auto cut = drop(to(C) & a<Append>());
+  const Request& request = clients.send("vm", {}, {&A});
+  ASSERT_TRUE(within(kPromptly, [&] { return tip(A) != tip(B); }));
+  const Position first = tip(A);
+  cut_one_more();
+
+  // C is copied, and gets only the first of them. It is not yet whole, so it must not count.
+  C.node().replica_damaged(vm().record().id, "rot");
+  ASSERT_EQ(await(EventKind::copy_finished), &A);
+  lift(stale);
+  lift(cut);
+  deliver_only_up_to(first.number, C);
+  EXPECT_FALSE(answered(request, 500ms));
+  EXPECT_EQ(tip(C), first);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(CatchUp, ACreatorRestartsAndItsFirstRecordLandsLate) {
+  bool sent = false;
+  world.leases.rule = [&](const HostId&, const Entry& proposed) {
+    return proposed.key == vm_key("new") && !std::exchange(sent, true) ? Fate::hold : Fate::pass;
+  };
+  constexpr ImageSizes kSizes{4, 4};
+  D.node().create({"new", kSizes, {D.name, A.name, B.name}, load_program(world.sim, world.audit, kSizes)},
+                  [](const Result<VmRecord>&) {});
+  ASSERT_TRUE(within(kPromptly, [&] { return sent; }));
+  D.crash();
+  D.start();
+  ASSERT_EQ(await(EventKind::replica_removed), &D);
+  world.leases.release();
+  EXPECT_EQ(operate.find("new"), nullptr);
+
+  launch("new", {D.name, A.name, B.name});
+  EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
+}
+
+TEST_F(CatchUp, ANewVmNeedsNoCopy) {
+  const uint64_t copies = world.sim.counters[EventKind::copy_started];
+  launch("new", {D.name, E.name, A.name});
+  EXPECT_EQ(world.sim.counters[EventKind::copy_started], copies);
+}
+
+TEST_F(CatchUp, AReplicaThatMissedAFewPagesCopiesOnlyThose) {
+  ASSERT_TRUE(answered(settle({&A}, 200), kPromptly));
+  wait(kPromptly);
+  ASSERT_TRUE(answered(settle({&A}, 0), kPromptly));
+  wait(kPromptly);
+  C.lose_power();
+  ASSERT_TRUE(answered(settle({&A}, 1), kPromptly));
+  wait(10s);
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(count(EventKind::copy_finished), 1);
+  // The page itself, and those of the guest's registers, its list of orders and the inbox.
+  const std::vector<FollowerStatus> replicas = status().replicas;
+  EXPECT_LE(std::ranges::find(replicas, C.name, &FollowerStatus::host)->copied_bytes, 4 * kMaxPatchSize);
+}
+
+TEST_F(CatchUp, ACorruptPageIsNeverGivenToAGuest) {
+  ASSERT_TRUE(answered(settle({&A}, 200), kPromptly));
+  wait(kPromptly);
+  while (read_image(A.store(), vm().record().id, Space::memory, [](uint32_t, std::string_view) {})) {
+    A.disk.files->rot(storage::kImagePrefix);
+  }
+  A.machines().kill_one();
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_EQ(count(EventKind::replica_damaged, &A), 1);
+  EXPECT_NE(running_on(), &A);
+  EXPECT_EQ(recover(), "");
+}
+
+}  // namespace
+}  // namespace keel::sim
