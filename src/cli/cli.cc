@@ -74,6 +74,13 @@ void Cli::report(const Error& error) {
   exit_ = signalled ? Exit::interrupted : exit_for(error.code);
 }
 
+CLI::Validator not_negative() {
+  return {[](const std::string& text) {
+            return text.find('-') == std::string::npos ? "" : "must not be negative";
+          },
+          ""};
+}
+
 bool interrupted() {
   [[maybe_unused]] static const bool installed = [] {
     struct sigaction action {};

@@ -52,6 +52,9 @@ class Cli {
   Exit exit_ = Exit::ok;
 };
 
+// For an unsigned option, which CLI11 would otherwise let "-1" wrap around.
+CLI::Validator not_negative();
+
 // From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
 bool interrupted();
 

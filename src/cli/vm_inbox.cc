@@ -49,8 +49,10 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
   sending.add_option("VM", options->vm)->required();
   sending.add_option("REQUEST", options->body, "Its text, or - for standard input")->required();
   sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
-  sending.add_option("--number", options->number,
-                     "A repeated number gets the first reply (default: from the clock)");
+  sending
+      .add_option("--number", options->number,
+                  "A repeated number gets the first reply (default: from the clock)")
+      ->check(not_negative());
 
   CLI::App& forgetting = *cli.api_command(
       vm, "forget", "Forget a client's numbers, so that they can run again", [&cli, options](ApiClient& api) {

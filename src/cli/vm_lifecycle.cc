@@ -67,9 +67,9 @@ Result<> remove(const Cli& cli, ApiClient& api, const std::string& name) {
 }
 
 // Takes "2048", "2048M" or "2GiB".
-CLI::AsNumberWithUnit mebibytes() {
+CLI::Validator mebibytes() {
   const std::map<std::string, uint64_t> units{{"m", 1}, {"mib", 1}, {"g", 1024}, {"gib", 1024}};
-  return CLI::AsNumberWithUnit(units);
+  return (not_negative() & CLI::AsNumberWithUnit(units)).description("");
 }
 
 void add_program_options(CLI::App& command, Options& options) {
@@ -92,10 +92,10 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
                        [&cli, options](ApiClient& api) { return create(cli, api, *options); });
   add_program_options(creating, *options);
   creating.add_option("--memory", spec.memory_mib, "In MiB, or such as 2G (default: 64)")
-      ->transform(mebibytes().description(""))
+      ->transform(mebibytes())
       ->type_name("SIZE");
   creating.add_option("--disk", spec.disk_mib, "In MiB, or such as 2G (default: none)")
-      ->transform(mebibytes().description(""))
+      ->transform(mebibytes())
       ->type_name("SIZE");
   creating.add_option("--hosts", spec.hosts, "Three hosts, the primary first (default: the cluster chooses)")
       ->delimiter(',')

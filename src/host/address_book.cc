@@ -28,7 +28,8 @@ void AddressBook::send(const HostId& to, Message message) {
   if (records_.contains(to)) {
     peers_.send(to, std::move(message));
   } else if (to != kOperator) {
-    seek(to, std::move(message));
+    std::vector<Message>& waiting = seek(to).waiting;
+    if (waiting.size() < kMaxWaitingMessages) waiting.push_back(std::move(message));
   } else if (to_operator_) {
     to_operator_(message);
   }
@@ -45,6 +46,18 @@ void AddressBook::tick() {
   if (clock_.now() < next_refresh_) return;
   next_refresh_ = clock_.now() + kRefreshRetry;
   refresh([](const Result<>&) {});
+}
+
+void AddressBook::notice(const Message& message) {
+  std::visit(
+      [this](const auto& chosen) {
+        if constexpr (requires { chosen.record; }) {
+          for (const HostId& host : chosen.record.hosts()) {
+            if (!records_.contains(host)) seek(host);
+          }
+        }
+      },
+      message);
 }
 
 const HostRecord* AddressBook::find(const HostId& host) const {
@@ -82,7 +95,9 @@ void AddressBook::refresh(Callback<> done) {
       peers_.remove_peer(host);
     }
     if (changed || !gone.empty()) remember();
-    next_refresh_ = clock_.now() + kRefresh / 2 + Duration(clock_.random() % kRefresh.count());
+    // Hosts tend to come in groups, so one change is soon followed by another look.
+    const Duration period = changed || records_.size() == 1 ? kRefreshRetry : kRefresh;
+    next_refresh_ = clock_.now() + period / 2 + Duration(clock_.random() % period.count());
     done({});
   };
   leases_.list(std::string(kHostKeyPrefix), lifetime_.guard(std::move(listed)));
@@ -111,12 +126,13 @@ void AddressBook::remember() const {
   remember_(std::move(lines));
 }
 
-void AddressBook::seek(const HostId& host, Message message) {
+AddressBook::Sought& AddressBook::seek(const HostId& host) {
   Sought& sought = sought_[host];
-  const bool due = clock_.now() - sought.asked_at >= kSeekAgain;
-  if (due) sought = {.asked_at = clock_.now()};
-  if (sought.waiting.size() < kMaxWaitingMessages) sought.waiting.push_back(std::move(message));
-  if (due) look_up(host, [](const Result<HostRecord>&) {});
+  if (clock_.now() - sought.asked_at >= kSeekAgain) {
+    sought = {.asked_at = clock_.now()};
+    look_up(host, [](const Result<HostRecord>&) {});
+  }
+  return sought;
 }
 
 }  // namespace keel::host

@@ -24,6 +24,8 @@ class AddressBook : public Network {
   std::vector<HostId> hosts() const override;
 
   void tick();
+  // Looks up the hosts of a VM that a message introduces, so that no failover has to begin with that.
+  void notice(const Message& message);
   const HostRecord* find(const HostId& host) const;
   const std::map<HostId, HostRecord>& records() const { return records_; }
   // Asks the lease store if the host is not known yet.
@@ -42,7 +44,7 @@ class AddressBook : public Network {
 
   bool learn(const HostRecord& record);
   void remember() const;
-  void seek(const HostId& host, Message message);
+  Sought& seek(const HostId& host);
 
   PeerNetwork& peers_;
   LeaseStore& leases_;

@@ -98,6 +98,7 @@ class Daemon : Observer {
     auto peers = PeerNetwork::start(
         core, tls_,
         {.listen = config_.peer_address, .on_message = [this](const HostId& from, Message message) {
+           addresses_->notice(message);
            node_->receive(from, std::move(message));
          }});
     if (!peers) return pass_on(peers);

@@ -80,9 +80,9 @@ Result<Router::Match> Router::match(const HttpRequest& request) const {
 }
 
 size_t Router::body_limit(const HttpRequest& request) const {
-  // A refused request may still have a small body, so that it learns the real reason.
-  const Result<Match> found = match(request);
-  return found ? found->route->max_body : limits::kRequest;
+  if (const Result<Match> found = match(request)) return found->route->max_body;
+  // A request that will be refused may still send what its caller ever could, to learn the real reason.
+  return authorise(request.caller, Access::operators, "") ? limits::kProgram : limits::kRequest;
 }
 
 void Router::handle(HttpRequest request, HttpRespond respond) {

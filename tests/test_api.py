@@ -1,0 +1,144 @@
+"""The HTTP API, as docs/http-api.md describes it."""
+
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from harness import BUILD, keel
+from harness.api import Api, tls_context
+
+SETTLE = (BUILD / "guests/settle").read_bytes()
+
+
+def ask(cluster, method, target, body=b"", via="h1"):
+    """One attempt, on one host."""
+    with closing(cluster.api([via], patience=30)) as api:
+        return api.once(method, target, body)
+
+
+def refusal(response):
+    return response.status, json.loads(response.body)["error"]
+
+
+@pytest.fixture(scope="module")
+def teller(shared_cluster):
+    shared_cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    return shared_cluster
+
+
+def test_a_request_sent_to_every_host_runs_once_and_names_the_primary(teller):
+    with ThreadPoolExecutor() as pool:
+        answers = list(pool.map(
+            lambda host: ask(teller, "PUT", "/v1/vms/teller/inbox/a/1", b"settle k v", host), teller.hosts))
+    assert len({(answer.status, answer.body) for answer in answers}) == 1
+    assert answers[0].body.startswith(b"settled")
+    assert {answer.headers["Keel-Primary"] for answer in answers} == {"h1"}
+    assert {answer.headers["Keel-Primary-Address"] for answer in answers} == {teller.servers["h1"]["address"]}
+
+
+def test_a_number_is_bound_to_its_body_until_the_client_is_forgotten(teller):
+    assert ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"count").status == 200
+    assert refusal(ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"settle b v")) == (409, "conflict")
+    assert ask(teller, "DELETE", "/v1/vms/teller/inbox/b", via="h4").status == 200
+    assert ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"settle b v").body.startswith(b"settled")
+
+
+def test_the_largest_request_and_number_are_taken(teller):
+    target = f"/v1/vms/teller/inbox/c/{2**64 - 1}"
+    assert ask(teller, "PUT", target, b"count".ljust(65536), via="h4").body.startswith(b"settled")
+
+
+@pytest.mark.parametrize("method, target, body, expected", [
+    ("PUT", "/v1/vms/nobody/inbox/d/1", b"", (404, "not_found")),
+    ("PUT", "/v1/vms/teller/inbox/d/0", b"", (400, "invalid")),
+    ("PUT", "/v1/vms/teller/inbox/d/-1", b"", (400, "invalid")),
+    ("PUT", "/v1/vms/teller/inbox/d/1x", b"", (400, "invalid")),
+    ("PUT", f"/v1/vms/teller/inbox/d/{2**64}", b"", (400, "invalid")),
+    ("PUT", "/v1/vms/teller/inbox/d%2Fe/1", b"", (400, "invalid")),
+    ("PUT", "/v1/vms/teller/inbox/d/1", bytes(65537), (413, "too_large")),
+    ("GET", "/v1/vms/teller/inbox/d/1", b"", (400, "invalid")),
+    ("GET", "/v1/vms/" + "n" * 64, b"", (400, "invalid")),
+    ("GET", "/v1/vms/nobody/console", b"", (404, "not_found")),
+    ("GET", "/v1/vms?%FF=1", b"", (400, "invalid")),
+    ("GET", "/v2/vms", b"", (404, "not_found")),
+    ("GET", "/v1/hosts/nowhere/report", b"", (404, "not_found")),
+    ("GET", "/v1/hosts/h4/replicas/teller", b"", (404, "not_found")),
+    ("GET", "/v1/hosts/-/events?after=x", b"", (400, "invalid")),
+    ("POST", "/v1/hosts/nowhere/cordon", b"", (404, "not_found")),
+    ("POST", "/v1/vms/teller/move?to=nowhere", b"", (404, "not_found")),
+    ("DELETE", "/v1/vms/teller?id=0123456789abcdef", b"", (409, "conflict")),
+    ("PUT", "/v1/vms/new", SETTLE, (400, "invalid")),
+    ("PUT", "/v1/vms/new?memory_mib=7", SETTLE, (400, "invalid")),
+    ("PUT", "/v1/vms/new?memory_mib=65537", SETTLE, (413, "too_large")),
+    ("PUT", "/v1/vms/new?memory_mib=16&disk_mib=262145", SETTLE, (413, "too_large")),
+    ("PUT", "/v1/vms/new?memory_mib=16&disc_mib=1", SETTLE, (400, "invalid")),
+    ("PUT", "/v1/vms/new?memory_mib=16&args=%5B1%5D", SETTLE, (400, "invalid")),
+    ("PUT", "/v1/vms/new?memory_mib=16&hosts=h1,h2", SETTLE, (400, "invalid")),
+    ("PUT", "/v1/vms/new?memory_mib=16&hosts=h1,h2,h2", SETTLE, (409, "conflict")),
+    ("PUT", "/v1/vms/new?memory_mib=16&hosts=h1,h2,h9", SETTLE, (404, "not_found")),
+    ("PUT", "/v1/vms/new?memory_mib=16", bytes(64 * 2**20 + 1), (413, "too_large")),
+], ids=lambda value: len(value) if isinstance(value, bytes) else None)
+def test_a_bad_request_is_refused_and_harms_nothing(teller, method, target, body, expected):
+    assert refusal(ask(teller, method, target, body)) == expected
+    assert teller.vm("teller")["state"] == "running"
+    assert ask(teller, "GET", "/v1/vms/new").status == 404
+
+
+def test_a_create_sent_to_every_host_at_once_makes_one_vm(shared_cluster):
+    target = "/v1/vms/twin?memory_mib=16&request=r1"
+    with ThreadPoolExecutor() as pool:
+        answers = list(pool.map(lambda host: ask(shared_cluster, "PUT", target, SETTLE, host),
+                                shared_cluster.hosts))
+    assert sorted(answer.status for answer in answers) == [200, 200, 200, 201]
+    assert {json.loads(answer.body)["id"] for answer in answers} == {
+        shared_cluster.wait_until_protected("twin")["id"]}
+    for other in (target.replace("r1", "r2"), target.replace("16", "32"), target + "&args=%5B%22x%22%5D"):
+        assert refusal(ask(shared_cluster, "PUT", other, SETTLE)) == (409, "conflict")
+
+
+def documented_routes():
+    text = (BUILD.parent / "docs/http-api.md").read_text()
+    return re.findall(r"`(GET|PUT|POST|DELETE) (/[^`?]*)", text)
+
+
+def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(teller):
+    keel("cert", "issue", "branch", vm="teller", dir=teller.directory)
+    allowed = set()
+    with closing(Api([teller.servers["h1"]["address"]],
+                     tls_context(teller.directory / "clients/branch"), 30)) as api:
+        for method, pattern in documented_routes():
+            status = api.once(method, pattern.format(vm="teller", client="e", number=1, host="h1")).status
+            assert status in (200, 403), pattern
+            allowed |= {pattern} if status == 200 else set()
+        assert api.once("PUT", "/v1/vms/teller2/inbox/e/1").status == 403
+    assert allowed == {"/v1/vms/{vm}/inbox/{client}/{number}", "/healthz", "/readyz"}
+
+
+def test_only_hosts_may_ask_for_a_placement(shared_cluster):
+    assert refusal(ask(shared_cluster, "POST", "/v1/placements/x")) == (403, "forbidden")
+
+
+def test_events_can_be_followed_through_another_host(teller):
+    first = ask(teller, "GET", "/v1/hosts/h2/events")
+    assert "promised" in {json.loads(line)["kind"] for line in first.body.splitlines()}
+    teller.create_vm("later", hosts=["h2", "h3", "h4"])
+    rest = ask(teller, "GET", f"/v1/hosts/h2/events?after={first.headers['Keel-Cursor']}&wait_ms=5000")
+    events = [json.loads(line) for line in (first.body + rest.body).splitlines()]
+    assert [event["seq"] for event in events] == list(range(1, len(events) + 1))
+    assert "later" in {event["vm"] for event in events}
+
+
+def test_every_documented_metric_is_served_and_costs_are_counted(teller):
+    teller.send("teller", "count", via=["h1"])
+    ask(teller, "PUT", "/v1/vms/nobody/inbox/f/1")
+    text = ask(teller, "GET", "/metrics").body.decode()
+    documented = set(re.findall(r"`(keel_\w+)", (BUILD.parent / "docs/http-api.md").read_text()))
+    assert documented == set(re.findall(r"# TYPE (\w+)", text))
+    values = {name: float(value) for name, value in re.findall(r"^(keel\S+) (\S+)$", text, re.M)}
+    for name in ('keel_cpu_seconds_total{of="guests"}', 'keel_memory_bytes{of="guests"}', "keel_ready",
+                 'keel_network_bytes_total{direction="sent"}', 'keel_lease_requests_total{about="vm"}',
+                 "keel_commit_seconds_count", "keel_inbox_seconds_count", 'keel_vms{state="running"}'):
+        assert values[name] > 0, name
