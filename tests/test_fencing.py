@@ -1,10 +1,13 @@
 """A primary that wakes from a freeze changes nothing, whether or not it notices that it has been replaced."""
 
+import subprocess
 import time
+from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
-from harness import Teller, tally
+from harness import BUILD, Teller, tally, wait_for
 
 
 def replica(cluster, host):
@@ -49,3 +52,61 @@ def test_a_frozen_primary_changes_nothing_when_it_wakes(cluster, freeze_s):
     assert_replicas_agree(cluster, members)
     if freeze_s == 10:
         assert vm["primary"] != "h1" and vm["generation"] == first["generation"] + 1
+
+
+@contextmanager
+def reckless_daemon(cluster, host):
+    """Runs the host with reckless-holder.patch while the block lasts."""
+    subprocess.run(["ninja", "-C", BUILD, "reckless-keeld"], check=True)
+    script = Path(cluster.servers[host]["data"]).parent / "run"
+    usual = script.read_text()
+    script.write_text(usual.replace("exec keeld", f"exec '{BUILD}/tests/reckless/reckless-keeld'"))
+    cluster.dev("restart", host)
+    yield
+    script.write_text(usual)
+    cluster.dev("restart", host)
+
+
+def offer(cluster, host, number, instruction):
+    """Leaves an instruction with the host, which must not be able to answer it."""
+    with pytest.raises(TimeoutError):
+        cluster.call("PUT", f"/v1/vms/teller/inbox/stray/{number}", instruction, [host], patience=0.2, timeout=0)
+
+
+@pytest.mark.network_faults
+def test_a_woken_primary_that_really_writes_is_refused_by_both_replicas_and_the_bank(cluster):
+    def outside_world():
+        replicas = [replica(cluster, host) for host in ("h2", "h3")]
+        applied = [entry for entry in cluster.audit() if entry["kind"] == "applied"]
+        return [(one["last"], one["digests"]) for one in replicas], applied
+
+    def refused_by_all():
+        replicas = {event["host"] for event in cluster.events(kind="refused", generation=old)}
+        return replicas >= {"h2", "h3"} and any(entry["kind"] == "stale_generation" for entry in cluster.audit())
+
+    with reckless_daemon(cluster, "h1"):
+        old = cluster.create_vm("teller", hosts=["h1", "h2", "h3"])["generation"]
+        with Teller(cluster, "teller", via=["h2", "h3"]) as teller:
+            # It freezes with committed output that it has not been able to send.
+            cluster.dev("partition", "h1", from_="bank")
+            offer(cluster, "h1", 1, b"settle committed 1")
+            cluster.dev("pause", "h1")
+            time.sleep(10)
+            teller.wait_for_progress()
+        assert_replicas_agree(cluster, ["h2", "h3"])
+        before = outside_world()
+
+        cluster.dev("heal")
+        written = replica(cluster, "h1")["last"]
+        offer(cluster, "h1", 2, b"settle never 1")
+        wait_for(refused_by_all, "refusals")
+        last = replica(cluster, "h1")["last"]
+        assert last["generation"] == old and last["number"] > written["number"]
+        assert outside_world() == before
+
+    cluster.wait_until_protected("teller")
+    assert_replicas_agree(cluster, ["h1", "h2", "h3"])
+    assert_generations_never_go_back(cluster)
+    assert tally(cluster, teller).exactly_once()
+    assert cluster.send("teller", "settle committed 2").endswith("the key holds 1")
+    assert cluster.send("teller", "settle never 2").startswith("settled")

@@ -62,9 +62,9 @@ class Cluster:
 
     @classmethod
     @contextmanager
-    def start(cls, directory: Path, programs: Path = BUILD / "bin", **options: object) -> Iterator["Cluster"]:
+    def start(cls, directory: Path, **options: object) -> Iterator["Cluster"]:
         """Takes the options of `keel dev up`. The cluster ends with the block, or with this thread."""
-        command = ["setpriv", "--pdeathsig", "KILL", str(programs / "keel"), "--json", "dev", "up", "--foreground"]
+        command = ["setpriv", "--pdeathsig", "KILL", str(BUILD / "bin/keel"), "--json", "dev", "up", "--foreground"]
         with subprocess.Popen([*command, "--dir", str(directory), *flags(options)], text=True,
                               stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True) as up:
             try:
