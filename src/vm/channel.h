@@ -54,6 +54,7 @@ struct Setup {
   uint64_t format = kChannelFormat;
   ImageSizes sizes;
   uint64_t next_swap = 0;
+  uint64_t oldest_open_swap = 0;
   int32_t daemon_pid = 0;
   Tracker tracker = Tracker::automatic;
 };

@@ -18,9 +18,11 @@ inline constexpr uint64_t kImageFormat = 0x01'6d'65'6d'6c'65'65'6b;  // "keelmem
 inline constexpr uint32_t kFirstGuestPage = 0x20;
 inline constexpr uint32_t kGuardPages = 16;
 
-// Makes glibc keep to x86-64-v3, in guests and in the runner, which shares their vector registers.
+// Makes glibc keep to x86-64-v3, in guests and in the runner, which shares their vector registers. Without
+// the last item, hiding RTM would make it fall back to SSE2.
 inline constexpr const char* kBaselineCpu =
-    "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-AVX512ER,-RTM";
+    "GLIBC_TUNABLES=glibc.cpu.hwcaps="
+    "-AVX512F,-AVX512CD,-AVX512BW,-AVX512DQ,-AVX512VL,-AVX512ER,-RTM,-Prefer_No_VZEROUPPER";
 
 constexpr uint64_t address_of(uint64_t page) { return page * kPageSize; }
 constexpr uint32_t page_of(uint64_t address) { return static_cast<uint32_t>(address / kPageSize); }
@@ -72,10 +74,9 @@ struct FreePages {
 // Everything about a guest besides its own memory. Nothing here names a host resource.
 struct GuestState {
   uint64_t format = kImageFormat;
-  int64_t monotonic_ns = 0;       // The guest's clock when this was saved,
-  int64_t wall_ns = 0;            // and the host's wall clock at that moment.
-  int64_t sleep_until_ns = 0;     // Not 0 inside a sleep.
-  uint64_t oldest_open_swap = 0;  // The first whose outcome is not taken. 0 before the first run.
+  int64_t monotonic_ns = 0;    // The guest's clock when this was saved,
+  int64_t wall_ns = 0;         // and the host's wall clock at that moment.
+  int64_t sleep_until_ns = 0;  // Not 0 inside a sleep.
   uint64_t heap_start = 0;
   uint64_t heap_end = 0;
   uint32_t exited = 0;

@@ -89,6 +89,7 @@ class RunnerMachine final : public Machine {
     (*inheritance)[kDoorbellFd] = ends[1];
     const Setup setup{.sizes = start_.sizes,
                       .next_swap = start_.next_swap,
+                      .oldest_open_swap = start_.oldest_open_swap,
                       .daemon_pid = getpid(),
                       .tracker = shared_.options.tracker};
     auto link = RunnerLink::create(setup, *inheritance);

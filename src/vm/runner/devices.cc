@@ -19,7 +19,7 @@ int64_t next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t
   keel_event event;  // Only its header is used.
   std::memcpy(&event, input->data(), kEventHeaderSize);
   if (event.type == KEEL_OUTCOME) {
-    guest.state.oldest_open_swap = std::max(guest.state.oldest_open_swap, event.number + 1);
+    guest.oldest_open_swap = std::max(guest.oldest_open_swap, event.number + 1);
   }
   input->copy(guest.memory.writable(address, input->size()), input->size());
   guest.link.take_input();
@@ -48,7 +48,7 @@ int64_t swap(Guest& guest, uint64_t address) {
       !memory.addressable(call.value, call.value_size)) {
     return -EFAULT;
   }
-  if (guest.next_swap >= guest.state.oldest_open_swap + limits::kOpenSwaps) return -EAGAIN;
+  if (guest.next_swap >= guest.oldest_open_swap + limits::kOpenSwaps) return -EAGAIN;
   std::optional<std::string_view> expected;
   if (call.expected != 0) expected = memory.readable(call.expected, call.expected_size);
   guest.link.send_swap(memory.readable(call.key, call.key_size), expected,

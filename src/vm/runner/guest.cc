@@ -9,10 +9,10 @@ int64_t wall_clock() { return Duration(std::chrono::system_clock::now().time_sin
 Guest::Guest(const Setup& setup)
     : sizes(setup.sizes),
       next_swap(setup.next_swap),
+      oldest_open_swap(setup.oldest_open_swap),
       memory(memory_image_, setup.tracker, sizes.memory_pages) {
   memory_image_.read({0, kStatePages}, state_pages_.page(0));
   if (state.format != kImageFormat) give_up(Errc::io, "the memory image has an unknown format");
-  if (state.oldest_open_swap == 0) state.oldest_open_swap = next_swap;
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);

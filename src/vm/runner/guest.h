@@ -32,6 +32,7 @@ class Guest {
  public:
   const ImageSizes sizes;
   uint64_t next_swap;
+  uint64_t oldest_open_swap;
   GuestState& state = state_pages_.state;
   Registers& registers = state.registers;
   DaemonLink link;

@@ -84,7 +84,7 @@ void TestVm::resume(Duration lease) {
     pending.push_back(std::move(epoch));
     if (applying) apply_pending();
   };
-  machine = machines_->start({VmId{1}, name_, sizes_, swaps.size() + 1, receive,
+  machine = machines_->start({VmId{1}, name_, sizes_, swaps.size() + 1, oldest_open_swap_, receive,
                               [this](Error error) { failure = std::move(error); }});
   send_pace();
   machine->lease_until(std::chrono::steady_clock::now() + lease);
@@ -111,7 +111,9 @@ void TestVm::apply_pending() {
   for (; !pending.empty(); pending.pop_front()) {
     Epoch& epoch = pending.front();
     if (patching) apply(epoch.changes.view());
-    untaken_.erase(untaken_.begin(), untaken_.begin() + epoch.inputs_taken);
+    for (uint32_t i = 0; i < epoch.inputs_taken; ++i, untaken_.pop_front()) {
+      if (std::holds_alternative<Outcome>(untaken_.front())) ++oldest_open_swap_;
+    }
     swaps.insert(swaps.end(), epoch.swaps.begin(), epoch.swaps.end());
     for (GuestReply& reply : epoch.replies) replies[reply.ticket] = std::move(reply.body);
     console += epoch.console;

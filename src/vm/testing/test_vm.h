@@ -86,6 +86,7 @@ class TestVm {
   ImageSizes sizes_;
   std::deque<GuestInput> untaken_;
   uint64_t tickets_ = 0;
+  uint64_t oldest_open_swap_ = 1;
   std::unique_ptr<Machines> machines_;
 
  public:
