@@ -41,7 +41,8 @@ struct Control::Parts {
   }
 
   void follow_election() {
-    if (controller && controller->should_resign()) election.resign();
+    if (controller && controller->removed()) registered = false;
+    if (controller && (!registered || controller->should_resign())) election.resign();
     if (election.leading() && !controller) {
       controller = std::make_unique<Controller>(config, node, ports, reader);
       ports.observer.event({.kind = EventKind::controller_elected});

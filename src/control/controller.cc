@@ -102,6 +102,7 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins) {
   const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
   if (2 * heard >= fleet->hosts.size()) heard_most_hosts_ = now;
   should_resign_ = now - heard_most_hosts_ > kIsolation;
+  removed_ = fleet->host(config_.self.name) == nullptr;
   busy_period_ = std::max(kShortestPeriod, kPeriodForAVm * std::ssize(fleet->vms));
   round_ended_ = now;
   reading_ = false;

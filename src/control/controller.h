@@ -16,6 +16,8 @@ class Controller {
   void place(const PlacementRequest& request, Callback<Placement> done);
   // It has long heard from too few hosts to be of use.
   bool should_resign() const { return should_resign_; }
+  // Its own host has been removed from the cluster, so no other can find it.
+  bool removed() const { return removed_; }
   // Answers the placements that are waiting. Call it before destroying a controller whose host lives on.
   void retire();
 
@@ -53,6 +55,7 @@ class Controller {
   bool busy_ = true;
   Time heard_most_hosts_;
   bool should_resign_ = false;
+  bool removed_ = false;
   Lifetime lifetime_;
 };
 

@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 class GoalsTest : public testing::Test {
  protected:
-  Result<Goal> move(std::optional<HostId> to) const {
+  Result<Goal> move(const std::optional<HostId>& to) const {
     const Fleet view = fleet.view();
     return move_goal(view, Placer(view), vm, to);
   }

@@ -100,6 +100,7 @@ TEST_F(PlacementDeskTest, TakesBackRoomThatWasNeverUsed) {
 
 TEST_F(PlacementDeskTest, IsOutOfDateOnceAHostChanges) {
   std::vector<Entry> entries;
+  entries.reserve(fleet.hosts.size());
   for (const auto& [name, record] : fleet.hosts) entries.push_back({host_key(name), "", record.revision});
   EXPECT_FALSE(desk.up_to_date(entries, now));
   refresh();

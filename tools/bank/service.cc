@@ -40,12 +40,11 @@ class HttpService final : public Service {
     if (!log) return pass_on(log);
     log_ = std::move(*log);
 
-    auto server = HttpServer::start(
-        executor, tls,
-        {.listen = options.listen,
-         .handler = [this](HttpRequest request, const auto& respond) { handle(std::move(request), respond); },
-         .body_limit = [](const HttpRequest&) { return kMaxBody; },
-         .max_connections = kMaxConnections});
+    auto server = HttpServer::start(executor, tls,
+                                    {.listen = options.listen,
+                                     .handler = std::bind_front(&HttpService::handle, this),
+                                     .body_limit = [](const HttpRequest&) { return kMaxBody; },
+                                     .max_connections = kMaxConnections});
     if (!server) return pass_on(server);
     server_ = std::move(*server);
     expire_early_batches();

@@ -1,0 +1,126 @@
+"""Taking hosts out of service, and putting them back."""
+
+import os
+import signal
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from harness import BUILD, CommandFailed, Teller, processes, tally, wait_for
+
+
+class OneTryTeller(Teller):
+    """Any request that fails, or gets another status than 200, fails the test."""
+
+    def __init__(self, cluster, vm, via, name):
+        super().__init__(cluster, vm, [via], patience=10, name=name)
+        self.api.call = lambda method, target, body, timeout: self.api.once(method, target, body)
+
+
+def load(cluster, what, via=()):
+    return {host["name"]: host[what] for host in cluster.get("/v1/hosts", via)["hosts"]}
+
+
+def ok_to_stop(cluster, host):
+    return cluster.get(f"/v1/hosts/{host}/ok-to-stop")["ok"]
+
+
+def test_a_drain_hands_over_twenty_primaries_evenly_and_copies_nothing(cluster):
+    names = [f"vm{number}" for number in range(20)]
+    for number, name in enumerate(names):
+        cluster.create_vm(name, hosts=["h1", f"h{2 + number % 3}", f"h{2 + (number + 1) % 3}"])
+    copies = len(cluster.events(kind="copy_started"))
+    with ExitStack() as stack:
+        tellers = [stack.enter_context(OneTryTeller(cluster, name, "h2", "teller")) for name in names]
+        start_ns = time.time_ns()
+        assert cluster.keel("host", "drain", "h1")["finished"]
+        took_s = (time.time_ns() - start_ns) / 1e9
+        for teller in tellers:
+            teller.wait_for_progress()
+
+    resumed = [event["time_ns"] for event in cluster.events(kind="resumed") if event["time_ns"] > start_ns]
+    print(f"the command took {took_s:.3f} s; the last VM resumed after {(max(resumed) - start_ns) / 1e9:.3f} s")
+    assert len(resumed) == 20 and not cluster.events(kind="claimed", detail="failover")
+    assert len(cluster.events(kind="copy_started")) == copies
+    primaries = load(cluster, "primaries")
+    assert primaries.pop("h1") == 0 and max(primaries.values()) <= 8
+    assert tally(cluster, *tellers).exactly_once()
+
+
+@pytest.mark.parametrize("drain_first", [True, False], ids=["drain", "sigterm alone"])
+def test_a_rolling_restart_fails_no_request(cluster, drain_first):
+    names = [f"vm{number}" for number in range(8)]
+    for name in names:
+        cluster.create_vm(name)
+    tellers = []
+    for host, gateway in zip(cluster.hosts, cluster.hosts[1:] + cluster.hosts[:1]):
+        with ExitStack() as stack:
+            tellers += [stack.enter_context(OneTryTeller(cluster, name, gateway, host)) for name in names]
+            if drain_first:
+                cluster.keel("host", "drain", host)
+            wait_for(lambda: ok_to_stop(cluster, host), f"leave to stop {host}")
+            pid = cluster.server(host)["pid"]
+            os.kill(pid, signal.SIGTERM)
+            wait_for(lambda: processes.state_of(pid) is None, f"{host} to exit")
+            cluster.dev("restart", host)
+            cluster.keel("host", "uncordon", host)
+            for name in names:
+                cluster.wait_until_protected(name)
+    print(f"the longest wait was {max(teller.longest_wait_s() for teller in tellers):.3f} s")
+    assert not cluster.events(kind="claimed", detail="failover")
+    assert tally(cluster, *tellers).exactly_once()
+
+
+def test_ok_to_stop_refuses_when_a_vm_would_lose_its_majority(cluster):
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    assert cluster.keel("host", "ok-to-stop", "h1", "h4")["ok"]
+    with pytest.raises(CommandFailed):
+        cluster.keel("host", "ok-to-stop", "h1", "h2")
+    cluster.dev("kill", "h3")
+    assert [ok_to_stop(cluster, host) for host in cluster.hosts] == [False, False, True, True]
+    cluster.dev("heal")
+
+
+def test_a_cordon_lasts_through_a_restart_and_holds_for_the_next_create(cluster):
+    cluster.keel("host", "cordon", "h1")
+    cluster.dev("restart", "h1")
+    assert "h1" not in cluster.create_vm("first")["goal"]["hosts"]
+    cluster.keel("host", "cordon", "h2")
+    with pytest.raises(CommandFailed, match="3 racks"):
+        cluster.keel("vm", "create", "second", program=BUILD / "guests/settle")
+    cluster.keel("host", "uncordon", "h1")
+    assert "h2" not in cluster.create_vm("second")["goal"]["hosts"]
+
+
+def test_a_drain_for_removal_survives_the_controller(start_cluster):
+    cluster = start_cluster(hosts=6, racks=3)
+    names = [f"vm{number}" for number in range(12)]
+    for name in names:
+        cluster.create_vm(name)
+    controller = cluster.get("/v1/status")["controller"]
+    racks = {host: cluster.servers[host]["rack"] for host in cluster.hosts}
+    leaving = next(host for host in cluster.hosts if racks[host] != racks[controller])
+    with pytest.raises(CommandFailed, match="drain"):
+        cluster.keel("host", "remove", leaving)
+
+    with Teller(cluster, names[0]) as teller:
+        cluster.keel("host", "drain", leaving, replicas=True, no_wait=True)
+        wait_for(lambda: any("copying" in event["detail"] for event in cluster.events(kind="goal_changed")), "a copy")
+        cluster.dev("kill", controller)
+        assert cluster.keel("host", "drain", leaving, replicas=True)["finished"]
+        cluster.dev("heal")
+    wait_for(lambda: not cluster.get(f"/v1/hosts/{leaving}/report")["replicas"], "its replicas to be deleted")
+    cluster.keel("host", "remove", leaving)
+    assert leaving not in load(cluster, "replicas", via=[controller])
+    for name in names:
+        assert len({replica["rack"] for replica in cluster.wait_until_protected(name)["replicas"]}) == 3
+    assert tally(cluster, teller).exactly_once()
+
+
+def test_a_controller_that_is_removed_gives_way(cluster):
+    controller = wait_for(lambda: cluster.get("/v1/status")["controller"], "a controller")
+    cluster.keel("host", "remove", controller)
+    cluster.hosts.remove(controller)
+    assert controller not in cluster.create_vm("teller")["goal"]["hosts"]
+    assert cluster.get("/v1/status")["controller"] != controller
