@@ -93,11 +93,7 @@ Result<LogWriter::Frame> LogWriter::write_frame() {
   const size_t size = round_up_to_block(header.size() + body.size());
   KEEL_ASSERT(next_.offset + size <= current_.size);
 
-  const auto stored =
-      current_.file->write(next_.offset, std::array<std::string_view, 2>{header, body}).and_then([this] {
-        return current_.file->sync();
-      });
-  if (!stored) {
+  if (const auto stored = store(std::array<std::string_view, 2>{header, body}); !stored) {
     // A frame after a lost one would make recovery take the lost one for acknowledged.
     broken_ = stored.error().code != Errc::busy;
     const std::lock_guard lock(mutex_);
@@ -106,10 +102,16 @@ Result<LogWriter::Frame> LogWriter::write_frame() {
   }
   ++next_.sequence;
   next_.offset += size;
-  // Nothing follows the newest frame to prove that it was acknowledged, so the mark does. It goes only to
-  // the page cache, and an old one is merely weaker evidence, so an error here does not matter.
-  std::ignore = mark_->write(0, encode_mark(next_.sequence, salt_));
   return Frame{std::move(records), current_, next_, size};
+}
+
+Result<> LogWriter::store(std::span<const std::string_view> frame) {
+  KEEL_TRY(current_.file->write(next_.offset, frame));
+  KEEL_TRY(current_.file->sync());
+  // Nothing follows the newest frame to prove that it was acknowledged, so the mark does. It goes only to
+  // the page cache. On a full disk it must not be retried, as that would write the durable frame again.
+  const auto marked = mark_->write(0, encode_mark(next_.sequence + 1, salt_));
+  return marked || marked.error().code == Errc::busy ? Result<>{} : marked;
 }
 
 void LogWriter::written(Frame frame) {

@@ -61,6 +61,7 @@ class LogWriter {
   // On the log's worker.
   std::vector<Record> take_records();
   Result<Frame> write_frame();
+  Result<> store(std::span<const std::string_view> frame);
 
   Disk& disk_;
   Catalog& catalog_;

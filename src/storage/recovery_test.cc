@@ -124,6 +124,13 @@ TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsReported) {
   }
 }
 
+TEST_F(Recovery, NoFrameIsAcknowledgedWithoutItsMark) {
+  files->stop_after(2);  // The frame's write and its sync.
+  EXPECT_FALSE(append(filling(1, 0, 1, 'a')));
+  reopen_after_power_loss();
+  EXPECT_EQ(recovered_last(), 1);
+}
+
 TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsLost) {
   for (CheckpointNumber number = 1; number <= 6; ++number) ASSERT_TRUE(append(filling(number, 0, 1, 'a')));
   const auto segments = scan_directory(*files).value().live_segments;
