@@ -6,10 +6,11 @@ namespace keel::storage {
 namespace {
 
 // A long log lets many writes to a page share one write-back, and a short one is quick to recover.
-constexpr double kCleanLogAt = 0.5;
+constexpr double kCleanLogAt = 0.25;
 constexpr double kCleanBulkAt = 0.125;
-constexpr double kBriskAt = 0.625;
-constexpr double kHurriedAt = 0.75;
+// As the log fills from the one share to the other, a flush must get from its start to its end.
+constexpr double kFlushDueFrom = 0.5;
+constexpr double kFlushDueBy = 0.9;
 // A slowly growing log is cleaned sooner. That keeps it small, and comes before the kernel's own
 // write-back, which after 30 s would send all the dirty pages at once.
 constexpr Duration kOldLog = 15s;
@@ -17,9 +18,10 @@ constexpr uint64_t kOldLogSpreadMs = 10'000;  // So that hosts which start toget
 
 }  // namespace
 
+// Of the segments other than the one being written.
 double Cleaner::log_share() const {
   const size_t filled = std::max<size_t>(parts_.log.live_segments(), 1) - 1;
-  return static_cast<double>(filled) / static_cast<double>(parts_.log.most_segments());
+  return static_cast<double>(filled) / static_cast<double>(parts_.log.most_segments() - 1);
 }
 
 double Cleaner::bulk_share() const {
@@ -47,11 +49,9 @@ void Cleaner::disk_is_full() {
   if (anything_to_free()) start_round();
 }
 
-// Gentle while there is room, and flat out before commits would have to wait for it.
-Flusher::Pace Cleaner::pace() const {
-  const double share = std::max(log_share(), bulk_share());
-  if (share < kBriskAt) return Flusher::kGentle;
-  return share < kHurriedAt ? Flusher::kBrisk : Flusher::kHurried;
+double Cleaner::flush_due() const {
+  if (parts_.disk.full()) return Flusher::hurry();
+  return (std::max(log_share(), bulk_share()) - kFlushDueFrom) / (kFlushDueBy - kFlushDueFrom);
 }
 
 void Cleaner::start_round() {
@@ -67,7 +67,7 @@ void Cleaner::start_round() {
   };
   const auto write = [this, snapshot] { return write_snapshot(parts_.disk.files(), *snapshot); };
   parts_.flusher.flush(
-      parts_.images(), [this] { return pace(); },
+      parts_.images(), [this] { return flush_due(); },
       [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
 }
 

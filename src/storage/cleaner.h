@@ -32,7 +32,7 @@ class Cleaner {
   double log_share() const;
   double bulk_share() const;
   bool anything_to_free() const;
-  Flusher::Pace pace() const;
+  double flush_due() const;
   void start_round();
 
   const Parts parts_;

@@ -1,4 +1,4 @@
-// Makes images durable in the background, in steps small enough that commits hardly notice.
+// Makes images durable in the background, spread out so that commits hardly notice.
 #pragma once
 
 #include "storage/disk.h"
@@ -9,20 +9,17 @@ namespace keel::storage {
 // For the core thread.
 class Flusher {
  public:
-  struct Pace {
-    size_t writes;   // In each step, one after the other.
-    Duration pause;  // Between steps.
-  };
+  // The share of a flush that should be done by now. One that is ahead of it takes some seconds; one that
+  // is behind goes faster the further behind it is.
+  using Due = std::function<double()>;
 
-  static constexpr Pace kGentle{1, 1ms};
-  static constexpr Pace kBrisk{4, 1ms};
-  static constexpr Pace kHurried{16, 0ms};
+  // For a flush that someone waits for.
+  static double hurry() { return 1; }
 
   explicit Flusher(Disk& disk) : disk_(disk) {}
 
   // `done` runs when the images' files, and all that was written to them before this call, are durable.
-  void flush(std::vector<std::shared_ptr<Images>> images, std::function<Pace()> pace,
-             std::function<void()> done);
+  void flush(std::vector<std::shared_ptr<Images>> images, Due due, std::function<void()> done);
 
   uint64_t pages_written() const { return pages_written_; }
 

@@ -1,7 +1,6 @@
 #include "storage/lazy_file.h"
 
 #include <bit>
-#include <utility>
 
 #include "storage/try.h"
 
@@ -54,7 +53,7 @@ Result<LazyFile::Progress> LazyFile::flush_step(size_t pages) {
     KEEL_TRY(file_->write_back(window.first * kBlockSize, (window.end - window.first) * kBlockSize));
     return Progress{window.pages, false};
   }
-  const size_t left = std::exchange(dirty_pages_, 0);
+  const size_t left = dirty_pages_.exchange(0);
   dirty_.clear();
   unsynced_ = false;
   cursor_ = 0;

@@ -2,6 +2,7 @@
 // thousands of dirty pages at once would hold every commit on the device for as long as that takes.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -25,6 +26,7 @@ class LazyFile {
   Result<> write(uint64_t offset, std::string_view bytes);
   Result<> clear();
 
+  size_t dirty_pages() const { return dirty_pages_; }
   // Writes back about this many pages; or syncs, once few are left or writers keep up with it.
   Result<Progress> flush_step(size_t pages);
 
@@ -43,7 +45,7 @@ class LazyFile {
 
   std::mutex mutex_;
   std::map<uint64_t, uint64_t> dirty_;  // A bit for each page, by group.
-  size_t dirty_pages_ = 0;
+  std::atomic<size_t> dirty_pages_ = 0;
   bool unsynced_ = true;
 
   uint64_t cursor_ = 0;  // The group that the present sweep has reached; 0 between sweeps.

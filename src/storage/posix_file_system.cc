@@ -184,6 +184,8 @@ class PosixFileSystem final : public FileSystem {
       const bool absent = errno == ENOENT && access == Access::read;
       return absent ? os_error(Errc::not_found, "open", path) : write_error("open", path);
     }
+    // Read-ahead would cache an image in large folios, which make each later write of one page dearer.
+    if (access == Access::write) posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM);
     return std::make_unique<PosixFile>(fd, path, direct != 0);
   }
 

@@ -132,6 +132,8 @@ TEST_F(Recovery, NoFrameIsAcknowledgedWithoutItsMark) {
 }
 
 TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsLost) {
+  options.sizes.log = 64 * options.sizes.segment;  // So that no snapshot takes the frames' place.
+  reopen_after_crash();
   for (CheckpointNumber number = 1; number <= 6; ++number) ASSERT_TRUE(append(filling(number, 0, 1, 'a')));
   const auto segments = scan_directory(*files).value().live_segments;
   ASSERT_EQ(segments.size(), 2);

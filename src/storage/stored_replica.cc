@@ -5,7 +5,7 @@
 namespace keel::storage {
 namespace {
 
-constexpr size_t kApplyTogether = 8 * MiB;
+constexpr size_t kApplyTogether = 4 * MiB;
 
 // Hands a reader's error to the caller, where any other task's would take the disk out of service.
 template <class T>
@@ -198,11 +198,9 @@ void StoredReplica::write_pages(Bytes changes, Done done) {
 void StoredReplica::end_copy(Position applied, Done done) {
   copying_ = false;
   add(Kind::alone, [this, applied, done = std::move(done)] {
-    parts_.flusher.flush(
-        {images_}, [] { return Flusher::kHurried; },
-        [=, this] {
-          log(Kind::alone, ResetRecord{vm_, applied, true}, done);
-        });
+    parts_.flusher.flush({images_}, Flusher::hurry, [=, this] {
+      log(Kind::alone, ResetRecord{vm_, applied, true}, done);
+    });
   });
 }
 

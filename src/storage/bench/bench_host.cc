@@ -6,7 +6,9 @@
 namespace keel::storage {
 namespace {
 
-constexpr size_t kBurstInFlight = 8;  // Appended and not yet applied.
+// Checkpoints of a burst that may be appended and not yet durable, and not yet applied.
+constexpr size_t kBurstInFlight = 8;
+constexpr size_t kBurstUnapplied = 64;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -107,7 +109,7 @@ void BenchHost::start_burst(Vm& vm, Time at) {
   vm.timer.expires_at(at);
   vm.timer.async_wait([this, &vm, at](boost::system::error_code) {
     burst_start_ = at;
-    burst_sent_ = burst_applied_ = 0;
+    burst_sent_ = burst_durable_ = burst_applied_ = 0;
     feed_burst(vm);
   });
 }
@@ -117,13 +119,16 @@ void BenchHost::feed_burst(Vm& vm) {
     measured_.burst_ms.push_back(to_ms(now() - *burst_start_));
     return start_burst(vm, *std::exchange(burst_start_, {}) + settings_.duration / 2);
   }
-  while (burst_sent_ < std::min(settings_.burst.size(), burst_applied_ + kBurstInFlight)) {
-    const auto applied = [this, &vm] {
-      ++burst_applied_;
+  const auto counting = [this, &vm](size_t& counter) {
+    return [this, &vm, &counter] {
+      ++counter;
       feed_burst(vm);
     };
-    commit(
-        vm, Checkpoint::seal({Generation{1}, ++vm.last}, settings_.burst[burst_sent_++], {}), [] {}, applied);
+  };
+  while (burst_sent_ < std::min({settings_.burst.size(), burst_durable_ + kBurstInFlight,
+                                 burst_applied_ + kBurstUnapplied})) {
+    commit(vm, Checkpoint::seal({Generation{1}, ++vm.last}, settings_.burst[burst_sent_++], {}),
+           counting(burst_durable_), counting(burst_applied_));
   }
 }
 

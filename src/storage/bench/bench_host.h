@@ -69,6 +69,7 @@ class BenchHost {
   size_t unfinished_ = 0;
   std::optional<Time> burst_start_;
   size_t burst_sent_ = 0;
+  size_t burst_durable_ = 0;
   size_t burst_applied_ = 0;
   Measured measured_;
 };
