@@ -1,6 +1,5 @@
 #include "lease/etcd_lease_store.h"
 
-#include <boost/asio/io_context.hpp>
 #include <set>
 
 #include "lease/etcd_client.h"
@@ -151,15 +150,6 @@ class BatchingStore final : public EtcdLeaseStore {
 std::unique_ptr<EtcdLeaseStore> EtcdLeaseStore::start(const Executor& executor, const Tls& tls,
                                                       const EtcdOptions& options) {
   return std::make_unique<BatchingStore>(executor, tls, options);
-}
-
-std::vector<EtcdMember> ask_etcd_members(const Tls& tls, const EtcdOptions& options) {
-  boost::asio::io_context context(1);
-  EtcdClient client(context.get_executor(), tls, options);
-  std::vector<EtcdMember> members;
-  client.members([&](std::vector<EtcdMember> found) { members = std::move(found); });
-  while (members.empty()) context.run_one();
-  return members;
 }
 
 }  // namespace keel

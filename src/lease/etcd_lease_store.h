@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/time.h"
 #include "lease/etcd_options.h"
 #include "net/executor.h"
 #include "net/tls.h"
@@ -29,5 +30,8 @@ class EtcdLeaseStore : public LeaseStore {
 
 // The same question for commands and tools, on the calling thread.
 std::vector<EtcdMember> ask_etcd_members(const Tls& tls, const EtcdOptions& options);
+
+// A bound on a member's election timeout, in steps of two thirds of a second. On the calling thread.
+Result<Duration> ask_etcd_election_bound(const Tls& tls, const Address& member);
 
 }  // namespace keel

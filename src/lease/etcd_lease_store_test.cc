@@ -110,6 +110,12 @@ TEST_F(OneEtcd, AClientsCertificateCannotUseIt) {
   EXPECT_EQ(get("k").value().revision, 0);
 }
 
+TEST_F(OneEtcd, ShowsABoundOnItsElectionTimeout) {
+  const auto bound =
+      ask_etcd_election_bound(authority.tls({"ops", Role::operator_}), etcd.options().members[0]);
+  EXPECT_NEAR(to_ms(bound.value()), 667, 1);
+}
+
 TEST_F(OneEtcd, IsFoundAgainAfterARestart) {
   ASSERT_TRUE(writes("before"));
   etcd.kill(0);

@@ -1,64 +1,33 @@
-// Makes and accepts peer connections, on a thread of its own: a handshake takes a millisecond of CPU, and
-// hundreds may come at once.
+// Makes and accepts peer connections. A handshake takes a millisecond of CPU and hundreds may come at once,
+// so they run away from the core thread: on one thread, or on a few in a rush.
 #pragma once
 
-#include <map>
+#include <deque>
 
-#include "base/lifetime.h"
-#include "net/io_thread.h"
-#include "net/tls_dial.h"
-#include "protocol/wire.h"
+#include "net/greeter_thread.h"
 
 namespace keel {
 
-// A connection carries one lane, one way. Its maker begins with this.
-struct Hello {
-  std::array<char, 4> magic{'k', 'e', 'e', 'l'};
-  uint32_t version = kWireVersion;
-  uint32_t lane = 0;
-};
-
-// For the core thread, where its callbacks run. The streams that it gives are attached to no executor.
+// For the core thread, where its callbacks run.
 class Greeter {
  public:
-  using Greeted = std::function<void(const HostId& from, Lane lane, std::unique_ptr<TlsStream> stream)>;
-
-  Greeter(Executor core, Tls tls, Greeted greeted);
-  ~Greeter();
+  Greeter(Executor core, Tls tls, GreeterThread::Greeted greeted)
+      : core_(std::move(core)), tls_(std::move(tls)), greeted_(std::move(greeted)) {}
 
   Result<Address> listen(const Address& address);  // Once, before any `connect`.
-  // The Hello is written but not flushed, so the peer ignores a stream that is never used.
   void connect(const HostId& host, const Address& address, Lane lane,
                Callback<std::unique_ptr<TlsStream>> done);
 
  private:
-  struct Visitor {
-    Visitor(const Executor& executor, std::unique_ptr<TlsStream> accepted)
-        : stream(std::move(accepted)), deadline(executor) {}
-
-    std::unique_ptr<TlsStream> stream;
-    Timer deadline;
-    Hello hello;
-    size_t filled = 0;
-  };
-
-  void admit(std::unique_ptr<Socket> socket);
-  void read_hello(uint64_t id);
-  void turn_away(uint64_t id, const std::string& reason);
-  void hand_over(Result<std::unique_ptr<TlsStream>> stream, Callback<std::unique_ptr<TlsStream>> take);
+  GreeterThread& next_thread();
 
   const Executor core_;
   const Tls tls_;
-  const Greeted greeted_;
-  Lifetime lifetime_;
-  IoThread thread_{"keel-net-greet"};
-  // The rest belongs to that thread.
-  std::string source_;
+  const GreeterThread::Greeted greeted_;
+  std::deque<GreeterThread> threads_;
   std::unique_ptr<Listener> listener_;
-  std::map<uint64_t, TlsDial> dials_;
-  std::map<uint64_t, Visitor> visitors_;
-  uint64_t last_id_ = 0;
-  Time complained_at_ = kLongAgo;
+  Time rush_began_ = kLongAgo;
+  size_t rush_ = 0;
 };
 
 }  // namespace keel

@@ -57,22 +57,23 @@ class Peers : public testing::Test {
     b->got.clear();
   }
 
-  bool gets_through() {
+  bool gets_through(Duration limit = 60s) {
     b->got.clear();
-    return run_until([&] {
-      a.network->send(b->id, DataProbe{});
-      std::this_thread::sleep_for(5ms);
-      return !b->got.empty() && std::holds_alternative<DataProbe>(b->got.back().second);
-    });
+    return run_until(
+        [&] {
+          a.network->send(b->id, DataProbe{});
+          std::this_thread::sleep_for(5ms);
+          return !b->got.empty() && std::holds_alternative<DataProbe>(b->got.back().second);
+        },
+        limit);
   }
 
   // Whether b ends a connection on which `who` says this.
   bool turned_away(const Identity& who, const Hello& hello, std::string_view rest = "") {
-    std::optional<TlsDial> dial;
-    const auto stream = *test::await<std::unique_ptr<TlsStream>>(a.context, [&](auto done) {
-      dial.emplace(a.context.get_executor(), authority.tls(who), b->network->address(), "", TlsClient{},
-                   done);
-    });
+    std::unique_ptr<TlsStream> stream;
+    const TlsDial dial(a.context.get_executor(), authority.tls(who), b->network->address(), "", {},
+                       [&](auto opened) { stream = std::move(opened.value()); });
+    KEEL_ASSERT(run_until([&] { return stream != nullptr; }));
     stream->write({reinterpret_cast<const char*>(&hello), sizeof hello});
     stream->write(rest);
     char byte = 0;
@@ -141,6 +142,15 @@ TEST_F(Peers, ARestartedOrMovedPeerIsReachedAgain) {
     a.network->set_peer(b->id, b->network->address());
   }
   EXPECT_TRUE(gets_through());
+}
+
+// By the end TCP has backed off to 3 s, and would be silent for another second.
+TEST_F(Peers, TrafficResumesOnANewConnectionAfterASilentPartition) {
+  ASSERT_TRUE(gets_through());
+  test::set_deaf(b->network->address(), true);
+  EXPECT_FALSE(gets_through(1800ms));
+  test::set_deaf(b->network->address(), false);
+  EXPECT_TRUE(gets_through(1s));
 }
 
 TEST_F(Peers, NothingGoesToAnotherHostAtTheAddress) {

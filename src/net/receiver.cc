@@ -1,6 +1,6 @@
 #include "net/receiver.h"
 
-#include <sys/socket.h>
+#include "net/tcp_health.h"
 
 namespace keel {
 namespace {
@@ -27,6 +27,7 @@ void Receiver::run() {
     }
     read += *got;
   }
+  narrow_receive_window(stream_->socket().descriptor());
   if (undelivered_ > kMostUndelivered && !at_home()) return go_home();
   may_go_out() ? go_out() : yield();
 }

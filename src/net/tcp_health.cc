@@ -3,18 +3,35 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
+#include <algorithm>
+
 namespace keel {
 namespace {
 
 // Longer than the first retransmission timeout, which on a lossy link repairs an ordinary loss.
 constexpr uint32_t kSilenceMs = 250;
 
-}  // namespace
+constexpr uint64_t kLeastWindow = 512 * 1024;
+// The measured round trip includes the queue. This is slower than a receiver drains it, so the queue shrinks.
+constexpr uint64_t kBytesPerMicrosecond = 250;
 
-TcpHealth tcp_health(int descriptor) {
+tcp_info info_of(int descriptor) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+void narrow_receive_window(int descriptor) {
+  const auto window = static_cast<int>(
+      std::clamp<uint64_t>(info_of(descriptor).tcpi_rcv_rtt * kBytesPerMicrosecond, kLeastWindow, INT32_MAX));
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, sizeof window);
+}
+
+TcpHealth tcp_health(int descriptor) {
+  const tcp_info info = info_of(descriptor);
   // A peer with a full window answers at most one probe in 500 ms, so one unanswered probe means nothing.
   const int unanswered = info.tcpi_retransmits + info.tcpi_probes - (info.tcpi_snd_wnd == 0 ? 1 : 0);
   return {.acknowledged = info.tcpi_bytes_acked,

@@ -15,4 +15,9 @@ struct TcpHealth {
 
 TcpHealth tcp_health(int descriptor);
 
+// Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
+// nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it
+// again, so repeat it while bulk data flows.
+void narrow_receive_window(int descriptor);
+
 }  // namespace keel

@@ -1,6 +1,9 @@
 #include "net/test_support.h"
 
+#include <linux/filter.h>
+
 #include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "net/timer.h"
 
@@ -24,6 +27,19 @@ TlsFiles Authority::files(const Identity& identity, const std::vector<std::strin
 
 Tls Authority::tls(const Identity& identity, const std::vector<std::string>& addresses) const {
   return Tls::load(files(identity, addresses)).value();
+}
+
+void set_deaf(const Address& address, bool deaf) {
+  const boost::asio::ip::tcp::endpoint wanted(boost::asio::ip::make_address(address.host), address.port);
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    boost::asio::ip::tcp::endpoint local;
+    socklen_t size = local.capacity();
+    if (::getsockname(descriptor, local.data(), &size) != 0 || local != wanted) continue;
+    ::setsockopt(descriptor, SOL_SOCKET, deaf ? SO_ATTACH_FILTER : SO_DETACH_FILTER, &filter, sizeof filter);
+  }
 }
 
 bool run_until(boost::asio::io_context& context, const std::function<bool()>& done, Duration limit) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "net/address.h"
 #include "net/certificates.h"
 #include "net/tls.h"
 
@@ -26,6 +27,10 @@ class Authority {
   std::filesystem::path folder_;
   Credentials credentials_;
 };
+
+// Makes this process's TCP sockets at this address lose every packet that reaches them, or stop doing so.
+// That is a silent partition which needs no privilege.
+void set_deaf(const Address& address, bool deaf);
 
 // Runs the context until `done` holds, and says whether it did in time.
 bool run_until(boost::asio::io_context& context, const std::function<bool()>& done, Duration limit = 60s);

@@ -44,6 +44,8 @@ Result<Context> load_context(const TlsFiles& files) {
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // With the library's own choice of curve, a handshake took three times as long.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   // Idle connections hold no buffers, and the authority that the peer already has is not sent to it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_read_ahead(context, 1);

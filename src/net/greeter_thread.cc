@@ -1,0 +1,101 @@
+#include "net/greeter_thread.h"
+
+#include <spdlog/spdlog.h>
+
+namespace keel {
+namespace {
+
+constexpr size_t kMaxVisitors = 512;
+constexpr Duration kComplaintInterval = 10s;
+
+Result<HostId> host_of(const TlsStream& stream) {
+  return stream.peer().and_then([](const Identity& peer) -> Result<HostId> {
+    if (peer.role == Role::host) return HostId{peer.name};
+    return fail(Errc::forbidden, "{} has the role {}, not host", peer.name, to_string(peer.role));
+  });
+}
+
+}  // namespace
+
+GreeterThread::GreeterThread(Executor core, Tls tls, Greeted greeted)
+    : core_(std::move(core)), tls_(std::move(tls)), greeted_(std::move(greeted)) {}
+
+GreeterThread::~GreeterThread() { thread_.stop(); }
+
+void GreeterThread::accept(std::unique_ptr<Socket> socket) {
+  socket->detach();
+  run_soon(thread_.executor(), [this, moving = std::make_shared<decltype(socket)>(std::move(socket))] {
+    (*moving)->attach(thread_.executor());
+    admit(std::move(*moving));
+  });
+}
+
+void GreeterThread::connect(const HostId& host, const Address& address, const std::string& source, Lane lane,
+                            Callback<std::unique_ptr<TlsStream>> done) {
+  const auto check = [=](std::unique_ptr<TlsStream> stream) -> Result<std::unique_ptr<TlsStream>> {
+    const auto found = host_of(*stream);
+    if (!found) return pass_on(found);
+    if (*found != host) return fail(Errc::forbidden, "the host at {} is {}", address, *found);
+    const Hello hello{.lane = static_cast<uint32_t>(lane)};
+    stream->write({reinterpret_cast<const char*>(&hello), sizeof hello});
+    return stream;
+  };
+  run_soon(thread_.executor(), [this, address, source, check, done = std::move(done)] {
+    const uint64_t id = ++last_id_;
+    dials_.try_emplace(id, thread_.executor(), tls_, address, source, TlsClient{},
+                       [this, id, check, done](Result<std::unique_ptr<TlsStream>> stream) {
+                         dials_.erase(id);
+                         hand_over(std::move(stream).and_then(check), done);
+                       });
+  });
+}
+
+void GreeterThread::admit(std::unique_ptr<Socket> socket) {
+  if (visitors_.size() >= kMaxVisitors) visitors_.erase(visitors_.begin());
+  const uint64_t id = ++last_id_;
+  auto stream = std::make_unique<TlsStream>(tls_, std::move(socket));
+  Visitor& visitor = visitors_.try_emplace(id, thread_.executor(), std::move(stream)).first->second;
+  visitor.deadline.after(TlsDial::kDeadline, [this, id] { visitors_.erase(id); });
+  visitor.stream->accept(
+      false, [this, id](const Result<>& done) { done ? read_hello(id) : void(visitors_.erase(id)); });
+}
+
+void GreeterThread::read_hello(uint64_t id) {
+  Visitor& visitor = visitors_.at(id);
+  const auto host = host_of(*visitor.stream);
+  if (!host) return turn_away(id, host.error().message);
+  const Hello& hello = visitor.hello;
+  while (visitor.filled < sizeof hello) {
+    const auto got = visitor.stream->read(
+        std::span(reinterpret_cast<char*>(&visitor.hello), sizeof hello).subspan(visitor.filled));
+    if (!got) return void(visitors_.erase(id));
+    if (*got == 0) return visitor.stream->socket().when_readable([this, id] { read_hello(id); });
+    visitor.filled += *got;
+  }
+  if (hello.magic != Hello{}.magic || hello.lane > static_cast<uint32_t>(Lane::data)) {
+    return turn_away(id, fmt::format("{} does not speak the replica protocol", *host));
+  }
+  if (hello.version != kWireVersion) {
+    return turn_away(id, fmt::format("{} has wire version {}, not {}", *host, hello.version, kWireVersion));
+  }
+  hand_over(std::move(visitor.stream), [this, host, lane = static_cast<Lane>(hello.lane)](auto stream) {
+    greeted_(*host, lane, std::move(*stream));
+  });
+  visitors_.erase(id);
+}
+
+void GreeterThread::turn_away(uint64_t id, const std::string& reason) {
+  visitors_.erase(id);
+  if (steady_now() - complained_at_ < kComplaintInterval) return;
+  complained_at_ = steady_now();
+  spdlog::warn("refused a peer: {}", reason);
+}
+
+void GreeterThread::hand_over(Result<std::unique_ptr<TlsStream>> stream,
+                              Callback<std::unique_ptr<TlsStream>> take) {
+  if (stream) (*stream)->socket().detach();
+  run_soon(core_, lifetime_.guard([stream = std::make_shared<decltype(stream)>(std::move(stream)),
+                                   take = std::move(take)] { take(std::move(*stream)); }));
+}
+
+}  // namespace keel
