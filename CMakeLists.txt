@@ -8,7 +8,7 @@ include(cmake/Targets.cmake)
 foreach(folder
     src/base src/protocol src/control src/storage src/vm src/net src/lease src/outlet src/config src/api
     src/host src/cluster
-    guests tools/bank tools/bench tools/sim src/cli tests)
+    guests tools/bank tools/bench tools/sim src/cli packaging tests)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

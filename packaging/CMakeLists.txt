@@ -1,0 +1,39 @@
+# Keel's programs find each other, the guests and the slow-disk library by their own path, so lib/keel has the
+# build folder's shape, and bin has links into it.
+set(home lib/keel)
+install(TARGETS keel keeld keel-bank keel-runner RUNTIME DESTINATION ${home}/bin)
+install(TARGETS keel-slow-disk LIBRARY DESTINATION ${home}/lib/keel)
+install(TARGETS guest_settle guest_load RUNTIME DESTINATION ${home}/guests)
+install(PROGRAMS keel-demo DESTINATION ${home}/bin)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/tools/harness DESTINATION ${home} PATTERN __pycache__ EXCLUDE)
+foreach(program keel keeld keel-bank keel-demo)
+  file(CREATE_LINK ../${home}/bin/${program} ${CMAKE_CURRENT_BINARY_DIR}/${program} SYMBOLIC)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${program} DESTINATION bin)
+endforeach()
+
+include(CMakePackageConfigHelpers)
+write_basic_package_version_file(KeelConfigVersion.cmake COMPATIBILITY SameMinorVersion ARCH_INDEPENDENT)
+configure_file(keel.pc.in keel.pc @ONLY)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/keel DESTINATION include)
+install(FILES KeelConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/KeelConfigVersion.cmake DESTINATION share/cmake/Keel)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/keel.pc DESTINATION share/pkgconfig)
+
+install(FILES keel@.service DESTINATION lib/systemd/system)
+install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keel)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/keel)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION share/keel)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The Keel project")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "VMs that survive the loss of their host")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "Keel keeps VMs running through host crashes and planned moves, losing nothing\nand repeating nothing.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# A host needs none of these: they are for the lease store, local clusters and the demo.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client, iproute2, nftables, python3, strace")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_STRIP_FILES ON)
+include(CPack)
