@@ -67,10 +67,10 @@ def reckless_daemon(cluster, host):
     cluster.dev("restart", host)
 
 
-def offer(cluster, host, number, instruction):
+def offer(cluster, host, number, body):
     """Leaves an instruction with the host, which must not be able to answer it."""
     with pytest.raises(TimeoutError):
-        cluster.call("PUT", f"/v1/vms/teller/inbox/stray/{number}", instruction, [host], patience=0.2, timeout=0)
+        cluster.call("PUT", f"/v1/vms/teller/inbox/stray/{number}", body, [host], patience=0.2, timeout=0)
 
 
 @pytest.mark.network_faults
@@ -82,7 +82,7 @@ def test_a_woken_primary_that_really_writes_is_refused_by_both_replicas_and_the_
 
     def refused_by_all():
         replicas = {event["host"] for event in cluster.events(kind="refused", generation=old)}
-        return replicas >= {"h2", "h3"} and any(entry["kind"] == "stale_generation" for entry in cluster.audit())
+        return replicas >= {"h2", "h3"} and "stale_generation" in (entry["kind"] for entry in cluster.audit())
 
     with reckless_daemon(cluster, "h1"):
         old = cluster.create_vm("teller", hosts=["h1", "h2", "h3"])["generation"]

@@ -11,7 +11,8 @@ from harness.api import Api, tls_context
 
 
 def cluster_file(hosts=3):
-    servers = [f'[[host]]\nname = "h{n}"\nrack = "r{n}"\naddress = "127.0.7.{n}"\n' for n in range(1, hosts + 1)]
+    servers = [f'[[host]]\nname = "h{n}"\nrack = "r{n}"\naddress = "127.0.7.{n}"\n'
+               for n in range(1, hosts + 1)]
     servers.append('[[lease_member]]\nname = "lease1"\nrack = "r1"\naddress = "127.0.7.1"\n')
     return 'name = "test"\nstate_dir = "state"\n' + "".join(servers) + '[bank]\naddress = "127.0.7.2"\n'
 

@@ -1,4 +1,4 @@
-"""Ways in which systems like this have failed, where only real processes can show it. keel-sim has the rest."""
+"""Ways in which similar systems have failed that only real processes can show. keel-sim has the rest."""
 
 import os
 import signal

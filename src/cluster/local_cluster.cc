@@ -24,7 +24,8 @@ constexpr char kSnapshotsFolder[] = "snapshots";
 
 // New etcd members that start together call each other before any answers, and lose a second on each call.
 void let_member_open(const Server& member) {
-  for (Time limit = Time::clock::now() + 1s; Time::clock::now() < limit; std::this_thread::sleep_for(kStartPoll)) {
+  for (Time limit = Time::clock::now() + 1s; Time::clock::now() < limit;
+       std::this_thread::sleep_for(kStartPoll)) {
     if (read_text(member.log).find("serving peer traffic") != std::string::npos) return;
   }
 }

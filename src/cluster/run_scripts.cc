@@ -67,6 +67,7 @@ std::string bank_script(const Address& address, const std::filesystem::path& dat
 std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
                         const std::filesystem::path& data) {
   std::vector<std::string> members;
+  members.reserve(spec.lease_members.size());
   for (const LeaseMemberSpec& each : spec.lease_members) {
     members.push_back(fmt::format("{}=https://{}", each.name, each.peer));
   }

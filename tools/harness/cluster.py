@@ -38,7 +38,7 @@ def flags(options: dict[str, object]) -> list[str]:
 def run(program: Path, *arguments: object, timeout: float = 120) -> str:
     done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
     if done.returncode != 0:
-        raise CommandFailed(done.returncode, done.stderr)
+        raise CommandFailed(done.returncode, done.stderr + done.stdout)
     return done.stdout
 
 
@@ -64,9 +64,10 @@ class Cluster:
     @contextmanager
     def start(cls, directory: Path, **options: object) -> Iterator["Cluster"]:
         """Takes the options of `keel dev up`. The cluster ends with the block, or with this thread."""
-        command = ["setpriv", "--pdeathsig", "KILL", str(BUILD / "bin/keel"), "--json", "dev", "up", "--foreground"]
-        with subprocess.Popen([*command, "--dir", str(directory), *flags(options)], text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True) as up:
+        command = ["setpriv", "--pdeathsig", "KILL", str(BUILD / "bin/keel"), "--json", "dev", "up",
+                   *flags(options | {"dir": directory, "foreground": True})]
+        with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                              start_new_session=True) as up:
             try:
                 assert up.stdout
                 status = json.loads("".join(itertools.takewhile("}\n".__ne__, up.stdout)) + "}")
@@ -84,8 +85,8 @@ class Cluster:
         self.profile = Path(status["profile"])
         self.tls = tls_context(directory)
         self.servers: dict[str, Json] = {server["name"]: server for server in status["servers"]}
-        self.hosts = [name for name, server in self.servers.items() if server["kind"] == "host"]
-        self.lease_members = [name for name, server in self.servers.items() if server["kind"] == "lease_member"]
+        self.hosts = [one["name"] for one in status["servers"] if one["kind"] == "host"]
+        self.lease_members = [one["name"] for one in status["servers"] if one["kind"] == "lease_member"]
         self.numbers = itertools.count(1)
 
     def keel(self, *arguments: object, **options: object) -> Any:
@@ -93,7 +94,7 @@ class Cluster:
         return keel("--profile", self.profile, *arguments, **options)
 
     def dev(self, *arguments: object, **options: object) -> Any:
-        """Runs `keel dev`: dev("kill", "h1", wipe=True), dev("partition", "h1", from_=["h2"]), dev("heal")."""
+        """Runs `keel dev`: dev("kill", "h1", wipe=True), dev("partition", "h1", from_=["h2"])."""
         return keel("dev", "--dir", self.directory, *arguments, **options)
 
     def server(self, name: str) -> Json:
@@ -101,8 +102,10 @@ class Cluster:
         return next(server for server in self.dev("status")["servers"] if server["name"] == name)
 
     def lease_leader(self, other_than: str = "") -> str:
-        return str(wait_for(lambda: (name := self.dev("status")["lease_leader"]) != other_than and name,
-                            "a leader of the lease store"))
+        def leader() -> str | None:
+            name: str | None = self.dev("status")["lease_leader"]
+            return None if name == other_than else name
+        return wait_for(leader, "a leader of the lease store")
 
     def api(self, hosts: Sequence[str] = (), patience: float = 0.5) -> Api:
         return Api([self.servers[host]["address"] for host in hosts or self.hosts], self.tls, patience)

@@ -16,7 +16,10 @@ def outcome(case: ElementTree.Element) -> str:
 def main() -> None:
     counts: Counter[str] = Counter()
     for report in map(Path, sys.argv[1:]):
-        counts.update(map(outcome, ElementTree.parse(report).iter("testcase")) if report.exists() else ["failed"])
+        if report.exists():
+            counts.update(map(outcome, ElementTree.parse(report).iter("testcase")))
+        else:
+            counts["failed"] += 1
     if counts["skipped"]:
         print(f"{counts['skipped']} skipped")
     print(f"{counts['passed']} passed, {counts['failed']} failed")

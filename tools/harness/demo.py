@@ -2,10 +2,10 @@
 
 import signal
 import sys
-import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from harness import network
 from harness.cluster import Cluster, Json, wait_for
@@ -36,8 +36,9 @@ def show_takeovers(cluster: Cluster, tellers: dict[str, Teller], vms: list[Json]
         outage = tellers[vm["name"]].outage_s(fault_ns)
         resumed = wait_for(lambda: [event for event in cluster.events(kind="resumed", vm=vm["name"])
                                     if event["time_ns"] > fault_ns], "a takeover")[0]
-        say(f"  {resumed['host']} took over {vm['name']} after {(resumed['time_ns'] - fault_ns) / 1e9:.2f} s, in "
-            f"generation {resumed['generation']}; a new instruction settled after {outage:.2f} s")
+        took_s = (resumed["time_ns"] - fault_ns) / 1e9
+        say(f"  {resumed['host']} took over {vm['name']} after {took_s:.2f} s, in generation "
+            f"{resumed['generation']}; a new instruction settled after {outage:.2f} s")
 
 
 def kill_a_primary(cluster: Cluster, tellers: dict[str, Teller]) -> str:
@@ -53,11 +54,11 @@ def kill_a_primary(cluster: Cluster, tellers: dict[str, Teller]) -> str:
 
 def show_fencing(cluster: Cluster, host: str, vm: Json) -> None:
     name, old = vm["name"], vm["generation"]
-    wait_for(lambda: cluster.events(kind="deposed", vm=name, host=host, generation=old), "the old primary to yield")
-    now = cluster.wait_until_protected(name)
-    promised = [cluster.get(f"/v1/hosts/{replica['host']}/replicas/{name}")["promised"] for replica in now["replicas"]]
-    say(f"  {host} is fenced out of {name}: it held generation {old}, and all three replicas now refuse anything "
-        f"below {min(promised)}. It stopped its guest and is a backup")
+    wait_for(lambda: cluster.events(kind="deposed", vm=name, host=host, generation=old), f"{host} to yield")
+    promised = min(cluster.get(f"/v1/hosts/{replica['host']}/replicas/{name}")["promised"]
+                   for replica in cluster.wait_until_protected(name)["replicas"])
+    say(f"  {host} is fenced out of {name} and has stopped its guest: it held generation {old}, and all "
+        f"three replicas refuse anything below {promised}")
 
 
 def freeze_a_primary(cluster: Cluster, tellers: dict[str, Teller], spared: str) -> None:
@@ -88,8 +89,8 @@ def run(cluster: Cluster) -> bool:
         time.sleep(1)
 
     count = tally(cluster, *tellers.values())
-    say(f"From the bank's audit log: {count.sent} sent, {count.applied} applied, {count.duplicated} duplicated, "
-        f"{count.lost} lost")
+    say(f"From the bank's audit log: {count.sent} sent, {count.applied} applied, "
+        f"{count.duplicated} duplicated, {count.lost} lost")
     if not count.exactly_once():
         say(f"A promise was broken: {count}")
     return count.exactly_once()
@@ -99,7 +100,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     network.leave_the_machines_network()  # Where that is allowed, a killed host sends its peers no reset.
     try:
-        with tempfile.TemporaryDirectory(prefix="keel-demo-") as folder, Cluster.start(Path(folder)) as cluster:
+        with TemporaryDirectory(prefix="keel-demo-") as folder, Cluster.start(Path(folder)) as cluster:
             return 0 if run(cluster) else 1
     except KeyboardInterrupt:
         return 130

@@ -96,7 +96,7 @@ class Tally:
 def tally(cluster: Cluster, *tellers: Teller) -> Tally:
     """Compares what tellers that have stopped sent, and were told, with the bank's audit log."""
     audit = cluster.audit()
-    swaps = [(base64.b64decode(entry["key"]).decode(), entry) for entry in audit if entry["kind"] == "applied"]
+    swaps = [(base64.b64decode(one["key"]).decode(), one) for one in audit if one["kind"] == "applied"]
     times = Counter(key for key, _ in swaps)
     replies = {key: f"settled {entry['number']}" for key, entry in swaps if entry["swapped"]}
     instructions = [one for teller in tellers for one in teller.answered]
