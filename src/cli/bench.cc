@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "bench/chaos.h"
+#include "bench/etcd_puts.h"
 #include "bench/floor.h"
 #include "bench/report.h"
 #include "bench/run.h"
@@ -24,9 +25,11 @@ struct BenchOptions {
   bool chaos = false;
   bool series = false;
   bool keep = false;
+  bool etcd = false;
   std::string history;
   std::string directory = "/var/tmp";  // Unlike /tmp it is on a disk, so a sync is real.
   std::string bank;
+  std::string programs;
 };
 
 struct CheckOptions {
@@ -60,6 +63,11 @@ Result<fs::path> make_run_directory(const fs::path& parent) {
   return path;
 }
 
+cluster::LocalOptions place_in(const fs::path& directory, const BenchOptions& options) {
+  return {.directory = directory / "cluster",
+          .programs = options.programs.empty() ? "" : fs::absolute(options.programs)};
+}
+
 // Each request in flight has a connection.
 void allow_many_files() {
   rlimit limit{};
@@ -80,7 +88,7 @@ Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const W
                             const fs::path& directory) {
   const Result<double> floor = measure_floor(directory);
   if (!floor) return pass_on(floor);
-  Result<Site> site = options.bank.empty() ? Site::start(workload, directory / "cluster")
+  Result<Site> site = options.bank.empty() ? Site::start(workload, place_in(directory, options))
                                            : Site::join(cli.profile_option(), options.bank);
   if (!site) return pass_on(site);
   Result<History> history = run(*site, workload, {options.chaos, options.keep, interrupted});
@@ -91,6 +99,17 @@ Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const W
     for (const cluster::Server& server : servers) fs::remove_all(server.data);
   }
   return history;
+}
+
+Result<> etcd_command(const Cli& cli, const BenchOptions& options, const Workload& workload,
+                      const fs::path& directory) {
+  const Result<Report> report = measure_etcd_puts(workload, place_in(directory, options), interrupted);
+  fs::remove_all(directory);
+  if (!report) return pass_on(report);
+  std::string text;
+  for (const auto& [key, value] : report->items()) text += fmt::format("{:<10}{}\n", key, value.dump());
+  cli.print(Json(*report), text);
+  return {};
 }
 
 Result<> bench_command(Cli& cli, const BenchOptions& options) {
@@ -107,6 +126,7 @@ Result<> bench_command(Cli& cli, const BenchOptions& options) {
   allow_many_files();
   const Result<fs::path> directory = make_run_directory(options.directory);
   if (!directory) return pass_on(directory);
+  if (options.etcd) return etcd_command(cli, options, *workload, *directory);
 
   const Result<History> history = run_at_site(cli, options, *workload, *directory);
   const bool passed = history && print_verdict(cli, *history, options.series);
@@ -160,6 +180,12 @@ void add_bench_commands(Cli& cli) {
   run.add_flag("--keep", bench->keep, "Keep the cluster's disks, or the VMs of a running cluster");
   run.add_option("--bank", bench->bank, "Drive the profile's cluster, whose bank is here")
       ->type_name("IP:PORT");
+  run.add_option("--programs", bench->programs, "Run another build's keeld and keel-bank")
+      ->check(CLI::ExistingDirectory)
+      ->excludes("--bank");
+  run.add_flag("--etcd", bench->etcd, "Time the instructions as puts to a three-member etcd instead")
+      ->excludes("--bank")
+      ->excludes("--chaos");
 
   const auto check = std::make_shared<CheckOptions>();
   CLI::App& judge = *cli.command(cli.root(), "check", "Judge a history that keel bench saved",

@@ -31,10 +31,8 @@ FaultRecord read_outside_fault(const TomlTable& in, const History& history) {
   if (fault.healed < fault.at) in.reject("until_unix_s", "is before at_unix_s");
   fault.sure = fault.at + in.within<double>("within_s", 0, 3600, 0);
 
-  Names all{std::string(kBank), std::string(kLeaseStore)};
-  for (const HostEvent& event : history.events) {
-    if (std::ranges::count(all, event.host) == 0) all.push_back(event.host);
-  }
+  Names all = history.hosts;
+  all.insert(all.end(), {std::string(kBank), std::string(kLeaseStore)});
   for (const std::string& host : fault.servers) {
     if (std::erase(all, host) == 0)
       in.reject("hosts", fmt::format("has {}, which is not in the history", host));

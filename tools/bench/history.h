@@ -104,6 +104,7 @@ struct History {
   Seconds end = 0;  // When the wait for the cluster to settle was over.
   Seconds setup = 0;
   std::vector<Hold> holds;
+  Names hosts;
   Names lease_members;
 
   std::vector<VmHistory> vms;

@@ -11,9 +11,6 @@ namespace {
 Report rounded(std::optional<double> value, double scale = 1) {
   return value ? Report(std::round(*value * scale * 1e4) / 1e4) : Report();
 }
-Report ms(const std::vector<Seconds>& values, double share) {
-  return rounded(percentile(values, share), 1000);
-}
 Report worst(const std::vector<Seconds>& values) { return rounded(percentile(values, 1).value_or(0)); }
 Report spread(const std::vector<Seconds>& values) {
   return {{"count", values.size()},
@@ -29,14 +26,14 @@ uint64_t total(const History& history, Field field) {
 }
 
 void add_latencies(Report& report, const History& history, const Latencies& latencies) {
-  report["p50_ms"] = ms(latencies.undisturbed, 0.5);
-  report["p99_ms"] = ms(latencies.undisturbed, 0.99);
-  report["p999_ms"] = ms(latencies.undisturbed, 0.999);
+  report["p50_ms"] = percentile_ms(latencies.undisturbed, 0.5);
+  report["p99_ms"] = percentile_ms(latencies.undisturbed, 0.99);
+  report["p999_ms"] = percentile_ms(latencies.undisturbed, 0.999);
   for (const auto& [name, values] : latencies.undisturbed_by_class)
-    report["class_p99_ms"][name] = ms(values, 0.99);
-  report["all_p99_ms"] = ms(latencies.all, 0.99);
-  report["burst_p99_ms"] = ms(latencies.bursting, 0.99);
-  report["neighbour_p99_ms"] = ms(latencies.neighbours, 0.99);
+    report["class_p99_ms"][name] = percentile_ms(values, 0.99);
+  report["all_p99_ms"] = percentile_ms(latencies.all, 0.99);
+  report["burst_p99_ms"] = percentile_ms(latencies.bursting, 0.99);
+  report["neighbour_p99_ms"] = percentile_ms(latencies.neighbours, 0.99);
 
   std::vector<Seconds> lengths;
   std::vector<Seconds> tails;
@@ -45,7 +42,7 @@ void add_latencies(Report& report, const History& history, const Latencies& late
     if (burst.committed != kNever) tails.push_back(burst.committed - burst.finished);
   }
   report["burst_s"] = worst(lengths);
-  report["after_burst_ms"] = ms(tails, 1);
+  report["after_burst_ms"] = percentile_ms(tails, 1);
 }
 
 void add_recovery(Report& report, const Recovery& recovery) {
@@ -119,12 +116,13 @@ Report series_of(const History& history, const Latencies& latencies) {
   for (const auto& [step, values] : latencies.series) {
     const auto undisturbed = latencies.undisturbed_series.find(step);
     const bool any = undisturbed != latencies.undisturbed_series.end();
-    series["points"].push_back({{"at_s", rounded(static_cast<double>(step), kSeriesStep)},
-                                {"count", values.size()},
-                                {"p50_ms", ms(values, 0.5)},
-                                {"p99_ms", ms(values, 0.99)},
-                                {"max_ms", ms(values, 1)},
-                                {"undisturbed_p99_ms", any ? ms(undisturbed->second, 0.99) : Report()}});
+    series["points"].push_back(
+        {{"at_s", rounded(static_cast<double>(step), kSeriesStep)},
+         {"count", values.size()},
+         {"p50_ms", percentile_ms(values, 0.5)},
+         {"p99_ms", percentile_ms(values, 0.99)},
+         {"max_ms", percentile_ms(values, 1)},
+         {"undisturbed_p99_ms", any ? percentile_ms(undisturbed->second, 0.99) : Report()}});
   }
   for (const FaultRecord& fault : history.faults) {
     series["marks"].push_back({{"at_s", rounded(fault.at)}, {"kind", to_string(fault.kind)}});
@@ -136,6 +134,10 @@ Report series_of(const History& history, const Latencies& latencies) {
 }
 
 }  // namespace
+
+Report percentile_ms(const std::vector<Seconds>& values, double share) {
+  return rounded(percentile(values, share), 1000);
+}
 
 Report judge(const History& history, bool with_series) {
   Findings findings;
@@ -162,7 +164,7 @@ Report judge(const History& history, bool with_series) {
   add_latencies(report, history, latencies);
   add_recovery(report, recovery);
   add_costs(report, history);
-  report["send_lag_p99_ms"] = ms(latencies.send_lags, 0.99);
+  report["send_lag_p99_ms"] = percentile_ms(latencies.send_lags, 0.99);
   report["setup_s"] = rounded(history.setup);
   const Report holds = check_holds(report, history.holds);
   report["holds"] = holds;

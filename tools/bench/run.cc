@@ -163,6 +163,7 @@ History empty_history(const Site& site, const Workload& workload) {
                   .seed = workload.seed,
                   .duration = workload.duration,
                   .holds = workload.holds,
+                  .hosts = site.hosts(),
                   .lease_members = site.lease_members};
   for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
     const VmClass& vms = workload.classes[workload.class_of(vm)];

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <thread>
 
+#include "net/timer.h"
+
 namespace keel::bench {
 namespace {
 
@@ -40,9 +42,10 @@ Result<size_t> learn_hosts(Site& site) {
 
 }  // namespace
 
-Result<Site> Site::start(const Workload& workload, const std::filesystem::path& directory) {
-  auto local = cluster::LocalCluster::start(
-      {.directory = directory, .hosts = workload.hosts, .racks = workload.racks});
+Result<Site> Site::start(const Workload& workload, cluster::LocalOptions where) {
+  where.hosts = workload.hosts;
+  where.racks = workload.racks;
+  auto local = cluster::LocalCluster::start(where);
   if (!local) return pass_on(local);
   const cluster::Server& bank = *(*local)->find(kBank);
   Result<Site> site = load_profile((*local)->profile()).and_then([&](Profile profile) {
@@ -53,11 +56,10 @@ Result<Site> Site::start(const Workload& workload, const std::filesystem::path& 
   for (const cluster::Server& server : site->local->servers()) {
     if (server.kind == cluster::ServerKind::lease_member) site->lease_members.push_back(server.name);
   }
-  for (const Time deadline = std::chrono::steady_clock::now() + kRegistration;;
-       std::this_thread::sleep_for(50ms)) {
+  for (const Time deadline = steady_now() + kRegistration;; std::this_thread::sleep_for(50ms)) {
     const Result<size_t> ready = learn_hosts(*site);
     if (ready && *ready == workload.hosts) return site;
-    if (std::chrono::steady_clock::now() < deadline) continue;
+    if (steady_now() < deadline) continue;
     if (!ready) return pass_on(ready);
     return fail(Errc::unavailable, "only {} of {} hosts became ready", *ready, workload.hosts);
   }

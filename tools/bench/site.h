@@ -19,7 +19,7 @@ struct Site {
   std::map<std::string, std::string> racks;  // Of each host.
   Names lease_members;
 
-  static Result<Site> start(const Workload& workload, const std::filesystem::path& directory);
+  static Result<Site> start(const Workload& workload, cluster::LocalOptions where);
   static Result<Site> join(const std::filesystem::path& profile, const std::string& bank_address);
 
   Names hosts() const;

@@ -1,0 +1,122 @@
+"""keel bench and keel check, as a user runs them."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD
+from harness.cluster import CommandFailed, keel, run
+
+ROOT = Path(__file__).parents[1]
+KEEL = BUILD / "bin/keel"
+SMALL = """
+warmup_s = 0.5
+duration_s = {duration}
+drain_s = 60
+[[class]]
+name = "teller"
+count = 3
+memory_mib = 16
+disk_mib = 4
+filled = 0.2
+instructions = {{ per_s = 10, bytes = [100, 1000], keys = 50 }}
+memory = {{ pages_per_s = 50 }}
+disk = {{ writes_per_s = 20, read_share = 0.5 }}
+"""
+
+
+def small(tmp_path, duration, rest=""):
+    file = tmp_path / "small.toml"
+    file.write_text(SMALL.format(duration=duration) + rest)
+    return file
+
+
+def bench(tmp_path, *arguments):
+    done = subprocess.run([KEEL, "bench", "--json", "--dir", tmp_path, *arguments], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr + done.stdout
+    return json.loads(done.stdout)
+
+
+@pytest.mark.network_faults
+def test_smoke_passes_and_its_history_gives_the_same_report(tmp_path):
+    history = tmp_path / "history"
+    report = bench(tmp_path, ROOT / "workloads/smoke.toml", "--history", history, "--series")
+    assert report["instructions"] > 2000 and report["failovers"] >= 2 and report["outage_s"] > 0.5
+    assert keel("check", history, series=True) == report
+    assert "== pause of h" in run(KEEL, "check", history, "--timeline", "teller/0")
+    assert list(tmp_path.iterdir()) == [history]
+
+    (tmp_path / "run.json").write_text(json.dumps(report))
+    run(Path(sys.executable), ROOT / "tools/bench/plot.py", *[tmp_path / "run.json"] * 2, "--out", tmp_path / "p.svg")
+    assert "crash" in (tmp_path / "p.svg").read_text()
+
+
+@pytest.mark.network_faults
+def test_every_kind_of_fault_is_survived(tmp_path):
+    report = bench(tmp_path, ROOT / "workloads/every-fault.toml")
+    assert report["faults"] >= 15 and report["stale_refused"] > 0 and report["move_gap_s"]["count"] >= 1
+
+
+@pytest.mark.network_faults
+def test_chaos_is_survived(tmp_path):
+    assert bench(tmp_path, "--chaos", "--duration", "45", "--rate-scale", "0.25")["faults"] >= 10
+
+
+def test_a_missed_limit_fails_the_run_and_keeps_its_logs(tmp_path):
+    with pytest.raises(CommandFailed) as failed:
+        keel("bench", small(tmp_path, 1, "[hold]\np99_ms = 0.001"), dir=tmp_path)
+    assert failed.value.code == 1
+    [history] = tmp_path.glob("keel-bench-*/history")
+    checked = subprocess.run([KEEL, "check", history], capture_output=True, text=True)
+    assert checked.returncode == 1 and "at most 0.001: MISSED" in checked.stdout
+
+
+def test_a_bad_file_is_a_usage_error_that_names_the_cause(tmp_path):
+    file = small(tmp_path, 1, "colour = 'red'")
+    for command, cause in [("bench", "unknown key class.colour"), ("check", "is not a history")]:
+        with pytest.raises(CommandFailed, match=cause) as failed:
+            keel(command, file)
+        assert failed.value.code == 2
+
+
+def test_etcd_takes_the_same_instructions_as_puts(tmp_path):
+    report = bench(tmp_path, small(tmp_path, 2), "--etcd")
+    assert 30 < report["puts"] < 100 and report["p99_ms"] >= report["p50_ms"] > 0
+
+
+def test_a_running_cluster_takes_no_host_faults(cluster, tmp_path):
+    file = small(tmp_path, 5, "[[fault]]\nat_s = 1\nkind = 'crash'\ntarget = 'random-host'")
+    with pytest.raises(CommandFailed, match="crash cannot be injected"):
+        cluster.keel("bench", file, bank=cluster.servers["bank"]["address"], dir=tmp_path)
+
+
+def test_a_running_cluster_is_checked_through_the_loss_of_every_process(cluster, tmp_path):
+    history = tmp_path / "history"
+    file = small(tmp_path, 14, "[[fault]]\nat_s = 11\nkind = 'move'\ntarget = 'teller/0'")
+    command = [KEEL, "--json", "--profile", cluster.profile, "bench", file, "--dir", tmp_path,
+               "--bank", cluster.servers["bank"]["address"], "--history", history]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as running:
+        assert any("answered" in line for line in running.stderr)
+        time.sleep(1)
+        before = time.time()
+        cluster.dev("kill", *cluster.servers)
+        killed = time.time()
+        time.sleep(2)
+        cluster.dev("heal")
+        healed = time.time()
+        output, progress = running.communicate()
+    assert running.returncode == 0, progress + output
+    noticed = json.loads(output)
+    assert noticed["failovers"] == 3 and noticed["needless_failovers"] == 0
+    assert noticed["faults"] == len(cluster.hosts) + 2 and noticed["cpu_cores"] > 0
+    assert cluster.get("/v1/vms")["vms"] == []
+
+    faults = tmp_path / "faults.toml"
+    faults.write_text(f"[[fault]]\nkind = 'crash'\nhosts = {[*cluster.hosts, 'lease-store', 'bank']}\n"
+                      f"at_unix_s = {before}\nwithin_s = {killed - before}\nuntil_unix_s = {healed}")
+    exact = keel("check", history, faults=faults)
+    assert exact["faults"] == 2 and exact["failovers"] == 3 and exact["outage_s"] > 0

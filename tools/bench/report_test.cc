@@ -1,0 +1,213 @@
+// Histories whose figures can be worked out by hand.
+#include "bench/report.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "bench/clocks.h"
+#include "bench/report_keys.h"
+
+namespace keel::bench {
+namespace {
+
+using testing::HasSubstr;
+
+// a/0 runs on h1 with h2 and h3, a/1 on h1 with h4 and h5, and b/0 on h4 with h5 and h6.
+class ReportTest : public testing::Test {
+ protected:
+  ReportTest() {
+    for (const char* label : {"a/0", "a/1", "b/0"}) {
+      history.vms.push_back({.label = label,
+                             .vm_class = std::string(label, 1),
+                             .audit = load::Audited{},
+                             .running_on = {"h"},
+                             .replicas = {3, {"h", true}}});
+    }
+    run_on(0, -1, "h1", 1, "h1,h2,h3");
+    run_on(1, -1, "h1", 1, "h1,h4,h5");
+    run_on(2, -1, "h4", 1, "h4,h5,h6");
+  }
+
+  void event(VmIndex vm, Seconds at, std::string host, std::string kind, uint64_t generation,
+             std::string detail = "") {
+    history.events.push_back({at, std::move(host), std::move(kind), vm, "", generation, std::move(detail)});
+  }
+
+  void run_on(VmIndex vm, Seconds at, const std::string& host, uint64_t generation,
+              const std::string& members) {
+    event(vm, at, host, "resumed", generation, members);
+    event(vm, at, host, "fully_protected", generation, members);
+  }
+
+  // a/0 fails over to h2, which resumes it 0.1 s after it first suspects.
+  void fail_over(Seconds suspected) {
+    event(0, suspected, "h2", "suspected", 1);
+    event(0, suspected + 0.01, "h2", "claimed", 2, "failover");
+    event(0, suspected + 0.03, "h2", "fenced", 2);
+    event(0, suspected + 0.06, "h2", "settled", 2);
+    event(0, suspected + 0.1, "h2", "resumed", 2, "h1,h2,h3");
+  }
+
+  void settle(VmIndex index, Seconds due, Seconds decided, bool probe = false) {
+    VmHistory& vm = history.vms[index];
+    const auto id = static_cast<uint32_t>(vm.instructions.size());
+    const uint64_t number = id + 1;
+    vm.instructions.push_back(
+        {due, due, decided, probe, load::Receipt{id, number, {number}, {}, {{number}}}});
+    vm.decisions.push_back({decided, number, 1, 0, load::Stamp{number, id}});
+    vm.numbers.push_back(number);
+    vm.audit->swaps = number;
+  }
+
+  void fault(FaultKind kind, Seconds at, Seconds healed, Names servers, std::vector<Names> groups = {}) {
+    history.faults.push_back({kind, at, at, healed, std::move(servers), std::move(groups)});
+  }
+
+  Report report() const { return judge(history); }
+
+  History history{.duration = 100,
+                  .end = 100,
+                  .hosts = {"h1", "h2", "h3", "h4", "h5", "h6"},
+                  .lease_members = {"lease1", "lease2", "lease3"}};
+};
+
+TEST_F(ReportTest, HasEveryKeyThatAHoldMayName) {
+  const Report all = report();
+  for (const std::string_view key : kHoldKeys) EXPECT_TRUE(all.contains(key)) << key;
+  EXPECT_THAT(report_text(all), testing::EndsWith("PASSED\n"));
+}
+
+TEST_F(ReportTest, PercentilesLeaveOutWarmUpProbesAndDisturbedVms) {
+  settle(2, -0.5, 9);
+  for (int i = 1; i <= 100; ++i) settle(2, 50, 50 + i / 1000.0);
+  settle(2, 50, 59, true);
+  fault(FaultKind::slow_disk, 40, 45, {"h2"});
+  settle(0, 29.9, 29.901);
+  settle(0, 30.1, 30.9);
+  settle(0, 54.9, 55.7);
+  const Report all = report();
+  EXPECT_EQ(all["instructions"], 103);
+  EXPECT_EQ(all["p50_ms"], 50);
+  EXPECT_EQ(all["p99_ms"], 99);
+  EXPECT_EQ(all["class_p99_ms"], (Report{{"a", 1}, {"b", 99}}));
+  EXPECT_EQ(all["all_p99_ms"], 800);
+}
+
+TEST_F(ReportTest, ABurstCoversItsVmAndThoseOnItsHostForAtLeastTwoSeconds) {
+  history.bursts = {{0, 10, 10.4, 10.5}};
+  settle(0, 11.9, 11.93);
+  settle(0, 12.1, 13);
+  settle(1, 10.2, 10.21);
+  settle(2, 10.2, 10.7);
+  const Report all = report();
+  EXPECT_EQ(all["burst_p99_ms"], 30);
+  EXPECT_EQ(all["neighbour_p99_ms"], 10);
+  EXPECT_EQ(all["burst_s"], 0.5);
+  EXPECT_EQ(all["after_burst_ms"], 100);
+}
+
+TEST_F(ReportTest, AnOutageEndsWithANewlySentInstructionAndSplitsIntoPhases) {
+  settle(0, 9.999, 10.001);
+  fault(FaultKind::crash, 10, 20, {"h1"});
+  fail_over(11);
+  settle(0, 10.1, 11.15, true);
+  settle(0, 10.5, 11.4);
+  event(0, 22, "h2", "fully_protected", 2, "h1,h2,h3");
+  history.lease_counts = {{5, 90}, {9, 100}, {11.5, 107}, {30, 500}};
+  const Report all = report();
+  EXPECT_EQ(all["outage_s"], 1.15);
+  EXPECT_EQ(all["backlog_s"], 0.25);
+  EXPECT_EQ(all["reprotect_s"], 12);
+  EXPECT_EQ(all["failovers"], 1);
+  EXPECT_EQ(all["needless_failovers"], 0);
+  EXPECT_EQ(all["lease_requests"], 7);
+  EXPECT_EQ(all["failover_s"]["detect"]["worst"], 1);
+  EXPECT_EQ(all["failover_s"]["settle"]["worst"], 0.03);
+  EXPECT_EQ(all["passed"], true);
+}
+
+TEST_F(ReportTest, AnOutageCountsFromTheReturnOfEitherQuorum) {
+  for (const Names& others : {Names{"h2"}, Names{"lease1", "lease3"}}) {
+    history.faults.clear();
+    fault(FaultKind::crash, 10, 50, {"h1"});
+    fault(FaultKind::pause, 10.2, 30, others);
+    if (history.vms[0].instructions.empty()) {
+      fail_over(30.3);
+      settle(0, 10.3, 30.5, true);
+    }
+    EXPECT_EQ(report()["outage_s"], 0.5);
+    EXPECT_EQ(report()["passed"], true);
+  }
+}
+
+TEST_F(ReportTest, ASlowFailoverBreaksThePromise) {
+  fault(FaultKind::crash, 10, 50, {"h1"});
+  fail_over(13);
+  settle(0, 10.1, 13.2, true);
+  EXPECT_EQ(report()["passed"], false);
+  EXPECT_THAT(report()["findings"].dump(), HasSubstr("promise 5: a/0: it took 3.10 s"));
+}
+
+TEST_F(ReportTest, AFailoverIsNeedlessUnlessThePrimaryWasCutFromBothBackups) {
+  fail_over(11);
+  fault(FaultKind::partition, 10, 20, {"h1"}, {{"h1"}, {"h2"}});
+  fault(FaultKind::slow_disk, 10, 20, {"h1"});
+  EXPECT_EQ(report()["needless_failovers"], 1);
+  fault(FaultKind::crash, 10, 20, {"h3"});
+  EXPECT_EQ(report()["needless_failovers"], 0);
+}
+
+TEST_F(ReportTest, AMoveCountsItsLongestGapUnlessAFaultHitIt) {
+  history.faults.push_back({FaultKind::move, 10, 10, 10.1, {"h1", "h6"}, {}, {0}, 10.1});
+  for (const Seconds decided : {10.002, 10.004, 10.024, 10.025}) settle(0, 10.001, decided, true);
+  EXPECT_EQ(report()["move_outage_s"], 0.02);
+  fault(FaultKind::crash, 10.05, 11, {"h6"});
+  EXPECT_EQ(report()["move_gap_s"]["count"], 0);
+}
+
+TEST_F(ReportTest, HoldsAreUpperLimitsExceptForBackgroundWork) {
+  history.vms[0].audit->disk = {100, 90};
+  history.vms[1].audit->disk = {100, 100};
+  history.vms[2].audit->memory = {1000, 1000};
+  settle(2, 1, 1.004);
+  const auto passes = [&](Hold hold) {
+    history.holds = {std::move(hold)};
+    return report()["passed"].get<bool>();
+  };
+  EXPECT_TRUE(passes({"background_done", "", 0.95}));
+  EXPECT_FALSE(passes({"background_done", "", 0.96}));
+  EXPECT_TRUE(passes({"p99_ms", "", 4}));
+  EXPECT_FALSE(passes({"p99_ms", "", 3.9}));
+  EXPECT_FALSE(passes({"class_p99_ms", "", 3}));
+  EXPECT_TRUE(passes({"class_p99_ms", "a", 3}));
+  EXPECT_FALSE(passes({"instructions", "", 0}));
+}
+
+TEST_F(ReportTest, OutsideFaultsReplaceNoticedSilences) {
+  history.origin_ns = 1'800'000'000'000'000'000;
+  fault(FaultKind::silence, 9.9, 20, {"h1"});
+  fail_over(11);
+  settle(0, 10.1, 11.15, true);
+  EXPECT_EQ(report()["outage_s"], 1.25);
+
+  const std::string file = testing::TempDir() + "outside-faults.toml";
+  std::ofstream(file) << "[[fault]]\nkind = 'partition'\nhosts = ['h1']\nat_unix_s = 1800000010.0\n";
+  ASSERT_TRUE(use_outside_faults(history, file));
+  std::filesystem::remove(file);
+  EXPECT_EQ(report()["outage_s"], 1.15);
+  EXPECT_EQ(report()["needless_failovers"], 0);
+}
+
+TEST(ForeignClock, TrustsTheQuickestExchangeAndFollowsAJump) {
+  constexpr int64_t kAhead = 3'000'000'000'000;
+  ForeignClock clock;
+  clock.sample(Time(10ms), kAhead + 55'000'000, Time(60ms));
+  clock.sample(Time(100ms), kAhead + 101'000'000, Time(102ms));
+  clock.sample(Time(10s), 2 * kAhead + 10'001'000'000, Time(10s + 2ms));
+  EXPECT_EQ(clock.convert(kAhead + 500'000'000), Time(500ms));
+  EXPECT_EQ(clock.convert(2 * kAhead + 11'000'000'000), Time(11s));
+}
+
+}  // namespace
+}  // namespace keel::bench
