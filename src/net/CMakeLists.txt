@@ -4,7 +4,7 @@ keel_library(keel_net
   SOURCES address.cc io_thread.cc socket.cc tcp.cc tcp_health.cc timer.cc
           certificates.cc identity.cc tls.cc tls_dial.cc tls_stream.cc
           http_client.cc http_pool.cc http_server.cc http_session.cc http_wire.cc
-          frames.cc greeter.cc greeter_thread.cc peer_link.cc peer_network.cc pump.cc receiver.cc sender.cc
+          frames.cc greeter.cc peer_link.cc peer_network.cc pump.cc receiver.cc sender.cc
   DEPS keel_protocol Boost::url OpenSSL::SSL spdlog::spdlog Threads::Threads)
 
 keel_library(keel_net_testing SOURCES test_support.cc DEPS keel_net)

@@ -1,32 +1,82 @@
 #include "net/greeter.h"
 
+#include <spdlog/spdlog.h>
+
 namespace keel {
 namespace {
 
-constexpr size_t kMaxThreads = 4;
-// A thread is given this many handshakes in a period before the next is given any.
-constexpr size_t kShare = 16;
-constexpr Duration kPeriod = 20ms;
+constexpr size_t kMaxVisitors = 1024;
+constexpr Duration kComplaintInterval = 10s;
+
+Result<HostId> host_of(const TlsStream& stream) {
+  return stream.peer().and_then([](const Identity& peer) -> Result<HostId> {
+    if (peer.role == Role::host) return HostId{peer.name};
+    return fail(Errc::forbidden, "{} has the role {}, not host", peer.name, to_string(peer.role));
+  });
+}
 
 }  // namespace
 
+Greeter::Greeter(Executor executor, Tls tls, Greeted greeted)
+    : executor_(std::move(executor)), tls_(std::move(tls)), greeted_(std::move(greeted)) {}
+
 Result<Address> Greeter::listen(const Address& address) {
-  return Listener::start(core_, address, [this](auto socket) { next_thread().accept(std::move(socket)); })
+  return Listener::start(executor_, address, [this](auto socket) { admit(std::move(socket)); })
       .map([this](auto listener) { return (listener_ = std::move(listener))->address(); });
 }
 
-void Greeter::connect(const HostId& host, const Address& address, Lane lane,
-                      Callback<std::unique_ptr<TlsStream>> done) {
-  next_thread().connect(host, address, listener_->address().host, lane, std::move(done));
+std::unique_ptr<TlsDial> Greeter::connect(const HostId& host, const Address& address, Lane lane,
+                                          Callback<std::unique_ptr<TlsStream>> done) {
+  const auto check = [=](std::unique_ptr<TlsStream> stream) -> Result<std::unique_ptr<TlsStream>> {
+    const auto found = host_of(*stream);
+    if (!found) return pass_on(found);
+    if (*found != host) return fail(Errc::forbidden, "the host at {} is {}", address, *found);
+    const Hello hello{.lane = static_cast<uint32_t>(lane)};
+    stream->write({reinterpret_cast<const char*>(&hello), sizeof hello});
+    return stream;
+  };
+  return std::make_unique<TlsDial>(
+      executor_, tls_, address, listener_->address().host, TlsClient{},
+      [check, done = std::move(done)](auto stream) { done(std::move(stream).and_then(check)); });
 }
 
-GreeterThread& Greeter::next_thread() {
-  if (const Time now = steady_now(); now - rush_began_ > kPeriod) {
-    rush_began_ = now;
-    rush_ = 0;
+void Greeter::admit(std::unique_ptr<Socket> socket) {
+  if (visitors_.size() >= kMaxVisitors) visitors_.erase(visitors_.begin());
+  const uint64_t id = ++last_id_;
+  auto stream = std::make_unique<TlsStream>(tls_, std::move(socket));
+  Visitor& visitor = visitors_.try_emplace(id, executor_, std::move(stream)).first->second;
+  visitor.deadline.after(TlsDial::kDeadline, [this, id] { visitors_.erase(id); });
+  visitor.stream->accept(
+      false, [this, id](const Result<>& done) { done ? read_hello(id) : void(visitors_.erase(id)); });
+}
+
+void Greeter::read_hello(uint64_t id) {
+  Visitor& visitor = visitors_.at(id);
+  const auto host = host_of(*visitor.stream);
+  if (!host) return turn_away(id, host.error().message);
+  const Hello& hello = visitor.hello;
+  while (visitor.filled < sizeof hello) {
+    const auto got = visitor.stream->read(
+        std::span(reinterpret_cast<char*>(&visitor.hello), sizeof hello).subspan(visitor.filled));
+    if (!got) return void(visitors_.erase(id));
+    if (*got == 0) return visitor.stream->socket().when_readable([this, id] { read_hello(id); });
+    visitor.filled += *got;
   }
-  const size_t index = rush_++ / kShare % kMaxThreads;
-  return index < threads_.size() ? threads_[index] : threads_.emplace_back(core_, tls_, greeted_);
+  if (hello.magic != Hello{}.magic || hello.lane > static_cast<uint32_t>(Lane::data)) {
+    return turn_away(id, fmt::format("{} does not speak the replica protocol", *host));
+  }
+  if (hello.version != kWireVersion) {
+    return turn_away(id, fmt::format("{} has wire version {}, not {}", *host, hello.version, kWireVersion));
+  }
+  greeted_(*host, static_cast<Lane>(hello.lane), std::move(visitor.stream));
+  visitors_.erase(id);
+}
+
+void Greeter::turn_away(uint64_t id, const std::string& reason) {
+  visitors_.erase(id);
+  if (steady_now() - complained_at_ < kComplaintInterval) return;
+  complained_at_ = steady_now();
+  spdlog::warn("refused a peer: {}", reason);
 }
 
 }  // namespace keel

@@ -1,33 +1,54 @@
-// Makes and accepts peer connections. A handshake takes a millisecond of CPU and hundreds may come at once,
-// so they run away from the core thread: on one thread, or on a few in a rush.
 #pragma once
 
-#include <deque>
+#include <array>
+#include <map>
 
-#include "net/greeter_thread.h"
+#include "net/tls_dial.h"
+#include "protocol/wire.h"
 
 namespace keel {
 
-// For the core thread, where its callbacks run.
+// A connection carries one lane, one way. Its maker begins with this.
+struct Hello {
+  std::array<char, 4> magic{'k', 'e', 'e', 'l'};
+  uint32_t version = kWireVersion;
+  uint32_t lane = 0;
+};
+
+// Makes and accepts peer connections, and checks who is at the other end.
 class Greeter {
  public:
-  Greeter(Executor core, Tls tls, GreeterThread::Greeted greeted)
-      : core_(std::move(core)), tls_(std::move(tls)), greeted_(std::move(greeted)) {}
+  using Greeted = std::function<void(const HostId& from, Lane lane, std::unique_ptr<TlsStream> stream)>;
+
+  Greeter(Executor executor, Tls tls, Greeted greeted);
 
   Result<Address> listen(const Address& address);  // Once, before any `connect`.
-  void connect(const HostId& host, const Address& address, Lane lane,
-               Callback<std::unique_ptr<TlsStream>> done);
+  // The Hello is written but not flushed, so the peer ignores a stream that is never used.
+  std::unique_ptr<TlsDial> connect(const HostId& host, const Address& address, Lane lane,
+                                   Callback<std::unique_ptr<TlsStream>> done);
 
  private:
-  GreeterThread& next_thread();
+  struct Visitor {
+    Visitor(const Executor& executor, std::unique_ptr<TlsStream> accepted)
+        : stream(std::move(accepted)), deadline(executor) {}
 
-  const Executor core_;
+    std::unique_ptr<TlsStream> stream;
+    Timer deadline;
+    Hello hello;
+    size_t filled = 0;
+  };
+
+  void admit(std::unique_ptr<Socket> socket);
+  void read_hello(uint64_t id);
+  void turn_away(uint64_t id, const std::string& reason);
+
+  const Executor executor_;
   const Tls tls_;
-  const GreeterThread::Greeted greeted_;
-  std::deque<GreeterThread> threads_;
+  const Greeted greeted_;
   std::unique_ptr<Listener> listener_;
-  Time rush_began_ = kLongAgo;
-  size_t rush_ = 0;
+  std::map<uint64_t, Visitor> visitors_;
+  uint64_t last_id_ = 0;
+  Time complained_at_ = kLongAgo;
 };
 
 }  // namespace keel

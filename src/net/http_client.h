@@ -28,6 +28,7 @@ struct HttpClientOptions {
   std::string source;  // The host part of the local address to connect from; empty for any.
   // The rest are for each address.
   size_t spare_connections = 2;  // Kept open beyond those in use, so that no call waits for a handshake.
+  size_t least_connections = 0;  // Kept open in all, for a load that is known to be coming.
   size_t max_connections = 256;
   size_t max_waiting = 4096;  // Calls that wait for a connection. More get Errc::busy.
   size_t max_response = 256 * MiB;
@@ -46,7 +47,7 @@ class HttpClient {
   CallId send(const Address& to, HttpCall call, Callback<HttpResponse> done);
   // Its callback will not run. The request may still take effect.
   void cancel(CallId call);
-  // Opens the spare connections ahead of the first call.
+  // Opens the connections that are kept, ahead of the first call.
   void warm(const Address& to);
 
  private:

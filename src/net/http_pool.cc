@@ -45,7 +45,7 @@ void HttpPool::send(CallId id, HttpCall request, Callback<HttpResponse> done) {
     return fail_soon(id, {Errc::busy, fmt::format("too many requests are waiting for {}", address_)});
   }
   waiting_.insert(id);
-  dispatch(options_.spare_connections);
+  warm();
   set_deadline(id);
 }
 
@@ -53,12 +53,15 @@ void HttpPool::cancel(CallId id) {
   const auto call = calls_.extract(id);
   waiting_.erase(id);
   if (call && call.mapped().connection) busy_.erase(*call.mapped().connection);
-  dispatch(0);
+  dispatch();
 }
 
-void HttpPool::warm() { dispatch(options_.spare_connections); }
+void HttpPool::warm() {
+  stocking_ = true;
+  dispatch();
+}
 
-void HttpPool::dispatch(size_t spare) {
+void HttpPool::dispatch() {
   while (!waiting_.empty() && !idle_.empty()) {
     // The server may have closed it since the event loop last looked, and the outcome would be unknown.
     if (idle_.back().reader.watch() != true) {
@@ -68,8 +71,11 @@ void HttpPool::dispatch(size_t spare) {
     transmit(waiting_.extract(waiting_.begin()).value(), std::prev(idle_.end()));
   }
   const size_t open = idle_.size() + busy_.size();
-  while (idle_.size() + dials_.size() < waiting_.size() + spare &&
-         dials_.size() < std::min(kMaxDials, open + 2) && open + dials_.size() < options_.max_connections) {
+  const size_t needed = busy_.size() + waiting_.size();
+  const size_t wanted =
+      stocking_ ? std::max(needed + options_.spare_connections, options_.least_connections) : needed;
+  while (open + dials_.size() < std::min(wanted, options_.max_connections) &&
+         dials_.size() < std::min(kMaxDials, open + 2)) {
     dial();
   }
 }
@@ -85,13 +91,14 @@ void HttpPool::dial() {
 
 void HttpPool::dialled(Result<std::unique_ptr<TlsStream>> stream) {
   if (!stream) {
+    stocking_ = false;
     if (!busy_.empty() || !dials_.empty()) return;  // One of those may yet serve the waiting calls.
     for (const CallId id : std::exchange(waiting_, {})) fail_soon(id, stream.error());
     return;
   }
   const auto connection = idle_.emplace(idle_.end(), std::move(*stream));
   connection->stream->socket().when_readable([this, connection] { read(connection); });
-  dispatch(0);
+  dispatch();
 }
 
 void HttpPool::transmit(CallId id, Place connection) {
@@ -110,9 +117,12 @@ void HttpPool::read(Place connection) {
     connection->stream->socket().when_readable([this, connection] { read(connection); });
   };
   if (connection->call == 0) {
-    if (connection->reader.watch() == true) return wait();
-    idle_.erase(connection);
-    return;
+    if (connection->reader.watch() != true) {
+      stocking_ = false;
+      return void(idle_.erase(connection));
+    }
+    if (!connection->ticket_taken) take_ticket(*connection);
+    return wait();
   }
   for (int steps = 0; steps < kStepsPerTurn; ++steps) {
     const auto step = connection->reader.step();
@@ -154,7 +164,7 @@ void HttpPool::received(Place connection) {
     response.content_type = type->second;
   }
   const CallId id = connection->call;
-  if (!std::exchange(connection->answered_before, true)) ticket_ = connection->stream->ticket();
+  if (!connection->ticket_taken) take_ticket(*connection);
   if (message.keep_alive && !connection->writer.busy()) {
     calls_.at(id).connection.reset();
     connection->call = 0;
@@ -163,6 +173,11 @@ void HttpPool::received(Place connection) {
     read(connection);
   }
   finish(id, std::move(response));
+}
+
+void HttpPool::take_ticket(Connection& connection) {
+  ticket_ = connection.stream->ticket();
+  connection.ticket_taken = true;
 }
 
 void HttpPool::broken(Place connection, const Error& error) {

@@ -30,7 +30,7 @@ class HttpPool {
     HttpReader reader{*stream, HttpReader::Kind::response};
     HttpWriter writer{*stream};
     CallId call = 0;  // 0 while idle.
-    bool answered_before = false;
+    bool ticket_taken = false;
     Time idle_since = steady_now();
     Lifetime lifetime;
   };
@@ -47,13 +47,14 @@ class HttpPool {
     std::optional<Place> connection;
   };
 
-  void dispatch(size_t spare);
+  void dispatch();
   void dial();
   void dialled(Result<std::unique_ptr<TlsStream>> stream);
   void transmit(CallId id, Place connection);
   void read(Place connection);
   void pass_body(Place connection);
   void received(Place connection);
+  void take_ticket(Connection& connection);
   void broken(Place connection, const Error& error);
   void set_deadline(CallId id);
   void fail_soon(CallId id, const Error& error);
@@ -67,6 +68,9 @@ class HttpPool {
   TlsTicket ticket_;
   std::map<uint64_t, TlsDial> dials_;
   uint64_t last_dial_ = 0;
+  // Whether to open connections that no call waits for. A refusal ends that until the next call, so that
+  // an unwelcome client does not spin.
+  bool stocking_ = false;
   std::list<Connection> idle_;  // The most recently used is last.
   std::list<Connection> busy_;
   std::map<CallId, Call> calls_;

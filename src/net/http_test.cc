@@ -108,6 +108,16 @@ TEST_F(Http, KnowsTheCallerOnResumedConnections) {
   for (const HttpRequest& request : seen) EXPECT_THAT(request.caller.vms, ElementsAre("ledger"));
 }
 
+TEST_F(Http, WarmingOpensTheLeastConnections) {
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = descriptors();
+  HttpClient stocked(context.get_executor(), client_tls, {.least_connections = 50});
+  stocked.warm(address);
+  EXPECT_TRUE(test::run_until(context, [&] { return descriptors() == before + 2 * 50; }));
+}
+
 TEST_F(Http, ResolvesNamesAndChecksThemAgainstTheCertificate) {
   address.host = "localhost";
   EXPECT_TRUE(call());

@@ -47,18 +47,16 @@ void PeerLink::tick(Time now) {
   if (health.silent) connect();
 }
 
-bool PeerLink::long_idle(Time now) const { return !used_ && !connecting_ && now - progress_at_ > kLongIdle; }
+bool PeerLink::long_idle(Time now) const { return !used_ && !dial_ && now - progress_at_ > kLongIdle; }
 
 void PeerLink::connect() {
-  if (connecting_ || steady_now() - tried_at_ < kTick / 2) return;
-  connecting_ = true;
+  if (dial_ || steady_now() - tried_at_ < kTick / 2) return;
   tried_at_ = steady_now();
-  greeter_.connect(host_, address_, lane_,
-                   lifetime_.guard([this](auto stream) { connected(std::move(stream)); }));
+  dial_ = greeter_.connect(host_, address_, lane_, [this](auto stream) { connected(std::move(stream)); });
 }
 
 void PeerLink::connected(Result<std::unique_ptr<TlsStream>> stream) {
-  connecting_ = false;
+  dial_.reset();
   if (sender_ && (!stream || !tcp_health(sender_->descriptor()).silent)) return;
   progress_at_ = steady_now();
   if (!stream) return lost(stream.error().message);

@@ -34,14 +34,13 @@ class PeerLink {
   const Lane lane_;
   std::unique_ptr<Sender> sender_;
   FrameQueue waiting_;  // While there is no sender.
-  bool connecting_ = false;
+  std::unique_ptr<TlsDial> dial_;
   bool used_ = false;       // Since the last tick.
   bool unsettled_ = false;  // The peer may not have acknowledged everything.
   uint64_t acknowledged_ = 0;
   Time progress_at_;
   Time tried_at_ = kLongAgo;
   Time complained_at_ = kLongAgo;
-  Lifetime lifetime_;
 };
 
 }  // namespace keel

@@ -27,6 +27,8 @@ Socket::~Socket() {
   ::close(descriptor_);
 }
 
+Executor Socket::executor() const { return watcher_->descriptor.get_executor(); }
+
 void Socket::set_option(int level, int name, int value) const {
   ::setsockopt(descriptor_, level, name, &value, sizeof value);
 }

@@ -15,6 +15,7 @@ class Socket {
   ~Socket();
 
   int descriptor() const { return descriptor_; }  // From any thread.
+  Executor executor() const;
   void set_option(int level, int name, int value) const;
 
   void when_readable(std::function<void()> ready);

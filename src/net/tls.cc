@@ -2,12 +2,16 @@
 
 #include <openssl/ssl.h>
 
+#include <boost/asio/thread_pool.hpp>
 #include <mutex>
+#include <optional>
 
 #include "net/openssl.h"
 
 namespace keel {
 namespace {
+
+constexpr size_t kHandshakeThreads = 3;
 
 using Context = std::shared_ptr<SSL_CTX>;
 
@@ -61,6 +65,7 @@ struct Tls::State {
   TlsFiles files;
   std::mutex mutex;
   Context context;
+  std::optional<boost::asio::thread_pool> threads;
 
   Context current() {
     const std::lock_guard lock(mutex);
@@ -89,6 +94,12 @@ std::chrono::system_clock::time_point Tls::expires() const {
   std::tm time{};
   ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(state_->current().get())), &time);
   return std::chrono::system_clock::from_time_t(::timegm(&time));
+}
+
+Executor Tls::handshake_threads() const {
+  const std::lock_guard lock(state_->mutex);
+  if (!state_->threads) state_->threads.emplace(kHandshakeThreads);
+  return state_->threads->get_executor();
 }
 
 Tls::Session Tls::new_session() const {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "net/executor.h"
 #include "net/identity.h"
 
 struct ssl_st;
@@ -32,6 +33,9 @@ class Tls {
 
   using Session = std::unique_ptr<ssl_st, void (*)(ssl_st*)>;
   Session new_session() const;
+  // A few threads for handshakes, started when first asked for. A handshake takes a millisecond of CPU and
+  // hundreds may come at once, which no event loop can spare.
+  Executor handshake_threads() const;
 
  private:
   struct State;

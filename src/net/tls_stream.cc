@@ -5,8 +5,10 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <mutex>
 
 #include "net/openssl.h"
+#include "net/timer.h"
 
 namespace keel {
 namespace {
@@ -66,11 +68,28 @@ struct TlsWire {
   }
 };
 
-TlsStream::TlsStream(const Tls& tls, std::unique_ptr<Socket> socket)
-    : socket_(std::move(socket)), session_(tls.new_session()) {
+// Outlives its stream, so that a step that was queued for another thread can find the stream gone.
+struct TlsStream::Handshake {
+  Callback<> done;
+  std::mutex mutex;  // Held while a step runs.
+  bool abandoned = false;
+};
+
+TlsStream::TlsStream(Tls tls, std::unique_ptr<Socket> socket)
+    : tls_(std::move(tls)),
+      socket_(std::move(socket)),
+      session_(tls_.new_session()),
+      handshake_(std::make_shared<Handshake>()) {
   BIO* wire = TlsWire::of(*this);
   SSL_set_bio(session_.get(), wire, wire);
   SSL_set_default_read_buffer_len(session_.get(), kReadBuffer);
+}
+
+TlsStream::~TlsStream() {
+  if (!handshake_) return;
+  const std::lock_guard lock(handshake_->mutex);
+  handshake_->abandoned = true;
+  handshake_->done = nullptr;
 }
 
 void TlsStream::connect(const TlsClient& client, Callback<> done) {
@@ -88,26 +107,48 @@ void TlsStream::connect(const TlsClient& client, Callback<> done) {
     const Owned<SSL_SESSION, SSL_SESSION_free> copy(SSL_SESSION_dup(client.ticket.get()));
     SSL_set_session(session, copy.get());
   }
-  socket_->when_writable([this, done = std::move(done)] { handshake(done); });
+  handshake_->done = std::move(done);
+  handshake();
 }
 
 void TlsStream::accept(bool give_ticket, Callback<> done) {
   SSL_set_accept_state(session_.get());
   if (!give_ticket) SSL_set_num_tickets(session_.get(), 0);
-  socket_->when_readable([this, done = std::move(done)] { handshake(done); });
+  handshake_->done = std::move(done);
+  stepped(Next::read);
 }
 
-void TlsStream::handshake(Callback<> done) {
+void TlsStream::handshake() {
+  run_soon(tls_.handshake_threads(), [this, shared = handshake_] {
+    const std::lock_guard lock(shared->mutex);
+    if (shared->abandoned) return;
+    run_soon(socket_->executor(), [this, shared, next = step_handshake()] {
+      if (!shared->abandoned) stepped(next);
+    });
+  });
+}
+
+Result<TlsStream::Next> TlsStream::step_handshake() {
   ERR_clear_error();
   const int status = SSL_do_handshake(session_.get());
   const bool broken = status != 1 && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ;
   const std::string reason = broken ? problem() : "";
   const auto flushed = flush();  // Even when broken: the alert tells the peer why.
-  if (broken) return done(fail(Errc::unavailable, "TLS handshake failed: {}", reason));
-  if (!flushed) return done(pass_on(flushed));
-  if (*flushed && status == 1) return done({});
-  auto again = [this, done = std::move(done)] { handshake(done); };
-  *flushed ? socket_->when_readable(std::move(again)) : socket_->when_writable(std::move(again));
+  if (broken) return fail(Errc::unavailable, "TLS handshake failed: {}", reason);
+  if (!flushed) return pass_on(flushed);
+  if (!*flushed) return Next::write;
+  return status == 1 ? Next::finish : Next::read;
+}
+
+void TlsStream::stepped(const Result<Next>& next) {
+  if (next == Next::read) return socket_->when_readable([this] { handshake(); });
+  if (next == Next::write) return socket_->when_writable([this] { handshake(); });
+  // The other thread may not have left run_soon yet, and the callback may end the executor's context.
+  const auto shared = std::exchange(handshake_, nullptr);
+  std::unique_lock lock(shared->mutex);
+  const auto done = std::exchange(shared->done, nullptr);
+  lock.unlock();
+  done(next.map([](Next) {}));
 }
 
 std::string TlsStream::problem() {

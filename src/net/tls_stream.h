@@ -24,9 +24,11 @@ struct TlsClient {
 // For one thread at a time. Destroying it closes the connection and no callback follows; a callback may.
 class TlsStream {
  public:
-  TlsStream(const Tls& tls, std::unique_ptr<Socket> socket);
+  TlsStream(Tls tls, std::unique_ptr<Socket> socket);
+  ~TlsStream();
 
-  // The handshake, which has no deadline of its own. `done` never runs inside these calls.
+  // The handshake, which computes on other threads and has no deadline of its own. `done` runs on the
+  // socket's executor, and nothing else may be called before it.
   void connect(const TlsClient& client, Callback<> done);
   void accept(bool give_ticket, Callback<> done);
 
@@ -46,12 +48,19 @@ class TlsStream {
  private:
   friend struct TlsWire;
 
-  void handshake(Callback<> done);
+  struct Handshake;
+  enum class Next : uint8_t { read, write, finish };
+
+  void handshake();
+  Result<Next> step_handshake();
+  void stepped(const Result<Next>& next);
   void encrypt(std::string_view bytes);
   std::string problem();
 
+  const Tls tls_;
   const std::unique_ptr<Socket> socket_;
   const Tls::Session session_;
+  std::shared_ptr<Handshake> handshake_;
   std::string plain_;
   std::string encrypted_;
   size_t sent_ = 0;       // Of `encrypted_`.
