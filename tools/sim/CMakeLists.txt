@@ -13,3 +13,4 @@ keel_test(sim_test
   DEPS keel_sim)
 add_test(NAME sim.seeds COMMAND keel-sim --seeds 3000)
 set_tests_properties(sim.seeds PROPERTIES TIMEOUT 1200)
+add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
