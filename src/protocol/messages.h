@@ -119,6 +119,7 @@ struct Fetch {
 };
 
 // A holder that has stopped its guest for good invites the receiver to claim at once.
+// So does a claimant that has won, and finds the holder alive after all.
 struct Handover {
   VmRecord record;
 };

@@ -24,6 +24,8 @@ class Holder {
   void advance();
 
   void on_record(const VmRecord& record);
+  // The later claim will not be followed up, so this host should claim again at once.
+  void on_claim_given_up() { outbid_since_ = kLongAgo; }
   void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const;
 
   Group& group() { return group_; }
@@ -44,7 +46,7 @@ class Holder {
   std::optional<Leaving> reason_to_leave();
   std::optional<HostId> best_backup(const std::function<bool(const HostId&)>& suits) const;
   std::optional<HostId> backup_with_outlet();
-  bool own_disk_lags(const HostId& backup) const;
+  std::optional<HostId> backup_with_faster_disk();
   void consider_leaving();
   bool ready_to_leave() const;
   void end(std::optional<HostId> heir) const { std::function(hooks_.ended)(std::move(heir)); }
@@ -60,6 +62,7 @@ class Holder {
   Time leave_after_ = kLongAgo;
   std::optional<Time> outbid_since_;  // The record has a later generation, whose holder has fenced nothing.
   std::optional<Time> no_outlet_since_;  // A backup reaches the external service, and this host does not.
+  std::optional<Time> slow_since_;
   bool paused_ = false;
   bool protected_ = false;
   Lifetime life_;

@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kHeirLag = 150ms;
 constexpr Duration kLastCheckpoint = 500ms;
 constexpr Duration kOwnDiskLag = 500ms;
+constexpr Duration kSlowDisk = 2s;
 constexpr Duration kNoOutlet = 1500ms;
+constexpr auto kAny = [](const HostId&) { return true; };
 
 }  // namespace
 
@@ -30,10 +32,19 @@ std::optional<HostId> Holder::best_backup(const std::function<bool(const HostId&
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-bool Holder::own_disk_lags(const HostId& backup) const {
+// Only if both backups have stayed well ahead. One alone cannot commit without this host's disk, and where
+// every disk stalls now and then, the VM would go from host to host.
+std::optional<HostId> Holder::backup_with_faster_disk() {
   const Time now = context_.now();
-  const auto& followers = group_.followers();
-  return followers.at(context_.self()).feeder->lag(now) - followers.at(backup).feeder->lag(now) > kOwnDiskLag;
+  const auto lag = [&](const HostId& host) { return group_.followers().at(host).feeder->lag(now); };
+  const auto ahead = [&](const Member& member) {
+    return member.host == context_.self() || (group_.state_of(member.host) == ReplicaState::current &&
+                                              lag(context_.self()) - lag(member.host) > kOwnDiskLag);
+  };
+  const bool slow = group_.state_of(context_.self()) != ReplicaState::current &&
+                    std::ranges::all_of(group_.record().members, ahead);
+  slow_since_ = slow ? std::optional(slow_since_.value_or(now)) : std::nullopt;
+  return slow && now - *slow_since_ > kSlowDisk ? best_backup(kAny) : std::nullopt;
 }
 
 std::optional<HostId> Holder::backup_with_outlet() {
@@ -50,7 +61,6 @@ std::optional<HostId> Holder::backup_with_outlet() {
 std::optional<Holder::Leaving> Holder::reason_to_leave() {
   const Time now = context_.now();
   const VmRecord& record = group_.record();
-  const auto any = [](const HostId&) { return true; };
   if (outbid_since_ && now - *outbid_since_ > 2 * timing::kLease && has_lease()) {
     return Leaving{context_.self(), "a claim that no host followed up has passed its generation"};
   }
@@ -60,20 +70,16 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
     if (*to != context_.self()) return Leaving{*to, "planned move"};
   }
   if (!context_.trouble.empty() || !local_.whole()) {
-    if (const auto heir = best_backup(any)) return Leaving{*heir, "this host's replica is out of service"};
+    if (const auto heir = best_backup(kAny)) return Leaving{*heir, "this host's replica is out of service"};
     // Its own next takeover fetches a sound copy.
     if (context_.trouble.empty() && has_lease())
       return Leaving{context_.self(), "this host's replica is damaged"};
   }
   const bool unwanted = !record.goal.primary && std::ranges::count(record.goal.hosts, context_.self()) == 0;
   if (context_.leaving || unwanted) {
-    if (const auto heir = best_backup(any)) return Leaving{*heir, "this host is leaving"};
+    if (const auto heir = best_backup(kAny)) return Leaving{*heir, "this host is leaving"};
   }
-  if (group_.state_of(context_.self()) != ReplicaState::current) {
-    if (const auto heir = best_backup([&](const HostId& host) { return own_disk_lags(host); })) {
-      return Leaving{*heir, "this host's disk is slow"};
-    }
-  }
+  if (const auto heir = backup_with_faster_disk()) return Leaving{*heir, "this host's disk is slow"};
   if (const auto heir = backup_with_outlet())
     return Leaving{*heir, "this host cannot reach the external service"};
   return std::nullopt;

@@ -1,6 +1,11 @@
 #include "protocol/holder/takeover.h"
 
 namespace keel {
+namespace {
+
+constexpr int kLonePatience = 8;
+
+}  // namespace
 
 Takeover::Takeover(Context& context, Replica& local, Group& group, Duration patience,
                    std::function<void()> wake)
@@ -113,7 +118,16 @@ bool Takeover::stalled() {
     if (follower.feeder) progress += follower.feeder->progress();
   }
   if (std::exchange(progress_, progress) != progress) progress_at_ = context_.now();
-  return context_.now() - progress_at_ > patience_ + (step_ == Step::wait ? timing::kLease : Duration{});
+  const Duration limit = others_could_do_better() ? patience_ : kLonePatience * patience_;
+  return context_.now() - progress_at_ > limit + (step_ == Step::wait ? timing::kLease : Duration{});
+}
+
+// Giving up costs a lease's time, and gains nothing while the other members are dead or as slow.
+bool Takeover::others_could_do_better() const {
+  return std::ranges::all_of(group_.record().members, [&](const Member& member) {
+    const Peer& peer = context_.peers[member.host];
+    return member.host == context_.self() || (peer.able && !peer.silent(context_.now()));
+  });
 }
 
 std::string_view Takeover::describe() const {

@@ -25,6 +25,7 @@ class Takeover {
   void settle();
   void enter(Step step);
   bool stalled();
+  bool others_could_do_better() const;
 
   Context& context_;
   Replica& local_;

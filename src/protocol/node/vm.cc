@@ -46,7 +46,7 @@ void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted()) return refresh_record();
   watchdog_.tick(*known);
-  if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, "failover");
+  if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, Reason::failover);
   if (!watchdog_.has_majority() && watchdog_.suspected_for() > kDoubtRecord) refresh_record();
 }
 
@@ -100,7 +100,7 @@ void Vm::on(const HostId& from, const AskAnswer& answer) {
   watchdog_.on(from, answer);
   const VmRecord* known = record();
   if (known != nullptr && !holder_ && !swapping_ && watchdog_.should_claim(*known))
-    claim(*known, released_, "failover");
+    claim(*known, released_, Reason::failover);
 }
 
 void Vm::on(const HostId& from, const Fence& fence) {

@@ -59,6 +59,9 @@ class Vm {
   ReplicaStatus replica_status() const;
 
  private:
+  enum class Reason : uint8_t { create, failover, handover };
+  BOOST_DESCRIBE_NESTED_ENUM(Reason, create, failover, handover)
+
   // This replica has the freshest log, and is feeding it to a claimant.
   struct Source {
     Source(Context& context, Replica& replica, const HostId& to, const Fetch& fetch);
@@ -84,10 +87,10 @@ class Vm {
   void tend_offer();
   void publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done);
   void bury(Revision revision);
-  void claim(const VmRecord& seen, Generation released, const char* why);
+  void claim(const VmRecord& seen, Generation released, Reason why);
   void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
-                  Generation released, const char* why);
-  void hold(const VmRecord& record, Generation released, const char* why);
+                  Generation released, Reason why);
+  void hold(const VmRecord& record, Generation released, Reason why);
   void on_ended(std::optional<HostId> heir);
   void depose(const std::string& why);
 
@@ -98,7 +101,7 @@ class Vm {
   std::unique_ptr<Source> source_;
   std::unique_ptr<Holder> holder_;
   std::optional<Offer> offer_;
-  Generation released_;  // The last that this host held.
+  Generation released_;  // The last that this host held, or won and gave up.
   Generation seen_;      // The latest that the record has shown.
   Duration patience_ = timing::kTakeoverStep;
   Time abandoned_at_ = kLongAgo;

@@ -27,7 +27,7 @@ void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecor
       return done(fail(Errc::busy, "an earlier VM named {} was being cleared away; try again", record.name));
     }
     if (now->id != record.id) return done(fail(Errc::conflict, "a VM named {} already exists", record.name));
-    if (now->generation == record.generation && !unwanted()) hold(*now, {}, "create");
+    if (now->generation == record.generation && !unwanted()) hold(*now, {}, Reason::create);
     done(now);
   }));
 }
@@ -46,7 +46,7 @@ void Vm::bury(Revision revision) {
   context_.directory.swap(tombstone, [](const Result<VmRecord>&) {});
 }
 
-void Vm::claim(const VmRecord& seen, Generation released, const char* why) {
+void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
   if (seen.goal.deleted || !context_.trouble.empty()) return;
   VmRecord wanted = seen;
   wanted.generation = {std::max(seen.generation, replica_.meta().promised).value + 1};
@@ -62,14 +62,20 @@ void Vm::claim(const VmRecord& seen, Generation released, const char* why) {
 }
 
 void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
-                    Generation released, const char* why) {
+                    Generation released, Reason why) {
   store_trouble_ = now ? "" : now.error().message;
   if (!now || now->id != wanted.id) return;
   const bool mine = now->generation == wanted.generation && now->holder == context_.self() &&
                     now->holder_boot == context_.boot;
-  if (mine && now->generation > replica_.meta().promised && now->generation > released_ && !unwanted()) {
-    return hold(*now, released, why);
+  const bool won = mine && now->generation > replica_.meta().promised && now->generation > released_;
+  // A claim can take seconds to land. If the holder has been heard meanwhile, it keeps the VM.
+  if (why == Reason::failover && context_.now() < replica_.granted_until()) {
+    replica_.note(EventKind::claim_lost, wanted.generation, "the holder was heard again");
+    if (!won) return;
+    released_ = now->generation;
+    return context_.send(seen.holder, Handover{*now});
   }
+  if (won && !unwanted()) return hold(*now, released, why);
   // A change of goal alone takes nothing from the reason to claim.
   if (now->generation == seen.generation && now->members == seen.members && now->involves(context_.self())) {
     return claim(*now, released, why);
@@ -78,9 +84,9 @@ void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<V
   watchdog_.hold_off(context_.now() + Duration(context_.ports.clock.random() % timing::kRetry.count()));
 }
 
-void Vm::hold(const VmRecord& record, Generation released, const char* why) {
+void Vm::hold(const VmRecord& record, Generation released, Reason why) {
   if (holder_ || !context_.trouble.empty()) return;
-  replica_.note(EventKind::claimed, record.generation, why);
+  replica_.note(EventKind::claimed, record.generation, boost::describe::enum_to_string(why, ""));
   offer_.reset();
   if (context_.now() - abandoned_at_ > 2 * kMostPatience) patience_ = timing::kTakeoverStep;
   const auto resumed = [this] {
@@ -129,7 +135,7 @@ void Vm::tend_offer() {
   const bool take_back =
       now - offer_->made_at > kHeirPatience && known->generation == offer_->record.generation;
   if (offer_->heir == context_.self() || take_back) {
-    if (!swapping_) claim(*known, released_, "handover");
+    if (!swapping_) claim(*known, released_, Reason::handover);
   } else if (now - offer_->sent_at >= timing::kRetry) {
     offer_->sent_at = now;
     context_.send(offer_->heir, Handover{offer_->record});
@@ -138,10 +144,12 @@ void Vm::tend_offer() {
 
 void Vm::on(const HostId& /*from*/, const Handover& handover) {
   const VmRecord* known = record();
-  if (known == nullptr || holder_ || swapping_ || unwanted() ||
-      known->generation != handover.record.generation)
+  if (known == nullptr || swapping_ || unwanted() || known->generation != handover.record.generation) return;
+  if (holder_) {
+    if (holder_->group().generation() < known->generation) holder_->on_claim_given_up();
     return;
-  claim(*known, handover.record.generation, "handover");
+  }
+  claim(*known, handover.record.generation, Reason::handover);
 }
 
 }  // namespace keel

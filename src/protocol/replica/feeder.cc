@@ -132,7 +132,9 @@ std::optional<CheckpointNumber> Feeder::needs_after() const {
   // One that has fallen off the end of the log gains nothing from the rest.
   const CheckpointNumber base = feed_.log.base().number;
   if (copying()) return copier_->start() >= base ? copier_->start() : std::nullopt;
-  return diverged_ || sent_ < base ? std::nullopt : std::optional(applied_);
+  if (diverged_ || sent_ < base) return std::nullopt;
+  // After a copy it applies nothing until it is whole, however much it has been sent.
+  return vote_ ? applied_ : std::max(applied_, durable_);
 }
 
 Duration Feeder::lag(Time now) const {
