@@ -15,13 +15,13 @@ BOOST_DEFINE_ENUM_CLASS(Fault,
                         // A host.
                         crash, power_loss, site_power_loss, freeze, kill_runner,
                         // The network.
-                        isolate, one_way, cut_link, hang_data, deaf_to_data, lose_kinds, bad_network,
+                        isolate, one_way, cut_link, hang_data, deaf_to_data, flap, lose_kinds, bad_network,
                         slow_link,
                         // A disk.
                         slow_disk, slow_crew, failed_sync, full_disk, wipe, rollback, corrupt_page,
                         corrupt_file,
                         // The services.
-                        lease_outage, lease_cut, lease_flaky, bank_outage, bank_cut, bank_flaky,
+                        lease_outage, lease_cut, lease_flaky, lease_slow, bank_outage, bank_cut, bank_flaky,
                         // Operations. From `stop_start` on, they interrupt a VM by design.
                         move, cancelled_move, replace_backup, drain, stop_start, guest_exit, new_program,
                         recreate)

@@ -92,6 +92,14 @@ Action Nemesis::upset_network(Fault fault, Host& victim) {
         return (fault == Fault::hang_data ? packet.from : packet.to) == one &&
                flow_of(packet.message).lane == Lane::data;
       });
+    case Fault::flap:
+      // Each link comes and goes by itself, about as often as a lease runs out.
+      return block([&sim = world_.sim, salt = random.next(), period = random.between(400ms, 1800ms),
+                    in_four = random.between(1U, 2U), outward](const Packet& packet) {
+        const size_t link =
+            outward ? packet.from * 64 + packet.to : (size_t{1} << packet.from | size_t{1} << packet.to);
+        return Random::mix(salt + link * 4096 + sim.now() / period) % 4 < in_four;
+      });
     case Fault::lose_kinds: {
       const uint64_t kinds = random.next() & random.next() & (outward ? random.next() : UINT64_MAX);
       const double share = random.one_of({0.2, 0.6, 1.0});
@@ -201,6 +209,10 @@ Action Nemesis::upset_service(Fault fault, Host& victim) {
     service.flakiness = world_.sim.random.one_of({0.1, 0.5, 0.95});
     return [&service] { service.flakiness = 0; };
   };
+  if (fault == Fault::lease_slow) {
+    world_.leases.latency = world_.sim.random.between(100ms, 1s);
+    return [this] { world_.leases.latency = FakeLeaseStore::kUsualLatency; };
+  }
   if (fault < Fault::bank_outage) return upset(world_.leases, Fault::lease_outage, Fault::lease_cut);
   return upset(world_.bank, Fault::bank_outage, Fault::bank_cut);
 }

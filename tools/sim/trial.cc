@@ -16,11 +16,15 @@ constexpr std::array kDeadly{Fault::crash,       Fault::power_loss,  Fault::free
 // After none of these may any VM change hands.
 constexpr std::array kHarmless{Fault::cut_link, Fault::lease_outage, Fault::bank_outage};
 
-// Steps that leave something half done.
-constexpr std::array kRareSteps{EventKind::fetching,         EventKind::log_cut,
-                                EventKind::copy_started,     EventKind::copy_finished,
-                                EventKind::members_changing, EventKind::guest_stopped,
-                                EventKind::replica_damaged,  EventKind::claim_lost};
+// Steps that leave something half done. A fault may strike just after one, which chance alone seldom does.
+constexpr std::array kCues{
+    EventKind::suspected,       EventKind::claimed,         EventKind::claim_lost,
+    EventKind::promised,        EventKind::fenced,          EventKind::fetching,
+    EventKind::log_cut,         EventKind::stamped,         EventKind::settled,
+    EventKind::resumed,         EventKind::stream_opened,   EventKind::unpaused,
+    EventKind::handing_over,    EventKind::guest_stopped,   EventKind::copy_started,
+    EventKind::copy_finished,   EventKind::replica_damaged, EventKind::members_changing,
+    EventKind::members_changed, EventKind::disk_renewed,    EventKind::host_ready};
 
 // Each seed has its own few kinds of fault, which finds more than mixing all of them every time.
 std::vector<Fault> draw_faults(Random& random) {
@@ -123,24 +127,25 @@ class Trial {
   void strike(Host& victim) {
     const Fault fault = random_.pick(faults_);
     Duration lasting = random_.chance(0.3) ? random_.between(800ms, 1500ms) : random_.spread(40ms, 5s);
-    if (fault == Fault::rollback) lasting = random_.between(100ms, 4s);
+    if (fault == Fault::rollback || fault == Fault::flap || fault == Fault::lease_slow)
+      lasting = random_.between(100ms, 5s);
     nemesis_.strike(fault, victim, lasting);
   }
 
   void weather_storm() {
     if (random_.chance(0.85)) await_protection();
-    // Some faults strike just after a step of the protocol, which chance alone would seldom hit.
-    Lifetime cues;
-    auto cue = [&, eagerness = random_.one_of({0.0, 0.02, 0.1}), left = 10](Host& host,
-                                                                            double rarity) mutable {
-      if (left == 0 || !random_.chance(eagerness * rarity)) return;
+    Lifetime storm;
+    std::set<EventKind> cues;
+    for (uint32_t count = random_.between(0U, 5U); count > 0; --count) cues.insert(random_.pick(kCues));
+    world_.on_event = [&, left = 10](Host& host, const Event& event) mutable {
+      if (left == 0 || !cues.contains(event.kind) || random_.chance(0.4)) return;
       --left;
       ++sim_.counters[Sight::fault_struck_on_cue];
-      sim_.after(random_.spread(1us, 8ms),
-                 cues.guard([&] { strike(random_.chance(0.6) ? host : choose_victim()); }));
-    };
-    world_.on_event = [&](Host& host, const Event& event) {
-      cue(host, std::ranges::count(kRareSteps, event.kind) > 0 ? 6 : 1);
+      sim_.after(random_.spread(1us, 8ms), storm.guard([&] {
+        for (uint32_t count = random_.between(1U, 2U); count > 0; --count) {
+          strike(random_.chance(0.5) ? host : choose_victim());
+        }
+      }));
     };
     const Duration gap = random_.spread(120ms, 2s);
     for (const Duration end = sim_.now() + random_.between(4s, 12s); sim_.now() < end && !sim_.failed();) {
@@ -148,7 +153,7 @@ class Trial {
       sim_.run_for(random_.between(0ns, 2 * gap));
     }
     world_.on_event = nullptr;
-    cues.renew();
+    storm.renew();
     sim_.run_for(Host::kStopsWithin);
     nemesis_.relent();
     time_recovery();

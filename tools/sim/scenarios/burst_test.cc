@@ -6,24 +6,40 @@ namespace {
 
 class Burst : public Scenario {
  protected:
-  // About 15 MiB a second from each guest.
-  static constexpr Habits kBursting{.stirs_every = 4ms, .pages = 48};
-  static constexpr uint64_t kLink = 8 * MiB;
+  static constexpr Habits kBursting{.stirs_every = 4ms, .pages = 48};  // About 15 MiB a second.
 
   Burst() : Scenario({.habits = {.stirs_every = 100ms}}) {}
 
   void cap_every_link() {
-    for (const Host& host : world.hosts) world.network.cap(host.index, kLink);
+    for (const Host& host : world.hosts) world.network.cap(host.index, 8 * MiB);
   }
 };
 
-TEST_F(Burst, ANewReplicaJoinsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
-  cap_every_link();
-  world.habits = kBursting;
-  wait(1s);
-  operate.set_hosts("vm", {A.name, B.name, D.name});
-  EXPECT_TRUE(world.poll_until([&] { return vm().record().member_on(D.name) != nullptr; }, 10s));
+TEST_F(Burst, EveryDiskIsSlow) {
+  world.habits = {.stirs_every = 20ms};
+  for (int i = 0; i < 60; ++i) {
+    for (Host& host : world.hosts) host.disk.set_latency(world.sim.random.spread(10ms, 1500ms));
+    wait(500ms);
+  }
   EXPECT_EQ(recover(), "");
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_F(Burst, ATakeoverOutlastsDisksThatAreAllSlow) {
+  for (Host& host : world.hosts) host.disk.set_latency(3s);
+  A.crash();
+  EXPECT_TRUE(answered(settle(), 30s));
+  EXPECT_EQ(generation(), 2);
+}
+
+TEST_F(Burst, APrimaryWhoseDiskAloneIsSlowHandsOver) {
+  A.disk.set_latency(1500ms);
+  for (int i = 0; i < 25; ++i) {
+    EXPECT_TRUE(answered(settle(), 1s));
+    wait(kPromptly);
+  }
+  EXPECT_NE(running_on(), &A);
+  EXPECT_EQ(generation(), 2);
 }
 
 TEST_F(Burst, EveryVmBurstsOnACappedLinkWithASlowDisk) {

@@ -23,6 +23,23 @@ TEST_F(Lease, TwoClaimantsForOneGeneration) {
   EXPECT_EQ(count(EventKind::resumed), 1);
 }
 
+TEST_F(Lease, AClaimLandsAfterThePrimaryIsHeardAgain) {
+  world.leases.down = true;
+  drop(touching(A));
+  wait(1500ms);
+  world.network.heal();
+  ASSERT_TRUE(answered(settle({&B}), kPromised));
+  wait(kPromptly);
+  world.leases.down = false;
+  for (int i = 0; i < 60; ++i) {
+    EXPECT_TRUE(answered(settle(), kPromptly));
+    wait(50ms);
+  }
+  EXPECT_GT(generation(), 1);
+  EXPECT_EQ(running_on(), &A);
+  EXPECT_EQ(count(EventKind::deposed), 0);
+}
+
 using TakeoverStep = ScenarioWith<EventKind>;
 
 TEST_P(TakeoverStep, AClaimantDiesAfterEachTakeoverStep) {

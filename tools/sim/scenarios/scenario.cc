@@ -44,12 +44,12 @@ Match on_data_lane() {
   return [](const Packet& packet) { return flow_of(packet.message).lane == Lane::data; };
 }
 
-Scenario::Scenario(sim::Setup setup) : world(staged(std::move(setup))) {
+Scenario::Scenario(sim::Setup setup, ImageSizes sizes) : world(staged(std::move(setup))), sizes_(sizes) {
   world.on_event = [this](Host& host, const Event& event) { events_.emplace_back(event.kind, &host); };
 }
 
 void Scenario::SetUp() {
-  launch("vm", {A.name, B.name, C.name});
+  launch("vm", {A.name, B.name, C.name}, sizes_);
   ASSERT_TRUE(answered(settle(), kPromised));
   wait(1500ms);
 }

@@ -28,7 +28,7 @@ Match a() {
 // Starts with "vm" fully protected: A is its primary, B and C are its backups, and D and E are spare.
 class Scenario : public testing::Test {
  protected:
-  explicit Scenario(sim::Setup setup = {});
+  explicit Scenario(sim::Setup setup = {}, ImageSizes sizes = {32, 32});
   void SetUp() override;
   void TearDown() override;
 
@@ -77,6 +77,7 @@ class Scenario : public testing::Test {
  private:
   FakeNetwork::RuleId obstruct(Match match, Fate fate);
 
+  ImageSizes sizes_;
   std::vector<std::pair<EventKind, Host*>> events_;  // Since the last launch.
 };
 

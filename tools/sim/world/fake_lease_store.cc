@@ -42,6 +42,7 @@ void FakeLeaseStore::heal() {
   down = false;
   cut_off.clear();
   flakiness = 0;
+  latency = kUsualLatency;
   rule = nullptr;
   release();
 }
@@ -73,9 +74,10 @@ void LeaseClient::attempt(Call<T> call) {
   const Fate fate = call.write && store_.rule ? store_.rule(process_.host(), *call.write) : Fate::pass;
   const bool reached = !store_.down && !store_.cut_off.contains(process_.host());
   if (fate == Fate::pass && reached && !sim.random.chance(store_.flakiness)) {
-    return sim.after(sim.random.spread(200us, 5ms), [&sim, &process = process_, call = std::move(call)] {
-      process.post(sim.random.spread(200us, 5ms),
-                   [done = call.done, result = call.perform()] { done(result); });
+    const Duration there = sim.random.between(store_.latency / 25, store_.latency);
+    const Duration back = sim.random.between(store_.latency / 25, store_.latency);
+    return sim.after(there, [&process = process_, back, call = std::move(call)] {
+      process.post(back, [done = call.done, result = call.perform()] { done(result); });
     });
   }
   if (fate == Fate::hold) store_.held_.emplace_back(call.perform);

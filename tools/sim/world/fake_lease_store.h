@@ -13,6 +13,7 @@ class FakeLeaseStore {
  public:
   // The longest that etcd was seen to take to replace a leader.
   static constexpr Duration kElection = 900ms;
+  static constexpr Duration kUsualLatency = 5ms;
 
   FakeLeaseStore(Simulation& sim, std::function<void(const Entry&)> on_write)
       : sim_(sim), on_write_(std::move(on_write)) {}
@@ -25,6 +26,7 @@ class FakeLeaseStore {
   void release();
   void heal();
 
+  Duration latency = kUsualLatency;  // The longest that a request takes to arrive, and an answer to return.
   bool down = false;
   std::set<HostId> cut_off;
   double flakiness = 0;  // The share of attempts that get no answer. They may land at once, late or never.

@@ -34,11 +34,10 @@ void fill(Random& random, char* out, size_t size) {
   std::memcpy(out, words.data(), size);
 }
 
-// A few dozen pages, spread over the whole image however large it is.
-uint32_t some_page(Random& random, uint32_t pages) {
-  constexpr uint32_t kPlaces = 24;
-  if (pages <= kPlaces) return random.between(1, pages - 1);
-  return static_cast<uint32_t>(uint64_t{random.between(1, kPlaces)} * (pages - 1) / kPlaces);
+// The places are spread over the whole image, however large it is.
+uint32_t some_page(Random& random, uint32_t pages, uint32_t places) {
+  if (pages <= places) return random.between(1, pages - 1);
+  return static_cast<uint32_t>(uint64_t{random.between(1, places)} * (pages - 1) / places);
 }
 
 }  // namespace
@@ -49,7 +48,7 @@ Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes) {
   std::array<char, kPageSize> code{};
   std::memcpy(home.data() + kEpochAt, &state.epoch, sizeof state.epoch);
   fill(sim.random, code.data(), kPageSize);
-  const uint32_t code_page = some_page(sim.random, sizes.memory_pages);
+  const uint32_t code_page = sizes.memory_pages - 1;
   state.memory_digest = weight(0, page_sum(home.data())) + weight(code_page, page_sum(code.data()));
   audit.close_epoch({}, state, page_sum(home.data()));
 
@@ -157,7 +156,7 @@ void Guest::scribble(uint32_t pages) {
   Random& random = sim_.random;
   for (uint32_t i = 0; i < pages; ++i) {
     const Space space = random.chance(0.6) ? Space::memory : Space::disk;
-    const PageId id{space, some_page(random, sizes_.pages(space))};
+    const PageId id{space, some_page(random, sizes_.pages(space), habits_.places)};
     const size_t size = random.chance(pages > 3 ? 0.8 : 0.15) ? kPageSize : random.between(1, 200);
     char* out = change(id, random.below(kPageSize - size + 1), size);
     if (random.chance(0.1)) {

@@ -21,6 +21,7 @@ struct Order {
 struct Habits {
   Duration stirs_every{};  // How often it acts with no request to prompt it, on average. 0: never.
   uint32_t pages = 1;      // The most that it dirties each time.
+  uint32_t places = 24;    // How many pages of each image it ever writes.
   double swaps = 0;        // The chance that it also issues a swap.
   uint32_t padding = 0;  // The most that it adds to a reply, so that the state image grows and is rewritten.
 };
