@@ -1,6 +1,7 @@
 // Decides how far a guest may run ahead of its replicas.
 #pragma once
 
+#include "protocol/holder/commit_window.h"
 #include "protocol/holder/group.h"
 
 namespace keel {
@@ -18,6 +19,7 @@ class Pacer {
       : context_(context), local_(local), group_(group), sampled_at_(context.now()) {}
 
   void tick();
+  void committed(CheckpointNumber number, Duration took);
   Room room();
 
  private:
@@ -34,6 +36,7 @@ class Pacer {
   Context& context_;
   const Replica& local_;
   const Group& group_;
+  CommitWindow window_;
   std::map<HostId, Speed> speeds_;
   Time sampled_at_;
 };

@@ -52,7 +52,9 @@ void Primary::after_commit(std::function<void()> action) {
 void Primary::release_committed() {
   group_.commit([&](CheckpointNumber number) {
     const Log& log = group_.log();
-    context_.ports.observer.committed(log.at(number).size(), context_.now() - log.pushed_at(number));
+    const Duration took = context_.now() - log.pushed_at(number);
+    pacer_.committed(number, took);
+    context_.ports.observer.committed(log.at(number).size(), took);
   });
   while (!held_.empty() && held_.front().number <= group_.committed()) {
     const Held held = std::move(held_.front());

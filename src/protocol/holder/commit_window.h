@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace keel {
+
+// How many bytes a VM may have uncommitted. A new output waits behind all of them, so the window is the
+// least that keeps the link and the disks busy: it grows only while a full window adds little delay.
+class CommitWindow {
+ public:
+  // A checkpoint was committed, with `behind` more bytes still in flight.
+  void committed(uint64_t size, uint64_t behind, Duration took) {
+    // The creep lets the floor follow a path that has become slower for good.
+    fastest_ = std::min(fastest_ + fastest_ / 1024, took);
+    if (2 * (size + behind) < bytes_) return;
+    const uint64_t step = std::min(size, bytes_) / 4;
+    bytes_ = std::clamp(took < fastest_ + kAddedDelay ? bytes_ + step : bytes_ - step, kLeast, kMost);
+  }
+
+  uint64_t bytes() const { return bytes_; }
+  // Several epochs fill the window, so that copying, sending and syncing overlap.
+  uint64_t epoch_bytes() const { return bytes_ / 4; }
+
+ private:
+  static constexpr uint64_t kLeast = 512 * KiB;
+  static constexpr uint64_t kMost = 8 * MiB;
+  static constexpr Duration kAddedDelay = 6ms;
+
+  uint64_t bytes_ = 1 * MiB;
+  Duration fastest_ = 1s;
+};
+
+}  // namespace keel
