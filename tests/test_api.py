@@ -4,12 +4,16 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
+import jsonschema
 import pytest
+import yaml
 
 from harness import BUILD, keel
 from harness.api import Api, tls_context
 
+DOCS = Path(__file__).parents[1] / "docs"
 SETTLE = (BUILD / "guests/settle").read_bytes()
 
 
@@ -100,7 +104,7 @@ def test_a_create_sent_to_every_host_at_once_makes_one_vm(shared_cluster):
 
 
 def documented_routes():
-    text = (BUILD.parent / "docs/http-api.md").read_text()
+    text = (DOCS / "http-api.md").read_text()
     return re.findall(r"`(GET|PUT|POST|DELETE) (/[^`?]*)", text)
 
 
@@ -115,6 +119,43 @@ def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(telle
             allowed |= {pattern} if status == 200 else set()
         assert api.once("PUT", "/v1/vms/teller2/inbox/e/1").status == 403
     assert allowed == {"/v1/vms/{vm}/inbox/{client}/{number}", "/healthz", "/readyz"}
+
+
+def closed(schema):
+    """Makes a field that the description lacks an error."""
+    if not isinstance(schema, dict):
+        return schema
+    strict = {"additionalProperties": False} if "properties" in schema else {}
+    return strict | {key: closed(value) for key, value in schema.items()}
+
+
+def test_every_route_answers_as_the_openapi_description_says(cluster):
+    api = closed(yaml.safe_load((DOCS / "openapi.yaml").read_text()))
+    operations = {(method.upper(), path): operation for path, item in api["paths"].items()
+                  for method, operation in item.items() if method != "parameters"}
+    assert set(operations) == set(documented_routes())
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    operations["DELETE", "/v1/vms/{vm}"] = operations.pop(("DELETE", "/v1/vms/{vm}"))  # Last.
+    for (method, path), operation in operations.items():
+        target = path.format(vm="teller", client="a", number=1, host="h1" if "replicas" in path else "h4")
+        if operation["operationId"] == "createVm":
+            target = "/v1/vms/new?memory_mib=8&hosts=h1,h2,h3"
+        body = SETTLE if operation["operationId"] in ("createVm", "restartVm") else b""
+        response = cluster.call(method, target, body, via=["h1"], patience=30)
+        described = operation["responses"][str(response.status)]
+        if "$ref" in described:
+            described = api["components"]["responses"][described["$ref"].split("/")[-1]]
+        content = described["content"][response.headers.get_content_type()]
+        assert all(name in response.headers for name in described.get("headers", {}))
+        if "schema" in content:
+            jsonschema.validate(json.loads(response.body), content["schema"] | {"components": api["components"]})
+
+
+def test_another_site_cannot_use_a_browsers_certificate(teller):
+    with closing(teller.api(patience=30)) as api:
+        api.connections[0].request("POST", "/v1/vms/teller/stop", headers={"Origin": "https://example.com"})
+        assert api.connections[0].getresponse().status == 403
+    assert teller.vm("teller")["goal"]["run"]
 
 
 def test_only_hosts_may_ask_for_a_placement(shared_cluster):
@@ -135,8 +176,9 @@ def test_every_documented_metric_is_served_and_costs_are_counted(teller):
     teller.send("teller", "count", via=["h1"])
     ask(teller, "PUT", "/v1/vms/nobody/inbox/f/1")
     text = ask(teller, "GET", "/metrics").body.decode()
-    documented = set(re.findall(r"`(keel_\w+)", (BUILD.parent / "docs/http-api.md").read_text()))
-    assert documented == set(re.findall(r"# TYPE (\w+)", text))
+    documented = set(re.findall(r"`(keel_\w+)", (DOCS / "monitoring.md").read_text()))
+    alerted = set(re.findall(r"\b(keel_\w+?)(?:_bucket)?\b", (DOCS / "alerts.yml").read_text()))
+    assert alerted <= documented == set(re.findall(r"# TYPE (\w+)", text))
     values = {name: float(value) for name, value in re.findall(r"^(keel\S+) (\S+)$", text, re.M)}
     for name in ('keel_cpu_seconds_total{of="guests"}', 'keel_memory_bytes{of="guests"}', "keel_ready",
                  'keel_network_bytes_total{direction="sent"}', 'keel_lease_requests_total{about="vm"}',

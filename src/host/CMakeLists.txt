@@ -4,12 +4,20 @@ find_package(prometheus-cpp REQUIRED)
 keel_library(keel_host
   SOURCES
     api/cluster_routes.cc api/deadline.cc api/exchange.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
-    api/overview.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
+    api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
     api/spool.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc metrics.cc process_usage.cc
   DEPS
     keel_api keel_control keel_etcd_outlet keel_lease keel_outlet keel_protocol keel_storage keel_vm
     prometheus-cpp::core spdlog::spdlog)
+
+# The live page is compiled in, so that keeld is one file.
+file(READ page/index.html PAGE_HTML)
+file(READ page/page.css PAGE_CSS)
+file(READ page/page.js PAGE_SCRIPT)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/index.html page/page.css page/page.js)
+configure_file(page/page_files.h.in page_files.h @ONLY)
+target_include_directories(keel_host SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")

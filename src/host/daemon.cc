@@ -5,13 +5,15 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <future>
 
 #include "config/files.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
 #include "host/configured_outlet.h"
-#include "host/io_thread.h"
+#include "net/io_thread.h"
 #include "protocol/timing.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
@@ -53,18 +55,19 @@ class Daemon : Observer {
  public:
   Daemon(const HostConfig& config, Tls tls) : config_(config), tls_(std::move(tls)), router_(config.name) {}
 
+  ~Daemon() override {
+    api_.stop();
+    worker_.stop();
+  }
+
   Result<> run() {
     Result<> started =
         open_disk().and_then([this] { return connect(); }).and_then([this] { return serve(); });
     if (!started) return started;
     spdlog::info("{} on rack {} serves the API at {}", config_.name, config_.rack, config_.api_address);
-    api_.start("api");
-    worker_.start("worker");
     await_signal();
     tick();
     core_.run();
-    api_.stop();
-    worker_.stop();
     return {};
   }
 
@@ -145,11 +148,16 @@ class Daemon : Observer {
                                worker_.executor(), *node_, *control_, *addresses_, *peers_, *leases_, *store_,
                                *http_});
     add_routes(router_, *services_);
-    return HttpServer::start(api_.executor(), tls_,
-                             {.listen = config_.api_address,
-                              .handler = std::bind_front(&Router::handle, &router_),
-                              .body_limit = std::bind_front(&Router::body_limit, &router_)})
-        .map([this](auto server) { server_ = std::move(server); });
+    std::promise<Result<>> listening;
+    run_soon(api_.executor(), [&] {
+      const HttpServerOptions options{.listen = config_.api_address,
+                                      .handler = std::bind_front(&Router::handle, &router_),
+                                      .body_limit = std::bind_front(&Router::body_limit, &router_)};
+      auto server = HttpServer::start(api_.executor(), tls_, options);
+      if (server) server_ = std::move(*server);
+      listening.set_value(server ? Result<>() : pass_on(server));
+    });
+    return listening.get_future().get();
   }
 
   void tick() {
@@ -207,8 +215,8 @@ class Daemon : Observer {
   Router router_;
 
   // Jobs left on the core and the worker hold unanswered requests, which need the API's context.
-  IoThread api_;
-  IoThread worker_;
+  IoThread api_{"keel-api"};
+  IoThread worker_{"keel-worker"};
   boost::asio::io_context core_{1};
   Timer ticker_{core_.get_executor()};
   boost::asio::signal_set signals_{core_, SIGTERM, SIGINT, SIGHUP};

@@ -108,7 +108,7 @@ void EventLog::record(const Event& event) {
 }
 
 void EventLog::write_until_closed() {
-  pthread_setname_np(pthread_self(), "events");
+  pthread_setname_np(pthread_self(), "keel-events");
   std::unique_lock lock(mutex_);
   while (true) {
     queued_.wait(lock, [this] { return closing_ || !queue_.empty(); });

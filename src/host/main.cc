@@ -1,3 +1,4 @@
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -6,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "api/json.h"
 #include "host/daemon.h"
 #include "vm/machines.h"
 
@@ -18,6 +20,14 @@ int complain(const keel::Error& error, int exit_code) {
   return exit_code;
 }
 
+class QuotedMessage : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm&, spdlog::memory_buf_t& out) override {
+    out.append(keel::to_text(std::string(message.payload.begin(), message.payload.end())));
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override { return std::make_unique<QuotedMessage>(); }
+};
+
 void prepare_process() {
   umask(077);  // Images hold guests' memory.
   std::signal(SIGPIPE, SIG_IGN);
@@ -28,7 +38,10 @@ void prepare_process() {
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("keeld"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  auto format = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  format->add_flag<QuotedMessage>('*').set_pattern(
+      R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","message":%*})");
+  spdlog::set_formatter(std::move(format));
 }
 
 }  // namespace

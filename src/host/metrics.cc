@@ -74,6 +74,7 @@ void add_condition(Registry& out, const Readings& readings) {
   put(gauges(out, "keel_replicas_waiting", "Replicas whose VM has a silent holder and no successor yet."), {},
       std::ranges::count_if(report.replicas, [](const ReplicaStatus& r) { return !r.waiting.empty(); }));
   put(gauges(out, "keel_ready", "1 while /readyz answers 200."), {}, readings.ready);
+  put(gauges(out, "keel_lease_store_ok", "1 if the lease store answers."), {}, readings.lease_store_ok);
   put(gauges(out, "keel_disk_free_bytes", "Room left for replicas."), {}, report.free_disk_bytes);
   put(gauges(out, "keel_certificate_expiry_timestamp_seconds", "When this host's certificate expires."), {},
       std::chrono::system_clock::to_time_t(readings.certificate_expiry));
@@ -95,7 +96,13 @@ struct Metrics::Parts {
   Histogram& inbox = latency(registry, "keel_inbox_seconds", "From an inbox request to its reply.");
 };
 
-Metrics::Metrics() : parts_(std::make_unique<Parts>()) {}
+// Every kind starts at zero, or Prometheus would see no increase in the first event.
+Metrics::Metrics() : parts_(std::make_unique<Parts>()) {
+  boost::mp11::mp_for_each<boost::describe::describe_enumerators<EventKind>>([this](auto kind) {
+    parts_->events.Add({{"kind", kind.name}});
+  });
+}
+
 Metrics::~Metrics() = default;
 
 void Metrics::count(const Event& event) {

@@ -15,6 +15,7 @@ namespace keel::host {
 struct Readings {
   HostReport report;
   bool ready = false;
+  bool lease_store_ok = false;
   PeerCounters network;
   LeaseRequests leases;
   storage::StoreStats store;

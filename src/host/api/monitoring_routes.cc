@@ -7,6 +7,7 @@ namespace keel::host {
 namespace {
 
 constexpr uint64_t kMaxEventWaitMs = 30'000;
+constexpr Duration kStoreWait = 500ms;
 constexpr Duration kEventPoll = 50ms;
 
 Result<> readiness(const Services& services, const HostReport& report) {
@@ -27,8 +28,9 @@ void ready(const Services& services, const Exchange& exchange) {
   verdict ? health(services, exchange) : exchange.refuse(verdict.error());
 }
 
-void metrics(const Services& services, const Exchange& exchange) {
+void serve_metrics(const Services& services, const Exchange& exchange, bool lease_store_ok) {
   Readings readings{.report = services.node.report(),
+                    .lease_store_ok = lease_store_ok,
                     .network = services.peers.counters(),
                     .leases = services.leases.requests(),
                     .store = services.store.stats(),
@@ -38,6 +40,14 @@ void metrics(const Services& services, const Exchange& exchange) {
     exchange.respond(
         {.body = services.metrics.render(readings), .content_type = "text/plain; version=0.0.4"});
   });
+}
+
+void metrics(const Services& services, const Exchange& exchange) {
+  const auto read = [&services, exchange](const Result<Entry>& entry) {
+    serve_metrics(services, exchange, entry.has_value());
+  };
+  services.leases.get(host_key(services.config.name),
+                      with_deadline<Entry>(services.core, kStoreWait, kStoreIsLate, read));
 }
 
 // On the worker.
@@ -72,6 +82,7 @@ void add_monitoring_routes(Router& router, const Services& services) {
   router.add({"GET", "/healthz", on_core(services, health), {}, Access::anyone});
   router.add({"GET", "/readyz", on_core(services, ready), {}, Access::anyone});
   router.add({"GET", "/metrics", on_core(services, metrics)});
+  router.add({"GET", "/v1/hosts/{host}/metrics", on_named_host(services, metrics)});
   router.add({.method = "GET",
               .pattern = "/v1/hosts/{host}/events",
               .handler = on_named_host(services, events),

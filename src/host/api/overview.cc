@@ -6,8 +6,8 @@ namespace keel::host {
 namespace {
 
 // The list of hosts and then the survey run beside the list of VMs, so the worst case is 700 ms.
-constexpr Duration kHostListWait = 250ms;
-constexpr Duration kSurveyWait = 450ms;
+constexpr Duration kHostListWait = 150ms;
+constexpr Duration kSurveyWait = 550ms;
 constexpr Duration kStoreWait = 700ms;
 
 // Collects answers on the core thread, and goes to the worker when the last has come.

@@ -56,6 +56,10 @@ void Router::add(ApiRoute route) {
 }
 
 Result<Router::Match> Router::match(const HttpRequest& request) const {
+  // A browser shows its certificate whichever site makes the request, and names that site in Origin.
+  if (request.method != "GET" && request.headers.contains("origin")) {
+    return fail(Errc::forbidden, "a web page may only read");
+  }
   std::vector<std::string_view> other_methods;
   for (const auto& [route, segments] : entries_) {
     if (!fits(segments, request.path)) continue;

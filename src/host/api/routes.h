@@ -19,6 +19,7 @@ void add_vm_routes(Router& router, const Services& services);
 void add_cluster_routes(Router& router, const Services& services);
 void add_replica_routes(Router& router, const Services& services);
 void add_monitoring_routes(Router& router, const Services& services);
+void add_page_routes(Router& router, const Services& services);
 
 inline void add_routes(Router& router, const Services& services) {
   add_inbox_routes(router, services);  // First, since routes are tried in order.
@@ -27,6 +28,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_cluster_routes(router, services);
   add_replica_routes(router, services);
   add_monitoring_routes(router, services);
+  add_page_routes(router, services);
 }
 
 }  // namespace keel::host

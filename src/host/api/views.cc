@@ -93,6 +93,11 @@ std::string why_unprotected(const VmStatus& status) {
   return fmt::format("not protected: {}", fmt::join(causes, ", "));
 }
 
+std::string concern(const VmView& view, const Overview& overview) {
+  std::string reason = view.reason(overview);
+  return reason.empty() && !view.is_protected() ? why_unprotected(*view.status) : reason;
+}
+
 // Lower is worse; nothing for a VM that needs no attention.
 std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::halted) return 0;
@@ -111,9 +116,8 @@ Json problems_json(const std::vector<VmView>& views, const Overview& overview) {
   Json problems = Json::array();
   for (const auto& [rank, view] : ranked) {
     if (problems.size() == kMaxProblems) break;
-    std::string reason = view->reason(overview);
-    if (reason.empty() && !view->is_protected()) reason = why_unprotected(*view->status);
-    problems.push_back({{"vm", view->name}, {"state", to_string(view->state())}, {"reason", reason}});
+    problems.push_back(
+        {{"vm", view->name}, {"state", to_string(view->state())}, {"reason", concern(*view, overview)}});
   }
   return problems;
 }
@@ -157,6 +161,26 @@ Json host_summary_json(const Overview& overview) {
 Json vms_json(const Overview& overview) {
   Json all = Json::array();
   for (const VmView& view : view_vms(overview)) all.push_back(vm_json(view, overview));
+  return all;
+}
+
+Json brief_vms_json(const Overview& overview) {
+  Json all = Json::array();
+  for (const VmView& view : view_vms(overview)) {
+    Json replicas = Json::array();
+    if (view.record != nullptr) {
+      for (const Member& member : view.record->members) replicas.push_back(member.host.value);
+    } else {
+      for (const auto& [host, replica] : view.replicas) replicas.push_back(host.value);
+    }
+    all.push_back({{"name", view.name},
+                   {"state", to_string(view.state())},
+                   {"reason", concern(view, overview)},
+                   {"primary", name_or_null(view.primary)},
+                   {"generation", view.generation.value},
+                   {"protected", view.is_protected()},
+                   {"replicas", std::move(replicas)}});
+  }
   return all;
 }
 

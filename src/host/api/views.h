@@ -27,6 +27,7 @@ struct Overview {
 };
 
 Json vms_json(const Overview& overview);  // An array, by name.
+Json brief_vms_json(const Overview& overview);
 Json hosts_json(const Overview& overview);
 Json status_json(const Overview& overview);
 

@@ -1,0 +1,72 @@
+# Prometheus alert rules for hosts that are scraped under the job name "keel".
+groups:
+  - name: keel
+    rules:
+      - alert: KeelVmHalted
+        expr: keel_vms{state="halted"} > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} stopped rather than lose or repeat an instruction. See `keel status`."
+      - alert: KeelVmPaused
+        expr: keel_vms{state="paused"} > 0 or keel_replicas_waiting > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "A VM with a replica on {{ $labels.instance }} lacks a quorum, and cannot run. See `keel status`."
+      - alert: KeelVmUnprotected
+        expr: keel_vms_unprotected > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} VMs on {{ $labels.instance }} lack three current replicas, and repair has not finished."
+      - alert: KeelLeaseStoreDown
+        expr: max(keel_lease_store_ok) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No host can use the lease store. Running VMs go on, but none can fail over."
+      - alert: KeelOutletFailing
+        expr: increase(keel_events_total{kind="stream_failed"}[5m]) > 0
+        for: 6m
+        labels: {severity: page}
+        annotations:
+          summary: "Output from {{ $labels.instance }} keeps failing to reach the external service."
+      - alert: KeelHostDown
+        expr: up{job="keel"} == 0 or keel_ready == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or does not vote. Its /readyz says why."
+      - alert: KeelFailover
+        expr: increase(keel_failovers_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} took VMs over from a silent host. See `keel events`."
+      - alert: KeelDamageFound
+        expr: increase(keel_events_total{kind=~"replica_damaged|disk_failed|disk_renewed"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} failed, or lost or damaged data ({{ $labels.kind }})."
+      - alert: KeelDiskFilling
+        expr: keel_disk_free_bytes < 10 * 2^30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B left for replicas."
+      - alert: KeelCommitsSlow
+        expr: histogram_quantile(0.99, rate(keel_commit_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Commits from {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99. Run `keel doctor`."
+      - alert: KeelInboxFull
+        expr: rate(keel_inbox_errors_total{code="busy"}[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is turning requests away because an inbox is full."
+      - alert: KeelCertificateExpiring
+        expr: keel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

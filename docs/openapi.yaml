@@ -1,0 +1,441 @@
+openapi: 3.1.0
+info:
+  title: Keel
+  version: "1"
+  description: Every host serves all of this. http-api.md explains the routes, roles and errors.
+servers:
+  - url: https://{api_address}
+    variables: {api_address: {default: "127.0.0.1:7401"}}
+security: [{certificate: []}]
+
+paths:
+  /v1/vms/{vm}/inbox/{client}/{number}:
+    parameters:
+      - $ref: "#/components/parameters/vm"
+      - $ref: "#/components/parameters/client"
+      - {name: number, in: path, required: true, schema: {type: integer, minimum: 1, maximum: 18446744073709551615}}
+    put:
+      operationId: submit
+      summary: Give the guest a request exactly once, and get its committed reply
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200":
+          description: The guest's reply
+          headers:
+            Keel-Primary: {schema: {type: string}}
+            Keel-Primary-Address: {schema: {type: string}}
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/inbox/{client}:
+    parameters: [{$ref: "#/components/parameters/vm"}, {$ref: "#/components/parameters/client"}]
+    delete:
+      operationId: forgetClient
+      summary: Forget a client's numbers
+      responses: &done
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/vms:
+    get:
+      operationId: listVms
+      summary: List the VMs
+      responses:
+        "200":
+          description: By name
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vms: {type: array, items: {$ref: "#/components/schemas/Vm"}}
+                  lease_store_error: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}:
+    parameters: &vm [{$ref: "#/components/parameters/vm"}]
+    put:
+      operationId: createVm
+      summary: Create a VM from the program in the body
+      parameters:
+        - {name: memory_mib, in: query, required: true, schema: {type: integer, minimum: 8, maximum: 65536}}
+        - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144, default: 0}}
+        - $ref: "#/components/parameters/args"
+        - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - {name: request, in: query, description: Tells a repeat from a second create, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "201": {$ref: "#/components/responses/Recorded"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: showVm
+      summary: Show a VM
+      responses:
+        "200": {description: The VM, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteVm
+      summary: Delete a VM and its replicas
+      parameters: [{name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}]
+      responses: &recorded
+        "200": {$ref: "#/components/responses/Recorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/stop:
+    parameters: *vm
+    post: {operationId: stopVm, summary: Suspend the guest, responses: *recorded}
+  /v1/vms/{vm}/start:
+    parameters: *vm
+    post: {operationId: startVm, summary: Resume the guest, responses: *recorded}
+  /v1/vms/{vm}/restart:
+    parameters: *vm
+    post:
+      operationId: restartVm
+      summary: Start the program in the body afresh, keeping the disk, stream and inbox
+      parameters: [{$ref: "#/components/parameters/args"}]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses: *recorded
+  /v1/vms/{vm}/move:
+    parameters: *vm
+    post:
+      operationId: moveVm
+      summary: Move a VM, by default to a backup
+      parameters: [{name: to, in: query, schema: {$ref: "#/components/schemas/Name"}}]
+      responses: *recorded
+    delete: {operationId: cancelMove, summary: Cancel a move, responses: *recorded}
+  /v1/vms/{vm}/console:
+    parameters: *vm
+    get:
+      operationId: readConsole
+      summary: The end of the committed console output
+      responses: &text
+        "200": {description: Text, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Quorum, hosts, and VMs that need attention
+      responses:
+        "200": {description: A summary, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: The status, the hosts and a line for each VM, as of one moment
+      responses:
+        "200":
+          description: What the live page shows
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {$ref: "#/components/schemas/Status"}
+                  hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+                  vms: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts:
+    get:
+      operationId: listHosts
+      summary: List the hosts
+      responses:
+        "200":
+          description: By name
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+                  lease_store_error: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}:
+    parameters: &host [{$ref: "#/components/parameters/host"}]
+    delete: {operationId: removeHost, summary: Forget a host that holds no replica, responses: *done}
+  /v1/hosts/{host}/cordon:
+    parameters: *host
+    post:
+      operationId: cordon
+      summary: Give a host nothing new
+      responses: &changedHost
+        "200": {description: Its record, content: {application/json: {schema: {$ref: "#/components/schemas/Host"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/uncordon:
+    parameters: *host
+    post: {operationId: uncordon, summary: End a cordon or a drain, responses: *changedHost}
+  /v1/hosts/{host}/drain:
+    parameters: *host
+    post:
+      operationId: drain
+      summary: Move a host's primaries away, and perhaps its replicas
+      parameters: [{name: replicas, in: query, schema: {type: boolean, default: false}}]
+      responses:
+        "200":
+          description: What is left
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  host: {type: string}
+                  finished: {type: boolean}
+                  primaries: {type: integer}
+                  replicas: {type: integer}
+                  stuck: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/ok-to-stop:
+    parameters: *host
+    get:
+      operationId: okToStop
+      summary: Whether every VM keeps a current majority without these hosts
+      parameters: [{name: also, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}]
+      responses:
+        "200":
+          description: The verdict
+          content:
+            application/json:
+              schema: {type: object, properties: {ok: {type: boolean}, reason: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/hosts/{host}/report:
+    parameters: *host
+    get:
+      operationId: report
+      summary: What one host holds
+      responses:
+        "200":
+          description: Its own view
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  host: {type: string}
+                  trouble: {type: string}
+                  leaving: {type: boolean}
+                  free_disk_bytes: {type: integer}
+                  vms: {type: array, items: {$ref: "#/components/schemas/Vm"}}
+                  replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/replicas/{vm}:
+    parameters: &replica [{$ref: "#/components/parameters/host"}, {$ref: "#/components/parameters/vm"}]
+    get:
+      operationId: showReplica
+      summary: A replica's promise, log position and digests
+      responses:
+        "200": {description: It, content: {application/json: {schema: {$ref: "#/components/schemas/Replica"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/replicas/{vm}/export:
+    parameters: *replica
+    get:
+      operationId: exportReplica
+      summary: Memory and disk as of one committed checkpoint
+      responses:
+        "200":
+          description: One patch for each page that is not zeros
+          headers:
+            Keel-Checkpoint: {schema: {type: integer}}
+            Keel-Vm-Id: {schema: {$ref: "#/components/schemas/Id"}}
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/replicas/{vm}/stale-write:
+    parameters: *replica
+    post:
+      operationId: offerStaleWrite
+      summary: Offer a replica a checkpoint under an old generation
+      parameters: [{name: generation, in: query, schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: What the replica did
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  host: {type: string}
+                  offered: {type: integer}
+                  promised: {type: integer}
+                  refused: {type: boolean}
+                  unchanged: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/events:
+    parameters: *host
+    get:
+      operationId: readEvents
+      summary: A page of a host's event log
+      parameters:
+        - {name: after, in: query, description: "`end`, or an earlier Keel-Cursor", schema: {type: string}}
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000}}
+      responses:
+        "200":
+          description: One JSON object a line
+          headers: {Keel-Cursor: {schema: {type: string}}}
+          content: {application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/metrics:
+    parameters: *host
+    get: {operationId: hostMetrics, summary: Any host's metrics, responses: *text}
+
+  /metrics:
+    get: {operationId: metrics, summary: This host's metrics for Prometheus, responses: *text}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the daemon runs
+      responses: &healthy
+        "200":
+          description: It does
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {host: {type: string}, boot: {$ref: "#/components/schemas/Id"}, time_ns: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get: {operationId: ready, summary: Whether the host votes and is not leaving, responses: *healthy}
+
+components:
+  securitySchemes:
+    certificate: {type: mutualTLS}
+  parameters:
+    vm: {name: vm, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    client: {name: client, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    host: {name: host, in: path, required: true, description: "`-` is the host that you ask", schema: {type: string}}
+    args:
+      name: args
+      in: query
+      content: {application/json: {schema: {type: array, items: {type: string}}}}
+  requestBodies:
+    Bytes: {content: {application/octet-stream: {}}}
+  responses:
+    Recorded:
+      description: The change is recorded. Only the fields that come from the VM's record are present
+      content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}
+    Error:
+      description: A failure
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error, message]
+            properties:
+              error:
+                enum: [invalid, forbidden, not_found, conflict, fenced, too_old, too_large, busy, corrupt, io,
+                       unavailable, unknown]
+              message: {type: string}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    Id: {type: string, pattern: "^[0-9a-f]{16}$"}
+    VmState: {enum: [starting, running, paused, stopped, exited, halted]}
+    HostMode: {enum: [active, cordoned, draining, removing]}
+    Vm:
+      type: object
+      required: [name, id, generation]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        id: {$ref: "#/components/schemas/Id"}
+        memory_mib: {type: [integer, "null"]}
+        disk_mib: {type: [integer, "null"]}
+        state: {$ref: "#/components/schemas/VmState"}
+        reason: {type: string}
+        exit: {type: [object, "null"], properties: {code: {type: integer}, signal: {type: integer}}}
+        primary: {type: [string, "null"]}
+        generation: {type: integer}
+        protected: {type: boolean}
+        checkpoint: {type: integer}
+        committed: {type: integer}
+        swaps_issued: {type: integer}
+        swaps_answered: {type: integer}
+        open_requests: {type: integer}
+        replicas:
+          type: array
+          items:
+            type: object
+            properties:
+              host: {type: string}
+              rack: {type: string}
+              member: {type: boolean}
+              state: {enum: [current, behind, copying, unreachable, unknown]}
+              durable: {type: integer}
+              applied: {type: integer}
+              copy_pass: {type: integer}
+              copy_share: {type: number}
+              copied_bytes: {type: integer}
+        goal:
+          type: [object, "null"]
+          properties:
+            hosts: {$ref: "#/components/schemas/Names"}
+            primary: {type: [string, "null"]}
+            run: {type: boolean}
+    Host:
+      type: object
+      required: [name, rack, mode]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        rack: {$ref: "#/components/schemas/Name"}
+        api_address: {type: string}
+        peer_address: {type: string}
+        mode: {$ref: "#/components/schemas/HostMode"}
+        up: {type: boolean}
+        trouble: {type: string}
+        leaving: {type: boolean}
+        primaries: {type: integer}
+        replicas: {type: integer}
+        memory_mib: {type: integer}
+        memory_used_mib: {type: integer}
+        disk_mib: {type: integer}
+        disk_used_mib: {type: integer}
+    Replica:
+      type: object
+      properties:
+        vm: {$ref: "#/components/schemas/Name"}
+        vm_id: {$ref: "#/components/schemas/Id"}
+        id: {$ref: "#/components/schemas/Id"}
+        promised: {type: integer}
+        stamp: {type: integer}
+        last: {type: object, properties: {generation: {type: integer}, number: {type: integer}}}
+        applied: {type: integer}
+        copying: {type: boolean}
+        waiting: {type: string}
+        stable: {type: boolean}
+        digests:
+          type: [object, "null"]
+          properties: {checkpoint: {type: integer}, memory: {type: string}, disk: {type: string}, state: {type: string}}
+    Status:
+      type: object
+      properties:
+        answered_by: {type: string}
+        controller: {type: [string, "null"]}
+        lease_store:
+          type: object
+          properties:
+            ok: {type: boolean}
+            error: {type: [string, "null"]}
+            members:
+              type: array
+              items:
+                type: object
+                properties:
+                  address: {type: string}
+                  answers: {type: boolean}
+                  leader: {type: boolean}
+                  problem: {type: string}
+        hosts:
+          type: object
+          properties:
+            total: {type: integer}
+            up: {type: integer}
+            down: {$ref: "#/components/schemas/Names"}
+            troubled: {type: array, items: {type: object, properties: {host: {type: string}, trouble: {type: string}}}}
+            inactive:
+              type: array
+              items: {type: object, properties: {host: {type: string}, mode: {$ref: "#/components/schemas/HostMode"}}}
+        vms:
+          type: object
+          description: "`total`, `protected`, and the number in each state"
+          additionalProperties: {type: integer}
+        problems:
+          type: array
+          items:
+            type: object
+            properties: {vm: {type: string}, state: {$ref: "#/components/schemas/VmState"}, reason: {type: string}}

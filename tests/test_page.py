@@ -1,0 +1,54 @@
+"""The live page, in a real browser."""
+
+import os
+import re
+import subprocess
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from harness import Teller
+
+
+@contextmanager
+def relay(cluster, host):
+    """Shows the operator's certificate, which a headless browser cannot be given without root."""
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            response = cluster.call("GET", self.path, via=[host])
+            self.send_response(response.status)
+            for header in response.headers.items():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(response.body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/"
+        server.shutdown()
+
+
+def browse(cluster, host, folder, *options):
+    """The page's text after a few refreshes."""
+    flags = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+             "--disable-background-networking", "--disable-component-update", f"--user-data-dir={folder}",
+             "--virtual-time-budget=9000", *(["--no-sandbox"] if os.geteuid() == 0 else []), *options]
+    with relay(cluster, host) as url:
+        page = subprocess.run(["chromium", *flags, "--dump-dom", url], capture_output=True, text=True,
+                              check=True, timeout=120).stdout
+    return " ".join(re.sub("<[^>]*>", " ", page).split())
+
+
+def test_the_page_shows_a_failover_protection_and_latency(cluster, tmp_path):
+    cluster.create_vm("moved", hosts=["h1", "h2", "h3"])
+    for number in range(5):
+        cluster.create_vm(f"spared{number}", hosts=["h2", "h3", "h4"])
+    cluster.dev("kill", "h1")
+    cluster.send("moved", "count", via=["h4"])
+    with Teller(cluster, "spared0", via=["h2"], per_s=1000):
+        page = browse(cluster, "h4", tmp_path / "browser")
+    for expected in ("Lease store quorum", "Hosts up 3 of 4", "VMs running 6 of 6", "VMs protected 5 of 6",
+                     "Failovers 1 ", "r1 h1 down", "took over 1", "not protected: h1 is unreachable",
+                     "spared4 running h2 1 h2, h3, h4"):
+        assert expected in page
+    assert re.search(r"Reply p99 ≤ [\d.]+ ms \d+ a second", page)
