@@ -135,7 +135,8 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
                   for method, operation in item.items() if method != "parameters"}
     assert set(operations) == set(documented_routes())
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    operations["DELETE", "/v1/vms/{vm}"] = operations.pop(("DELETE", "/v1/vms/{vm}"))  # Last.
+    for last in (("DELETE", "/v1/vms/{vm}"), ("DELETE", "/v1/hosts/{host}")):
+        operations[last] = operations.pop(last)
     for (method, path), operation in operations.items():
         target = path.format(vm="teller", client="a", number=1, host="h1" if "replicas" in path else "h4")
         if operation["operationId"] == "createVm":
