@@ -109,17 +109,17 @@ def move_and_freeze_at(cluster, name, destination, step, victim):
 @pytest.mark.parametrize("role", ["source", "destination", "controller", "lease leader"])
 def test_a_fault_at_each_step_of_a_move_leaves_one_copy_running(start_cluster, role, fault):
     cluster = start_cluster(hosts=5, lease_members=3)
-    # Each step then lasts for tens of milliseconds, so that the fault lands inside it.
-    cluster.dev("slow-net", *cluster.hosts, delay_ms=8)
+    # Each step then lasts for over 10 ms, so that the fault lands inside it.
+    cluster.dev("slow-net", *cluster.hosts, delay_ms=4)
     tellers = []
     for step in STEPS:
         name = step.replace("_", "-")
         controller = wait_for(lambda: cluster.get("/v1/status")["controller"], "a controller")
         source, second, third, destination = (host for host in cluster.hosts if host != controller)
-        victim = {"source": source, "destination": destination, "controller": controller,
-                  "lease leader": cluster.lease_leader()}[role]
+        hosts = {"source": source, "destination": destination, "controller": controller}
+        victim = hosts.get(role) or cluster.lease_leader()
         cluster.create_vm(name, hosts=[source, second, third])
-        with Teller(cluster, name, via=[second, third]) as teller:
+        with Teller(cluster, name, via=[second, third], per_s=500) as teller:
             fault_ns = move_and_freeze_at(cluster, name, destination, step, victim)
             injected = cluster.dev(fault, victim)["fault"]
             # The move may stall only at a later step, so watch until it is over or given up.

@@ -9,20 +9,28 @@ namespace keel {
 namespace {
 
 // A VM that is changing hands has no holder to vouch for its replicas, but only for some milliseconds.
-constexpr int kOkToStopAttempts = 3;
+constexpr int kOkToStopAttempts = 2;
 constexpr Duration kOkToStopPause = 50ms;
 
 }  // namespace
 
 template <class T>
-void Commands::with_fleet(const Callback<T>& done, std::function<void(const FleetView&)> use) {
-  reader_.read(lifetime_.guard([done, use = std::move(use)](const Result<FleetView>& fleet) {
-    fleet ? use(*fleet) : done(pass_on(fleet));
-  }));
+void Commands::with_fleet(Scope scope, const Callback<T>& done, std::function<void(const FleetView&)> use) {
+  reader_.read(std::move(scope),
+               lifetime_.guard([done, use = std::move(use)](const Result<FleetView>& fleet) {
+                 fleet ? use(*fleet) : done(pass_on(fleet));
+               }));
 }
 
 void Commands::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {
-  with_fleet(done, [this, vm, to, done](const FleetView& fleet) {
+  const auto scope = [vm, to](const Fleet& fleet) {
+    std::set<HostId> hosts;
+    if (const VmRecord* record = fleet.vm(vm))
+      std::ranges::copy(record->hosts(), std::inserter(hosts, hosts.end()));
+    if (to) hosts.insert(*to);
+    return hosts;
+  };
+  with_fleet(scope, done, [this, vm, to, done](const FleetView& fleet) {
     node_.change_goal(
         vm, [fleet, to](const VmRecord& record) { return move_goal(*fleet, Placer(*fleet), record, to); },
         lifetime_.guard(
@@ -67,23 +75,23 @@ void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainP
     }
     done(drain.progress);
   };
+  const Scope scope = for_removal ? every_host : with_peers({host});
   set_mode(host, for_removal ? HostMode::removing : HostMode::draining,
-           [this, done, hand_over](const Result<HostRecord>& marked) {
-             marked ? with_fleet(done, hand_over) : done(pass_on(marked));
+           [this, scope, done, hand_over](const Result<HostRecord>& marked) {
+             marked ? with_fleet(scope, done, hand_over) : done(pass_on(marked));
            });
 }
 
 void Commands::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt) {
-  with_fleet(done, [this, hosts, done, attempt](const FleetView& fleet) {
+  with_fleet(with_peers(hosts), done, [this, hosts, done, attempt](const FleetView& fleet) {
     const Result<> verdict = check_ok_to_stop(*fleet, hosts);
-    const bool all_up = std::ranges::all_of(fleet->hosts, [](const auto& host) { return host.second.up(); });
-    if (verdict || !all_up || attempt == kOkToStopAttempts) return done(verdict);
+    if (verdict || attempt == kOkToStopAttempts) return done(verdict);
     alarms_.after(kOkToStopPause, lifetime_.guard([=, this] { ok_to_stop(hosts, done, attempt + 1); }));
   });
 }
 
 void Commands::remove_host(const HostId& host, const Callback<>& done) {
-  with_fleet(done, [this, host, done](const FleetView& fleet) {
+  with_fleet(with_peers({}), done, [this, host, done](const FleetView& fleet) {
     if (const auto unused = check_unused(*fleet, host); !unused) return done(unused);
     leases_.swap(host_key(host), fleet->host(host)->record.revision, std::nullopt,
                  lifetime_.guard([host, done](const Result<Swapped>& swapped) {

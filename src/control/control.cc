@@ -102,22 +102,6 @@ bool Control::leading() const { return parts_->election.leading(); }
 
 void Control::find_controller(Callback<HostId> done) { parts_->election.find(std::move(done)); }
 
-void Control::list_hosts(Callback<std::vector<HostRecord>> done) {
-  parts_->ports.leases.list(std::string(kHostKeyPrefix),
-                            parts_->lifetime.guard([done = std::move(done)](const auto& entries) {
-                              if (!entries) return done(pass_on(entries));
-                              std::vector<HostRecord> hosts;
-                              for (const Entry& entry : *entries) {
-                                if (auto host = decode_host(entry)) hosts.push_back(std::move(*host));
-                              }
-                              done(std::move(hosts));
-                            }));
-}
-
-void Control::read_fleet(Callback<std::shared_ptr<const Fleet>> done) {
-  parts_->reader.read(std::move(done));
-}
-
 void Control::place(const PlacementRequest& request, const Callback<Placement>& done) {
   parts_->place(request, parts_->ports.clock.now() + kPlacementPatience, done);
 }

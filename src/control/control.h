@@ -48,9 +48,6 @@ class Control {
   bool registered() const;  // This host's record is in the store.
   bool leading() const;     // This host is the controller.
   void find_controller(Callback<HostId> done);
-  void list_hosts(Callback<std::vector<HostRecord>> done);
-  // Lists the store and surveys every host. Silent hosts delay it by 0.3 s.
-  void read_fleet(Callback<std::shared_ptr<const Fleet>> done);
 
   // Chooses a new VM's hosts, and holds room on them until Node::create has run on the first.
   void place(const PlacementRequest& request, const Callback<Placement>& done);

@@ -72,7 +72,7 @@ void Controller::start_round() {
     round_ended_ = ports_.clock.now() + kShortestPeriod;
     refuse(in_round_, error);
   };
-  reader_.read(lifetime_.guard([this, give_up](const Result<FleetView>& fleet) {
+  reader_.read(every_host, lifetime_.guard([this, give_up](const Result<FleetView>& fleet) {
     if (!fleet) return give_up(fleet.error());
     if (std::ranges::none_of((*fleet)->hosts, [](const auto& host) { return host.second.record.filling; })) {
       return finish_round(*fleet, {});

@@ -11,48 +11,61 @@ constexpr size_t kMaxWaiting = 1024;
 
 }  // namespace
 
-void FleetReader::read(Callback<FleetView> done) {
+std::set<HostId> every_host(const Fleet& fleet) {
+  std::set<HostId> names;
+  for (const auto& [name, host] : fleet.hosts) names.insert(name);
+  return names;
+}
+
+Scope with_peers(std::vector<HostId> hosts) {
+  return [hosts = std::move(hosts)](const Fleet& fleet) {
+    std::set<HostId> names(hosts.begin(), hosts.end());
+    for (const auto& vm : fleet.vms) {
+      if (vm->goal.deleted || std::ranges::none_of(hosts, std::bind_front(&VmRecord::involves, vm.get())))
+        continue;
+      for (const HostId& peer : vm->hosts()) names.insert(peer);
+    }
+    return names;
+  };
+}
+
+void FleetReader::read(Scope scope, Callback<FleetView> done) {
   if (waiting_.size() >= kMaxWaiting) return done(fail(Errc::busy, "too many commands are waiting"));
-  waiting_.push_back(std::move(done));
-  start();
+  waiting_.push_back({std::move(scope), std::move(done)});
+  list_hosts();
 }
 
-void FleetReader::start() {
-  if (draft_ || waiting_.empty()) return;
-  draft_ = Draft{.callers = std::exchange(waiting_, {})};
-  leases_.list(std::string(kHostKeyPrefix), lifetime_.guard([this](const Result<std::vector<Entry>>& hosts) {
-    hosts ? survey(*hosts) : finish(pass_on(hosts));
-  }));
+void FleetReader::list_hosts() {
+  if (listing_ || waiting_.empty()) return;
+  listing_ = Listing{.callers = std::exchange(waiting_, {})};
+  leases_.list(std::string(kHostKeyPrefix),
+               lifetime_.guard([this](const Result<std::vector<Entry>>& entries) {
+                 if (!entries) return finish(pass_on(entries));
+                 for (const Entry& entry : *entries) {
+                   if (const auto record = decode_host(entry)) {
+                     listing_->fleet.hosts[record->name].record = *record;
+                   } else {
+                     listing_->fleet.unreadable.push_back(record.error().message);
+                   }
+                 }
+                 list_vms();
+               }));
 }
 
-void FleetReader::survey(const std::vector<Entry>& host_entries) {
-  std::vector<HostId> names;
-  for (const Entry& entry : host_entries) {
-    if (auto record = decode_host(entry)) {
-      names.push_back(record->name);
-      draft_->fleet.hosts[names.back()].record = std::move(*record);
-    } else {
-      draft_->fleet.unreadable.push_back(record.error().message);
-    }
-  }
-  const auto listed = lifetime_.guard([this](Result<std::vector<Entry>> vms) {
-    if (!vms) return finish(pass_on(vms));
-    draft_->vm_entries = std::move(*vms);
-    std::ranges::sort(draft_->vm_entries, {}, &Entry::key);
+void FleetReader::list_vms() {
+  leases_.list(std::string(kVmKeyPrefix), lifetime_.guard([this](Result<std::vector<Entry>> entries) {
+    if (!entries) return finish(pass_on(entries));
+    listing_->vm_entries = std::move(*entries);
+    std::ranges::sort(listing_->vm_entries, {}, &Entry::key);
     decode_some();
-  });
-  node_.survey(names, {}, kSurveyWait, lifetime_.guard([this, listed](std::map<HostId, HostReport> reports) {
-    for (auto& [name, host] : draft_->fleet.hosts) {
-      if (auto report = reports.extract(name)) host.report = std::move(report.mapped());
-    }
-    leases_.list(std::string(kVmKeyPrefix), listed);
   }));
 }
 
 void FleetReader::decode_some() {
-  Fleet& fleet = draft_->fleet;
-  for (size_t budget = kDecodedInATick; draft_->decoded < draft_->vm_entries.size(); ++draft_->decoded) {
-    const Entry& entry = draft_->vm_entries[draft_->decoded];
+  Fleet& fleet = listing_->fleet;
+  for (size_t budget = kDecodedInATick; listing_->decoded < listing_->vm_entries.size();
+       ++listing_->decoded) {
+    const Entry& entry = listing_->vm_entries[listing_->decoded];
     const std::string name = entry.key.substr(kVmKeyPrefix.size());
     const auto known = std::ranges::lower_bound(known_, name, {}, &VmRecord::name);
     if (known != known_.end() && (*known)->name == name && (*known)->revision == entry.revision) {
@@ -66,14 +79,26 @@ void FleetReader::decode_some() {
     }
   }
   known_ = fleet.vms;
-  finish(std::make_shared<const Fleet>(std::move(fleet)));
+  finish({});
 }
 
-void FleetReader::finish(const Result<FleetView>& result) {
-  const auto callers = std::move(draft_->callers);
-  draft_.reset();
-  for (const auto& done : callers) done(result);
-  start();
+void FleetReader::finish(const Result<>& listed) {
+  const Listing listing = *std::exchange(listing_, {});
+  for (const Caller& caller : listing.callers) {
+    listed ? survey(listing.fleet, caller) : caller.done(pass_on(listed));
+  }
+  list_hosts();
+}
+
+void FleetReader::survey(const Fleet& records, const Caller& caller) {
+  std::set<HostId> asked = caller.scope(records);
+  std::erase_if(asked, [&](const HostId& name) { return records.host(name) == nullptr; });
+  const auto fleet = std::make_shared<Fleet>(records);
+  node_.survey({asked.begin(), asked.end()}, {}, kSurveyWait,
+               lifetime_.guard([fleet, done = caller.done](std::map<HostId, HostReport> reports) {
+                 for (auto& [name, report] : reports) fleet->hosts.at(name).report = std::move(report);
+                 done(fleet);
+               }));
 }
 
 }  // namespace keel

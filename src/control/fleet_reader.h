@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/lifetime.h"
 #include "control/alarms.h"
 #include "control/fleet.h"
@@ -9,6 +11,14 @@ namespace keel {
 
 using FleetView = std::shared_ptr<const Fleet>;
 
+// Given the records, chooses the hosts to survey. The rest look silent. A command asks only those that it
+// needs, because connecting to a whole fleet takes longer than a survey waits.
+using Scope = std::function<std::set<HostId>(const Fleet&)>;
+
+std::set<HostId> every_host(const Fleet& fleet);
+// These hosts, and all that share a VM with one of them.
+Scope with_peers(std::vector<HostId> hosts);
+
 // Puts a Fleet together. It shares a thread with commits, so it decodes only the records that have
 // changed, and few of those in one tick.
 class FleetReader {
@@ -16,29 +26,34 @@ class FleetReader {
   FleetReader(Node& node, LeaseStore& leases, Alarms& alarms)
       : node_(node), leases_(leases), alarms_(alarms) {}
 
-  // Callers share reads, but never one that began before they asked. The VMs' records are newer than the
-  // hosts' reports.
-  void read(Callback<FleetView> done);
+  // Callers share listings, but never one that began before they asked.
+  void read(Scope scope, Callback<FleetView> done);
 
  private:
-  struct Draft {
+  struct Caller {
+    Scope scope;
+    Callback<FleetView> done;
+  };
+
+  struct Listing {
     Fleet fleet;
     std::vector<Entry> vm_entries;
     size_t decoded = 0;
-    std::vector<Callback<FleetView>> callers;
+    std::vector<Caller> callers;
   };
 
-  void start();
-  void survey(const std::vector<Entry>& host_entries);
+  void list_hosts();
+  void list_vms();
   void decode_some();
-  void finish(const Result<FleetView>& result);
+  void finish(const Result<>& listed);
+  void survey(const Fleet& records, const Caller& caller);
 
   Node& node_;
   LeaseStore& leases_;
   Alarms& alarms_;
-  std::optional<Draft> draft_;
-  std::vector<Callback<FleetView>> waiting_;
-  std::vector<std::shared_ptr<const VmRecord>> known_;  // From the last read, by name.
+  std::optional<Listing> listing_;
+  std::vector<Caller> waiting_;
+  std::vector<std::shared_ptr<const VmRecord>> known_;  // From the last listing, by name.
   Lifetime lifetime_;
 };
 
