@@ -40,7 +40,7 @@ def test_a_drain_hands_over_twenty_primaries_evenly_and_copies_nothing(cluster):
             teller.wait_for_progress()
 
     resumed = [event["time_ns"] for event in cluster.events(kind="resumed") if event["time_ns"] > start_ns]
-    print(f"the command took {took_s:.3f} s; the last VM resumed after {(max(resumed) - start_ns) / 1e9:.3f} s")
+    print(f"the command took {took_s:.3f} s, and the last resume {(max(resumed) - start_ns) / 1e9:.3f} s")
     assert len(resumed) == 20 and not cluster.events(kind="claimed", detail="failover")
     assert len(cluster.events(kind="copy_started")) == copies
     primaries = load(cluster, "primaries")
@@ -106,7 +106,8 @@ def test_a_drain_for_removal_survives_the_controller(start_cluster):
 
     with Teller(cluster, names[0]) as teller:
         cluster.keel("host", "drain", leaving, replicas=True, no_wait=True)
-        wait_for(lambda: any("copying" in event["detail"] for event in cluster.events(kind="goal_changed")), "a copy")
+        wait_for(lambda: any("copying" in event["detail"] for event in cluster.events(kind="goal_changed")),
+                 "a copy")
         cluster.dev("kill", controller)
         assert cluster.keel("host", "drain", leaving, replicas=True)["finished"]
         cluster.dev("heal")

@@ -21,8 +21,10 @@ def members(vm):
 
 
 def wait_until_at_rest(cluster, name):
-    return cluster.wait_for_vm(name, lambda vm: vm["protected"] and vm["state"] == "running" and vm["goal"] and (
-        vm["goal"]["primary"] is None and set(vm["goal"]["hosts"]) == members(vm)))
+    def at_rest(vm):
+        goal_met = vm["goal"] and not vm["goal"]["primary"] and set(vm["goal"]["hosts"]) == members(vm)
+        return goal_met and vm["protected"] and vm["state"] == "running"
+    return cluster.wait_for_vm(name, at_rest)
 
 
 def guests_running(cluster):
@@ -54,10 +56,11 @@ def test_a_move_to_another_host_takes_memory_and_disk_and_leaves_nothing(cluster
     assert cluster.keel("vm", "move", "probe", to="h4")["primary"] == "h4"
     assert members(wait_until_at_rest(cluster, "probe")) == {*MEMBERS, "h4"} - {source}
     assert cluster.send("probe", "digest 0 10000") == before
-    on_disk = [cluster.send("probe", request) for request in ["read 7 100 8", "digest 100 8"]][1]
+    cluster.send("probe", "read 7 100 8")
+    on_disk = cluster.send("probe", "digest 100 8")
     cluster.send("probe", "scribble 0 8 1 4096 1")
     assert on_disk == cluster.send("probe", "digest 0 8")
-    wait_for(lambda: not cluster.get(f"/v1/hosts/{source}/report")["replicas"], "the source to delete its replica")
+    wait_for(lambda: not cluster.get(f"/v1/hosts/{source}/report")["replicas"], "the old replica to go")
 
 
 @pytest.mark.network_faults

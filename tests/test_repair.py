@@ -14,7 +14,8 @@ PAGE = 4096
 
 
 def on_three_racks(vm):
-    return vm["protected"] and len({replica["rack"] for replica in vm["replicas"]}) == len(vm["replicas"]) == 3
+    racks = [replica["rack"] for replica in vm["replicas"]]
+    return vm["protected"] and len(set(racks)) == len(racks) == 3
 
 
 def bytes_received(cluster, host):
@@ -54,7 +55,7 @@ def test_a_destroyed_controllers_replicas_are_rebuilt_and_its_stale_ones_deleted
             cluster.wait_for_vm(name, repaired, via=others, timeout=60)
         print(f"every VM was protected again after {(time.time_ns() - lost_ns) / 1e9:.1f} s")
         cluster.dev("restart", lost)
-        wait_for(lambda: not cluster.get(f"/v1/hosts/{lost}/report")["replicas"], "stale replicas to be deleted")
+        wait_for(lambda: not cluster.get(f"/v1/hosts/{lost}/report")["replicas"], "stale replicas to go")
     assert tally(cluster, teller).exactly_once()
 
 
@@ -74,7 +75,7 @@ def test_a_replica_that_missed_a_hundredth_of_the_pages_gets_about_that_much(clu
     pages = int(cluster.send("probe", "pages"))
     cluster.send("probe", f"scribble 0 {pages} 1 {PAGE} 1", patience=60, timeout=120)
     committed = cluster.vm("probe")["committed"]
-    cluster.wait_for_vm("probe", lambda vm: all(replica["applied"] >= committed for replica in vm["replicas"]))
+    cluster.wait_for_vm("probe", lambda vm: all(each["applied"] >= committed for each in vm["replicas"]))
 
     cluster.dev("kill", "h3")
     # Many rewrites of the same pages outgrow the log that the primary keeps for an absent replica.
@@ -86,7 +87,7 @@ def test_a_replica_that_missed_a_hundredth_of_the_pages_gets_about_that_much(clu
     cluster.wait_until_protected("probe")
 
     missed, received = pages / 100 * PAGE, bytes_received(cluster, "h3")
-    print(f"it missed {missed / MIB:.2f} MiB of {pages * PAGE / MIB:.0f}, and received {received / MIB:.2f} MiB")
+    print(f"missed {missed / MIB:.2f} of {pages * PAGE / MIB:.0f} MiB, received {received / MIB:.2f} MiB")
     assert missed <= received < 1.5 * missed
     assert rewrites == 1 or len(cluster.events(kind="copy_started")) > before
     digest = cluster.send("probe", f"digest 0 {pages}", patience=10)
