@@ -11,6 +11,9 @@ constexpr Duration kSample = 100ms;
 constexpr Duration kLagToJudge = 200ms;
 constexpr Duration kLagToBrake = 350ms;
 constexpr int kFairSamplesToTrust = 10;
+// On a slow link checkpoints arrive less often than samples, so one sample alone says little.
+constexpr double kMemory = 0.55;
+constexpr Duration kStill = 250ms;
 constexpr int64_t kBrakeSlack = 1 * MiB;
 
 }  // namespace
@@ -20,23 +23,25 @@ void Pacer::tick() {
   if (now - sampled_at_ < kSample) return;
   sampled_at_ = now;
   std::erase_if(speeds_, [&](const auto& speed) { return !group_.followers().contains(speed.first); });
-  const auto applied_lately = [&](const HostId& host, const Feeder& feeder) {
-    return feeder.applied_bytes() - std::min(speeds_[host].applied_bytes, feeder.applied_bytes());
-  };
-  uint64_t best = 0;
+  double best = 0;
   for (const auto& [host, follower] : group_.followers()) {
-    if (follower.feeder) best = std::max(best, applied_lately(host, *follower.feeder));
+    if (!follower.feeder) continue;
+    Speed& speed = speeds_[host];
+    const uint64_t applied = follower.feeder->applied_bytes();
+    const uint64_t fresh = applied - std::min(std::exchange(speed.applied_bytes, applied), applied);
+    if (fresh > 0) speed.moved_at = now;
+    speed.lately = speed.lately * kMemory + static_cast<double>(fresh);
+    best = std::max(best, speed.lately);
   }
   for (const auto& [host, follower] : group_.followers()) {
     if (!follower.feeder) continue;
     const Feeder& feeder = *follower.feeder;
     Speed& speed = speeds_[host];
-    const bool fair = 3 * applied_lately(host, feeder) > best;
-    speed.applied_bytes = feeder.applied_bytes();
+    const bool fair = 3 * speed.lately > best && now - speed.moved_at < kStill;
     speed.fair_samples = fair ? speed.fair_samples + 1 : 0;
     const bool slow =
         feeder.lag(now) > kLagToJudge && (speed.slow ? speed.fair_samples < kFairSamplesToTrust : !fair);
-    if (slow && !speed.slow && feeder.vote() && best > 0) {
+    if (slow && !speed.slow && feeder.vote() && best > 3 * speed.lately) {
       local_.note(EventKind::replica_slow, group_.generation(), host.value);
     }
     speed.slow = slow;
@@ -48,7 +53,7 @@ int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
   const bool joining = !group_.is_member(host);
   if (feeder.copying()) return feeder.copier()->guest_allowance(joining).value_or(kUnlimited);
   const bool far = group_.log().bytes_after(feeder.applied()) > context_.config.retained_bytes / 4;
-  const bool waited_for = !speed.slow || (joining && speed.fair_samples > 0);
+  const bool waited_for = !speed.slow || (joining && now - speed.moved_at < kStill);
   if (!waited_for || !feeder.needs_after() || (!far && feeder.lag(now) < kLagToBrake)) {
     speed.brake.reset();
     return kUnlimited;

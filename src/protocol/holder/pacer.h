@@ -25,7 +25,9 @@ class Pacer {
  private:
   struct Speed {
     uint64_t applied_bytes = 0;  // At the last sample.
-    bool slow = false;           // Much slower than its peers, so not waited for.
+    double lately = 0;           // Bytes applied, with older samples counting for less.
+    Time moved_at = kLongAgo;
+    bool slow = false;  // Much slower than its peers, so not waited for.
     int fair_samples = 0;
     std::optional<int64_t>
         brake;  // While it lags: the log's size may reach this, plus half of what it applies.

@@ -15,6 +15,24 @@ class Burst : public Scenario {
   }
 };
 
+// The VM is as large as the log that a holder keeps, and its guest rewrites all of it twice a second.
+class Churn : public Scenario {
+ protected:
+  Churn()
+      : Scenario({.habits = {.stirs_every = 8ms, .pages = 64, .places = 1024},
+                  .node = {.retained_bytes = 8 * MiB}},
+                 {1024, 1024}) {}
+};
+
+TEST_F(Churn, ANewReplicaJoinsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
+  world.network.cap(A.index, 4 * MiB);
+  C.wipe();
+  C.start();
+  EXPECT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); }, 25s));
+  EXPECT_EQ(count(EventKind::copy_finished), 1);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Burst, EveryDiskIsSlow) {
   world.habits = {.stirs_every = 20ms};
   for (int i = 0; i < 60; ++i) {
