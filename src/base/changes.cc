@@ -1,7 +1,9 @@
 #include "base/changes.h"
 
+#include <immintrin.h>
 #include <lz4.h>
 
+#include <bit>
 #include <cstring>
 
 #include "base/hash.h"
@@ -34,6 +36,29 @@ bool for_each_range(std::string_view payload, Use use) {
     payload.remove_prefix(range.size);
   }
   return payload.empty();
+}
+
+char* write_range(char* out, const char* content, size_t offset, size_t size) {
+  out = write_header(out, RangeHeader{static_cast<uint16_t>(offset), static_cast<uint16_t>(size)});
+  std::memcpy(out, content + offset, size);
+  return out + size;
+}
+
+// Writes the header of a patch whose payload is already in place, up to `end`.
+char* finish_patch(char* out, char* end, Space space, PatchKind kind, uint32_t page, const char* content) {
+  const auto payload_size = static_cast<uint16_t>(end - out - sizeof(PatchHeader));
+  write_header(out, PatchHeader{space, kind, payload_size, page, page_sum(content)});
+  return end;
+}
+
+constexpr size_t kVector = sizeof(__m256i);
+
+// A bit for each of the kVector bytes at `offset` that differs.
+uint32_t differing_bytes(const char* before, const char* after, size_t offset) {
+  const auto load = [=](const char* page) {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(page + offset));
+  };
+  return ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(before), load(after)));
 }
 
 bool valid_payload(const Patch& patch) {
@@ -71,12 +96,37 @@ char* write_page_patch(char* out, Space space, uint32_t page, const char* conten
 
 char* write_range_patch(char* out, Space space, uint32_t page, const char* content, size_t offset,
                         size_t size) {
-  const auto payload_size = static_cast<uint16_t>(sizeof(RangeHeader) + size);
-  if (payload_size >= kPageSize) return write_page_patch(out, space, page, content);
-  out = write_header(out, PatchHeader{space, PatchKind::ranges, payload_size, page, page_sum(content)});
-  out = write_header(out, RangeHeader{static_cast<uint16_t>(offset), static_cast<uint16_t>(size)});
-  std::memcpy(out, content + offset, size);
-  return out + size;
+  if (sizeof(RangeHeader) + size >= kPageSize) return write_page_patch(out, space, page, content);
+  char* end = write_range(out + sizeof(PatchHeader), content, offset, size);
+  return finish_patch(out, end, space, PatchKind::ranges, page, content);
+}
+
+char* write_diff_patch(char* out, Space space, uint32_t page, const char* before, const char* content) {
+  // Beyond this, a replica does better to write the page than to read it and patch it.
+  constexpr size_t kLargestPatch = kPageSize * 3 / 4;
+  if (std::memcmp(before, content, kPageSize) == 0) return out;
+  char* end = out + sizeof(PatchHeader);
+  for (size_t offset = 0; offset < kPageSize; offset += kVector) {
+    uint32_t bytes = differing_bytes(before, content, offset);
+    if (bytes == 0) continue;
+    const size_t first = offset + std::countr_zero(bytes);
+    size_t stop = 0;
+    while (bytes != 0) {
+      stop = offset + std::bit_width(bytes);
+      offset += kVector;
+      bytes = offset < kPageSize ? differing_bytes(before, content, offset) : 0;
+    }
+    if (end - out + stop - first > kLargestPatch) return nullptr;
+    end = write_range(end, content, first, stop - first);
+  }
+  return finish_patch(out, end, space, PatchKind::ranges, page, content);
+}
+
+char* write_lz4_patch(char* out, Space space, uint32_t page, const char* content) {
+  if (all_zeros(content)) return write_page_patch(out, space, page, content);
+  char* payload = out + sizeof(PatchHeader);
+  const int size = LZ4_compress_default(content, payload, kPageSize, kPageSize * 7 / 8);
+  return size == 0 ? nullptr : finish_patch(out, payload + size, space, PatchKind::lz4, page, content);
 }
 
 char* write_clear_patch(char* out, Space space) {

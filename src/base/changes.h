@@ -62,6 +62,10 @@ inline constexpr size_t kMaxPatchSize = sizeof(PatchHeader) + kPageSize;
 char* write_page_patch(char* out, Space space, uint32_t page, const char* content);
 char* write_range_patch(char* out, Space space, uint32_t page, const char* content, size_t offset,
                         size_t size);
+// Only what differs from `before`, and nothing if the page is unchanged. Null if most of it differs.
+char* write_diff_patch(char* out, Space space, uint32_t page, const char* before, const char* content);
+// Null unless the page shrinks by an eighth.
+char* write_lz4_patch(char* out, Space space, uint32_t page, const char* content);
 char* write_clear_patch(char* out, Space space);
 
 // Takes the first patch off `changes`; nothing if it is empty or cut short.

@@ -1,9 +1,10 @@
 # The runner shares an address space with its guest. So it is static, and position-independent to stay
 # clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
 add_executable(keel-runner
-  runner/cpu.cc runner/daemon_link.cc runner/devices.cc runner/disk.cc runner/free_pages.cc runner/guest.cc
-  runner/image.cc runner/main.cc runner/mapping.cc runner/memory.cc runner/pager.cc runner/sandbox.cc
-  runner/scheduler.cc runner/switch.S runner/system.cc runner/system_calls.cc
+  runner/burst_tracker.cc runner/cpu.cc runner/daemon_link.cc runner/devices.cc runner/disk.cc
+  runner/free_pages.cc runner/guest.cc runner/image.cc runner/main.cc runner/memory.cc
+  runner/mprotect_mapping.cc runner/open_pages.cc runner/pager.cc runner/sandbox.cc runner/scheduler.cc
+  runner/switch.S runner/system.cc runner/system_calls.cc runner/userfault_mapping.cc
   ring.cc tracker.cc ../base/changes.cc)
 target_include_directories(keel-runner PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(keel-runner PRIVATE -fPIE -mfsgsbase -fno-stack-protector)

@@ -85,7 +85,7 @@ TEST_P(Resume, TheVeryFirstAndLastWordsOfMemorySurvive) {
 }
 
 TEST_P(Resume, ScatteredBurstsSurvive) {
-  start({.memory = 160 * MiB});
+  start({.memory = 300 * MiB});  // Enough for the pager to have helpers.
   const int64_t pages = ask("pages");
   int64_t seed = 0;
   for (const int64_t bytes : {4096, 16, 4096}) {

@@ -27,11 +27,10 @@ void Disk::write(PageRun blocks, const char* content) {
   }
 }
 
-void Disk::cut(DaemonLink& link) {
+void Disk::send_changes(DaemonLink& link, Packer& packer) {
   for (const uint32_t number : dirty_) {
     Block& block = overlay_.at(number);
-    link.send_patch(
-        [&](char* out) { return write_page_patch(out, Space::disk, number, block.content.data()); });
+    link.send_patch([&](char* out) { return packer.write(out, Space::disk, number, block.content.data()); });
     block.epoch = link.epochs() + 1;
     sent_.push_back({block.epoch, number});
   }

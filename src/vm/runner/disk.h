@@ -7,6 +7,7 @@
 
 #include "vm/runner/daemon_link.h"
 #include "vm/runner/image.h"
+#include "vm/runner/packer.h"
 
 namespace keel::vm {
 
@@ -19,14 +20,14 @@ class Disk {
   void write(PageRun blocks, const char* content);
 
   size_t dirty_blocks() const { return dirty_.size(); }
+  size_t unapplied_blocks() const { return overlay_.size(); }
   // The guest must wait for the replica to apply more.
-  bool full() const {
-    return overlay_.size() >= kMaxUnappliedBlocks || sent_.size() >= 16 * kMaxUnappliedBlocks;
-  }
-  void cut(DaemonLink& link);
+  bool full() const { return overlay_.size() >= kMaxUnapplied || sent_.size() >= 16 * kMaxUnapplied; }
+  void send_changes(DaemonLink& link, Packer& packer);
   void forget_applied(uint64_t applied_epochs);
 
  private:
+  static constexpr size_t kMaxUnapplied = 32 * MiB / kPageSize;
   static constexpr uint64_t kUncut = UINT64_MAX;
 
   struct Block {

@@ -26,11 +26,12 @@ Image::Sums Image::read_sums(PageRun run) const {
   return sums;
 }
 
-uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out) const {
+uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out, OnMismatch on_mismatch) const {
   read_file(pages_fd_, address_of(run.first), {out, run.bytes()});
   uint32_t with_data = 0;
   for (uint32_t i = 0; i < run.count(); ++i) {
     if (page_sum(out + address_of(i)) != sums[i]) {
+      if (on_mismatch == OnMismatch::return_nothing) return 0;
       give_up(Errc::corrupt, "page %u of the %s image fails its checksum", run.first + i, name_);
     }
     if (sums[i] != 0) with_data |= 1U << i;
@@ -38,16 +39,14 @@ uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out) const {
   return with_data;
 }
 
-uint32_t Image::read(PageRun run, char* out) const { return read_pages(run, read_sums(run), out); }
-
-uint32_t Image::read_sparse(PageRun run, char* out) const {
+uint32_t Image::read_sparse(PageRun run, char* out, OnMismatch on_mismatch) const {
   const Sums sums = read_sums(run);
   // Sums of zero could themselves be damage, so they are believed only beside a hole.
   if (sums == Sums{}) {
     const off_t data = lseek(pages_fd_, static_cast<off_t>(address_of(run.first)), SEEK_DATA);
     if (data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= address_of(run.end)) return 0;
   }
-  return read_pages(run, sums, out);
+  return read_pages(run, sums, out, on_mismatch);
 }
 
 }  // namespace keel::vm

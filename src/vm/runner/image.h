@@ -14,16 +14,18 @@ class Image {
 
   Image(const char* name, int pages_fd, int sums_fd) : name_(name), pages_fd_(pages_fd), sums_fd_(sums_fd) {}
 
-  // Fills `out`, and returns a bit for each page that is not all zeros.
-  uint32_t read(PageRun run, char* out) const;
-  // The same, but it may leave `out` alone when it returns 0.
-  uint32_t read_sparse(PageRun run, char* out) const;
+  // A page that the guest has written may be caught between two versions, which is no damage.
+  enum class OnMismatch : uint8_t { give_up, return_nothing };
+
+  void read(PageRun run, char* out) const { read_pages(run, read_sums(run), out, OnMismatch::give_up); }
+  // Returns a bit for each page that is not all zeros. If that is 0, `out` may hold anything.
+  uint32_t read_sparse(PageRun run, char* out, OnMismatch on_mismatch) const;
 
  private:
   using Sums = std::array<uint64_t, kMaxRead>;
 
   Sums read_sums(PageRun run) const;
-  uint32_t read_pages(PageRun run, const Sums& sums, char* out) const;
+  uint32_t read_pages(PageRun run, const Sums& sums, char* out, OnMismatch on_mismatch) const;
   void read_file(int fd, uint64_t offset, std::span<char> out) const;
 
   const char* name_;

@@ -15,6 +15,7 @@
 
 #include <vector>
 
+#include "vm/runner/pagemap_scan.h"
 #include "vm/runner/system.h"
 
 namespace keel::vm {
@@ -89,19 +90,25 @@ void enter_sandbox(uint64_t guest_memory) {
   set_limit(RLIMIT_CORE, 0);
   set_limit(RLIMIT_AS, guest_memory + kRunnerAddressSpace);
   mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, kRunnerAddressSpace);  // Guest::trim does that, when the guest is quiet.
 
   Filter filter;
-  filter.allow(SYS_ioctl, 1, {UFFDIO_WRITEPROTECT, UFFDIO_COPY, UFFDIO_ZEROPAGE});
-  filter.allow(SYS_futex, 1, {FUTEX_WAIT_BITSET});
+  filter.allow(
+      SYS_ioctl, 1,
+      {UFFDIO_WRITEPROTECT, UFFDIO_COPY, UFFDIO_ZEROPAGE, UFFDIO_REGISTER, UFFDIO_UNREGISTER, kPagemapScan});
+  filter.allow(SYS_futex, 1,
+               {FUTEX_WAIT_BITSET, FUTEX_WAIT, FUTEX_WAKE, FUTEX_WAIT_PRIVATE, FUTEX_WAKE_PRIVATE});
   filter.allow(SYS_write, 0, {kDoorbellFd});
-  filter.allow(SYS_madvise, 2, {MADV_POPULATE_WRITE});
+  filter.allow(SYS_madvise, 2, {MADV_POPULATE_WRITE, MADV_DONTNEED, MADV_REMOVE});
   filter.allow(SYS_clock_gettime, 0, {CLOCK_MONOTONIC, CLOCK_REALTIME});
   filter.allow(SYS_pread64, 0, {kMemoryPagesFd, kMemorySumsFd, kDiskPagesFd, kDiskSumsFd});
   filter.allow(SYS_lseek, 0, {kMemoryPagesFd});
-  for (const int call : {SYS_timer_settime, SYS_mprotect, SYS_getrandom, SYS_brk, SYS_rt_sigreturn,
-                         SYS_restart_syscall, SYS_exit_group}) {
+  for (const int call : {SYS_timer_settime, SYS_mprotect, SYS_getrandom, SYS_getrusage, SYS_brk,
+                         SYS_sched_yield, SYS_rt_sigreturn, SYS_restart_syscall, SYS_exit_group}) {
     filter.allow(call);
   }
+  // The pager's threads may still be starting.
+  for (const int call : {SYS_rseq, SYS_set_robust_list, SYS_rt_sigprocmask}) filter.allow(call);
   filter.install();
 }
 

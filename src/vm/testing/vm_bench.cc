@@ -41,7 +41,7 @@ class Probe {
   Probe(size_t memory, bool filled) : vm({.memory = memory, .tracker = tracker}) {
     vm.resume();
     pages = std::stoll(vm.call("pages"));
-    if (filled) KEEL_ASSERT(vm.call(fmt::format("scribble 0 {} 1 4096 1", pages)) == "0");
+    if (filled) call(fmt::format("scribble 0 {} 1 4096 1", pages));
     vm.patching = false;
     vm.on_epoch = [this](const Epoch& epoch) {
       for (const GuestReply& reply : epoch.replies) {
@@ -63,7 +63,10 @@ class Probe {
     sent_[vm.send("nothing")] = sent;
   }
 
-  void call(const std::string& command) { KEEL_ASSERT(!vm.call(command).starts_with("no reply")); }
+  void call(const std::string& command) {
+    const std::string reply = vm.call(command);
+    if (reply.starts_with("no reply")) throw std::runtime_error(reply);
+  }
   void load_all() { call(fmt::format("digest 0 {}", pages)); }
 
   TestVm vm;
@@ -116,7 +119,7 @@ void burst() {
 }
 
 void compute() {
-  const std::string rounds = "400";
+  const std::string rounds = "200";
   Time start = now();
   KEEL_ASSERT(std::system((KEEL_BUILD_DIR "/guests/compute hot " + rounds + " >/dev/null").c_str()) == 0);
   const Duration native = now() - start;

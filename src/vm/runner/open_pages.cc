@@ -1,0 +1,88 @@
+#include "vm/runner/open_pages.h"
+
+#include <cstring>
+
+namespace keel::vm {
+namespace {
+
+constexpr size_t kRemembered = 4096;
+constexpr uint32_t kSoonInCuts = 64;
+// A hot page must be unchanged for this long, and for this many cuts, to be closed. When few are open they
+// get more cuts, since comparing them all costs little.
+constexpr Duration kLeastIdleTime = 25ms;
+constexpr uint64_t kLeastIdleCuts = 8;
+constexpr uint64_t kIdleComparisons = 1024;
+
+}  // namespace
+
+OpenPages::OpenPages(Mapping& mapping, uint32_t memory_pages)
+    : mapping_(mapping),
+      is_open_(zeroed_array<uint64_t>(memory_pages / 64 + 1)),
+      lately_closed_(zeroed_array<Closed>(kRemembered)) {}
+
+void OpenPages::add(uint32_t page) {
+  const Closed closed = lately_closed_[page % kRemembered];
+  const bool hot = closed.page == page && static_cast<uint32_t>(cuts_) - closed.cut <= kSoonInCuts;
+  pages_.push_back({.number = page, .hot = hot, .twin = std::make_unique_for_overwrite<Content>()});
+  std::memcpy(pages_.back().twin->data(), at(address_of(page)), kPageSize);
+  mapping_.unprotect({page, page + 1});
+  is_open_[page / 64] |= bit_of(page);
+  ++opened_since_cut_;
+}
+
+size_t OpenPages::send_changes(DaemonLink& link, Packer& packer) {
+  size_t whole = 0;
+  for (Page& page : pages_) {
+    link.send_patch([&](char* out) {
+      const char* content = at(address_of(page.number));
+      char* end = write_diff_patch(out, Space::memory, page.number, page.twin->data(), content);
+      page.changed = end != out;
+      if (end != nullptr) return end;
+      whole += page.hot ? 0 : 1;
+      return packer.write(out, Space::memory, page.number, content);
+    });
+  }
+  return whole;
+}
+
+template <class Predicate>
+void OpenPages::close_if(Predicate should_close) {
+  std::erase_if(pages_, [&](Page& page) {
+    if (!should_close(page)) return false;
+    closing_.push_back(page.number);
+    return true;
+  });
+  std::ranges::sort(closing_);
+  for (size_t i = 0, first = 0; i < closing_.size(); ++i) {
+    const uint32_t page = closing_[i];
+    is_open_[page / 64] &= ~bit_of(page);
+    lately_closed_[page % kRemembered] = {page, static_cast<uint32_t>(cuts_)};
+    if (i + 1 < closing_.size() && closing_[i + 1] == page + 1) continue;
+    mapping_.protect({closing_[std::exchange(first, i + 1)], page + 1});
+  }
+  closing_.clear();
+}
+
+void OpenPages::close_cold(Time now, size_t max_hot) {
+  ++cuts_;
+  const uint64_t idle_cuts = std::max(kLeastIdleCuts, kIdleComparisons / (pages_.size() + 1));
+  size_t kept = 0;
+  for (Page& page : pages_) {
+    // A page that has just faulted was written, if only with the bytes that it held.
+    if (page.changed || page.changed_in_cut == 0) {
+      page.changed_in_cut = cuts_;
+      page.changed_at = now;
+    }
+    const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
+    page.hot = page.hot && !idle && kept++ < max_hot;
+    if (page.hot && page.changed) std::memcpy(page.twin->data(), at(address_of(page.number)), kPageSize);
+  }
+  close_if([](const Page& page) { return !page.hot; });
+  opened_since_cut_ = 0;
+}
+
+void OpenPages::close_all_in(PageRun run) {
+  close_if([run](const Page& page) { return run.contains(page.number); });
+}
+
+}  // namespace keel::vm
