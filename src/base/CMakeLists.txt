@@ -3,3 +3,4 @@ keel_library(keel_base
   DEPS Boost::headers fmt::fmt tl::expected lz4)
 
 keel_test(codec_test SOURCES codec_test.cc DEPS keel_base)
+keel_test(changes_test SOURCES changes_test.cc DEPS keel_base)

@@ -19,8 +19,13 @@ add_dependencies(keel_vm keel-runner)
 
 keel_library(keel_vm_testing SOURCES testing/test_vm.cc DEPS keel_vm)
 target_compile_definitions(keel_vm_testing PUBLIC KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
-add_dependencies(keel_vm_testing guest_compute guest_probe guest_settle)
+add_dependencies(keel_vm_testing guest_compute guest_compute-pie guest_probe guest_settle)
 
-keel_test(vm_test SOURCES resume_test.cc DEPS keel_vm_testing)
+keel_test(vm_test
+  SOURCES devices_test.cc loader_test.cc pacing_test.cc resume_test.cc sandbox_test.cc
+          runner/free_pages.cc runner/free_pages_test.cc
+  DEPS keel_vm_testing)
+keel_fuzzer(loader_fuzz SOURCES loader_fuzz.cc DEPS keel_vm)
+keel_fuzzer(epoch_reader_fuzz SOURCES epoch_reader_fuzz.cc DEPS keel_vm)
 keel_program(vm_bench SOURCES testing/vm_bench.cc DEPS keel_vm_testing)
 set_target_properties(vm_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

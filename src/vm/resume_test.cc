@@ -9,7 +9,8 @@
 namespace keel::vm {
 namespace {
 
-KEEL_TEST_BOTH_TRACKERS(Resume);
+class Resume : public MachineTest {};
+INSTANTIATE_TEST_SUITE_P(, Resume, kBothTrackers, tracker_name);
 
 // What the probe's "digest" would give if its memory were the image.
 int64_t image_digest(const TestImage& image, int64_t address, int64_t pages) {
