@@ -10,6 +10,7 @@
 #include <cstring>
 #include <fstream>
 #include <random>
+#include <regex>
 
 #include "vm/channel.h"
 #include "vm/testing/machine_test.h"
@@ -27,14 +28,14 @@ struct Region {
 
 class Sandbox : public MachineTest {
  protected:
-  // The runner's mappings outside the guest's memory whose line in /proc contains `text`.
-  std::vector<Region> regions(std::string_view text) {
+  // The runner's mappings outside the guest's memory whose line in /proc matches.
+  std::vector<Region> regions(const std::string& pattern) {
     ask("nothing");
     std::vector<Region> found;
     std::ifstream maps(fmt::format("/proc/{}/maps", vm->runner_pid()));
     for (Region region; std::getline(maps, region.line);) {
       std::sscanf(region.line.c_str(), "%lx-%lx", &region.first, &region.end);  // NOLINT(cert-err34-c)
-      if (region.first > limits::kMemory && region.line.find(text) != std::string::npos)
+      if (region.first > limits::kMemory && std::regex_search(region.line, std::regex(pattern)))
         found.push_back(region);
     }
     return found;
@@ -45,7 +46,7 @@ class Sandbox : public MachineTest {
   // Makes the guest jump to the runner's own copy of libc's `syscall`, found by its first instructions, so
   // that the kernel takes the call for the runner's.
   std::string call_as_runner(const Call& call) {
-    const Region code = regions("r-xp").at(0);
+    const Region code = regions("r-xp.*keel-runner").at(0);
     std::string bytes(code.end - code.first, '\0');
     std::ifstream memory(fmt::format("/proc/{}/mem", vm->runner_pid()), std::ios::binary);
     memory.seekg(static_cast<std::streamoff>(code.first)).read(bytes.data(), std::ssize(bytes));

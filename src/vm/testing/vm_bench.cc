@@ -127,7 +127,7 @@ void compute() {
   vm.patching = false;
   start = now();
   vm.resume();
-  KEEL_ASSERT(vm.run_until([&] { return vm.stopped; }) && vm.exit == GuestExit{});
+  KEEL_ASSERT(vm.run_until([&] { return vm.stopped || vm.failure; }) && vm.exit == GuestExit{});
   fmt::print("1,000 hot pages: {:.0f} ms, natively {:.0f} ms; {} epochs\n", to_ms(now() - start),
              to_ms(native), vm.epochs);
 }
