@@ -6,6 +6,5 @@ target_include_directories(guest_load PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJEC
 # The same code for the bench, which reads the guest's values, and for tests.
 keel_library(keel_load SOURCES ${sources} DEPS keel_base)
 target_include_directories(keel_load PUBLIC ${PROJECT_SOURCE_DIR}/guests)
-install(TARGETS guest_load DESTINATION lib/keel/guests)
 
 keel_test(load_test SOURCES load_guest_test.cc random_test.cc DEPS keel_load)

@@ -26,6 +26,7 @@ struct BenchOptions {
   bool series = false;
   bool keep = false;
   bool etcd = false;
+  bool dry_run = false;
   std::string history;
   std::string directory = "/var/tmp";  // Unlike /tmp it is on a disk, so a sync is real.
   std::string bank;
@@ -76,6 +77,26 @@ void allow_many_files() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void print_figures(const Cli& cli, const Report& figures) {
+  std::string text;
+  for (const auto& [key, value] : figures.items()) text += fmt::format("{:<14}{}\n", key, to_text(value));
+  cli.print(Json(figures), text);
+}
+
+Report summary_of(const Workload& workload) {
+  const Totals totals = totals_of(workload);
+  return {{"name", workload.name},
+          {"seconds", workload.warmup + workload.duration},
+          {"hosts", workload.hosts},
+          {"vms", workload.vms()},
+          {"data_mib", totals.data_mib},
+          {"instructions", std::llround(totals.instructions)},
+          {"touches", std::llround(totals.touches)},
+          {"block_writes", std::llround(totals.block_writes)},
+          {"faults", workload.faults.size()},
+          {"holds", workload.holds.size()}};
+}
+
 bool print_verdict(Cli& cli, const History& history, bool series) {
   const Report report = judge(history, series);
   cli.print(Json(report), report_text(report));
@@ -105,16 +126,16 @@ Result<> etcd_command(const Cli& cli, const BenchOptions& options, const Workloa
                       const fs::path& directory) {
   const Result<Report> report = measure_etcd_puts(workload, place_in(directory, options), interrupted);
   fs::remove_all(directory);
-  if (!report) return pass_on(report);
-  std::string text;
-  for (const auto& [key, value] : report->items()) text += fmt::format("{:<10}{}\n", key, value.dump());
-  cli.print(Json(*report), text);
-  return {};
+  return report.map([&](const Report& figures) { print_figures(cli, figures); });
 }
 
 Result<> bench_command(Cli& cli, const BenchOptions& options) {
   const Result<Workload> workload = choose_workload(options);
   if (!workload) return pass_on(workload);
+  if (options.dry_run) {
+    print_figures(cli, summary_of(*workload));
+    return {};
+  }
   if (options.bank.empty() && !cli.profile_option().empty()) {
     return fail(Errc::invalid, "to drive the cluster of a profile, give its bank's address with --bank");
   }
@@ -171,6 +192,7 @@ void add_bench_commands(Cli& cli) {
   run.add_option("--duration", bench->duration, "Seconds, in place of the file's")
       ->check(CLI::Range(0.001, 1e6));
   run.add_option("--rate-scale", bench->rate_scale, "In place of the file's")->check(CLI::Range(0.0, 1e6));
+  run.add_flag("--dry-run", bench->dry_run, "Check the file and say what it asks for");
   run.add_flag("--chaos", bench->chaos, "Draw faults from the seed, in place of the file's");
   run.add_option("--history", bench->history, "Save the history here, for keel check")->type_name("FILE");
   run.add_flag("--series", bench->series, kSeriesHelp);

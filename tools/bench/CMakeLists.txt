@@ -8,7 +8,6 @@ keel_library(keel_bench
   SOURCES bank_link.cc chaos.cc ending.cc etcd_puts.cc fleet.cc floor.cc generator.cc host_faults.cc inbox_client.cc meter.cc
           operations.cc run.cc script.cc site.cc targets.cc vm_driver.cc watcher.cc
   DEPS keel_api keel_bank_client keel_cluster keel_judge keel_lease keel_protocol)
-target_compile_definitions(keel_bench PRIVATE KEEL_LOAD_GUEST="$<TARGET_FILE_NAME:guest_load>")
 add_dependencies(keel_bench guest_load)
 
 set(chaos_file ${PROJECT_SOURCE_DIR}/workloads/chaos.toml)
@@ -17,6 +16,8 @@ file(READ ${chaos_file} chaos_text)
 file(CONFIGURE OUTPUT chaos_workload.inc CONTENT "R\"toml(@chaos_text@)toml\"" @ONLY)
 target_include_directories(keel_bench PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
-keel_test(bench_test SOURCES checks_test.cc report_test.cc workload_test.cc DEPS keel_judge)
+keel_test(bench_test
+  SOURCES checks_test.cc inbox_client_test.cc report_test.cc workload_test.cc
+  DEPS keel_bench keel_net_testing)
 keel_fuzzer(history_fuzz SOURCES history_fuzz.cc DEPS keel_judge)
 keel_fuzzer(workload_fuzz SOURCES workload_fuzz.cc DEPS keel_judge)

@@ -20,9 +20,7 @@ constexpr uint64_t kSlowestFillMibPerSecond = 10;
 
 Result<std::string> read_guest() {
   const fs::path bin = fs::read_symlink("/proc/self/exe").parent_path();
-  const fs::path built = bin / "../guests" / KEEL_LOAD_GUEST;
-  return read_file(fs::exists(built) ? built : bin / "../lib/keel/guests" / KEEL_LOAD_GUEST,
-                   limits::kProgram);
+  return read_file(bin / "../guests/load", limits::kProgram);
 }
 
 Result<Json> create(ApiClient& api, const VmSpec& spec) {

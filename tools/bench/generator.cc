@@ -8,49 +8,50 @@
 namespace keel::bench {
 namespace {
 
-// Enough for a batch, or for 20 ms of the highest rate, to find its connections open.
-size_t spare_connections(const Workload& workload, const Rates& rates, size_t pools) {
-  constexpr size_t kMostInAll = 2048;
-  double peak = 0;
-  for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
-    peak += std::ranges::max(rates.of(vm, RateKind::instructions).steps, {}, &load::Rate::Step::per_s).per_s;
-  }
-  auto wanted = static_cast<size_t>(0.02 * peak / static_cast<double>(pools));
-  for (const VmClass& vms : workload.classes) {
-    if (vms.instructions.arrival == Arrival::batch)
-      wanted = std::max<size_t>(wanted, vms.instructions.batch.max);
-  }
-  return 2 + std::min({wanted, kMostInAll / pools, size_t{64}});
+constexpr double kMostKeptOpen = 256;  // By one thread, to one host.
+
+// Enough for a batch, or for 30 ms of its highest rate, to find connections open.
+double expected_in_flight(const Workload& workload, const Rates& rates, VmIndex vm) {
+  const InstructionLoad& load = workload.classes[workload.class_of(vm)].instructions;
+  double peak =
+      std::ranges::max(rates.of(vm, RateKind::instructions).steps, {}, &load::Rate::Step::per_s).per_s;
+  if (load.arrival == Arrival::on_off && load.off_s > 0) peak *= (load.on_s + load.off_s) / load.on_s;
+  return 0.03 * peak * load.chain + (load.arrival == Arrival::batch ? load.batch.max : 0);
 }
 
 }  // namespace
 
 struct Generator::Thread {
-  Thread(const Tls& tls, size_t spare)
-      : http(io.executor(), tls,
-             {.spare_connections = spare, .max_connections = 4096, .max_waiting = 1 << 20}) {}
+  Thread(const Tls& tls, const Profile& profile, std::map<std::string, size_t> expected)
+      : connections(io.executor(), tls, profile, std::move(expected)) {}
 
   IoThread io{"bench-load"};
-  HttpClient http;
+  Connections connections;
 };
 
 Generator::Generator(const Workload& workload, const Profile& profile, const Tls& tls,
                      std::vector<VmRoute> routes) {
   const Rates rates(workload);
   const size_t count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, std::min(4U, workload.vms()));
-  const size_t spare = spare_connections(workload, rates, count * profile.hosts.size());
-  while (threads_.size() < count) threads_.push_back(std::make_unique<Thread>(tls, spare));
+  while (threads_.size() < count) {
+    std::map<std::string, double> in_flight;
+    for (VmIndex vm = threads_.size(); vm < workload.vms(); vm += count) {
+      in_flight[routes[vm].primary] += expected_in_flight(workload, rates, vm);
+    }
+    std::map<std::string, size_t> expected;
+    for (const auto& [host, sum] : in_flight)
+      expected[host] = 2 + static_cast<size_t>(std::min(sum, kMostKeptOpen));
+    threads_.push_back(std::make_unique<Thread>(tls, profile, std::move(expected)));
+  }
 
   for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
     Thread& thread = *threads_[vm % count];
     drivers_.push_back(std::make_unique<VmDriver>(
-        thread.io.executor(), thread.http, profile, Arrivals(workload, rates, vm),
+        thread.io.executor(), thread.connections, Arrivals(workload, rates, vm),
         workload.classes[workload.class_of(vm)].instructions.chain, std::move(routes[vm]), tally_));
   }
   for (const auto& thread : threads_) {
-    run_soon(thread->io.executor(), [&http = thread->http, &profile] {
-      for (const auto& [host, address] : profile.hosts) http.warm(address);
-    });
+    run_soon(thread->io.executor(), [&connections = thread->connections] { connections.warm(); });
   }
 }
 

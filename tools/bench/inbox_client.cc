@@ -21,9 +21,9 @@ bool is_final(int status) { return status >= 400 && status < 500 && status != 40
 
 }  // namespace
 
-InboxClient::InboxClient(const Executor& executor, HttpClient& http, const Profile& profile, VmRoute& route,
+InboxClient::InboxClient(const Executor& executor, Connections& connections, VmRoute& route,
                          std::string client)
-    : http_(http), profile_(profile), route_(route), client_(std::move(client)), timer_(executor) {}
+    : connections_(connections), route_(route), client_(std::move(client)), timer_(executor) {}
 
 void InboxClient::submit(std::string body, Callback<std::string> done) {
   if (open_.empty()) heard_ = steady_now();
@@ -39,26 +39,27 @@ bool InboxClient::silent() const { return steady_now() - heard_ > kSilence; }
 std::string InboxClient::other_host() {
   for (size_t tries = 0; tries < route_.members.size(); ++tries) {
     const std::string& host = route_.members[turn_++ % route_.members.size()];
-    if (host != route_.primary && profile_.hosts.contains(HostId{host})) return host;
+    if (host != route_.primary && connections_.has(host)) return host;
   }
-  return std::next(profile_.hosts.begin(), std::ptrdiff_t(turn_++ % profile_.hosts.size()))->first.value;
+  return connections_.name_in_turn(turn_++);
 }
 
 HttpClient::CallId InboxClient::call(uint64_t number, const Request& request, const std::string& host) {
   auto id = std::make_shared<HttpClient::CallId>();
-  return *id = http_.send(profile_.hosts.at(HostId{host}),
-                          {.method = "PUT",
-                           .target = inbox_target(route_.name, client_, number),
-                           .body = request.body,
-                           .content_type = "application/octet-stream",
-                           .timeout = kCallTimeout},
-                          [this, number, id, host](Result<HttpResponse> response) {
-                            on_response(number, *id, host, std::move(response));
-                          });
+  Connections::Host& to = connections_.to(host);
+  return *id = to.http.send(to.address,
+                            {.method = "PUT",
+                             .target = inbox_target(route_.name, client_, number),
+                             .body = request.body,
+                             .content_type = "application/octet-stream",
+                             .timeout = kCallTimeout},
+                            [this, number, id, host](Result<HttpResponse> response) {
+                              on_response(number, *id, host, std::move(response));
+                            });
 }
 
 void InboxClient::send(uint64_t number, Request& request, std::string host) {
-  if (request.call) http_.cancel(*request.call);
+  if (request.call) connections_.to(request.host).http.cancel(*request.call);
   request.call = call(number, request, host);
   request.host = std::move(host);
   request.sent = steady_now();
@@ -67,7 +68,8 @@ void InboxClient::send(uint64_t number, Request& request, std::string host) {
 void InboxClient::on_response(uint64_t number, HttpClient::CallId call, const std::string& host,
                               Result<HttpResponse> response) {
   const bool replied = response && response->status == 200;
-  const auto extra = std::ranges::find(extras_, call, &Extra::call);
+  const auto extra = std::ranges::find_if(
+      extras_, [&](const Extra& other) { return other.call == call && other.host == host; });
   const bool was_extra = extra != extras_.end();
   if (was_extra) {
     if (replied && extra->reply && *extra->reply != response->body) {
@@ -96,8 +98,7 @@ void InboxClient::on_reply(uint64_t number, const std::string& host, HttpRespons
   }
 
   const auto named = response.headers.find(kPrimaryHeader);
-  if (named != response.headers.end() && named->second != route_.primary &&
-      profile_.hosts.contains(HostId{named->second})) {
+  if (named != response.headers.end() && named->second != route_.primary && connections_.has(named->second)) {
     const std::string old = std::exchange(route_.primary, named->second);
     // An old primary that gave the news itself is passing the other requests on as well.
     if (host != old) resend_if([&](const Request& other) { return other.host == old; });
@@ -144,7 +145,7 @@ void InboxClient::on_tick() {
       extras_.push_back(extra);
       continue;
     }
-    http_.cancel(extra.call);
+    connections_.to(extra.host).http.cancel(extra.call);
     resend_if(
         [&](const Request& request) { return request.host == extra.host && request.sent < extra.overtaken; });
   }

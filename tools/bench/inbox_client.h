@@ -7,9 +7,8 @@
 
 #include <map>
 
+#include "bench/connections.h"
 #include "bench/history.h"
-#include "config/profile.h"
-#include "net/http_client.h"
 #include "net/timer.h"
 
 namespace keel::bench {
@@ -26,8 +25,7 @@ struct VmRoute {
 // Lives on the thread of `executor`.
 class InboxClient {
  public:
-  InboxClient(const Executor& executor, HttpClient& http, const Profile& profile, VmRoute& route,
-              std::string client);
+  InboxClient(const Executor& executor, Connections& connections, VmRoute& route, std::string client);
 
   // `done` fails only if the inbox refuses the request for good.
   void submit(std::string body, Callback<std::string> done);
@@ -65,8 +63,7 @@ class InboxClient {
   bool silent() const;
   std::string other_host();
 
-  HttpClient& http_;
-  const Profile& profile_;
+  Connections& connections_;
   VmRoute& route_;
   std::string client_;
   Timer timer_;

@@ -83,6 +83,10 @@ class Measurer {
       if (applied == kNever) continue;
       const Seconds start = quorum_since(vm, fault.at, applied);
       recovery_.outages.push_back(applied - start);
+      if (applied - start > kPromised) {
+        findings_.describe("long outage", history_.vms[vm].label,
+                           fmt::format("from {:.3f} s to {:.3f} s", start, applied));
+      }
 
       const auto failover = std::ranges::upper_bound(failovers_[vm], fault.at, {}, &Failover::resumed);
       const bool failed_over = failover != failovers_[vm].end() && failover->resumed() <= applied + kInstant;

@@ -74,6 +74,21 @@ load::Setup setup_for(const Workload& workload, const Rates& rates, VmIndex vm, 
           .end = workload.duration};
 }
 
+Totals totals_of(const Workload& workload) {
+  const Rates rates(workload);
+  Totals totals;
+  for (const VmClass& vms : workload.classes) {
+    totals.data_mib +=
+        std::llround(vms.filled * static_cast<double>(vms.count * (vms.memory_mib + vms.disk_mib)));
+  }
+  for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
+    totals.instructions += rates.of(vm, RateKind::instructions).total();
+    totals.touches += rates.of(vm, RateKind::memory).total();
+    totals.block_writes += rates.of(vm, RateKind::disk).total();
+  }
+  return totals;
+}
+
 Arrivals::Arrivals(const Workload& workload, const Rates& rates, VmIndex vm)
     : load_(workload.classes[workload.class_of(vm)].instructions),
       rate_(rates.of(vm, RateKind::instructions)),

@@ -20,6 +20,15 @@ class Rates {
 // `keys` starts the name of every key of this run.
 load::Setup setup_for(const Workload& workload, const Rates& rates, VmIndex vm, std::string_view keys);
 
+// What a whole run is expected to ask for, warm-up included.
+struct Totals {
+  uint64_t data_mib = 0;  // Filled at the start, on each of three replicas.
+  double instructions = 0;
+  double touches = 0;
+  double block_writes = 0;
+};
+Totals totals_of(const Workload& workload);
+
 // One VM's instructions, in order of arrival.
 class Arrivals {
  public:

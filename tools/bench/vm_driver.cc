@@ -26,12 +26,12 @@ std::string request_body(load::Instruction instruction, Seconds now) {
 
 }  // namespace
 
-VmDriver::VmDriver(const Executor& executor, HttpClient& http, const Profile& profile, Arrivals arrivals,
-                   uint32_t chain, VmRoute route, Tally& tally)
+VmDriver::VmDriver(const Executor& executor, Connections& connections, Arrivals arrivals, uint32_t chain,
+                   VmRoute route, Tally& tally)
     : route_(std::move(route)),
       tally_(tally),
-      instructions_(executor, http, profile, route_, "bench"),
-      orders_(executor, http, profile, route_, "bench-orders"),
+      instructions_(executor, connections, route_, "bench"),
+      orders_(executor, connections, route_, "bench-orders"),
       arrivals_(std::move(arrivals)),
       window_(window_for(chain)),
       arrival_timer_(executor),

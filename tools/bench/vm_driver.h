@@ -21,8 +21,8 @@ struct Tally {
 // Lives on the thread of `executor`.
 class VmDriver {
  public:
-  VmDriver(const Executor& executor, HttpClient& http, const Profile& profile, Arrivals arrivals,
-           uint32_t chain, VmRoute route, Tally& tally);
+  VmDriver(const Executor& executor, Connections& connections, Arrivals arrivals, uint32_t chain,
+           VmRoute route, Tally& tally);
 
   VmRoute& route() { return route_; }
   // For anything but an instruction.
