@@ -1,5 +1,6 @@
 #include "storage/bulk_writer.h"
 
+#include <array>
 #include <set>
 
 #include "storage/format.h"
@@ -8,13 +9,9 @@
 namespace keel::storage {
 namespace {
 
-Result<> write_body(FileSystem& files, const Checkpoint& checkpoint, const BulkPlace& place, bool listed) {
-  const auto file = files.open(bulk_name(place.file), Access::direct);
-  KEEL_TRY(file);
-  KEEL_TRY((*file)->write(place.offset, std::array{checkpoint.guest.view(), checkpoint.devices.view()}));
-  KEEL_TRY((*file)->sync());
-  return listed ? Result<>{} : files.sync();
-}
+// Bodies that wait together share one sync. A second group keeps the worker busy while the core answers.
+constexpr size_t kGroupBytes = 4 * MiB;
+constexpr size_t kGroupsUnderWay = 2;
 
 Result<Bytes> read_body(FileSystem& files, const BulkPlace& place) {
   const auto file = files.open(bulk_name(place.file), Access::read);
@@ -48,28 +45,61 @@ void BulkWriter::write(const Checkpoint& checkpoint, std::function<void(BulkPlac
 }
 
 void BulkWriter::start_waiting() {
-  for (; !waiting_.empty() && live_bytes_ < sizes_.bulk; waiting_.pop_front()) {
-    Body& body = waiting_.front();
-    const BulkPlace place = allocate(body.checkpoint);
+  while (!waiting_.empty() && live_bytes_ < sizes_.bulk && groups_under_way_ < kGroupsUnderWay) {
+    ++groups_under_way_;
+    const auto group = std::make_shared<const std::vector<Body>>(take_group());
     disk_.run(
         Crew::bulk,
-        [this, checkpoint = std::move(body.checkpoint), place, listed = used_.at(place.file).listed] {
-          return write_body(disk_.files(), checkpoint, place, listed);
+        [this, group, listed = used_.at(current_).listed] {
+          return write_group(disk_.files(), *group, listed);
         },
-        [this, place, done = std::move(body.done)] {
-          used_.at(place.file).listed = true;
-          done(place);
+        [this, group] {
+          --groups_under_way_;
+          used_.at(group->front().place.file).listed = true;
+          for (const Body& body : *group) body.done(body.place);
+          start_waiting();
         });
   }
 }
 
-BulkPlace BulkWriter::allocate(const Checkpoint& checkpoint) {
-  if (current_ == 0 || used_.at(current_).end >= sizes_.bulk_file) {
-    const bool reused = !spares_.empty();
-    current_ = reused ? spares_.back() : ++highest_;
-    if (reused) spares_.pop_back();
-    used_[current_] = {.listed = reused};
+std::vector<BulkWriter::Body> BulkWriter::take_group() {
+  choose_file();
+  const uint64_t limit = std::min(used_.at(current_).end + kGroupBytes, sizes_.bulk_file);
+  std::vector<Body> group;
+  do {
+    group.push_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+    group.back().place = allocate(group.back().checkpoint);
+  } while (!waiting_.empty() && used_.at(current_).end + waiting_.front().checkpoint.size() <= limit);
+  return group;
+}
+
+Result<> BulkWriter::write_group(FileSystem& files, const std::vector<Body>& group, bool listed) {
+  static constexpr std::array<char, kBlockSize> kPadding{};
+  std::vector<std::string_view> pieces;
+  for (const Body& body : group) {
+    const Checkpoint& checkpoint = body.checkpoint;
+    pieces.push_back(checkpoint.guest.view());
+    pieces.push_back(checkpoint.devices.view());
+    pieces.emplace_back(kPadding.data(), round_up_to_block(checkpoint.size()) - checkpoint.size());
   }
+  const BulkPlace& start = group.front().place;
+  const auto file = files.open(bulk_name(start.file), Access::direct);
+  KEEL_TRY(file);
+  KEEL_TRY((*file)->write(start.offset, pieces));
+  KEEL_TRY((*file)->sync());
+  return listed ? Result<>{} : files.sync();
+}
+
+void BulkWriter::choose_file() {
+  if (current_ != 0 && used_.at(current_).end < sizes_.bulk_file) return;
+  const bool reused = !spares_.empty();
+  current_ = reused ? spares_.back() : ++highest_;
+  if (reused) spares_.pop_back();
+  used_[current_] = {.listed = reused};
+}
+
+BulkPlace BulkWriter::allocate(const Checkpoint& checkpoint) {
   UsedFile& file = used_.at(current_);
   const BulkPlace place{current_, file.end, checkpoint.guest.size(), checkpoint.devices.size()};
   const uint64_t size = round_up_to_block(checkpoint.size());

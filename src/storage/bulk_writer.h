@@ -44,17 +44,22 @@ class BulkWriter {
   struct Body {
     Checkpoint checkpoint;
     std::function<void(BulkPlace)> done;
+    BulkPlace place;
   };
 
   void start_waiting();
+  std::vector<Body> take_group();
+  void choose_file();
   BulkPlace allocate(const Checkpoint& checkpoint);
+  static Result<> write_group(FileSystem& files, const std::vector<Body>& group, bool listed);
 
   Disk& disk_;
   const LogSizes sizes_;
   std::map<uint64_t, UsedFile> used_;
   std::vector<uint64_t> spares_;
-  std::deque<Body> waiting_;  // For a snapshot, while the files are at their limit.
-  uint64_t current_ = 0;      // 0 for none.
+  std::deque<Body> waiting_;  // For the worker; or for a snapshot, while the files are at their limit.
+  size_t groups_under_way_ = 0;
+  uint64_t current_ = 0;  // 0 for none.
   uint64_t highest_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t bytes_written_ = 0;

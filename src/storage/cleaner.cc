@@ -8,6 +8,8 @@ namespace {
 // A long log lets many writes to a page share one write-back, and a short one is quick to recover.
 constexpr double kCleanLogAt = 0.25;
 constexpr double kCleanBulkAt = 0.125;
+// Most bursts are over by then. They have the disk to themselves, and one round takes in all their pages.
+constexpr Duration kBurst = 1500ms;
 // As the log fills from the one share to the other, a flush must get from its start to its end.
 constexpr double kFlushDueFrom = 0.5;
 constexpr double kFlushDueBy = 0.9;
@@ -34,14 +36,21 @@ void Cleaner::log_grew() {
   if (age_ == Age::new_log) {
     age_ = Age::ageing;
     const std::chrono::milliseconds spread(parts_.log.salt() % kOldLogSpreadMs);
-    parts_.disk.after(kOldLog + spread, [this, serial = serial_] {
-      if (serial == serial_) age_ = Age::old;
-    });
+    after_unless_round(kOldLog + spread, [this] { age_ = Age::old; });
   }
-  if (log_share() >= kCleanLogAt || bulk_share() >= kCleanBulkAt ||
+  if (cleaning_) return;
+  if (log_share() >= kCleanLogAt || bulk_share() >= kFlushDueFrom ||
       (age_ == Age::old && anything_to_free())) {
     start_round();
+  } else if (bulk_share() >= kCleanBulkAt && !std::exchange(awaiting_burst_end_, true)) {
+    after_unless_round(kBurst, [this] { start_round(); });
   }
+}
+
+void Cleaner::after_unless_round(Duration delay, std::function<void()> then) {
+  parts_.disk.after(delay, [this, serial = serial_, then = std::move(then)] {
+    if (serial == serial_) then();
+  });
 }
 
 void Cleaner::disk_is_full() {
@@ -57,6 +66,7 @@ double Cleaner::flush_due() const {
 void Cleaner::start_round() {
   if (std::exchange(cleaning_, true)) return;
   age_ = Age::new_log;
+  awaiting_burst_end_ = false;
   const auto snapshot = std::make_shared<const Snapshot>(
       parts_.catalog.snapshot(++serial_, parts_.log.salt(), parts_.log.end()));
   const auto finish = [this, snapshot, release = parts_.bulk.prepare_release(*snapshot)] {

@@ -33,12 +33,14 @@ class Cleaner {
   double bulk_share() const;
   bool anything_to_free() const;
   double flush_due() const;
+  void after_unless_round(Duration delay, std::function<void()> then);
   void start_round();
 
   const Parts parts_;
   const LogSizes sizes_;
   uint64_t serial_;
   bool cleaning_ = false;
+  bool awaiting_burst_end_ = false;
   enum class Age : uint8_t { new_log, ageing, old } age_ = Age::new_log;
 };
 

@@ -11,14 +11,18 @@ namespace {
 constexpr size_t kLargestFrame = 1 * MiB;
 constexpr size_t kMostSpares = 4;
 
-Result<Segment> make_segment(FileSystem& files, uint64_t number, size_t size) {
+// Frames this large gain little from zeros written ahead of them, which would halve the log's speed.
+constexpr size_t kLargeFrame = 64 * KiB;
+
+Result<Segment> make_segment(FileSystem& files, uint64_t number, size_t size, bool with_zeros) {
   // In small pieces, so that no commit waits long behind one.
   static constexpr std::array<char, 128 * KiB> kZeros{};
   auto file = files.open(segment_name(number), Access::direct);
   KEEL_TRY(file);
-  for (size_t offset = 0; offset < size; offset += kZeros.size()) {
+  for (size_t offset = 0; with_zeros && offset < size; offset += kZeros.size()) {
     KEEL_TRY((*file)->write(offset, {kZeros.data(), std::min(kZeros.size(), size - offset)}));
   }
+  KEEL_TRY((*file)->resize(size));
   KEEL_TRY((*file)->sync());
   KEEL_TRY(files.sync());
   return Segment{number, size, std::move(*file)};
@@ -120,6 +124,7 @@ void LogWriter::written(Frame frame) {
   end_ = frame.end;
   ++frames_written_;
   bytes_written_ += frame.size;
+  usual_frame_size_ = (7 * usual_frame_size_ + frame.size) / 8;
   if (live_.empty() || live_.back().number != frame.segment.number) {
     live_.push_back(std::move(frame.segment));
     grow();
@@ -140,7 +145,9 @@ void LogWriter::grow() {
   growing_ = true;
   disk_.run(
       Crew::bulk,
-      [this, number = ++highest_segment_] { return make_segment(disk_.files(), number, sizes_.segment); },
+      [this, number = ++highest_segment_, with_zeros = usual_frame_size_ < kLargeFrame] {
+        return make_segment(disk_.files(), number, sizes_.segment, with_zeros);
+      },
       [this](Segment segment) {
         growing_ = false;
         ++segments_;

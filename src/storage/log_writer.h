@@ -11,7 +11,8 @@
 
 namespace keel::storage {
 
-// Filled with zeros once and then reused, so that a commit changes none of the file system's metadata.
+// Written once, with zeros if there is time, and then reused, so that a commit changes none of the file
+// system's metadata.
 struct Segment {
   uint64_t number = 0;
   uint64_t size = 0;
@@ -76,6 +77,7 @@ class LogWriter {
   size_t segments_ = 0;
   uint64_t highest_segment_ = 0;
   bool growing_ = false;
+  size_t usual_frame_size_ = 0;
   uint64_t frames_written_ = 0;
   uint64_t bytes_written_ = 0;
 

@@ -20,7 +20,7 @@ namespace keel::storage {
 namespace {
 
 // A commit waits for the direct write that the device is busy with, so long ones go in pieces.
-constexpr size_t kDirectPiece = 256 * KiB;
+constexpr size_t kDirectPiece = 512 * KiB;
 // A daemon that was just killed keeps its lock until its last write returns.
 constexpr Duration kLockWait = 2s;
 

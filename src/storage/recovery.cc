@@ -13,7 +13,7 @@
 namespace keel::storage {
 namespace {
 
-constexpr size_t kReplayBytes = 8 * MiB;  // Applied at a time.
+constexpr size_t kReplayBytes = 64 * MiB;  // Applied at a time.
 
 bool is_damage(const Error& error) { return error.code == Errc::corrupt || error.code == Errc::not_found; }
 
@@ -24,37 +24,53 @@ void needs_copy(CatalogReplica& replica) {
   replica.committed = replica.applied.number;
 }
 
-// Applies what is known to be committed, and loads the rest. A full disk leaves more of it in the log.
-Result<> replay(FileSystem& files, CatalogReplica& replica, Images& images) {
+// Loads the bodies of entries from `first` on, up to a batch or to `end`, and returns their checkpoints.
+Result<std::vector<Checkpoint>> load_batch(FileSystem& files, Workers& workers, CatalogReplica& replica,
+                                           size_t first, size_t end) {
+  std::deque<Result<>> results;
+  std::vector<Workers::Task> reads;
+  for (size_t bytes = 0; bytes < kReplayBytes && first + results.size() < end;) {
+    LogEntry& entry = replica.log[first + results.size()];
+    const auto load = [&, &result = results.emplace_back()] {
+      result = load_body(files, entry, replica.meta.sizes);
+    };
+    entry.bulk ? void(reads.emplace_back(load)) : load();
+    bytes += entry.bulk ? entry.bulk->guest_size + entry.bulk->devices_size : entry.checkpoint.size();
+  }
+  workers.run_now(reads);
   std::vector<Checkpoint> batch;
-  size_t batch_bytes = 0;
-  bool has_room = true;
-  for (size_t index = 0; index < replica.log.size();) {
-    LogEntry& entry = replica.log[index++];
-    KEEL_TRY(load_body(files, entry, replica.meta.sizes));
-    const CheckpointNumber number = entry.checkpoint.position.number;
-    if (!has_room || number > replica.committed) continue;
-    batch.push_back(entry.checkpoint);
-    batch_bytes += entry.checkpoint.size();
-    if (batch_bytes < kReplayBytes && number < replica.committed) continue;
+  for (const Result<>& result : results) {
+    KEEL_TRY(result);
+    batch.push_back(replica.log[first + batch.size()].checkpoint);
+  }
+  return batch;
+}
 
-    const auto applied = images.apply(batch);
-    has_room = applied.has_value();
-    if (!applied && applied.error().code != Errc::busy) return applied;
-    if (applied) replica.mark_applied(std::exchange(index, 0));
-    batch.clear();
-    batch_bytes = 0;
+// Applies what is known to be committed, and loads the rest. A full disk leaves more of it in the log.
+Result<> replay(FileSystem& files, Workers& workers, CatalogReplica& replica, Images& images) {
+  while (replica.applied.number < replica.committed) {
+    const auto batch = load_batch(files, workers, replica, 0, replica.committed - replica.applied.number);
+    KEEL_TRY(batch);
+    const auto applied = images.apply(*batch);
+    if (!applied && applied.error().code == Errc::busy) break;
+    KEEL_TRY(applied);
+    replica.mark_applied(batch->size());
+  }
+  for (size_t loaded = 0; loaded < replica.log.size();) {
+    const auto batch = load_batch(files, workers, replica, loaded, replica.log.size());
+    KEEL_TRY(batch);
+    loaded += batch->size();
   }
   replica.mixed_until = replica.last();
   return {};
 }
 
 // Fails with the damage, if it finds any.
-Result<std::shared_ptr<Images>> restore(FileSystem& files, CatalogReplica& replica) {
+Result<std::shared_ptr<Images>> restore(FileSystem& files, Workers& workers, CatalogReplica& replica) {
   if (replica.images_synced) KEEL_TRY(Images::check(files, replica.meta, replica.images));
   auto images = Images::open(files, replica.meta, replica.images);
   KEEL_TRY(images);
-  KEEL_TRY(replay(files, replica, **images));
+  KEEL_TRY(replay(files, workers, replica, **images));
   return images;
 }
 
@@ -98,7 +114,8 @@ class Recoverer {
     std::map<VmId, Result<std::shared_ptr<Images>>> results;
     std::vector<Workers::Task> tasks;
     for (auto& [vm, replica] : scan_.catalog.replicas) {
-      tasks.emplace_back([this, &of = replica, &result = results[vm]] { result = restore(files_, of); });
+      tasks.emplace_back(
+          [this, &of = replica, &result = results[vm]] { result = restore(files_, workers_, of); });
     }
     workers_.run_now(tasks);
     for (auto& [vm, result] : results) {
@@ -197,7 +214,7 @@ class Recoverer {
 }  // namespace
 
 Result<Recovery> recover(FileSystem& files, Workers& workers, const LogSizes& sizes, uint64_t random) {
-  auto scan = scan_directory(files);
+  auto scan = scan_directory(files, &workers);
   KEEL_TRY(scan);
   return Recoverer(files, workers, sizes, random, std::move(*scan)).run();
 }

@@ -14,11 +14,12 @@ class LogReader {
  public:
   LogReader(FileSystem& files, Scan& scan) : files_(files), scan_(scan), salt_(scan.snapshot->salt) {}
 
-  Result<> read() {
+  Result<> read(Workers* workers) {
     KEEL_TRY(read_first_headers());
+    if (workers) read_ahead(*workers);
     scan_.end = scan_.snapshot->point;
     if (first_headers_.contains(scan_.end.segment)) {
-      const auto bytes = read_whole(files_, segment_name(scan_.end.segment));
+      const auto bytes = read_segment(scan_.end.segment);
       KEEL_TRY(bytes);
       enter(scan_.end.segment, scan_.end.offset, *bytes);
     } else {
@@ -51,6 +52,22 @@ class LogReader {
       first_headers_[number] = decode_frame_header(bytes, salt_);
     }
     return {};
+  }
+
+  void read_ahead(Workers& workers) {
+    std::vector<Workers::Task> tasks;
+    for (const auto& [number, header] : first_headers_) {
+      if (!header || header->sequence < scan_.snapshot->point.sequence) continue;
+      tasks.emplace_back([this, name = segment_name(number), &bytes = read_ahead_[number]] {
+        bytes = read_whole(files_, name);
+      });
+    }
+    workers.run_now(tasks);
+  }
+
+  Result<Bytes> read_segment(uint64_t number) const {
+    const auto found = read_ahead_.find(number);
+    return found != read_ahead_.end() ? found->second : read_whole(files_, segment_name(number));
   }
 
   std::optional<Frame> frame_at(const Bytes& segment, uint64_t offset) const {
@@ -88,7 +105,7 @@ class LogReader {
   Result<bool> enter_next_segment() {
     for (const auto& [number, header] : first_headers_) {
       if (!header || header->sequence != scan_.end.sequence) continue;
-      const auto bytes = read_whole(files_, segment_name(number));
+      const auto bytes = read_segment(number);
       KEEL_TRY(bytes);
       if (!frame_at(*bytes, 0)) continue;
       enter(number, 0, *bytes);
@@ -115,7 +132,7 @@ class LogReader {
     }
     for (const auto& [number, header] : first_headers_) {
       if (header && header->sequence < scan_.end.sequence) continue;  // Already read, or not yet reused.
-      const auto bytes = read_whole(files_, segment_name(number));
+      const auto bytes = read_segment(number);
       KEEL_TRY(bytes);
       reached = std::max(reached, highest_sequence(bytes->view()));
     }
@@ -130,6 +147,7 @@ class LogReader {
   Scan& scan_;
   const uint64_t salt_;
   std::map<uint64_t, std::optional<FrameHeader>> first_headers_;
+  std::map<uint64_t, Result<Bytes>> read_ahead_;
   Bytes current_;
 };
 
@@ -143,7 +161,7 @@ std::vector<uint64_t> Scan::numbers(std::string_view prefix) const {
   return numbers;
 }
 
-Result<Scan> scan_directory(FileSystem& files) {
+Result<Scan> scan_directory(FileSystem& files, Workers* workers) {
   auto names = files.list();
   KEEL_TRY(names);
   auto snapshot = read_snapshot(files);
@@ -152,7 +170,7 @@ Result<Scan> scan_directory(FileSystem& files) {
 
   if (auto catalog = scan.snapshot ? Catalog::from(*scan.snapshot) : std::nullopt) {
     scan.catalog = std::move(*catalog);
-    KEEL_TRY(LogReader(files, scan).read());
+    KEEL_TRY(LogReader(files, scan).read(workers));
   } else if (scan.snapshot || !scan.numbers(kSegmentPrefix).empty() || !scan.numbers(kImagePrefix).empty()) {
     // Formatting makes no other file until the snapshot is durable, so this is no interrupted format.
     scan.damage = "both copies of the snapshot are damaged or missing";

@@ -3,6 +3,7 @@
 
 #include "storage/catalog.h"
 #include "storage/file_system.h"
+#include "storage/workers.h"
 
 namespace keel::storage {
 
@@ -19,6 +20,7 @@ struct Scan {
   std::vector<uint64_t> numbers(std::string_view prefix) const;  // Of the files with this prefix.
 };
 
-Result<Scan> scan_directory(FileSystem& files);
+// With `workers`, it reads several segments at once.
+Result<Scan> scan_directory(FileSystem& files, Workers* workers = nullptr);
 
 }  // namespace keel::storage

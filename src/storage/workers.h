@@ -30,7 +30,8 @@ class Workers {
   virtual void run(Crew crew, Task task, Task then) = 0;
   // Runs `then` on the core after `delay`.
   virtual void after(Duration delay, Task then) = 0;
-  // Runs the tasks, perhaps side by side, and returns when all have ended. Used only while opening.
+  // Runs the tasks, perhaps side by side, and returns when all have ended. It is used only while opening,
+  // and its tasks may call it too.
   virtual void run_now(const std::vector<Task>& tasks) {
     for (const Task& task : tasks) task();
   }
