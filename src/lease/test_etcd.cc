@@ -64,7 +64,10 @@ size_t Etcd::leader() const {
 }
 
 void Etcd::signal(size_t member, int signal) const {
-  if (processes_[member] != 0) ::kill(processes_[member], signal);
+  if (processes_[member] == 0) return;
+  ::kill(processes_[member], signal);
+  // On a busy machine a process goes on answering for a while after SIGSTOP is sent.
+  if (signal == SIGSTOP) ::waitpid(processes_[member], nullptr, WUNTRACED);
 }
 
 void Etcd::kill(size_t member) {

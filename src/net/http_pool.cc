@@ -8,7 +8,7 @@ namespace {
 // Handshakes cost both ends far more than requests do, and a busy connection is usually free first.
 constexpr size_t kMaxDials = 8;
 // Well below a server's own limit, so that a request never meets a connection that is just being closed.
-constexpr Duration kMaxIdle = 45s;
+constexpr Duration kMaxIdle = 200s;
 constexpr int kStepsPerTurn = 16;
 
 bool printable(std::string_view text) {
@@ -212,7 +212,7 @@ void HttpPool::finish(CallId id, Result<HttpResponse> result) {
 void HttpPool::sweep() {
   const Time limit = steady_now() - kMaxIdle;
   if (idle_.remove_if([&](const Connection& connection) { return connection.idle_since < limit; })) warm();
-  sweeper_.after(kMaxIdle / 4, [this] { sweep(); });
+  sweeper_.after(kMaxIdle / 8, [this] { sweep(); });
 }
 
 }  // namespace keel

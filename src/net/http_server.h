@@ -34,7 +34,7 @@ struct HttpServerOptions {
   // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.
-  Duration idle_timeout = 120s;
+  Duration idle_timeout = 300s;
 };
 
 // Destroying it closes every connection, and no callback follows.
