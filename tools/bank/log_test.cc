@@ -172,13 +172,12 @@ TEST_F(LogTest, NothingIsConfirmedAfterAFailedWrite) {
   fs::create_directory(files.directory / "next.tmp");
   auto failed = failure.get_future();
   uint64_t confirmed = 0;
-  while (failed.wait_for(0s) != std::future_status::ready) {
-    const auto synced = start_write(confirmed + 1, 700);
-    while (synced.wait_for(1ms) != std::future_status::ready &&
-           failed.wait_for(0s) != std::future_status::ready) {
-    }
-    if (failed.wait_for(0s) != std::future_status::ready) ++confirmed;
+  try {
+    for (; confirmed < 100; ++confirmed) start_write(confirmed + 1, 700).get();
+  } catch (const std::future_error&) {
+    // The writer dropped this entry's callback without calling it.
   }
+  ASSERT_LT(confirmed, 100);
   EXPECT_EQ(failed.get().code, Errc::io);
   EXPECT_EQ(start_write(confirmed + 2).wait_for(50ms), std::future_status::timeout);
   fs::remove(files.directory / "next.tmp");
