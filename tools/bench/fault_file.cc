@@ -73,6 +73,9 @@ void read_settings(const TomlTable& in, FaultPlan& fault, const Workload& worklo
       fault.to_other_host = in.one_of("to", {"backup", "other-host"}, 0) == 1;
       if (fault.to_other_host && workload.hosts < 4) in.reject("to", "needs a fourth host");
       break;
+    case FaultKind::drain:
+      if (fault.target.kind == Kind::lease_leader) in.reject("target", "must be a host or a rack");
+      break;
     default:
       break;
   }

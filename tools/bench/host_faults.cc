@@ -100,10 +100,7 @@ Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::ve
                                                                .sure = stage_.now(),
                                                                .servers = servers,
                                                                .groups = std::move(sides)});
-  const std::vector<Placement> placements = stage_.watcher.placements();
-  for (VmIndex vm = 0; vm < placements.size(); ++vm) {
-    if (touches(record, placements[vm])) stage_.generator.probe_until_answered(vm);
-  }
+  probe_after(record);
   const std::string what = fmt::format("{} of {}", to_string(plan.kind), fmt::join(servers, ","));
   stage_.tell(what);
 
@@ -118,6 +115,13 @@ Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::ve
     return {};
   });
   return {};
+}
+
+void HostFaults::probe_after(const FaultRecord& fault) {
+  const std::vector<Placement> placements = stage_.watcher.placements();
+  for (VmIndex vm = 0; vm < placements.size(); ++vm) {
+    if (touches(fault, placements[vm])) stage_.generator.probe_until_answered(vm);
+  }
 }
 
 std::shared_ptr<Copies> HostFaults::copy_disks(Names servers) {
@@ -140,6 +144,7 @@ void HostFaults::copy_next(Names servers, const std::shared_ptr<Copies>& copies)
       std::launch::async, [&local = *stage_.site.local, server] { return local.snapshot({server}); });
   FaultRecord& record = stage_.faults.emplace_back(FaultRecord{
       .kind = FaultKind::snapshot, .at = stage_.now(), .sure = stage_.now(), .servers = {server}});
+  probe_after(record);
   stage_.timeline.when(
       kPoll, [copy] { return copy.wait_for(0s) == std::future_status::ready; },
       [=, this, &record]() -> Result<> {

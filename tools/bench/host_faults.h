@@ -31,6 +31,7 @@ class HostFaults {
   Result<std::vector<Names>> sides(const FaultPlan& plan, const std::vector<Names>& groups);
   Result<> strike(const FaultPlan& plan, const Names& servers, std::vector<Names> sides,
                   const std::shared_ptr<Copies>& copies);
+  void probe_after(const FaultRecord& fault);
   void copy_next(Names servers, const std::shared_ptr<Copies>& copies);
 
   Stage& stage_;

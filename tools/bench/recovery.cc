@@ -94,9 +94,7 @@ class Measurer {
         measure_failover(*failover, vm, start, applied);
         all_resumed = std::max(all_resumed, failover->resumed());
       }
-      if (failed_over || !keeps_running(fault, vm)) {
-        check_promise(fault, vm, start, failed_over ? failover->resumed() : applied);
-      }
+      check_promise(fault, vm, start, failed_over ? failover->resumed() : std::min(applied, fault.healed));
     }
     if (all_resumed > fault.at) count_lease_requests(fault.at, all_resumed);
   }
@@ -140,11 +138,6 @@ class Measurer {
     recovery_.backlogs.push_back(cleared - applied);
   }
 
-  bool keeps_running(const FaultRecord& fault, VmIndex vm) const {
-    return !stops_servers(fault) || fault.kind == FaultKind::silence ||
-           std::ranges::count(fault.servers, placements_.at(vm, fault.at).primary) == 0;
-  }
-
   // The promise is plain only for a protected VM and a single failure. The rest is left to [hold].
   void check_promise(const FaultRecord& fault, VmIndex vm, Seconds start, Seconds back) {
     const Placement& placement = placements_.at(vm, fault.at);
@@ -152,8 +145,8 @@ class Measurer {
     const auto overlaps = [&](const FaultRecord& other) {
       return &other != &fault && other.at < back && other.healed + kAftermath > fault.at;
     };
-    if (fault.kind == FaultKind::slow_net || fault.kind == FaultKind::slow_disk ||
-        std::ranges::any_of(history_.faults, overlaps) || !conditions_.has_quorum(placement, fault.sure)) {
+    if (std::ranges::any_of(history_.faults, overlaps) || !conditions_.has_quorum(placement, fault.sure) ||
+        !conditions_.lost_majority(placement, fault.at, fault.sure)) {
       return;
     }
     findings_.violation("promise 5", history_.vms[vm].label,

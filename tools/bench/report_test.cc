@@ -149,6 +149,14 @@ TEST_F(ReportTest, ASlowFailoverBreaksThePromise) {
   EXPECT_THAT(report()["findings"].dump(), HasSubstr("promise 5: a/0: it took 3.10 s"));
 }
 
+TEST_F(ReportTest, SoDoesWaitingOutAPartitionButNotASlowGuest) {
+  settle(0, 10.1, 20.1, true);
+  fault(FaultKind::partition, 10, 20, {"h1"}, {{"h1"}, {"h2", "h3"}});
+  EXPECT_EQ(report()["violations"], 1);
+  history.faults[0].healed = 10.5;
+  EXPECT_EQ(report()["violations"], 0);
+}
+
 TEST_F(ReportTest, AFailoverIsNeedlessUnlessThePrimaryWasCutFromBothBackups) {
   fail_over(11);
   fault(FaultKind::partition, 10, 20, {"h1"}, {{"h1"}, {"h2"}});

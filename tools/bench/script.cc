@@ -9,6 +9,10 @@ constexpr Seconds kMeterAhead = 0.25;
 // A failover may still change what a target means this long after a fault.
 constexpr Seconds kUnsettled = 5;
 
+bool may_mean_lease_member(const Target& target) {
+  return target.kind >= Target::Kind::lease_leader && target.kind <= Target::Kind::same;
+}
+
 bool is_operation(FaultKind kind) { return kind >= FaultKind::move; }
 
 }  // namespace
@@ -98,14 +102,17 @@ Result<> Script::fire(const FaultPlan& plan) {
 void Script::schedule_rollback(const FaultPlan& plan) {
   const Seconds copy_at = plan.at - plan.age;
   const auto between = [&](Seconds at) { return at > copy_at - kUnsettled && at <= plan.at; };
+  const Target::Kind kind = plan.target.kind;
   const bool certain =
-      std::ranges::none_of(stage_.workload.faults,
-                           [&](const FaultPlan& other) { return &other != &plan && between(other.at); }) &&
-      std::ranges::none_of(stage_.workload.bursts,
-                           [&](const BurstPlan& burst) { return std::ranges::any_of(burst.at, between); });
+      kind == Target::Kind::random_host || kind == Target::Kind::random_rack ||
+      (std::ranges::none_of(stage_.workload.faults,
+                            [&](const FaultPlan& other) { return &other != &plan && between(other.at); }) &&
+       std::ranges::none_of(stage_.workload.bursts,
+                            [&](const BurstPlan& burst) { return std::ranges::any_of(burst.at, between); }));
 
   stage_.timeline.at(copy_at, [this, &plan, certain]() -> Result<> {
     Result<std::vector<Names>> early = std::vector{stage_.site.hosts(), stage_.site.lease_members};
+    if (!may_mean_lease_member(plan.target)) early->pop_back();
     if (certain) early = resolve(plan.target);
     if (!early) return pass_on(early);
     const std::shared_ptr<Copies> copies = host_faults_.copy_disks(flatten(*early));
