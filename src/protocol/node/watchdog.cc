@@ -37,17 +37,17 @@ void Watchdog::on(const HostId& from, const AskAnswer& answer) {
   if (known->second.asked_at < answer.asked_at) known->second = answer;
 }
 
-const AskAnswer* Watchdog::agreeing(const Member& member) const {
+const AskAnswer* Watchdog::answer_of(const Member& member) const {
   const auto found = answers_.find(member.host);
   if (found == answers_.end()) return nullptr;
   const AskAnswer& answer = found->second;
   const bool fresh = context_.now() - answer.asked_at < timing::kSilence;
-  return fresh && answer.replica == member.replica && answer.holder_silent ? &answer : nullptr;
+  return fresh && answer.replica == member.replica ? &answer : nullptr;
 }
 
 bool Watchdog::should_claim(const VmRecord& record) {
-  const AskAnswer* own = agreeing({context_.self(), local_.id()});
-  if (own == nullptr || !holder_silent()) {
+  const AskAnswer* own = answer_of({context_.self(), local_.id()});
+  if (own == nullptr || !own->holder_silent || !holder_silent()) {
     majority_since_.reset();
     return false;
   }
@@ -56,12 +56,13 @@ bool Watchdog::should_claim(const VmRecord& record) {
     return std::tuple(answer.freshness.whole, answer.able, answer.freshness,
                       hash64(host.value, record.id.value));
   };
+  // If the record names this very host, whatever the others still hear is from a holder that is gone.
   size_t agree = 0;
   int better = 0;
   bool awaited = false;
   for (const Member& member : record.members) {
-    const AskAnswer* answer = agreeing(member);
-    if (answer == nullptr) {
+    const AskAnswer* answer = answer_of(member);
+    if (answer == nullptr || !(answer->holder_silent || record.holder == context_.self())) {
       awaited = awaited || member.host != record.holder;
       continue;
     }

@@ -23,7 +23,7 @@ class Watchdog {
   bool has_majority() const { return majority_since_.has_value(); }
 
  private:
-  const AskAnswer* agreeing(const Member& member) const;
+  const AskAnswer* answer_of(const Member& member) const;
 
   Context& context_;
   const Replica& local_;

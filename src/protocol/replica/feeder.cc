@@ -112,6 +112,7 @@ void Feeder::on(const Appended& appended) {
 
 void Feeder::on(const Rejected& rejected) {
   heard();
+  if (copying() && rejected.log.needs_copy) return;
   if (rejected.round == round_ || rejected.round == kAnyRound) follow_from(rejected.log);
 }
 

@@ -64,6 +64,8 @@ void Replica::promise(const Fence& fence) {
 bool Replica::renew(const HostId& from, const Renewal& renewal) {
   if (!admit(from, {renewal.vm, renewal.replica, context_.boot, renewal.generation})) return false;
   grant();
+  // The holder of an idle VM sends nothing else that would expose a lost request.
+  ask_for_copy();
   return true;
 }
 

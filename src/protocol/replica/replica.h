@@ -71,6 +71,7 @@ class Replica {
   void promise(const Fence& fence);
   void note_accepted(const Route& route);
   bool needs_copy() const { return !whole() && !whole_at_; }
+  void ask_for_copy();
   bool extend(const Append& append);
   void cut(CheckpointNumber last_kept);
   void take_stamp(CheckpointNumber adopted);

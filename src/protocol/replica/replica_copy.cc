@@ -12,7 +12,11 @@ void Replica::mark_damaged(const std::string& why) {
   if (!whole()) return;
   meta_.copying_over = log_.last().number;
   save();
-  if (last_answer_) context_.send(last_answer_->first, Rejected{route(), kAnyRound, shape()});
+  ask_for_copy();
+}
+
+void Replica::ask_for_copy() {
+  if (needs_copy() && last_answer_) context_.send(last_answer_->first, Rejected{route(), kAnyRound, shape()});
 }
 
 void Replica::on(const HostId& from, const CopyBegin& begin) {

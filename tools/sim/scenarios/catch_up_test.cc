@@ -49,6 +49,13 @@ TEST_F(CatchUp, ACreatorRestartsAndItsFirstRecordLandsLate) {
   EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
 }
 
+TEST_F(CatchUp, AnIdleReplicaIsDamagedAndItsReportIsLost) {
+  drop(once(a<Rejected>()));
+  C.node().replica_damaged(vm().record().id, "rot");
+  EXPECT_EQ(await(EventKind::copy_finished, 1s), &A);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(CatchUp, ANewVmNeedsNoCopy) {
   const uint64_t copies = world.sim.counters[EventKind::copy_started];
   launch("new", {D.name, E.name, A.name});

@@ -40,6 +40,20 @@ TEST_F(Lease, AClaimLandsAfterThePrimaryIsHeardAgain) {
   EXPECT_EQ(count(EventKind::deposed), 0);
 }
 
+TEST_F(Lease, HeartbeatsFromBeforeThePrimaryRestartedKeepArriving) {
+  world.network.add_rule([this, boot = vm().record().holder_boot](const Packet& packet) {
+    if (packet.as<Heartbeat>() == nullptr || packet.as<Heartbeat>()->mine.boot != boot) return Fate::pass;
+    for (Duration late = 0s; late < 10s; late += 500ms) {
+      world.sim.after(late, [this, packet] { world.hosts[packet.to].receive(A.name, packet.message); });
+    }
+    return Fate::drop;
+  });
+  wait(timing::kHeartbeat);
+  A.crash();
+  A.start();
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
 using TakeoverStep = ScenarioWith<EventKind>;
 
 TEST_P(TakeoverStep, AClaimantDiesAfterEachTakeoverStep) {
