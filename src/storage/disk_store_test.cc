@@ -173,6 +173,21 @@ TEST_F(StoreTest, AfterACrashOnlyPagesThatTheLogWillPatchAreExcused) {
   EXPECT_EQ(digest().error().code, Errc::busy);
 }
 
+TEST_F(StoreTest, APatchExcusesNoDamageThatItWouldLeave) {
+  ASSERT_TRUE(commit(filling(1, 0, 1, 'a')));
+  std::string content(kPageSize, 'a');
+  content.replace(100, 50, 50, 'b');
+  std::string changes(kMaxPatchSize, '\0');
+  changes.resize(write_range_patch(changes.data(), Space::memory, 0, content.data(), 100, 50) -
+                 changes.data());
+  ASSERT_TRUE(append(Checkpoint::seal({Generation{1}, 2}, Bytes(changes), {})));
+  reopen_after_crash();
+  flip_bit(pages_name(kVm, 1, Space::memory), 120);
+  EXPECT_TRUE(read_pages({0}));
+  flip_bit(pages_name(kVm, 1, Space::memory), 150);
+  EXPECT_EQ(read_pages({0}).error().code, Errc::corrupt);
+}
+
 TEST_F(StoreTest, ACopyHashesEachPageOnceForEachCatchUp) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   const uint64_t recorded = sum_of(0);

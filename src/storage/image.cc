@@ -9,12 +9,11 @@
 namespace keel::storage {
 namespace {
 
-// The most neighbouring pages in one call. Longer writes make the kernel cache the file in large folios,
-// and each later write of one page then costs three times as much.
-constexpr size_t kRunPages = 16;
+// The most neighbouring pages in one write, and in one read. Longer writes make the kernel cache the file
+// in large folios, and each later write of one page then costs up to three times as much.
+constexpr size_t kWritePages = 2;
+constexpr size_t kReadPages = 16;
 constexpr uint32_t kSumsPerBlock = kBlockSize / sizeof(uint64_t);
-
-using Run = std::array<char, kRunPages * kPageSize>;
 
 // Takes from the front of `patches` those whose page, divided by `unit`, is the same.
 std::span<const Patch> take_group(std::span<const Patch>& patches, uint32_t unit) {
@@ -39,7 +38,7 @@ Result<> Image::patch(std::span<const Patch> patches) {
 }
 
 Result<> Image::patch_pages(std::span<const Patch> patches) {
-  Run run;
+  std::array<char, kWritePages * kPageSize> run;
   uint32_t first = 0;
   uint32_t count = 0;
   const auto write_run = [&]() -> Result<> {
@@ -49,7 +48,7 @@ Result<> Image::patch_pages(std::span<const Patch> patches) {
   while (!patches.empty()) {
     const auto of_page = take_group(patches, 1);
     const uint32_t page = of_page.front().header.page;
-    if (page != first + count || count == kRunPages) KEEL_TRY(write_run());
+    if (page != first + count || count == kWritePages) KEEL_TRY(write_run());
     if (count == 0) first = page;
     char* content = run.data() + pages_size(count);
 
@@ -102,7 +101,7 @@ Result<> Image::write_sums(uint32_t first, std::span<const uint64_t> sums) {
 Result<> Image::visit(uint32_t first, uint32_t count, const Visitor& visitor) const {
   const auto sums = read_sums(first, count);
   KEEL_TRY(sums);
-  Run run;
+  std::array<char, kReadPages * kPageSize> run;
   uint64_t hole_end = 0;
   for (uint32_t index = 0; index < count;) {
     const uint32_t page = first + index;
@@ -116,7 +115,7 @@ Result<> Image::visit(uint32_t first, uint32_t count, const Visitor& visitor) co
       continue;
     }
     uint32_t length = 1;
-    while (length < kRunPages && index + length < count && (*sums)[index + length] != 0) ++length;
+    while (length < kReadPages && index + length < count && (*sums)[index + length] != 0) ++length;
     KEEL_TRY(pages_.read(pages_size(page), {run.data(), pages_size(length)}));
     for (uint32_t step = 0; step < length; ++step, ++index) {
       KEEL_TRY(visitor(page + step, run.data() + pages_size(step), (*sums)[index]));

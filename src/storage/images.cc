@@ -26,38 +26,6 @@ Result<> check_size(FileSystem& files, const std::string& name, uint64_t size) {
   return {};
 }
 
-// Judges pages by their sums, looking through the unsettled checkpoints only once one fails.
-class PageCheck {
- public:
-  PageCheck(Space space, const Unsettled& unsettled) : space_(space), unsettled_(unsettled) {}
-
-  Result<> operator()(uint32_t page, uint64_t true_sum, uint64_t recorded_sum) {
-    if (true_sum == recorded_sum) return {};
-    if (!patched_) collect();
-    if (cleared_ || patched_->contains(page)) return {};
-    return corrupt_page(space_, page);
-  }
-
- private:
-  void collect() {
-    patched_.emplace();
-    for (const Checkpoint& checkpoint : unsettled_) {
-      for (std::string_view changes : {checkpoint.guest.view(), checkpoint.devices.view()}) {
-        while (const auto patch = take_patch(changes)) {
-          if (patch->header.space != space_) continue;
-          cleared_ = cleared_ || patch->header.kind == PatchKind::clear;
-          patched_->insert(patch->header.page);
-        }
-      }
-    }
-  }
-
-  const Space space_;
-  const Unsettled& unsettled_;
-  std::optional<std::unordered_set<uint32_t>> patched_;
-  bool cleared_ = false;
-};
-
 }  // namespace
 
 Result<std::shared_ptr<Images>> Images::open(FileSystem& files, const ReplicaMeta& meta, uint64_t number) {
@@ -142,7 +110,7 @@ Result<Bytes> Images::read_state(const Unsettled& unsettled) const {
   PageCheck check(Space::state, unsettled);
   std::string bytes;
   const auto keep = [&](uint32_t page, const char* content, uint64_t sum) -> Result<> {
-    KEEL_TRY(check(page, page_sum(content), sum));
+    KEEL_TRY(check(page, content, page_sum(content), sum));
     if (is_zeros(content)) return {};
     bytes.resize(Image::pages_size(page));
     bytes.append(content, kPageSize);
@@ -171,7 +139,7 @@ Result<Bytes> Images::read_pages(Space space, std::span<const uint32_t> pages,
     char* const start = std::exchange(out, write_page_patch(out, space, page, content.data()));
     PatchHeader header;
     std::memcpy(&header, start, sizeof header);
-    KEEL_TRY(check(page, header.sum, recorded->front()));
+    KEEL_TRY(check(page, content.data(), header.sum, recorded->front()));
     // An excused page keeps the sum that it fails: if it is damaged after all, the copy shows that too.
     header.sum = recorded->front();
     std::memcpy(start, &header, sizeof header);

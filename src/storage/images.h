@@ -2,11 +2,9 @@
 #pragma once
 
 #include "storage/instant.h"
+#include "storage/page_check.h"
 
 namespace keel::storage {
-
-// The checkpoints whose pages may, after a crash or a copy, be a mix of versions.
-using Unsettled = std::vector<Checkpoint>;
 
 // One worker at a time uses it, while another may flush its files.
 class Images {

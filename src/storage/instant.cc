@@ -1,13 +1,9 @@
 #include "storage/instant.h"
 
-#include "storage/format.h"
+#include "storage/page_check.h"
 #include "storage/try.h"
 
 namespace keel::storage {
-
-tl::unexpected<Error> corrupt_page(Space space, uint32_t page) {
-  return fail(Errc::corrupt, "page {} of the {} image fails its checksum", page, space_name(space));
-}
 
 bool Instant::awaits(Space space, uint32_t page) const {
   const auto index = static_cast<size_t>(space);

@@ -40,6 +40,4 @@ class Instant {
   Result<> result_;
 };
 
-tl::unexpected<Error> corrupt_page(Space space, uint32_t page);
-
 }  // namespace keel::storage
