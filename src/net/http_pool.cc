@@ -37,7 +37,9 @@ HttpPool::HttpPool(const Executor& executor, Tls tls, Address address, HttpClien
 }
 
 void HttpPool::send(CallId id, HttpCall request, Callback<HttpResponse> done) {
-  const Call& call = calls_.try_emplace(id, executor_, std::move(request), std::move(done)).first->second;
+  Call& call = calls_.try_emplace(id, executor_).first->second;
+  call.request = std::move(request);
+  call.done = std::move(done);
   if (!printable(call.request.method) || !printable(call.request.target)) {
     return fail_soon(id, {Errc::invalid, fmt::format("{:?} is not escaped", call.request.target)});
   }

@@ -37,8 +37,7 @@ class HttpPool {
   using Place = std::list<Connection>::iterator;
 
   struct Call {
-    Call(const Executor& executor, HttpCall call, Callback<HttpResponse> callback)
-        : request(std::move(call)), done(std::move(callback)), deadline(executor) {}
+    explicit Call(const Executor& executor) : deadline(executor) {}
 
     HttpCall request;
     Callback<HttpResponse> done;

@@ -134,7 +134,7 @@ Result<bool> HttpReader::watch() {
 
 Result<size_t> HttpReader::fill() {
   std::array<char, kReadPiece> piece;
-  const auto got = stream_.read(piece);
+  auto got = stream_.read(piece);
   if (got) input_.append(piece.data(), *got);
   return got;
 }

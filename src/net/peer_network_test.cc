@@ -113,6 +113,15 @@ TEST_F(Peers, FlowsKeepTheirOrderAsPumpsChangeThreads) {
   }
 }
 
+TEST_F(Peers, AConnectionOutlivesItsFirstKey) {
+  const Append megabyte = append(100, 0, MiB);
+  for (int round = 0; round < 12; ++round) {
+    b->got.clear();
+    for (int i = 0; i < 50; ++i) a.network->send(b->id, megabyte);
+    ASSERT_TRUE(run_until([&] { return b->got.size() == 50; }));
+  }
+}
+
 TEST_F(Peers, SmallMessagesOvertakeABurstWhichSurvivesAPause) {
   connect_both_lanes();
   a.network->send(b->id, append(100, 0, 200 * MiB));

@@ -33,7 +33,7 @@ void Receiver::run() {
 }
 
 Result<size_t> Receiver::read_some() {
-  const auto got = stream_->read(frames_.space());
+  auto got = stream_->read(frames_.space());
   if (got.value_or(0) == 0) return got;
   station_.received_bytes.fetch_add(*got, std::memory_order_relaxed);
   return frames_.filled(*got)

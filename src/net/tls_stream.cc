@@ -16,6 +16,9 @@ namespace {
 // Shorter pieces are copied to share a record, which is cheaper than a record of their own.
 constexpr size_t kOwnRecord = 8 * KiB;
 constexpr size_t kReadBuffer = 96 * KiB;
+// AES-GCM is good for about 24 million records under one key, and OpenSSL does not count them. This is far
+// lower, so that changing keys is an everyday event: every 512 MiB or less.
+constexpr size_t kRecordsPerKey = 32768;
 constexpr size_t kKeptWhileIdle = 8 * KiB;
 
 void empty(std::string& buffer) {
@@ -159,7 +162,14 @@ std::string TlsStream::problem() {
   return error_ != 0 ? std::strerror(error_) : reason;
 }
 
-Result<Identity> TlsStream::peer() const { return read_identity(SSL_get0_peer_certificate(session_.get())); }
+Result<Identity> TlsStream::peer() const {
+  const X509* certificate = SSL_get0_peer_certificate(session_.get());
+  // Resuming checks nothing, and earns a new ticket, so a certificate would otherwise never expire.
+  if (certificate && X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
+    return fail(Errc::forbidden, "the certificate has expired");
+  }
+  return read_identity(certificate);
+}
 
 TlsTicket TlsStream::ticket() const {
   const SSL_SESSION* session = SSL_get0_session(session_.get());
@@ -191,6 +201,8 @@ void TlsStream::write(std::string_view bytes) {
 void TlsStream::encrypt(std::string_view bytes) {
   if (bytes.empty()) return;
   encrypted_.reserve(encrypted_.size() + bytes.size() + bytes.size() / 256 + 64);
+  records_ += 1 + bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH;
+  if (records_ > kRecordsPerKey && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) records_ = 0;
   size_t taken = 0;
   if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &taken)) return;
   ERR_clear_error();

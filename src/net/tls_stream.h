@@ -65,6 +65,7 @@ class TlsStream {
   std::string encrypted_;
   size_t sent_ = 0;       // Of `encrypted_`.
   bool drained_ = false;  // The last receive emptied the socket, so the next would be wasted.
+  size_t records_ = 0;    // Written under the present key.
   int error_ = 0;
 };
 
