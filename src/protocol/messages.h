@@ -229,11 +229,15 @@ struct Submitted {
 struct Survey {
   uint64_t call = 0;
   std::string only_vm;  // Empty for all.
+  HostId asker;
+  std::vector<HostId> others;  // The receiver asks these too, and passes their answers on.
 };
 
 struct Surveyed {
   uint64_t call = 0;
   HostReport report;
+  HostId asker;
+  HostId host;  // Whose report it is.
 };
 
 using Message =

@@ -117,10 +117,8 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  },
                  [&](Announce& m) { context.directory.learn(m.record); },
                  [&](OneOf<Submit, Submitted> auto& m) { router.on(from, std::move(m)); },
-                 [&](Survey& m) {
-                   context.send(from, Surveyed{m.call, report(m.only_vm)});
-                 },
-                 [&](Surveyed& m) { surveys.on(from, std::move(m)); },
+                 [&](Survey& m) { surveys.on(from, m, report(m.only_vm)); },
+                 [&](Surveyed& m) { surveys.on(std::move(m)); },
              },
              message);
 }

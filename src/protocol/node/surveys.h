@@ -1,6 +1,8 @@
-// Collects reports from other hosts.
+// Collects reports from other hosts. A large fleet is asked through relays: a host has connections to few
+// others, and making one to each of 200 takes longer than anyone waits.
 #pragma once
 
+#include <cmath>
 #include <set>
 
 #include "protocol/context.h"
@@ -15,28 +17,56 @@ class Surveys {
 
   void start(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait, Done done) {
     if (hosts.empty()) return done({});
-    open_[++last_call_] = {{hosts.begin(), hosts.end()}, {}, context_.now() + wait, std::move(done)};
-    for (const HostId& host : hosts) context_.send(host, Survey{last_call_, only_vm});
+    const Survey question{++last_call_, only_vm, context_.self()};
+    Open& open = open_[last_call_];
+    open = {question, {hosts.begin(), hosts.end()}, {}, {}, context_.now() + wait, std::move(done)};
+    const bool relayed = hosts.size() > kMostAskedDirectly;
+    if (relayed) open.ask_directly_at = context_.now() + wait / 3;
+    // Every asker picks the same relays, so their connections are usually open already.
+    const size_t group = relayed ? static_cast<size_t>(std::sqrt(hosts.size())) : 1;
+    for (auto next = open.awaited.begin(); next != open.awaited.end();) {
+      const HostId& relay = *next++;
+      Survey survey = question;
+      while (next != open.awaited.end() && survey.others.size() + 1 < group) survey.others.push_back(*next++);
+      context_.send(relay, std::move(survey));
+    }
   }
 
-  void on(const HostId& from, Surveyed surveyed) {
+  void on(const HostId& from, const Survey& survey, HostReport report) {
+    for (const HostId& host : survey.others)
+      context_.send(host, Survey{survey.call, survey.only_vm, survey.asker});
+    context_.send(from, Surveyed{survey.call, std::move(report), survey.asker, context_.self()});
+  }
+
+  void on(Surveyed surveyed) {
+    if (const HostId asker = surveyed.asker; asker != context_.self())
+      return context_.send(asker, std::move(surveyed));
     const auto found = open_.find(surveyed.call);
-    if (found == open_.end() || found->second.awaited.erase(from) == 0) return;
-    found->second.reports[from] = std::move(surveyed.report);
+    if (found == open_.end() || found->second.awaited.erase(surveyed.host) == 0) return;
+    found->second.reports[surveyed.host] = std::move(surveyed.report);
     if (found->second.awaited.empty()) finish(found);
   }
 
   void tick() {
     for (auto survey = open_.begin(); survey != open_.end();) {
       const auto current = survey++;
-      if (context_.now() >= current->second.deadline) finish(current);
+      Open& open = current->second;
+      if (open.ask_directly_at && context_.now() >= *open.ask_directly_at) {
+        open.ask_directly_at.reset();  // Their relay may be the one that is down.
+        for (const HostId& host : open.awaited) context_.send(host, open.question);
+      }
+      if (context_.now() >= open.deadline) finish(current);
     }
   }
 
  private:
+  static constexpr size_t kMostAskedDirectly = 16;
+
   struct Open {
+    Survey question;
     std::set<HostId> awaited;
     std::map<HostId, HostReport> reports;
+    std::optional<Time> ask_directly_at;
     Time deadline;
     Done done;
   };
