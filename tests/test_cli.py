@@ -148,6 +148,23 @@ def test_keeld_refuses_a_bad_configuration_and_a_second_start(shared_cluster, ol
     assert shared_cluster.get("/readyz", via=["h1"])["host"] == "h1"
 
 
+def test_doctor_finds_what_is_wrong_and_says_what_to_fix(shared_cluster):
+    def failures(config):
+        done = subprocess.run([BUILD / "bin/keel", "--json", "doctor", "--config", config], capture_output=True)
+        failed = {c["check"] for c in json.loads(done.stdout)["checks"] if c["verdict"] == "failed" and c["fix"]}
+        assert done.returncode == bool(failed)
+        return failed
+
+    good = host_config(shared_cluster, "h1")
+    on_this_machine = failures(good)
+    assert on_this_machine <= {"disk"}  # Tests may be running in a tmpfs.
+    bad = good.with_name("sick.toml")
+    for old, new, check in (("7479", "7470", "lease store"), ("7500", "7501", "outlet"),
+                            ('"h1"', '"h2"', "certificate"), ('data_dir = "', 'data_dir = "/dev/shm/', "disk")):
+        bad.write_text(good.read_text().replace(old, new))
+        assert failures(bad) == on_this_machine | {check}
+
+
 def test_replicas_are_equal_refuse_old_generations_and_can_be_exported(shared_cluster, tmp_path):
     c = shared_cluster
     c.keel("vm", "create", "audited", program=PROBE, disk=1)

@@ -124,6 +124,18 @@ Finding check_lease_store(const HostConfig& config, const Tls& tls) {
           "Start the missing members, and check lease_store.addresses and the firewall"};
 }
 
+Finding check_elections(const HostConfig& config, const Tls& tls) {
+  for (const Address& member : config.lease_store) {
+    const Result<Duration> bound = ask_etcd_election_bound(tls, member);
+    if (!bound) continue;
+    return judge(
+        *bound < 1s, Verdict::failed, fmt::format("the election timeout is at most {} ms", *bound / 1ms),
+        "Start etcd with --heartbeat-interval 50 --election-timeout 500 --pre-vote, or losing its leader "
+        "with a host can take a failover past 3 s");
+  }
+  return {Verdict::warning, "no member could be asked", "See the lease store's line"};
+}
+
 Finding check_outlet(const HostConfig& config, const Tls& tls) {
   boost::asio::io_context context(1);
   const auto busy = boost::asio::make_work_guard(context);
@@ -145,6 +157,7 @@ Result<> doctor(Cli& cli, const std::string& file) {
                                                         {"certificate", check_certificate(*config, tls)}};
   if (tls) {
     findings.emplace_back("lease store", check_lease_store(*config, *tls));
+    findings.emplace_back("elections", check_elections(*config, *tls));
     findings.emplace_back("outlet", check_outlet(*config, *tls));
   }
   Json checks = Json::array();

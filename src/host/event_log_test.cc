@@ -1,6 +1,7 @@
 #include "host/event_log.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <sstream>
@@ -67,6 +68,20 @@ TEST_F(EventLogTest, EndSkipsToThePresent) {
   record(1);
   EXPECT_EQ(read_generations(cursor), Generations{4});
   EXPECT_EQ(open()->read("nonsense").error().code, Errc::invalid);
+}
+
+TEST_F(EventLogTest, AStalledDiskHoldsNobodyUpAndLosesNothing) {
+  constexpr uint64_t kEvents = 5000;  // Far more than a pipe holds.
+  std::filesystem::create_directory(file_.parent_path());
+  ASSERT_EQ(mkfifo(file_.c_str(), 0600), 0);
+  const auto log = open();
+  for (uint64_t i = 0; i < kEvents; ++i) log->record({.kind = EventKind::promised});
+  std::ifstream pipe(file_);
+  std::string line;
+  for (uint64_t seq = 1; seq <= kEvents; ++seq) {
+    std::getline(pipe, line);
+    EXPECT_EQ(parse_json(line).value().at("seq"), seq);
+  }
 }
 
 TEST_F(EventLogTest, ATornLineDoesNotSpoilTheNext) {

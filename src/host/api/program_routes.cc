@@ -96,6 +96,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
     if (vm_.hosts.front() != services_.config.name) return forward(services_, exchange_, vm_.hosts.front());
     services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
       if (record) return exchange_.reply(record_json(*record), 201);
+      // A tombstone of the same name was being written.
+      if (record.error().code == Errc::busy && --tries_ > 0) return create_on_primary();
       if (record.error().code != Errc::conflict) return exchange_.refuse(record.error());
       // Another attempt of the same request may have won the name.
       unless_name_taken([this, error = record.error()] { exchange_.refuse(error); });
@@ -106,6 +108,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   Exchange exchange_;
   NewVm vm_;
   std::set<std::string> racks_;
+  int tries_ = 3;
 };
 
 void create(const Services& services, const Exchange& exchange) {
