@@ -149,9 +149,16 @@ Result<> LocalServer::delay_syncs(double mib_per_s) {
 
 Result<> LocalServer::replace_disk(const fs::path& copy) {
   process_.reset();
+  deleting_ = {};
+  const fs::path old = file("old-data");
   std::error_code error;
-  fs::remove_all(server_.data, error);
-  if (server_.kind == ServerKind::lease_member) return replace_file(file("lost-disk"), "");
+  fs::remove_all(old, error);
+  if (exists(server_.data)) fs::rename(server_.data, old, error);
+  deleting_ = std::jthread([old] {
+    std::error_code ignored;
+    fs::remove_all(old, ignored);
+  });
+  if (!error && server_.kind == ServerKind::lease_member) return replace_file(file("lost-disk"), "");
   if (!error && !copy.empty()) fs::rename(copy, server_.data, error);
   if (error) return fail(Errc::io, "cannot replace {}: {}", server_.data.string(), error.message());
   return {};

@@ -1,6 +1,8 @@
 // One server of a local cluster: its process, across restarts, and its disk.
 #pragma once
 
+#include <thread>
+
 #include "cluster/disk_queue.h"
 #include "cluster/effects.h"
 #include "cluster/local_cluster.h"
@@ -42,6 +44,7 @@ class LocalServer {
   std::unique_ptr<DiskQueue, DiskQueue::Unmap> disk_queue_;
   std::unique_ptr<Process> process_;  // Kept after a crash, since waiting for a large process to go is slow.
   std::unique_ptr<Process> tracer_;
+  std::jthread deleting_;  // A replaced disk, which would otherwise hold up the next fault.
   bool down_ = true;
   Freeze freeze_ = Freeze::none;
   std::optional<double> disk_mib_per_s_;
