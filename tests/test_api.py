@@ -149,7 +149,8 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
         content = described["content"][response.headers.get_content_type()]
         assert all(name in response.headers for name in described.get("headers", {}))
         if "schema" in content:
-            jsonschema.validate(json.loads(response.body), content["schema"] | {"components": api["components"]})
+            schema = content["schema"] | {"components": api["components"]}
+            jsonschema.validate(json.loads(response.body), schema)
 
 
 def test_another_site_cannot_use_a_browsers_certificate(teller):

@@ -119,7 +119,8 @@ def test_a_block_past_the_end_of_the_disk_is_an_error_for_the_guest(shared_clust
     "vm move ghost", "vm delete ghost", "vm forget ghost me", "replica show ghost",
 ])
 def test_an_unknown_vm_is_named(shared_cluster, arguments):
-    assert failure(shared_cluster, *arguments.split()) == (REFUSED, "keel: there is no VM named ghost\n")
+    done = subprocess.run(command(shared_cluster, *arguments.split()), capture_output=True, text=True)
+    assert (done.returncode, done.stdout, done.stderr) == (REFUSED, "", "keel: there is no VM named ghost\n")
 
 
 @pytest.mark.parametrize("arguments", ["", "vm", "vm show", "vm show a/b", "vm send a b --number -1",
@@ -150,8 +151,10 @@ def test_keeld_refuses_a_bad_configuration_and_a_second_start(shared_cluster, ol
 
 def test_doctor_finds_what_is_wrong_and_says_what_to_fix(shared_cluster):
     def failures(config):
-        done = subprocess.run([BUILD / "bin/keel", "--json", "doctor", "--config", config], capture_output=True)
-        failed = {c["check"] for c in json.loads(done.stdout)["checks"] if c["verdict"] == "failed" and c["fix"]}
+        done = subprocess.run(command(shared_cluster, "--json", "doctor", "--config", config),
+                              capture_output=True)
+        checks = json.loads(done.stdout)["checks"]
+        failed = {check["check"] for check in checks if check["verdict"] == "failed" and check["fix"]}
         assert done.returncode == bool(failed)
         return failed
 
@@ -160,7 +163,8 @@ def test_doctor_finds_what_is_wrong_and_says_what_to_fix(shared_cluster):
     assert on_this_machine <= {"disk"}  # Tests may be running in a tmpfs.
     bad = good.with_name("sick.toml")
     for old, new, check in (("7479", "7470", "lease store"), ("7500", "7501", "outlet"),
-                            ('"h1"', '"h2"', "certificate"), ('data_dir = "', 'data_dir = "/dev/shm/', "disk")):
+                            ('"h1"', '"h2"', "certificate"),
+                            ('data_dir = "', 'data_dir = "/dev/shm/', "disk")):
         bad.write_text(good.read_text().replace(old, new))
         assert failures(bad) == on_this_machine | {check}
 

@@ -24,9 +24,9 @@ std::string event_text(const Json& event) {
   const Duration time(event.at("time_ns").get<int64_t>());
   std::string line = fmt::format("{:%FT%T}.{:03}Z  {:<6}  {:<18}", fmt::gmtime(time / 1s), time / 1ms % 1000,
                                  word(event.at("host")), word(event.at("kind")));
-  if (event.at("vm") != "")
+  if (!is_blank(event.at("vm")))
     line += fmt::format("  {} g{}", word(event.at("vm")), word(event.at("generation")));
-  if (event.at("detail") != "") line += "  " + word(event.at("detail"));
+  if (!is_blank(event.at("detail"))) line += "  " + word(event.at("detail"));
   return line;
 }
 

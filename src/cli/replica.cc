@@ -17,7 +17,7 @@ Result<Json> ask_replicas(ApiClient& api, const Options& options, const std::str
   std::vector<std::string> hosts{options.host};
   if (options.host.empty()) {
     const Result<Json> vm = api.get(vm_target(options.vm));
-    if (!vm) return vm;
+    if (!vm) return pass_on(vm);
     hosts.clear();
     for (const Json& replica : vm->at("replicas")) {
       hosts.push_back(replica.at("host"));
@@ -28,7 +28,7 @@ Result<Json> ask_replicas(ApiClient& api, const Options& options, const std::str
     const Result<Json> answer = api.call_host({host}, "/replicas/" + url_escape(options.vm) + route,
                                               {.method = method, .timeout = 600s})
                                     .and_then(body_json);
-    if (!answer && (!options.host.empty() || answer.error().code == Errc::invalid)) return answer;
+    if (!answer && (!options.host.empty() || answer.error().code == Errc::invalid)) return pass_on(answer);
     answers.push_back(answer ? *answer : Json{{"error", answer.error().message}});
     answers.back()["host"] = host;
   }

@@ -17,8 +17,12 @@ bool stderr_is_terminal() { return isatty(STDERR_FILENO) != 0; }
 
 std::string word(const Json& value) {
   if (value.is_boolean()) return value ? "yes" : "no";
-  if (value.is_null() || value == "") return "-";
+  if (is_blank(value)) return "-";
   return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+
+bool is_blank(const Json& value) {
+  return value.is_null() || (value.is_string() && value.get_ref<const std::string&>().empty());
 }
 
 std::string printable(std::string_view text) {

@@ -48,7 +48,7 @@ std::string vm_text(const Json& vm) {
   const auto field = [&](const char* name) { return word(vm.at(name)); };
   std::vector<std::vector<std::string>> rows{
       {"name", fmt::format("{} (id {})", field("name"), field("id"))},
-      {"state", field("state") + (vm.at("reason") == "" ? "" : ": " + field("reason"))},
+      {"state", field("state") + (is_blank(vm.at("reason")) ? "" : ": " + field("reason"))},
       {"primary", fmt::format("{}, generation {}", field("primary"), field("generation"))},
       {"protected", field("protected")},
       {"size", fmt::format("{} MiB of memory, {} MiB of disk", field("memory_mib"), field("disk_mib"))},

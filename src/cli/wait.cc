@@ -50,7 +50,7 @@ std::string describe_state(const Json& vm) {
   std::string text = fmt::format("{} is {}", word(vm.at("name")), word(vm.at("state")));
   if (vm.at("state") == "running") text += " on " + word(vm.at("primary"));
   if (vm.at("state") == "exited") text = word(vm.at("name")) + " has exited";
-  return vm.at("reason") == "" ? text : text + ": " + word(vm.at("reason"));
+  return is_blank(vm.at("reason")) ? text : text + ": " + word(vm.at("reason"));
 }
 
 }  // namespace keel::cli

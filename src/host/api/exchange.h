@@ -18,6 +18,9 @@ struct PathNames {
   HostId host;
 };
 
+template <class Next>
+struct Continuation;
+
 // Copies share one request. It may pass from thread to thread, and is answered once.
 class Exchange {
  public:
@@ -40,16 +43,8 @@ class Exchange {
 
   // A callback that answers with its error, or else goes on to `next` with its value.
   template <class Next>
-  auto then(Next next) const {
-    return [self = *this, next = std::move(next)]<class T>(Result<T> result) mutable {
-      if (!result) {
-        self.refuse(result.error());
-      } else if constexpr (std::is_void_v<T>) {
-        next();
-      } else {
-        next(std::move(*result));
-      }
-    };
+  Continuation<Next> then(Next next) const {
+    return {*this, std::move(next)};
   }
 
  private:
@@ -60,6 +55,23 @@ class Exchange {
   };
 
   std::shared_ptr<State> state_;
+};
+
+template <class Next>
+struct Continuation {
+  template <class T>
+  void operator()(Result<T> result) const {
+    if (!result) {
+      exchange.refuse(result.error());
+    } else if constexpr (std::is_void_v<T>) {
+      next();
+    } else {
+      next(std::move(*result));
+    }
+  }
+
+  Exchange exchange;
+  Next next;
 };
 
 // Decimal digits and nothing else. `what` is for the message.

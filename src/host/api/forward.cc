@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kForwardedHeader = "keel-forwarded-by";
 constexpr Duration kRecordWait = 400ms;
+constexpr Duration kLongestAnswer = 60s;  // Digests of large images, and waits for events.
 
 HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeout) {
   HttpRequest& request = exchange.request();
@@ -51,7 +52,7 @@ void forward(const Services& services, const Exchange& exchange, const HostId& h
   }));
 }
 
-void on_holder(const Services& services, const Exchange& exchange, std::function<void()> serve) {
+void on_holder(const Services& services, const Exchange& exchange, const std::function<void()>& serve) {
   const std::string& vm = exchange.names().vm;
   if (!services.node.report(vm).vms.empty()) return serve();
   find_record(services, vm, exchange.then([&services, exchange](const VmRecord& record) {
@@ -78,7 +79,6 @@ std::function<void(const Exchange&)> on_core(const Services& services, Handler* 
 }
 
 std::function<void(const Exchange&)> on_named_host(const Services& services, Handler* handler) {
-  constexpr Duration kLongestAnswer = 60s;  // Digests of large images, and waits for events.
   return [&services, handler](const Exchange& exchange) {
     services.on_core([&services, handler, exchange] {
       const HostId& host = exchange.names().host;

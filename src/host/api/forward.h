@@ -12,7 +12,7 @@ void forward(const Services& services, const Exchange& exchange, const HostId& h
 
 // Runs `serve` if this host holds the VM in the path, and otherwise forwards the request to the one that
 // does.
-void on_holder(const Services& services, const Exchange& exchange, std::function<void()> serve);
+void on_holder(const Services& services, const Exchange& exchange, const std::function<void()>& serve);
 
 // The record of a VM that has not been deleted, or the newest that this host knows if the lease store
 // does not answer promptly.

@@ -59,7 +59,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
  private:
-  void unless_name_taken(std::function<void()> next) {
+  void unless_name_taken(const std::function<void()>& next) {
     services_.node.read_record(
         vm_.name, [this, self = shared_from_this(), next](const Result<VmRecord>& record) {
           if (!record)
