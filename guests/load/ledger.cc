@@ -12,7 +12,7 @@ namespace {
 // More ring means fewer writes to the table, and a longer search.
 constexpr size_t kTablePagesPerRingPage = 64;
 constexpr size_t kMaxRingPages = 16;
-constexpr size_t kSearchStride = 32;
+constexpr size_t kSearchStride = 64;
 
 // Zero for a page of zeros, so that the table is as sparse as the data.
 uint32_t checksum(const char* page) {
@@ -25,6 +25,7 @@ uint64_t share_of_root(uint32_t index, uint32_t sum) { return sum == 0 ? 0 : mix
 
 bool any_match(const uint32_t* indexes, uint32_t wanted, uint32_t mask) {
   __m256i hits = _mm256_setzero_si256();
+#pragma GCC unroll 8
   for (size_t i = 0; i < kSearchStride; i += 8) {
     const __m256i some = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(indexes + i));
     hits |= _mm256_cmpeq_epi32(some & _mm256_set1_epi32(static_cast<int>(mask)),
@@ -48,7 +49,14 @@ Ledger::Ledger(Devices& devices, size_t entries)
 
 template <class Visit>
 void Ledger::search(uint32_t wanted, uint32_t mask, Visit visit) const {
-  const uint64_t oldest = appended_ - std::min<uint64_t>(appended_, ring_.size() * kPerRingPage);
+  // Whatever came before the last sweep of its table page is in the table.
+  const uint64_t table_pages = table_.size() / kPerTablePage;
+  const uint64_t table_page = wanted / kPerTablePage;
+  uint64_t oldest = 0;
+  if (swept_ > table_page) {
+    const uint64_t last_sweep = swept_ - (swept_ - 1 - table_page) % table_pages;
+    oldest = (last_sweep * ring_.size() * kPerRingPage + table_pages - 1) / table_pages;
+  }
   for (uint64_t end = appended_; end > oldest;) {
     const uint64_t begin = (end - 1) / kSearchStride * kSearchStride;
     const RingPage& page = ring_[begin / kPerRingPage & (ring_.size() - 1)];
@@ -105,7 +113,8 @@ void Ledger::record(uint32_t index, uint32_t previous_entry, const char* page) {
   ++appended_;
 
   const size_t table_pages = table_.size() / kPerTablePage;
-  while (swept_ < appended_ * table_pages / (ring_.size() * kPerRingPage)) sweep(swept_++ % table_pages);
+  for (; swept_ < appended_ * table_pages / (ring_.size() * kPerRingPage); ++swept_)
+    sweep(swept_ % table_pages);
 }
 
 void Ledger::audit() {

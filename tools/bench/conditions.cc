@@ -27,10 +27,10 @@ bool stops_servers(const FaultRecord& fault) {
          fault.kind != FaultKind::slow_disk;
 }
 
+// A primary that has just moved is not yet a member.
 bool touches(const FaultRecord& fault, const Placement& placement) {
-  return fails_hosts(fault) && std::ranges::any_of(placement.members, [&](const std::string& host) {
-           return has(fault.servers, host);
-         });
+  const auto hit = [&](const std::string& host) { return has(fault.servers, host); };
+  return fails_hosts(fault) && (hit(placement.primary) || std::ranges::any_of(placement.members, hit));
 }
 
 bool touches_bank(const FaultRecord& fault) { return has(fault.servers, kBank); }
