@@ -10,7 +10,7 @@
 
 namespace keel::sim {
 
-// SplitMix64. The standard distributions differ between libraries, and a seed must replay anywhere.
+// SplitMix64. The standard distributions differ between libraries, and a seed must outlast an upgrade.
 class Random {
  public:
   explicit Random(uint64_t seed) : state_(mix(seed)) {}

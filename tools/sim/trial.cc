@@ -28,6 +28,12 @@ constexpr std::array kCues{
 
 // Each seed has its own few kinds of fault, which finds more than mixing all of them every time.
 std::vector<Fault> draw_faults(Random& random) {
+  using enum Fault;
+  // Two mixes are chosen for what they provoke: rival holders, and interrupted catch-ups.
+  if (random.chance(0.15))
+    return {flap, flap, isolate, cut_link, lease_slow, lease_slow, freeze, crash, replace_backup};
+  if (random.chance(0.1))
+    return {lose_kinds, bad_network, isolate, slow_crew, power_loss, corrupt_page, move};
   const double share = random.one_of({0.1, 0.2, 0.4, 0.8});
   std::vector<Fault> faults;
   while (faults.empty()) {
