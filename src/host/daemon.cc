@@ -148,12 +148,16 @@ class Daemon : Observer {
                                worker_.executor(), *node_, *control_, *addresses_, *peers_, *leases_, *store_,
                                *http_});
     add_routes(router_, *services_);
-    const HttpServerOptions options{.listen = config_.api_address,
-                                    .handler = std::bind_front(&Router::handle, &router_),
-                                    .body_limit = std::bind_front(&Router::body_limit, &router_)};
-    return HttpServer::start(core_.get_executor(), tls_, options).map([this](auto server) {
-      server_ = std::move(server);
+    std::promise<Result<>> listening;
+    run_soon(api_.executor(), [&] {
+      const HttpServerOptions options{.listen = config_.api_address,
+                                      .handler = std::bind_front(&Router::handle, &router_),
+                                      .body_limit = std::bind_front(&Router::body_limit, &router_)};
+      auto server = HttpServer::start(api_.executor(), tls_, options);
+      if (server) server_ = std::move(*server);
+      listening.set_value(server ? Result<>() : pass_on(server));
     });
+    return listening.get_future().get();
   }
 
   void tick() {

@@ -73,7 +73,9 @@ void find_record(const Services& services, const std::string& vm, Callback<VmRec
 }
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {
-  return [&services, handler](const Exchange& exchange) { handler(services, exchange); };
+  return [&services, handler](const Exchange& exchange) {
+    services.on_core([&services, handler, exchange] { handler(services, exchange); });
+  };
 }
 
 std::function<void(const Exchange&)> on_named_host(const Services& services, Handler* handler) {
