@@ -1,3 +1,4 @@
+#include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -14,6 +15,7 @@
 namespace {
 
 constexpr int kBadConfiguration = 2;
+constexpr size_t kMaxQueuedMessages = 256;  // Then the oldest is dropped.
 
 int complain(const keel::Error& error, int exit_code) {
   fmt::print(stderr, "keeld: {}\n", error.message);
@@ -37,7 +39,9 @@ void prepare_process() {
   getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("keeld"));
+  // Standard error may be a file on a stalled disk, and the core thread must not wait for it.
+  spdlog::init_thread_pool(kMaxQueuedMessages, 1);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>("keeld"));
   auto format = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   format->add_flag<QuotedMessage>('*').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","message":%*})");
