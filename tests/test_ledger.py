@@ -86,4 +86,5 @@ def test_the_ledger_recovers_from_its_disk_alone_when_its_program_is_replaced(cl
             wait_for_more(answers)
             cluster.keel("vm", "restart", "ledger", program=BUILD / "guests/ledger")
         wait_for_more(answers)
-    assert check_against_the_bank(cluster) >= {name for name, answer in answers.items() if answer == "settled"}
+    confirmed = {name for name, answer in answers.items() if answer == "settled"}
+    assert check_against_the_bank(cluster) >= confirmed
