@@ -140,6 +140,20 @@ TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   EXPECT_GE(vm->epochs, 100);
 }
 
+TEST_P(Pacing, HotPagesDoNotFillEpochsWhateverCameBefore) {
+  start({.memory = 128 * MiB});
+  for (const size_t epoch_bytes : {MiB, 128 * KiB}) {
+    vm->epoch_bytes = epoch_bytes;
+    vm->send_pace();
+    tell("burst", 20'000, 4096, epoch_bytes / KiB, 0);
+    ask("nothing");
+    const uint64_t before = vm->epochs;
+    ask("rewrite", 1000, 10'000);
+    // If each write faulted, there would be 40,000 or more.
+    EXPECT_LE(vm->epochs - before, 1500);
+  }
+}
+
 TEST_P(Pacing, OutputIsNotHeldBehindTheWorkThatFollowsIt) {
   ask("nothing");
   const uint64_t ticket = tell("nothing");

@@ -27,12 +27,13 @@ size_t BurstTracker::count_written() const { return active() ? page_faults() - f
 
 size_t BurstTracker::send_changes(DaemonLink& link, Packer& packer) {
   if (!active()) return 0;
-  size_t sent = 0;
+  size_t cold = 0;
   scanning_->take_written([&](uint32_t page) {
     link.send_patch([&](char* out) { return packer.write(out, Space::memory, page, at(address_of(page))); });
-    ++sent;
+    cold += open_.written_lately(page) ? 0 : 1;
+    open_.note_written(page);
   });
-  return sent;
+  return cold;
 }
 
 void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
@@ -49,7 +50,10 @@ void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
   if (active()) faults_at_cut_ = page_faults();
 }
 
-void BurstTracker::step_back() { move_end(std::max((end_ - 1) / kStep * kStep, kFirstGuestPage)); }
+void BurstTracker::step_back() {
+  move_end(std::max((end_ - 1) / kStep * kStep, kFirstGuestPage));
+  if (!active()) evidence_ = 0;
+}
 
 void BurstTracker::move_end(uint32_t end) {
   open_.close_all_in({end_, end});

@@ -17,7 +17,7 @@ class BurstTracker {
   bool tracks(uint32_t page) const { return page < end_; }
   // At least the number of scanned pages written since the last cut. It costs a system call.
   size_t count_written() const;
-  // Returns how many pages it sent.
+  // Returns how many of the pages that it sent would not have been hot.
   size_t send_changes(DaemonLink& link, Packer& packer);
 
   // These are for when the guest has not run since `send_changes`.

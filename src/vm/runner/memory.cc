@@ -5,9 +5,6 @@
 namespace keel::vm {
 namespace {
 
-// Hot pages do not count towards a full epoch, so this bounds how far one can exceed its size.
-constexpr size_t kHotPerEpochPage = 16;
-
 std::unique_ptr<Mapping> make_mapping(Tracker tracker, PageRun all) {
   char* memory = map_at(address_of(all.first), all.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC);
   madvise(memory, all.bytes(), MADV_NOHUGEPAGE);
@@ -45,7 +42,7 @@ void Memory::send_changes(DaemonLink& link, Packer& packer) {
 }
 
 void Memory::after_cut(Time now, size_t epoch_pages) {
-  open_.close_cold(now, std::min(kMaxEpochPages, kHotPerEpochPage * epoch_pages));
+  open_.close_cold(now);
   burst_.after_cut(now, whole_pages_, epoch_pages);
   counted_ = 0;
 }

@@ -5,7 +5,6 @@
 namespace keel::vm {
 namespace {
 
-constexpr size_t kRemembered = 4096;
 constexpr uint32_t kSoonInCuts = 64;
 // A hot page must be unchanged for this long, and for this many cuts, to be closed. When few are open they
 // get more cuts, since comparing them all costs little.
@@ -18,12 +17,16 @@ constexpr uint64_t kIdleComparisons = 1024;
 OpenPages::OpenPages(Mapping& mapping, uint32_t memory_pages)
     : mapping_(mapping),
       is_open_(zeroed_array<uint64_t>(memory_pages / 64 + 1)),
-      lately_closed_(zeroed_array<Closed>(kRemembered)) {}
+      written_(zeroed_array<Written>(kMaxEpochPages)) {}
+
+bool OpenPages::written_lately(uint32_t page) const {
+  const Written written = written_[page % written_.size()];
+  return written.page == page && static_cast<uint32_t>(cuts_) - written.cut <= kSoonInCuts;
+}
 
 void OpenPages::add(uint32_t page) {
-  const Closed closed = lately_closed_[page % kRemembered];
-  const bool hot = closed.page == page && static_cast<uint32_t>(cuts_) - closed.cut <= kSoonInCuts;
-  pages_.push_back({.number = page, .hot = hot, .twin = std::make_unique_for_overwrite<Content>()});
+  pages_.push_back(
+      {.number = page, .hot = written_lately(page), .twin = std::make_unique_for_overwrite<Content>()});
   std::memcpy(pages_.back().twin->data(), at(address_of(page)), kPageSize);
   mapping_.unprotect({page, page + 1});
   is_open_[page / 64] |= bit_of(page);
@@ -56,14 +59,14 @@ void OpenPages::close_if(Predicate should_close) {
   for (size_t i = 0, first = 0; i < closing_.size(); ++i) {
     const uint32_t page = closing_[i];
     is_open_[page / 64] &= ~bit_of(page);
-    lately_closed_[page % kRemembered] = {page, static_cast<uint32_t>(cuts_)};
+    note_written(page);
     if (i + 1 < closing_.size() && closing_[i + 1] == page + 1) continue;
     mapping_.protect({closing_[std::exchange(first, i + 1)], page + 1});
   }
   closing_.clear();
 }
 
-void OpenPages::close_cold(Time now, size_t max_hot) {
+void OpenPages::close_cold(Time now) {
   ++cuts_;
   const uint64_t idle_cuts = std::max(kLeastIdleCuts, kIdleComparisons / (pages_.size() + 1));
   size_t kept = 0;
@@ -74,7 +77,7 @@ void OpenPages::close_cold(Time now, size_t max_hot) {
       page.changed_at = now;
     }
     const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
-    page.hot = page.hot && !idle && kept++ < max_hot;
+    page.hot = page.hot && !idle && kept++ < kMaxEpochPages;
     if (page.hot && page.changed) std::memcpy(page.twin->data(), at(address_of(page.number)), kPageSize);
   }
   close_if([](const Page& page) { return !page.hot; });

@@ -1,7 +1,7 @@
 // The pages that the guest can write without a fault. Each has a twin, which holds what the last epoch
 // left in it, so that a cut sends only the bytes that differ.
 //
-// A fault costs as much as twenty comparisons. Most pages are protected again at the first cut, but one
+// A fault costs as much as 5 to 20 comparisons. Most pages are protected again at the first cut, but one
 // that faults again soon is hot, and stays open until it has been unchanged for a while.
 #pragma once
 
@@ -24,10 +24,16 @@ class OpenPages {
   size_t size() const { return pages_.size(); }
   size_t opened_since_cut() const { return opened_since_cut_; }
 
+  // Whether a write to a page that is not open would make it hot, and a note that it has just been written.
+  bool written_lately(uint32_t page) const;
+  void note_written(uint32_t page) {
+    written_[page % written_.size()] = {page, static_cast<uint32_t>(cuts_)};
+  }
+
   // Returns how many pages that are not hot had to be sent whole.
   size_t send_changes(DaemonLink& link, Packer& packer);
   // These two are for when the guest has not run since `send_changes`.
-  void close_cold(Time now, size_t max_hot);
+  void close_cold(Time now);
   void close_all_in(PageRun run);
 
  private:
@@ -41,7 +47,7 @@ class OpenPages {
     Time changed_at;
     std::unique_ptr<Content> twin;
   };
-  struct Closed {
+  struct Written {
     uint32_t page;
     uint32_t cut;
   };
@@ -54,7 +60,7 @@ class OpenPages {
   Mapping& mapping_;
   std::vector<Page> pages_;
   std::span<uint64_t> is_open_;
-  std::span<Closed> lately_closed_;  // Indexed by page number, modulo its size.
+  std::span<Written> written_;  // Indexed by page number, modulo its size.
   std::vector<uint32_t> closing_;
   size_t opened_since_cut_ = 0;
   uint64_t cuts_ = 0;
