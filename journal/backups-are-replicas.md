@@ -30,3 +30,7 @@ must send it again anyway, so recording it would only double the bytes.
 One wrong guess: a new holder did not know how long the run's opening snapshot was, and assumed half the
 run. A VM that moved often then never rewrote its run; a test reached 2.5 MB where 0.3 MB was due. The
 snapshot now marks its end.
+
+A second: the remembered replies were a map of maps, rebuilt from 16,000 events at each takeover. With 8,192
+remembered, that took 10 ms of a 23 ms move. They are now one flat buffer under a flat hash index, saved as
+a single event, and the same load takes 0.85 ms (worst 1.4).

@@ -1,7 +1,5 @@
 #include "protocol/devices/inbox.h"
 
-#include <algorithm>
-
 #include "protocol/limits.h"
 
 namespace keel {
@@ -17,7 +15,9 @@ constexpr int kTicketBits = 40;  // For each generation.
 Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
-      last_ticket_(generation.value << kTicketBits) {}
+      last_ticket_(generation.value << kTicketBits) {
+  for (const auto& [ticket, taken] : journal_.state().open) open_[taken.key] = {taken.digest, true};
+}
 
 std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::string> done,
                                           const std::string& closed) {
@@ -27,8 +27,8 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     answer(std::move(done), std::move(*known));
     return std::nullopt;
   }
-  if (queued_.contains(key) || journal_.state().find(key) != nullptr) {
-    wait(key, {digest, std::move(done)});
+  if (const auto request = open_.find(key); request != open_.end()) {
+    wait(request->second, {digest, std::move(done)});
     return std::nullopt;
   }
   if (const auto room = closed.empty() ? check_room(submission) : fail(Errc::unavailable, "{}", closed);
@@ -36,28 +36,30 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     done(pass_on(room));
     return std::nullopt;
   }
-  queued_[key] = digest;
   queued_bytes_ += submission.body.size();
-  wait(key, {digest, std::move(done)});
+  wait(open_[key] = {digest}, {digest, std::move(done)});
   return GuestRequest{++last_ticket_, std::move(submission.client), submission.number,
                       std::move(submission.body)};
 }
 
 std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_t digest) const {
-  const DeviceState& state = journal_.state();
-  if (const DeviceState::Seen* seen = state.find(key)) {
-    if (seen->digest != digest) {
-      return fail(Errc::conflict, "client {} has used number {} for another request", key.client, key.number);
-    }
-    if (!seen->closed) return std::nullopt;
-    if (seen->reply) return *seen->reply;
+  const auto reused = [&] {
+    return fail(Errc::conflict, "client {} has used number {} for another request", key.client, key.number);
+  };
+  if (const auto request = open_.find(key); request != open_.end()) {
+    if (request->second.taken && request->second.digest != digest) return reused();
+    return std::nullopt;
+  }
+  const Replies& replies = journal_.state().replies;
+  if (const auto reply = replies.find(key)) {
+    if (reply->digest != digest) return reused();
+    if (reply->text) return std::string(*reply->text);
     return fail(Errc::conflict, "the guest took this request and ended without replying");
   }
-  const auto client = state.clients.find(key.client);
-  if (client == state.clients.end() || client->second.floor < key.number || queued_.contains(key))
-    return std::nullopt;
+  const Replies::Client* client = replies.client(key.client);
+  if (client == nullptr || client->floor < key.number) return std::nullopt;
   return fail(Errc::too_old, "number {} is too old to remember: client {} must use numbers above {}",
-              key.number, key.client, *client->second.floor);
+              key.number, key.client, *client->floor);
 }
 
 Result<> Inbox::check_room(const Submission& submission) const {
@@ -65,15 +67,15 @@ Result<> Inbox::check_room(const Submission& submission) const {
       queued_bytes_ + submission.body.size() > limits::kQueuedRequestBytes) {
     return fail(Errc::busy, "the inbox is full");
   }
-  const auto& clients = journal_.state().clients;
-  if (clients.size() >= limits::kClients && !clients.contains(submission.client)) {
+  const Replies& replies = journal_.state().replies;
+  if (replies.client_count() >= limits::kClients && replies.client(submission.client) == nullptr) {
     return fail(Errc::too_large, "the VM already remembers {} clients; remove one first", limits::kClients);
   }
   return {};
 }
 
-void Inbox::wait(const RequestKey& key, Waiter waiter) {
-  std::vector<Waiter>& waiters = waiters_[key];
+void Inbox::wait(Open& request, Waiter waiter) {
+  std::vector<Waiter>& waiters = request.waiters;
   waiters.push_back(std::move(waiter));
   if (waiters.size() <= kWaitersPerRequest) return;
   const Waiter oldest = std::move(waiters.front());
@@ -85,31 +87,27 @@ void Inbox::answer(Callback<std::string> done, Result<std::string> result) {
   after_commit_([done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
 }
 
-void Inbox::answer_waiters(const RequestKey& key) {
-  auto waiting = waiters_.extract(key);
-  if (!waiting) return;
-  for (Waiter& waiter : waiting.mapped()) {
-    if (auto known = verdict(key, waiter.digest)) {
-      answer(std::move(waiter.done), std::move(*known));
-    } else {
-      waiters_[key].push_back(std::move(waiter));
-    }
-  }
+void Inbox::answer_waiters(const RequestKey& key, std::vector<Waiter>& waiters) {
+  std::erase_if(waiters, [&](Waiter& waiter) {
+    auto known = verdict(key, waiter.digest);
+    if (known) answer(std::move(waiter.done), std::move(*known));
+    return known.has_value();
+  });
 }
 
 void Inbox::taken(const GuestRequest& request) {
   const RequestKey key{request.client, request.number};
-  journal_.record(device::Taken{request.ticket, key, queued_.extract(key).mapped()});
+  Open& open = open_.at(key);
+  open.taken = true;
   queued_bytes_ -= request.body.size();
-  if (const auto waiting = waiters_.find(key); waiting != waiters_.end() && waiting->second.size() > 1) {
-    answer_waiters(key);
-  }
+  journal_.record(device::Taken{request.ticket, key, open.digest});
+  answer_waiters(key, open.waiters);
 }
 
 void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
-  const RequestKey key = journal_.state().open.at(ticket);
+  auto closed = open_.extract(journal_.state().open.at(ticket).key);
   journal_.record(device::Replied{ticket, std::move(reply)});
-  answer_waiters(key);
+  answer_waiters(closed.key(), closed.mapped().waiters);
 }
 
 void Inbox::abandon_open() {
@@ -118,14 +116,11 @@ void Inbox::abandon_open() {
 }
 
 Result<> Inbox::remove_client(const std::string& client) {
-  const DeviceState& state = journal_.state();
-  if (!state.clients.contains(client)) return fail(Errc::not_found, "the VM has no client named {}", client);
-  const auto queued = queued_.lower_bound({client, 0});
-  const auto is_theirs = [&](const auto& request) { return request.second.client == client; };
-  if ((queued != queued_.end() && queued->first.client == client) ||
-      std::ranges::any_of(state.open, is_theirs)) {
+  if (const auto open = open_.lower_bound({client, 0}); open != open_.end() && open->first.client == client) {
     return fail(Errc::conflict, "client {} still has requests open", client);
   }
+  if (journal_.state().replies.client(client) == nullptr)
+    return fail(Errc::not_found, "the VM has no client named {}", client);
   journal_.record(device::ClientRemoved{client});
   return {};
 }

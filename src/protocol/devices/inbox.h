@@ -23,7 +23,7 @@ class Inbox {
   void abandon_open();
   Result<> remove_client(const std::string& client);
 
-  size_t open_requests() const { return queued_.size() + journal_.state().open.size(); }
+  size_t open_requests() const { return open_.size(); }
 
  private:
   struct Waiter {
@@ -31,19 +31,25 @@ class Inbox {
     Callback<std::string> done;
   };
 
+  // Admitted, and not yet replied to.
+  struct Open {
+    uint64_t digest = 0;
+    bool taken = false;
+    std::vector<Waiter> waiters;
+  };
+
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest) const;
   Result<> check_room(const Submission& submission) const;
-  void wait(const RequestKey& key, Waiter waiter);
+  static void wait(Open& request, Waiter waiter);
   void answer(Callback<std::string> done, Result<std::string> result);
-  void answer_waiters(const RequestKey& key);
+  void answer_waiters(const RequestKey& key, std::vector<Waiter>& waiters);
 
   Journal& journal_;
   AfterCommit after_commit_;
   uint64_t last_ticket_;
-  std::map<RequestKey, uint64_t> queued_;  // Admitted and not yet taken, with their digests.
-  size_t queued_bytes_ = 0;
-  std::map<RequestKey, std::vector<Waiter>> waiters_;
+  std::map<RequestKey, Open> open_;
+  size_t queued_bytes_ = 0;  // Of those not yet taken.
 };
 
 }  // namespace keel

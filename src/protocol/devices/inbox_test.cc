@@ -74,7 +74,7 @@ TEST_F(InboxTest, NeverRunsAForgottenNumberAgainUntilItsClientIsRemoved) {
   ASSERT_TRUE(inbox.remove_client("client"));
   send(0);
   EXPECT_EQ(queue.size(), 1);
-  EXPECT_EQ(inbox.remove_client("client").error().code, Errc::not_found);
+  EXPECT_EQ(inbox.remove_client("client").error().code, Errc::conflict);
 }
 
 TEST_F(InboxTest, RefusesAtOnceWhenFullButStillTakesRetries) {

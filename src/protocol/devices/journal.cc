@@ -1,7 +1,5 @@
 #include "protocol/devices/journal.h"
 
-#include "protocol/limits.h"
-
 namespace keel {
 namespace {
 
@@ -11,28 +9,26 @@ constexpr size_t kShortRun = 256 * KiB;
 void put_event(Encoder& encoder, const DeviceEvent& event) {
   encoder.put(kFormat);
   encoder.put(event);
+  encoder.put(kFormat);  // So that no event ends in a page of zeros, which the store would leave out.
 }
 
 }  // namespace
 
 Result<Journal> Journal::load(const Bytes& image) {
-  // The store leaves out trailing pages of zeros, and the last event may end in some. None is longer than the
-  // console.
-  const Bytes padded(std::string(image.view()).append(limits::kConsole + 1, '\0'));
   Journal journal;
-  Decoder decoder(padded);
+  Decoder decoder(image);
   while (const auto format = decoder.next<uint8_t>()) {
     auto event = decoder.next<DeviceEvent>();
-    if (format != kFormat || !decoder.ok()) {
+    if (format != kFormat || decoder.next<uint8_t>() != kFormat) {
       return fail(Errc::invalid, "the state image is malformed, or has a format ({}) newer than this version",
                   format);
     }
-    journal.length_ = padded.size() - decoder.left();
+    journal.length_ = image.size() - decoder.left();
     if (std::holds_alternative<device::SnapshotEnd>(event)) journal.snapshot_length_ = journal.length_;
     journal.state_.apply(std::move(event));
   }
   const size_t in_last_page = journal.length_ % kPageSize;
-  journal.last_page_ = padded.view().substr(journal.length_ - in_last_page, in_last_page);
+  journal.last_page_ = image.view().substr(journal.length_ - in_last_page, in_last_page);
   return journal;
 }
 

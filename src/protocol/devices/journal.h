@@ -1,6 +1,6 @@
 // Keeps a DeviceState in the state image, as a run of events that ends at a zero byte. A checkpoint appends
 // its own few events; when the run grows long, one checkpoint rewrites it from the start. Each event
-// follows one byte, the format's version.
+// lies between two bytes that hold the format's version.
 #pragma once
 
 #include "base/codec.h"

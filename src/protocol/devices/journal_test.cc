@@ -67,7 +67,7 @@ TEST(Journal, ReloadsTheLongestEventWhenItIsAllZeros) {
 }
 
 TEST(Journal, RefusesALaterFormat) {
-  EXPECT_FALSE(Journal::load(Bytes("\2" + encode(DeviceEvent{device::Learned{1}}))));
+  EXPECT_FALSE(Journal::load(Bytes("\2" + encode(DeviceEvent{device::Learned{1}}) + "\2")));
 }
 
 }  // namespace

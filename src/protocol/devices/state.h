@@ -5,16 +5,10 @@
 #include <deque>
 #include <map>
 
+#include "protocol/devices/replies.h"
 #include "protocol/ports/machine.h"
 
 namespace keel {
-
-struct RequestKey {
-  std::string client;
-  uint64_t number = 0;
-
-  auto operator<=>(const RequestKey&) const = default;
-};
 
 namespace device {
 
@@ -28,9 +22,6 @@ struct Taken {
 struct Replied {
   uint64_t ticket = 0;
   std::optional<std::string> reply;  // Nothing if the guest ended first.
-};
-struct Floor {
-  RequestKey highest_forgotten;
 };
 struct ClientRemoved {
   std::string client;
@@ -60,33 +51,20 @@ struct SnapshotEnd {};
 
 }  // namespace device
 
-using DeviceEvent = std::variant<device::Taken, device::Replied, device::Floor, device::ClientRemoved,
+using DeviceEvent = std::variant<device::Taken, device::Replied, Replies::Saved, device::ClientRemoved,
                                  device::Issued, device::Learned, device::Ceiling, device::Printed,
                                  device::Ended, device::Halted, device::SnapshotEnd>;
 
 struct DeviceState {
-  struct Seen {
-    uint64_t digest = 0;
-    bool closed = false;
-    std::optional<std::string> reply;
-  };
-  struct Client {
-    std::optional<uint64_t> floor;  // No number up to here is ever run again.
-    std::map<uint64_t, Seen> seen;
-  };
-
   void apply(DeviceEvent event);
   // The fewest events that rebuild this state.
   void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
 
-  const Seen* find(const RequestKey& key) const;
   uint64_t issued() const { return learned + swaps.size(); }
   uint64_t sendable() const { return ceiling.value_or(issued()); }
 
-  std::map<std::string, Client> clients;
-  std::map<uint64_t, RequestKey> open;  // By ticket.
-  std::deque<RequestKey> closed;        // Oldest first.
-  size_t reply_bytes = 0;
+  std::map<uint64_t, device::Taken> open;  // By ticket.
+  Replies replies;
 
   uint64_t learned = 0;
   std::deque<SwapRequest> swaps;  // Those after `learned`.
