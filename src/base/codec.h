@@ -45,9 +45,9 @@ class Encoder {
       if (value) put(*value);
     } else if constexpr (kIsA<T, std::variant>) {
       put(static_cast<uint8_t>(value.index()));
-      std::visit([this](const auto& chosen) { put(chosen); }, value);
+      std::visit([this](const auto& chosen) { this->put(chosen); }, value);
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { put(field); });
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
     }
   }
 
@@ -116,7 +116,7 @@ class Decoder {
       boost::mp11::mp_with_index<std::variant_size_v<T>>(
           index, [&](auto chosen) { this->get(value.template emplace<chosen>()); });
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { get(field); });
+      boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
   }
 
