@@ -104,9 +104,9 @@ bool print_verdict(Cli& cli, const History& history, bool series) {
   return report["passed"];
 }
 
-// Unless they are to be kept, the hosts' disks go with the cluster. Their logs stay.
+// `disks` gets the folders that are not worth keeping with the logs.
 Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const Workload& workload,
-                            const fs::path& directory) {
+                            const fs::path& directory, std::vector<fs::path>& disks) {
   const Result<double> floor = measure_floor(directory);
   if (!floor) return pass_on(floor);
   Result<Site> site = options.bank.empty() ? Site::start(workload, place_in(directory, options))
@@ -115,9 +115,7 @@ Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const W
   Result<History> history = run(*site, workload, {options.chaos, options.keep, interrupted});
   if (history) history->floor_p99_ms = *floor;
   if (site->local && !options.keep) {
-    const std::vector<cluster::Server> servers = site->local->servers();
-    site->local.reset();
-    for (const cluster::Server& server : servers) fs::remove_all(server.data);
+    for (const cluster::Server& server : site->local->servers()) disks.push_back(server.data);
   }
   return history;
 }
@@ -149,13 +147,15 @@ Result<> bench_command(Cli& cli, const BenchOptions& options) {
   if (!directory) return pass_on(directory);
   if (options.etcd) return etcd_command(cli, options, *workload, *directory);
 
-  const Result<History> history = run_at_site(cli, options, *workload, *directory);
+  std::vector<fs::path> disks;
+  const Result<History> history = run_at_site(cli, options, *workload, *directory, disks);
   const bool passed = history && print_verdict(cli, *history, options.series);
   const bool instructive = history ? !passed : history.error().code != Errc::invalid && !interrupted();
   Result<> saved;
   if (history && !options.history.empty()) saved = save_history(*history, options.history);
   if (options.keep || instructive || !saved) {
     if (history) std::ignore = save_history(*history, *directory / "history");
+    for (const fs::path& disk : disks) fs::remove_all(disk);
     progress(fmt::format("the logs{} are in {}", history ? " and the history" : "", directory->string()));
   } else {
     fs::remove_all(*directory);

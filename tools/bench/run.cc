@@ -52,13 +52,14 @@ class Run {
     if (Result<> ran = timeline_.run_until([&] { return stage_.now() >= workload.duration; }); !ran)
       return ran;
     if (Result<> settled = settle(); !settled) return settled;
-    probing_ = false;
     history.end = stage_.now();
 
-    stage_.tell("checking the guests and their replicas");
+    stage_.tell("auditing the guests");
     audit_guests(stage_.site, workload, generator_, history, options_.cancelled);
+    stage_.tell("comparing their replicas");
     inspect_replicas(stage_.site, fleet_, history, options_.cancelled);
     if (options_.cancelled()) return fail(Errc::io, "interrupted");
+    stage_.tell("reading the logs");
     return collect(history);
   }
 
@@ -106,6 +107,7 @@ class Run {
         timeline_.run_until([&] { return stage_.now() >= healed && script_.host_faults().active() == 0; });
     if (!waited) return waited;
 
+    probing_ = false;
     const Seconds deadline = stage_.now() + workload.drain;
     const Tally& tally = generator_.tally();
     ApiClient api = stage_.site.api();
