@@ -106,6 +106,7 @@ TEST_P(Devices, ReadSeesTheLatestWriteHoweverMuchIsApplied) {
 }
 
 TEST_P(Devices, LongTransfersSurviveBeingMovedInTheMiddle) {
+  start({.memory = 64 * MiB});
   ask("scribble", 0, 3000, 1, 4096, 1);
   vm->epoch_bytes = 0;
   for (const auto& [command, page] : {std::pair{"write", 0}, {"read", 3000}}) {

@@ -10,7 +10,6 @@
 #include <cstring>
 #include <fstream>
 #include <random>
-#include <regex>
 
 #include "vm/channel.h"
 #include "vm/testing/machine_test.h"
@@ -35,7 +34,7 @@ class Sandbox : public MachineTest {
     std::ifstream maps(fmt::format("/proc/{}/maps", vm->runner_pid()));
     for (Region region; std::getline(maps, region.line);) {
       std::sscanf(region.line.c_str(), "%lx-%lx", &region.first, &region.end);  // NOLINT(cert-err34-c)
-      if (region.first > limits::kMemory && std::regex_search(region.line, std::regex(pattern)))
+      if (region.first > limits::kMemory && testing::Value(region.line, testing::ContainsRegex(pattern)))
         found.push_back(region);
     }
     return found;
