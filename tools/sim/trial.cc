@@ -1,5 +1,6 @@
 #include "sim/trial.h"
 
+#include "sim/describe.h"
 #include "sim/nemesis.h"
 
 namespace keel::sim {
@@ -192,8 +193,23 @@ class Trial {
     clients_.patience = 300ms;
     for (int round = 0; round < 3 && await_protection(); ++round) {
       sim_.run_for(random_.between(1100ms, 1300ms));
+      if (random_.chance(0.15)) return time_move();
       const bool deadly = random_.chance(0.7);
       time_fault(deadly ? random_.pick(kDeadly) : random_.pick(kHarmless), choose_victim(), deadly);
+    }
+  }
+
+  // An undisturbed move takes one claim, and ends where it was asked to.
+  void time_move() {
+    const VmAudit& vm = *operator_.find(vms_.front());
+    const VmRecord before = vm.record();
+    const HostId& to = world_.any_host().name;
+    if (to == before.holder) return;
+    operator_.move(before.name, to);
+    sim_.run_until([&] { return vm.record().generation != before.generation; }, kPromisedOutage);
+    expect_answer(clients_.send(before.name, {}), kUnstalled, "after a move");
+    if (vm.record().holder != to || vm.record().generation.value != before.generation.value + 1) {
+      sim_.fail("a move to {} left {}", to, describe(vm.record()));
     }
   }
 

@@ -56,13 +56,14 @@ bool Watchdog::should_claim(const VmRecord& record) {
     return std::tuple(answer.freshness.whole, answer.able, answer.freshness,
                       hash64(host.value, record.id.value));
   };
-  // If the record names this very host, whatever the others still hear is from a holder that is gone.
+  // Whatever the others still hear from this host's earlier life is only late.
+  const bool holder_gone = record.holder == context_.self() && record.holder_boot != context_.boot;
   size_t agree = 0;
   int better = 0;
   bool awaited = false;
   for (const Member& member : record.members) {
     const AskAnswer* answer = answer_of(member);
-    if (answer == nullptr || !(answer->holder_silent || record.holder == context_.self())) {
+    if (answer == nullptr || !(answer->holder_silent || holder_gone)) {
       awaited = awaited || member.host != record.holder;
       continue;
     }

@@ -68,6 +68,24 @@ TEST_F(Fencing, ARolledBackReplicaVotesOnlyUnderANewId) {
   EXPECT_NE(*vm().record().member_on(B.name), before);
 }
 
+TEST_F(Fencing, APeerRemembersWhatARolledBackDiskHadAcknowledged) {
+  world.leases.cut_off.insert(B.name);
+  const auto old_disk = B.disk.files->copy();
+  const Member before = *vm().record().member_on(B.name);
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  wait(kPromptly);
+  const auto cut = drop(touching(B));
+  B.replace_disk(old_disk);
+  world.leases.heal();
+  B.start();
+  ASSERT_EQ(await(EventKind::host_ready), &B);
+  ASSERT_EQ(count(EventKind::disk_renewed), 0);
+
+  lift(cut);
+  EXPECT_EQ(recover(), "");
+  EXPECT_NE(*vm().record().member_on(B.name), before);
+}
+
 TEST_F(Fencing, OneSyncFailsAndTheNextWouldSucceed) {
   B.disk.files->fail_next_sync();
   const Position before = tip(B);

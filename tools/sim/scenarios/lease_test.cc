@@ -54,6 +54,16 @@ TEST_F(Lease, HeartbeatsFromBeforeThePrimaryRestartedKeepArriving) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+TEST_F(Lease, AClaimantsOwnDiskHangs) {
+  drop(touching(A));
+  Host* claimant = await(EventKind::claimed);
+  ASSERT_NE(claimant, nullptr);
+  claimant->disk.set_latency(1h);
+  world.network.heal();
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_EQ(count(EventKind::claimed, claimant), 1);
+}
+
 using TakeoverStep = ScenarioWith<EventKind>;
 
 TEST_P(TakeoverStep, AClaimantDiesAfterEachTakeoverStep) {
