@@ -132,6 +132,7 @@ def test_a_disk_is_restored_and_wiped(cluster):
     snapshot = cluster.dev("snapshot", "h1")["snapshot"]
     marker.write_text("new")
     cluster.dev("kill", "h1", restore=snapshot)
+    cluster.dev("restart", "h1")
     assert marker.read_text() == "old"
     cluster.dev("kill", "h1", wipe=True)
     cluster.dev("restart", "h1")

@@ -52,6 +52,11 @@ inline Result<> write_text(const std::filesystem::path& path, std::string_view t
   return {};
 }
 
+inline Result<> move_file(const std::filesystem::path& from, const std::filesystem::path& to) {
+  if (std::rename(from.c_str(), to.c_str()) != 0) return os_error("move " + from.string());
+  return {};
+}
+
 // Creates missing parents too. Only its owner can enter a directory that this makes.
 inline Result<> make_directory(const std::filesystem::path& path) {
   std::error_code error;

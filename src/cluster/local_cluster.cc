@@ -21,6 +21,7 @@ constexpr Duration kStartTimeout = 120s;
 constexpr Duration kStartPoll = 10ms;
 constexpr size_t kLogTail = 2000;
 constexpr char kSnapshotsFolder[] = "snapshots";
+constexpr char kTrashFolder[] = "trash";
 
 // New etcd members that start together call each other before any answers, and lose a second on each call.
 void let_member_open(const Server& member) {
@@ -36,6 +37,7 @@ struct LocalCluster::State {
   LocalPlan plan;
   fs::path programs;
   Tls tls;
+  Trash trash{plan.directory / kTrashFolder};
 
   std::mutex mutex;
   std::unique_ptr<NetworkFaults> network;  // Null outside a private network.
@@ -89,7 +91,8 @@ struct LocalCluster::State {
   Result<> replace_disks(const Crash& crash) {
     if (!crash.wipe && !crash.restore) return {};
     for (const std::string& name : crash.targets) {
-      KEEL_TRY(servers.at(name)->replace_disk(crash.restore ? snapshot_path(*crash.restore) / name : ""));
+      fs::path copy = crash.restore ? snapshot_path(*crash.restore) / name : "";
+      KEEL_TRY(servers.at(name)->replace_disk(copy, trash));
     }
     return {};
   }
@@ -156,7 +159,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalOptions& gi
   if (!tls) return pass_on(tls);
 
   std::unique_ptr<State> state(new State{std::move(*plan), options.programs, *tls});
-  fs::remove_all(state->plan.directory / kSnapshotsFolder);
+  KEEL_TRY(state->trash.throw_away(state->plan.directory / kSnapshotsFolder));
   if (state->plan.isolated) state->network = std::make_unique<NetworkFaults>(state->plan.subnets);
   for (const Server& server : state->plan.servers) {
     auto created = LocalServer::create(server, options, state->plan.isolated);
@@ -184,8 +187,8 @@ Result<> LocalCluster::erase(const fs::path& directory) {
   const TlsFiles pem = tls_files({});
   std::error_code error;
   for (const fs::path& name :
-       std::vector<fs::path>{kServersFolder, kSnapshotsFolder, kClientsFolder, pem.ca, pem.certificate,
-                             pem.key, kProfileFile, kAuthorityFolder, kShapeFile}) {
+       std::vector<fs::path>{kServersFolder, kSnapshotsFolder, kTrashFolder, kClientsFolder, pem.ca,
+                             pem.certificate, pem.key, kProfileFile, kAuthorityFolder, kShapeFile}) {
     fs::remove_all(directory / name, error);
     if (error) return fail(Errc::io, "cannot delete {}: {}", (directory / name).string(), error.message());
   }
@@ -308,9 +311,6 @@ Result<SnapshotId> LocalCluster::snapshot(const Names& targets) {
   return copied.map([&] { return id; });
 }
 
-void LocalCluster::discard(SnapshotId id) {
-  std::error_code ignored;
-  fs::remove_all(state_->snapshot_path(id), ignored);
-}
+void LocalCluster::discard(SnapshotId id) { (void)state_->trash.throw_away(state_->snapshot_path(id)); }
 
 }  // namespace keel::cluster

@@ -16,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr double kEtcdSyncBytes = 4096;  // One of its syncs covers about a page of its log.
 constexpr double kLongestSyncS = 3600;   // Stands for a stall.
 constexpr Duration kAttachTimeout = 10s;
+constexpr char kNextDisk[] = "next-data";
+constexpr char kLostDisk[] = "lost-disk";  // Marks an etcd member that may have to rejoin.
 
 // NAME=`first`, followed by what this process was given.
 std::string prepend(const char* name, const std::string& first) {
@@ -86,8 +88,9 @@ Result<> LocalServer::settle(const ServerEffects& effects) {
 
 Result<> LocalServer::start() {
   process_.reset();  // Its ports and locks are free only once it has gone.
+  if (exists(file(kNextDisk))) KEEL_TRY(move_file(file(kNextDisk), server_.data));
   Command command = command_;
-  if (exists(file("lost-disk")) && !exists(server_.data / "member" / "wal")) {
+  if (exists(file(kLostDisk)) && !exists(server_.data / "member" / "wal")) {
     fs::remove_all(server_.data);
     command.arguments.front() = file("rejoin");
   }
@@ -147,21 +150,12 @@ Result<> LocalServer::delay_syncs(double mib_per_s) {
   return {};
 }
 
-Result<> LocalServer::replace_disk(const fs::path& copy) {
-  process_.reset();
-  deleting_ = {};
-  const fs::path old = file("old-data");
-  std::error_code error;
-  fs::remove_all(old, error);
-  if (exists(server_.data)) fs::rename(server_.data, old, error);
-  deleting_ = std::jthread([old] {
-    std::error_code ignored;
-    fs::remove_all(old, ignored);
-  });
-  if (!error && server_.kind == ServerKind::lease_member) return replace_file(file("lost-disk"), "");
-  if (!error && !copy.empty()) fs::rename(copy, server_.data, error);
-  if (error) return fail(Errc::io, "cannot replace {}: {}", server_.data.string(), error.message());
-  return {};
+Result<> LocalServer::replace_disk(const fs::path& copy, Trash& trash) {
+  KEEL_TRY(trash.throw_away(server_.data));
+  KEEL_TRY(trash.throw_away(file(kNextDisk)));
+  if (server_.kind == ServerKind::lease_member) return replace_file(file(kLostDisk), "");
+  // It goes into place at the next start, since the killed process may still be finishing a system call.
+  return copy.empty() ? Result<>() : move_file(copy, file(kNextDisk));
 }
 
 Result<> LocalServer::copy_disk(const fs::path& copy) const {

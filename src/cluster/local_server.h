@@ -1,12 +1,11 @@
 // One server of a local cluster: its process, across restarts, and its disk.
 #pragma once
 
-#include <thread>
-
 #include "cluster/disk_queue.h"
 #include "cluster/effects.h"
 #include "cluster/local_cluster.h"
 #include "cluster/process.h"
+#include "cluster/trash.h"
 
 namespace keel::cluster {
 
@@ -24,7 +23,7 @@ class LocalServer {
   bool down_under(const ServerEffects& effects) const;
 
   // While it is down. An empty path leaves the disk empty; otherwise that copy is moved into place.
-  Result<> replace_disk(const std::filesystem::path& copy);
+  Result<> replace_disk(const std::filesystem::path& copy, Trash& trash);
   // While it is frozen or down.
   Result<> copy_disk(const std::filesystem::path& copy) const;
 
@@ -44,7 +43,6 @@ class LocalServer {
   std::unique_ptr<DiskQueue, DiskQueue::Unmap> disk_queue_;
   std::unique_ptr<Process> process_;  // Kept after a crash, since waiting for a large process to go is slow.
   std::unique_ptr<Process> tracer_;
-  std::jthread deleting_;  // A replaced disk, which would otherwise hold up the next fault.
   bool down_ = true;
   Freeze freeze_ = Freeze::none;
   std::optional<double> disk_mib_per_s_;
