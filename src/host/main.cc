@@ -41,7 +41,7 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &descriptors);
   // Standard error may be a file on a stalled disk, and the core thread must not wait for it.
   spdlog::init_thread_pool(kMaxQueuedMessages, 1);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>("keeld"));
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("keeld"));
   auto format = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   format->add_flag<QuotedMessage>('*').set_pattern(
       R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l","message":%*})");
