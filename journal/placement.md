@@ -50,3 +50,15 @@ that even then they stand.
 
 A round over 4,000 VMs takes 4.5 ms to plan, and 26 ms over 20,000, so the pause between rounds grows with the
 fleet. Records are decoded only when their revision changes, 512 in a tick.
+
+## On real daemons
+
+1,000 creates, 32 at a time through all of 200 daemons on one busy machine, took 5.6 s. Every host ended with 5
+primaries, 14 to 16 replicas and 8 peers, and the controller changed no goal afterwards.
+
+With 8 hosts and 40 VMs, a host that came back after its 15 replicas had been rebuilt elsewhere was at 5 primaries
+and 14 replicas again 75 s later, 60 of them the wait for calm. That took 14 copies and 8 hand-overs.
+
+A wrong guess: moves and drains first read the whole fleet, as the controller does, because that was the least code.
+On 200 hosts a host with no connections to the others could not make them within a survey's 0.3 s, and took live
+hosts for silent. A command now surveys only the hosts that share a VM with its subject.

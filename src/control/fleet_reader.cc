@@ -95,7 +95,7 @@ void FleetReader::survey(const Fleet& records, const Caller& caller) {
   std::erase_if(asked, [&](const HostId& name) { return records.host(name) == nullptr; });
   const auto fleet = std::make_shared<Fleet>(records);
   node_.survey({asked.begin(), asked.end()}, {}, kSurveyWait,
-               lifetime_.guard([fleet, done = caller.done](std::map<HostId, HostReport> reports) {
+               lifetime_.guard([fleet, done = caller.done](std::map<HostId, HostReport>&& reports) {
                  for (auto& [name, report] : reports) fleet->hosts.at(name).report = std::move(report);
                  done(fleet);
                }));
