@@ -15,11 +15,11 @@ constexpr Duration kOkToStopPause = 50ms;
 }  // namespace
 
 template <class T>
-void Commands::with_fleet(Scope scope, const Callback<T>& done, std::function<void(const FleetView&)> use) {
-  reader_.read(std::move(scope),
-               lifetime_.guard([done, use = std::move(use)](const Result<FleetView>& fleet) {
-                 fleet ? use(*fleet) : done(pass_on(fleet));
-               }));
+void Commands::with_fleet(const Scope& scope, const Callback<T>& done,
+                          std::function<void(const FleetView&)> use) {
+  reader_.read(scope, lifetime_.guard([done, use = std::move(use)](const Result<FleetView>& fleet) {
+    fleet ? use(*fleet) : done(pass_on(fleet));
+  }));
 }
 
 void Commands::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {

@@ -20,7 +20,7 @@ class Commands {
 
  private:
   template <class T>
-  void with_fleet(Scope scope, const Callback<T>& done, std::function<void(const FleetView&)> use);
+  void with_fleet(const Scope& scope, const Callback<T>& done, std::function<void(const FleetView&)> use);
   void pin(const VmRecord& vm, const Callback<VmRecord>& done);
 
   Node& node_;
