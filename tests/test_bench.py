@@ -36,7 +36,8 @@ def small(tmp_path, duration, rest=""):
 
 
 def bench(tmp_path, *arguments):
-    done = subprocess.run([KEEL, "bench", "--json", "--dir", tmp_path, *arguments], capture_output=True, text=True)
+    command = [KEEL, "bench", "--json", "--dir", tmp_path, *arguments]
+    done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr + done.stdout
     return json.loads(done.stdout)
 
@@ -50,9 +51,10 @@ def test_smoke_passes_and_its_history_gives_the_same_report(tmp_path):
     assert "== pause of h" in run(KEEL, "check", history, "--timeline", "teller/0")
     assert list(tmp_path.iterdir()) == [history]
 
-    (tmp_path / "run.json").write_text(json.dumps(report))
-    run(Path(sys.executable), ROOT / "tools/bench/plot.py", *[tmp_path / "run.json"] * 2, "--out", tmp_path / "p.svg")
-    assert "crash" in (tmp_path / "p.svg").read_text()
+    saved, plot = tmp_path / "run.json", tmp_path / "plot.svg"
+    saved.write_text(json.dumps(report))
+    run(Path(sys.executable), ROOT / "tools/bench/plot.py", saved, saved, "--out", plot)
+    assert "crash" in plot.read_text()
 
 
 @pytest.mark.network_faults

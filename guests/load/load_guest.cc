@@ -85,7 +85,8 @@ double LoadGuest::run_time() {
 }
 
 double LoadGuest::next_due() const {
-  return working_ ? std::min(parts_->memory.pacer().due(), parts_->disk.due()) : kNever;
+  if (!working_) return kNever;
+  return std::min(parts_->memory.pacer().due(), parts_->disk.due());
 }
 
 int64_t LoadGuest::wake_at() const {

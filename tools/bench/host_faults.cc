@@ -65,7 +65,7 @@ Result<std::vector<Names>> HostFaults::sides(const FaultPlan& plan, const std::v
 }
 
 Result<> HostFaults::inject(const FaultPlan& plan, const std::vector<Names>& groups,
-                            std::shared_ptr<Copies> copies) {
+                            const std::shared_ptr<Copies>& copies) {
   Result<std::vector<Names>> cut = sides(plan, groups);
   // Two random targets can be one host.
   for (int draws = 0; !cut && draws < 20; ++draws) cut = sides(plan, groups);

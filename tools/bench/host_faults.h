@@ -20,7 +20,7 @@ class HostFaults {
 
   // `groups` is the resolved target. A rollback needs `copies` of all of it, and uses them up.
   Result<> inject(const FaultPlan& plan, const std::vector<Names>& groups,
-                  std::shared_ptr<Copies> copies = {});
+                  const std::shared_ptr<Copies>& copies = {});
   // Fills the result in from the timeline, one server after another.
   std::shared_ptr<Copies> copy_disks(Names servers);
   void discard(Copies& copies);

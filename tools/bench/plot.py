@@ -13,7 +13,7 @@ from typing import Any
 
 from matplotlib.figure import Figure  # type: ignore
 
-LINES = {"max_ms": "worst", "p99_ms": "p99", "p50_ms": "median", "undisturbed_p99_ms": "p99 of undisturbed VMs"}
+LINES = {"max_ms": "worst", "p99_ms": "p99", "p50_ms": "median", "undisturbed_p99_ms": "p99, undisturbed VMs"}
 
 
 def read_series(file: Path) -> dict[str, Any]:
@@ -41,7 +41,7 @@ def draw(axes: Any, title: str, series: dict[str, Any], start: float, end: float
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("reports", type=Path, nargs="+", help="each file's name is its title")
     parser.add_argument("--from", dest="start", type=float, default=-math.inf, metavar="SECONDS")
     parser.add_argument("--to", dest="end", type=float, default=math.inf, metavar="SECONDS")

@@ -59,7 +59,7 @@ class Timeline {
     constexpr Seconds kLongestSleep = 0.01;
     for (;;) {
       const Seconds now = clock_.now();
-      const Seconds next = steps_.empty() ? kNever : steps_.begin()->first;
+      const Seconds next = steps_.empty() ? now + kLongestSleep : steps_.begin()->first;
       if (next <= now) {
         if (Result<> taken = steps_.extract(steps_.begin()).mapped().take(); !taken) return taken;
       } else if (done()) {
