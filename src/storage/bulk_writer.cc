@@ -30,9 +30,9 @@ Result<Bytes> read_body(FileSystem& files, const BulkPlace& place) {
 
 }  // namespace
 
-BulkWriter::BulkWriter(Disk& disk, const LogSizes& sizes, const std::vector<uint64_t>& files,
+BulkWriter::BulkWriter(Disk& disk, Eraser& eraser, const LogSizes& sizes, const std::vector<uint64_t>& files,
                        uint64_t live_bytes)
-    : disk_(disk), sizes_(sizes), live_bytes_(live_bytes) {
+    : disk_(disk), eraser_(eraser), sizes_(sizes), live_bytes_(live_bytes) {
   for (const uint64_t file : files) {
     used_.try_emplace(file);
     highest_ = std::max(highest_, file);
@@ -126,18 +126,21 @@ BulkWriter::Release BulkWriter::prepare_release(const Snapshot& snapshot) {
 }
 
 void BulkWriter::release(const Release& release) {
-  delete_spares();  // Unused since the snapshot before, so the load no longer calls for them.
-  for (const uint64_t file : release.files) used_.erase(file);
-  spares_ = release.files;
+  // Rewriting a file is cheaper than making one, so spares that the load has not called for go one by one.
+  if (!spares_.empty()) {
+    eraser_.erase(bulk_name(spares_.back()));
+    spares_.pop_back();
+  }
+  for (const uint64_t file : release.files) {
+    const bool oversized = used_.extract(file).mapped().end > 2 * sizes_.bulk_file;
+    oversized ? eraser_.erase(bulk_name(file)) : spares_.push_back(file);
+  }
   live_bytes_ -= release.bytes;
   start_waiting();
 }
 
-void BulkWriter::delete_spares() {
-  for (const uint64_t file : std::exchange(spares_, {})) {
-    disk_.run(
-        Crew::background, [this, file] { return disk_.files().remove(bulk_name(file)); }, [] {});
-  }
+void BulkWriter::erase_spares() {
+  for (const uint64_t file : std::exchange(spares_, {})) eraser_.erase(bulk_name(file));
 }
 
 Result<> load_body(FileSystem& files, LogEntry& entry, const ImageSizes& sizes) {

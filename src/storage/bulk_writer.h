@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "storage/disk.h"
+#include "storage/eraser.h"
 #include "storage/options.h"
 #include "storage/records.h"
 
@@ -21,7 +21,8 @@ class BulkWriter {
   };
 
   // `files` may all be in use, and the log since the snapshot names `live_bytes` in them.
-  BulkWriter(Disk& disk, const LogSizes& sizes, const std::vector<uint64_t>& files, uint64_t live_bytes);
+  BulkWriter(Disk& disk, Eraser& eraser, const LogSizes& sizes, const std::vector<uint64_t>& files,
+             uint64_t live_bytes);
 
   // `done` runs when the body is durable, in no set order. Call `logged` when its record is too.
   void write(const Checkpoint& checkpoint, std::function<void(BulkPlace)> done);
@@ -30,7 +31,7 @@ class BulkWriter {
   // Call it at the instant that `snapshot` is taken.
   Release prepare_release(const Snapshot& snapshot);
   void release(const Release& release);
-  void delete_spares();
+  void erase_spares();
 
   uint64_t live_bytes() const { return live_bytes_; }  // Written since the snapshot was taken.
   uint64_t bytes_written() const { return bytes_written_; }
@@ -54,6 +55,7 @@ class BulkWriter {
   static Result<> write_group(FileSystem& files, const std::vector<Body>& group, bool listed);
 
   Disk& disk_;
+  Eraser& eraser_;
   const LogSizes sizes_;
   std::map<uint64_t, UsedFile> used_;
   std::vector<uint64_t> spares_;

@@ -10,9 +10,10 @@ constexpr double kCleanLogAt = 0.25;
 constexpr double kCleanBulkAt = 0.125;
 // Most bursts are over by then. They have the disk to themselves, and one round takes in all their pages.
 constexpr Duration kBurst = 1500ms;
-// As the log fills from the one share to the other, a flush must get from its start to its end.
-constexpr double kFlushDueFrom = 0.5;
-constexpr double kFlushDueBy = 0.9;
+constexpr double kCleanBulkNowAt = 0.5;
+// A flush must get from its start to its end before the log has filled to this share.
+constexpr double kFlushDueBy = 0.85;
+constexpr double kLatestStart = 0.5;  // One that starts with a fuller log is late already.
 // A slowly growing log is cleaned sooner. That keeps it small, and comes before the kernel's own
 // write-back, which after 30 s would send all the dirty pages at once.
 constexpr Duration kOldLog = 15s;
@@ -39,7 +40,7 @@ void Cleaner::log_grew() {
     after_unless_round(kOldLog + spread, [this] { age_ = Age::old; });
   }
   if (cleaning_) return;
-  if (log_share() >= kCleanLogAt || bulk_share() >= kFlushDueFrom ||
+  if (log_share() >= kCleanLogAt || bulk_share() >= kCleanBulkNowAt ||
       (age_ == Age::old && anything_to_free())) {
     start_round();
   } else if (bulk_share() >= kCleanBulkAt && !std::exchange(awaiting_burst_end_, true)) {
@@ -54,13 +55,17 @@ void Cleaner::after_unless_round(Duration delay, std::function<void()> then) {
 }
 
 void Cleaner::disk_is_full() {
-  parts_.bulk.delete_spares();
+  parts_.bulk.erase_spares();
   if (anything_to_free()) start_round();
 }
 
-double Cleaner::flush_due() const {
-  if (parts_.disk.full()) return Flusher::hurry();
-  return (std::max(log_share(), bulk_share()) - kFlushDueFrom) / (kFlushDueBy - kFlushDueFrom);
+Flusher::Due Cleaner::flush_schedule() const {
+  return [this, log_start = std::min(log_share(), kLatestStart),
+          bulk_start = std::min(bulk_share(), kLatestStart)] {
+    if (parts_.disk.full()) return Flusher::hurry();
+    return std::max((log_share() - log_start) / (kFlushDueBy - log_start),
+                    (bulk_share() - bulk_start) / (kFlushDueBy - bulk_start));
+  };
 }
 
 void Cleaner::start_round() {
@@ -76,9 +81,8 @@ void Cleaner::start_round() {
     log_grew();
   };
   const auto write = [this, snapshot] { return write_snapshot(parts_.disk.files(), *snapshot); };
-  parts_.flusher.flush(
-      parts_.images(), [this] { return flush_due(); },
-      [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
+  parts_.flusher.flush(parts_.images(), flush_schedule(),
+                       [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
 }
 
 }  // namespace keel::storage

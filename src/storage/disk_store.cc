@@ -17,9 +17,10 @@ class LoggedStore final : public DiskStore {
         disk_(*files_, *workers, options.on_failure),
         catalog_(std::move(recovery.catalog)),
         log_(disk_, catalog_, options.sizes, std::move(recovery.log), [this] { cleaner_.log_grew(); }),
-        bulk_(disk_, options.sizes, recovery.bulk_files, recovery.bulk_bytes),
+        eraser_(disk_),
+        bulk_(disk_, eraser_, options.sizes, recovery.bulk_files, recovery.bulk_bytes),
         flusher_(disk_),
-        parts_{disk_, catalog_, log_, bulk_, flusher_, options.sizes.bulk_from},
+        parts_{disk_, catalog_, log_, bulk_, flusher_, eraser_, options.sizes.bulk_from},
         cleaner_({disk_, catalog_, log_, bulk_, flusher_, [this] { return all_images(); }}, options.sizes,
                  recovery.snapshot_serial),
         scrubber_(disk_, replicas_, options),
@@ -148,6 +149,7 @@ class LoggedStore final : public DiskStore {
   Disk disk_;
   Catalog catalog_;
   LogWriter log_;
+  Eraser eraser_;
   BulkWriter bulk_;
   Flusher flusher_;
   StoredReplica::Parts parts_;

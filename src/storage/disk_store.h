@@ -37,7 +37,7 @@ struct StoreStats {
 // It must not be destroyed from inside one of its callbacks.
 class DiskStore : public Store {
  public:
-  // Opens an image read-only, for a runner. The files stay readable after the replica is removed.
+  // Opens an image read-only, for a runner. `remove` empties the files, so end the runner first.
   virtual Result<ImageFiles> open_image(VmId vm, Space space) = 0;
 
   // Both give the images as of one applied checkpoint, from their real bytes, while later ones go on being

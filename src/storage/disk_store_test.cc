@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "storage/format.h"
 #include "storage/test_host.h"
 
@@ -129,6 +131,29 @@ TEST_F(StoreTest, AReplicaSavedAfterItsRemovalStartsEmpty) {
   EXPECT_EQ(bytes_in(kImagePrefix), 0);
   EXPECT_EQ(store->open_image(kVm, Space::memory).error().code, Errc::not_found);
   EXPECT_EQ(digest().error().code, Errc::not_found);
+}
+
+TEST_F(StoreTest, ARemovedImageIsFreedInSteps) {
+  constexpr VmId kLarge{8};
+  ASSERT_TRUE(save(test_meta(kLarge, {1 << 24, 0})));
+  ASSERT_TRUE(commit(filling(1, 1 << 20, 4 * MiB / kPageSize, 'a'), kLarge));
+  const ImageFiles image = store->open_image(kLarge, Space::memory).value();
+  store->remove(kLarge, [] {});
+  std::set<uint64_t> sizes;
+  while (step()) sizes.insert(image.pages->size().value());
+  EXPECT_THAT(
+      sizes, testing::ElementsAre(0, 4 * GiB, 4 * GiB + MiB, 4 * GiB + 2 * MiB, 4 * GiB + 3 * MiB, 64 * GiB));
+}
+
+TEST_F(StoreTest, ACopyLeavesLittleForItsEnd) {
+  constexpr VmId kLarge{8};
+  ReplicaMeta meta = test_meta(kLarge, {4096, 0});
+  meta.copying_over = 0;
+  ASSERT_TRUE(save(meta));
+  store->begin_copy(kLarge, [] {});
+  store->write_pages(kLarge, filling(1, 0, 4096, 'a').guest, [] {});
+  ASSERT_TRUE(completes([&](auto done) { store->end_copy(kLarge, {}, done); }));
+  EXPECT_LT(store->stats().image_pages, 300);
 }
 
 TEST_F(StoreTest, ZerosTakeNoRoom) {

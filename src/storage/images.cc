@@ -10,6 +10,9 @@
 namespace keel::storage {
 namespace {
 
+// Beyond this a copy goes at the speed of the disk, not of the page cache, so that its end is quick.
+constexpr size_t kDirtyInCopy = 1 * MiB / kPageSize;
+
 Result<std::unique_ptr<File>> open_sized(FileSystem& files, const std::string& name, uint64_t size) {
   auto file = files.open(name, Access::write);
   KEEL_TRY(file);
@@ -189,6 +192,7 @@ Result<> Images::hash_run(Space space, uint32_t first, uint32_t count) {
 
 Result<> Images::write_pages(std::string_view changes) {
   KEEL_TRY(patch({&changes, 1}));
+  for (LazyFile* file : files()) KEEL_TRY(file->write_back_to(kDirtyInCopy));
   while (const auto patch = take_patch(changes)) {
     const PatchHeader& header = patch->header;
     std::vector<bool>& hashed = hashed_[static_cast<size_t>(header.space)];

@@ -28,29 +28,48 @@ Result<> LazyFile::clear() {
 }
 
 // Sweeps the file again and again, as long as each sweep leaves clearly less behind it than the last.
-LazyFile::Window LazyFile::take_window(size_t pages) {
+LazyFile::Window LazyFile::next_in_sweep(size_t pages) {
   auto group = dirty_.lower_bound(cursor_);
   if (cursor_ == 0 || group == dirty_.end()) {
     if (dirty_pages_ <= pages || dirty_pages_ > dirty_before_sweep_ / 4 * 3) return {};
     dirty_before_sweep_ = dirty_pages_;
     group = dirty_.begin();
   }
+  const Window window = take_window(group, pages);
+  cursor_ = window.end / kGroup;
+  return window;
+}
+
+LazyFile::Window LazyFile::take_window(Groups::iterator group, size_t pages) {
   Window window{.first = group->first * kGroup};
   for (; group != dirty_.end() && window.pages < pages; group = dirty_.erase(group)) {
     window.pages += std::popcount(group->second);
-    cursor_ = group->first + 1;
+    window.end = (group->first + 1) * kGroup;
   }
-  window.end = cursor_ * kGroup;
   dirty_pages_ -= window.pages;
   return window;
+}
+
+Result<> LazyFile::write_back(const Window& window) {
+  return file_->write_back(window.first * kBlockSize, (window.end - window.first) * kBlockSize);
+}
+
+Result<> LazyFile::write_back_to(size_t pages) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (dirty_pages_ <= pages) return {};
+    const Window window = take_window(dirty_.begin(), kGroup);
+    lock.unlock();
+    KEEL_TRY(write_back(window));
+  }
 }
 
 Result<LazyFile::Progress> LazyFile::flush_step(size_t pages) {
   std::unique_lock lock(mutex_);
   if (!unsynced_) return Progress{0, true};
-  if (const Window window = take_window(pages); window.pages > 0) {
+  if (const Window window = next_in_sweep(pages); window.pages > 0) {
     lock.unlock();
-    KEEL_TRY(file_->write_back(window.first * kBlockSize, (window.end - window.first) * kBlockSize));
+    KEEL_TRY(write_back(window));
     return Progress{window.pages, false};
   }
   const size_t left = dirty_pages_.exchange(0);

@@ -26,12 +26,14 @@ class LazyFile {
   Result<> write(uint64_t offset, std::string_view bytes);
   Result<> clear();
 
+  // Waits for the device until no more than this many pages are dirty.
+  Result<> write_back_to(size_t pages);
   size_t dirty_pages() const { return dirty_pages_; }
   // Writes back about this many pages; or syncs, once few are left or writers keep up with it.
   Result<Progress> flush_step(size_t pages);
 
  private:
-  static constexpr size_t kGroup = 64;
+  static constexpr size_t kGroup = 64;  // Pages.
 
   struct Window {
     uint64_t first = 0;
@@ -39,12 +41,16 @@ class LazyFile {
     size_t pages = 0;
   };
 
-  Window take_window(size_t pages);
+  using Groups = std::map<uint64_t, uint64_t>;  // A bit for each page, by group.
+
+  Window next_in_sweep(size_t pages);
+  Window take_window(Groups::iterator group, size_t pages);
+  Result<> write_back(const Window& window);
 
   const std::unique_ptr<File> file_;
 
   std::mutex mutex_;
-  std::map<uint64_t, uint64_t> dirty_;  // A bit for each page, by group.
+  Groups dirty_;
   std::atomic<size_t> dirty_pages_ = 0;
   bool unsynced_ = true;
 

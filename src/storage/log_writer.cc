@@ -173,8 +173,10 @@ void LogWriter::release_before(const LogPoint& point) {
       continue;
     }
     --segments_;  // It dates from other settings.
+    segment.file.reset();
     disk_.run(
-        Crew::bulk, [this, segment] { return disk_.files().remove(segment_name(segment.number)); }, [] {});
+        Crew::bulk, [this, name = segment_name(segment.number)] { return disk_.files().remove(name); },
+        [] {});
   }
   grow();
 }

@@ -179,7 +179,7 @@ class PosixFileSystem final : public FileSystem {
     const int flags = access == Access::read ? O_RDONLY : O_RDWR | O_CREAT;
     const int direct = access == Access::direct ? O_DIRECT : 0;
     const std::filesystem::path path = path_ / name;
-    const int fd = openat(fd_.get(), name.c_str(), flags | direct | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    const int fd = openat(fd_.get(), name.c_str(), flags | direct | O_NOATIME | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (fd < 0) {
       const bool absent = errno == ENOENT && access == Access::read;
       return absent ? os_error(Errc::not_found, "open", path) : write_error("open", path);

@@ -1,7 +1,5 @@
 #include "storage/stored_replica.h"
 
-#include "storage/try.h"
-
 namespace keel::storage {
 namespace {
 
@@ -99,19 +97,14 @@ void StoredReplica::cut(CheckpointNumber last_kept, Done done) {
 }
 
 void StoredReplica::remove(Done done) {
-  const auto delete_files = [this, names = Images::names(vm_, std::exchange(number_, 0))]() -> Result<> {
-    for (const std::string& name : names) KEEL_TRY(parts_.disk.files().remove(name));
-    return {};
-  };
-  add(Kind::alone, [=, this] {
+  add(Kind::alone, [this, number = std::exchange(number_, 0), done = std::move(done)] {
     if (images_) images_->abandon_instants({Errc::not_found, "the replica was removed"});
     parts_.log.add(RemoveRecord{vm_}, [=, this] {
-      // Closed first, so that the worker's unlink is what frees the blocks, which can take a while.
-      images_.reset();
-      parts_.disk.run(Crew::background, delete_files, [=, this] {
-        order_.finished(Kind::alone);
-        done();
-      });
+      if (std::exchange(images_, nullptr)) {
+        for (std::string& name : Images::names(vm_, number)) parts_.eraser.erase(std::move(name));
+      }
+      order_.finished(Kind::alone);
+      done();
     });
   });
 }

@@ -20,6 +20,7 @@ class StoredReplica {
     LogWriter& log;
     BulkWriter& bulk;
     Flusher& flusher;
+    Eraser& eraser;
     size_t bulk_from = 0;
     uint64_t highest_images = 0;
   };
