@@ -15,6 +15,11 @@ ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
 
 
+def pytest_addoption(parser):
+    parser.addoption("--fault-seconds", type=float, default=0, help="lengthens tests/independent to this")
+    parser.addoption("--fault-seed", type=int, default=1, help="chooses its faults and its requests")
+
+
 def pytest_configure(config):
     config.addinivalue_line("markers", "network_faults: cuts or slows links, which needs user namespaces")
 
