@@ -113,6 +113,11 @@ void burst() {
     probe.load_all();
     time_burst(probe, "pages loaded", kPageSize, 3);
     time_burst(probe, "16 bytes a page", 16, 4);
+    // The first is too small for scanning to pay, so it shows a signal for each page.
+    for (const size_t kib : {256, 4096, 16384}) {
+      probe.vm.epoch_bytes = kib * KiB;
+      time_burst(probe, fmt::format("pages loaded, epochs of {} KiB", kib), kPageSize, static_cast<int>(kib));
+    }
   }
   Probe empty(kLarge, false);
   time_burst(empty, "pages never written", kPageSize, 2);
