@@ -44,6 +44,7 @@ class FleetRun {
     std::set<size_t> peers;
     double heartbeats = 0;
     double messages = 0;
+    uint64_t lease_calls_before = 0;
   };
 
   // One VM for each host at a time.
@@ -67,8 +68,7 @@ class FleetRun {
 
   HostLoad measure() {
     std::vector<Sent> sent(world_.hosts.size());
-    std::vector<uint64_t> calls_before;
-    for (Host& host : world_.hosts) calls_before.push_back(host.up() ? host.lease_calls() : 0);
+    for (Host& host : world_.hosts) sent[host.index].lease_calls_before = host.up() ? host.lease_calls() : 0;
     const auto meter = world_.network.add_rule([&sent](const Packet& packet) {
       Sent& sender = sent[packet.from];
       sender.peers.insert(packet.to);
@@ -85,7 +85,7 @@ class FleetRun {
     for (Host& host : world_.hosts) {
       if (!host.up()) continue;
       const double lease_calls =
-          static_cast<double>(host.lease_calls() - calls_before[host.index]) / kSeconds;
+          static_cast<double>(host.lease_calls() - sent[host.index].lease_calls_before) / kSeconds;
       if (host.control().leading()) {
         load.controller_messages = sent[host.index].messages / kSeconds;
         load.controller_lease_calls = lease_calls;

@@ -7,8 +7,8 @@ constexpr Duration kRepeatAfter = 500ms;
 constexpr auto kIgnore = [](const auto& /*result*/) {};
 
 std::vector<HostId> member_hosts(const VmRecord& record) {
-  std::vector<HostId> hosts;
-  for (const Member& member : record.members) hosts.push_back(member.host);
+  std::vector<HostId> hosts(record.members.size());
+  std::ranges::transform(record.members, hosts.begin(), &Member::host);
   return hosts;
 }
 

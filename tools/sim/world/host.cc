@@ -55,7 +55,7 @@ Result<storage::OpenedStore> Host::open_store(Process& process) {
   };
   options.on_corrupt = [this](VmId vm, const std::string& why) { node().replica_damaged(vm, why); };
   auto workers = disk.workers(sim_, process, [this] { stop(); });
-  return storage::open_store(disk.files, std::move(workers), std::move(options), sim_.random.next());
+  return storage::open_store(disk.files, std::move(workers), options, sim_.random.next());
 }
 
 ControlConfig Host::control_config() {
