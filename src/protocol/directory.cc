@@ -30,6 +30,13 @@ void Directory::swap(const VmRecord& next, Callback<VmRecord> done) {
       }));
 }
 
+void Directory::compare(const HostId& peer, const Where& theirs) {
+  const VmRecord* mine = find(theirs.name);
+  if (mine == nullptr) return;
+  if (mine->revision > theirs.known) network_.send(peer, Announce{*mine});
+  if (mine->revision < theirs.known) network_.send(peer, Where{mine->name, mine->revision});
+}
+
 void Directory::announce(const VmRecord& before, const VmRecord& after) {
   for (const HostId& host : after.hosts()) network_.send(host, Announce{after});
   for (const HostId& host : before.hosts()) {

@@ -46,7 +46,11 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
                          .outlet_reachable = context_.now() - outlet_answered_ < 3 * kPing};
   for (const Renewal& renewal : heartbeat.renewals) {
     Vm* vm = find(renewal.vm);
-    if (voting && vm != nullptr && vm->replica().renew(from, renewal)) answer.granted.push_back(renewal);
+    if (!voting || vm == nullptr || !vm->replica().renew(from, renewal)) continue;
+    answer.granted.push_back(renewal);
+    // A claim that fenced nothing leaves the record ahead of the holder, which alone can put that right.
+    const VmRecord* record = context_.directory.find(vm->replica().meta().name);
+    if (record != nullptr && record->generation > renewal.generation) context_.send(from, Announce{*record});
   }
   context_.send(from, std::move(answer));
 }

@@ -111,10 +111,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [&](OneOf<Appended, Rejected, CopySums, CopyDone> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
                  },
-                 [&](Where& m) {
-                   const VmRecord* record = context.directory.find(m.name);
-                   if (record != nullptr && record->revision > m.known) context.send(from, Announce{*record});
-                 },
+                 [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) { context.directory.learn(m.record); },
                  [&](OneOf<Submit, Submitted> auto& m) { router.on(from, std::move(m)); },
                  [&](Survey& m) { surveys.on(from, m, report(m.only_vm)); },

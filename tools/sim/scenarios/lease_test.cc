@@ -40,6 +40,26 @@ TEST_F(Lease, AClaimLandsAfterThePrimaryIsHeardAgain) {
   EXPECT_EQ(count(EventKind::deposed), 0);
 }
 
+using Informed = ScenarioWith<bool>;
+
+// B's claim lands long after B gave it up. Only the host that then reads the record knows.
+TEST_P(Informed, AClaimThatNobodyFollowsUpLeavesTheRecordAheadOfTheHolder) {
+  const bool member_knows = GetParam();
+  VmRecord claim = vm().record();
+  claim.generation = {2};
+  claim.holder = B.name;
+  world.leases.swap(vm_key("vm"), claim.revision, encode_record(claim));
+  (member_knows ? C : D).node().read_record("vm", [](const Result<VmRecord>&) {});
+  wait(10ms);
+  if (!member_knows) {
+    EXPECT_TRUE(answered(settle({&D}), kPromised));
+  }
+  EXPECT_TRUE(within(kPromised, [&] { return &holder() == &A; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Lease, Informed, testing::Bool(),
+                         [](const auto& info) { return info.param ? "a_backup" : "an_outsider"; });
+
 TEST_F(Lease, HeartbeatsFromBeforeThePrimaryRestartedKeepArriving) {
   world.network.add_rule([this, boot = vm().record().holder_boot](const Packet& packet) {
     if (packet.as<Heartbeat>() == nullptr || packet.as<Heartbeat>()->mine.boot != boot) return Fate::pass;
