@@ -85,6 +85,13 @@ def test_sigterm_hands_over_so_a_rolling_restart_causes_no_failover(cluster):
     assert tally(cluster, teller).exactly_once() and no_failover(cluster)
 
 
+def test_a_fleet_large_enough_for_relays_shows_exactly_who_is_down(start_cluster):
+    cluster = start_cluster(hosts=20, racks=4, lease_members=1)
+    wait_for(lambda: cluster.keel("status")["hosts"]["up"] == 20, "every host")
+    cluster.dev("pause", "h1", "h10")  # The first relay, and a host that it asks.
+    wait_for(lambda: cluster.keel("status")["hosts"]["down"] == ["h1", "h10"], "the others to be up")
+
+
 def test_a_backup_that_restarts_without_the_lease_store_finds_its_primary(cluster):
     cluster.create_vm("teller", hosts=MEMBERS)
     cluster.dev("kill", *cluster.lease_members, "h2")

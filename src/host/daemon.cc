@@ -58,6 +58,7 @@ class Daemon : Observer {
   ~Daemon() override {
     api_.stop();
     worker_.stop();
+    files_.stop();
   }
 
   Result<> run() {
@@ -123,7 +124,7 @@ class Daemon : Observer {
   }
 
   void remember_hosts(std::string hosts) {
-    run_soon(worker_.executor(), [this, hosts = std::move(hosts)] {
+    run_soon(files_.executor(), [this, hosts = std::move(hosts)] {
       const Result<> saved = replace_file(config_.log_dir / kKnownHostsName, hosts);
       if (!saved) spdlog::warn("{}", saved.error().message);
     });
@@ -145,8 +146,8 @@ class Daemon : Observer {
 
   Result<> serve() {
     services_.emplace(Services{config_, boot_, tls_, *events_, metrics_, core_.get_executor(),
-                               worker_.executor(), *node_, *control_, *addresses_, *peers_, *leases_, *store_,
-                               *http_});
+                               worker_.executor(), files_.executor(), *node_, *control_, *addresses_, *peers_,
+                               *leases_, *store_, *http_});
     add_routes(router_, *services_);
     std::promise<Result<>> listening;
     run_soon(api_.executor(), [&] {
@@ -214,8 +215,9 @@ class Daemon : Observer {
   Metrics metrics_;
   Router router_;
 
-  // Jobs left on the core and the worker hold unanswered requests, which need the API's context.
+  // In this order because jobs that never ran hold unanswered requests, which need the API's context.
   IoThread api_{"keel-api"};
+  IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
   boost::asio::io_context core_{1};
   Timer ticker_{core_.get_executor()};

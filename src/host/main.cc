@@ -1,9 +1,11 @@
+#include <fcntl.h>
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -15,6 +17,7 @@
 namespace {
 
 constexpr int kBadConfiguration = 2;
+constexpr rlim_t kUsualDescriptors = 16'000;
 constexpr size_t kMaxQueuedMessages = 256;  // Then the oldest is dropped.
 
 int complain(const keel::Error& error, int exit_code) {
@@ -39,6 +42,8 @@ void prepare_process() {
   getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
+  // Once there are threads, growing the kernel's table of descriptors stalls the caller for about 20 ms.
+  close(fcntl(STDERR_FILENO, F_DUPFD, std::min<rlim_t>(descriptors.rlim_cur - 1, kUsualDescriptors)));
   // Standard error may be a file on a stalled disk, and the core thread must not wait for it.
   spdlog::init_thread_pool(kMaxQueuedMessages, 1);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("keeld"));

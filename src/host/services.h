@@ -20,7 +20,8 @@ struct Services {
   EventLog& events;
   Metrics& metrics;
   Executor core;
-  Executor worker;  // For what would hold up commits: large JSON, loading programs, reading files.
+  Executor worker;  // For what would hold up commits: large JSON, loading programs, calling other hosts.
+  Executor files;   // For what a slow disk can hold up.
 
   // For the core thread.
   Node& node;

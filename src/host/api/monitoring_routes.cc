@@ -50,7 +50,7 @@ void metrics(const Services& services, const Exchange& exchange) {
                       with_deadline<Entry>(services.core, kStoreWait, kStoreIsLate, read));
 }
 
-// On the worker.
+// On the thread for files.
 void read_events(const Services& services, const Exchange& exchange, const std::string& cursor, Time until) {
   Result<EventPage> page = services.events.read(cursor);
   if (!page) return exchange.refuse(page.error());
@@ -59,7 +59,7 @@ void read_events(const Services& services, const Exchange& exchange, const std::
                              .content_type = "application/x-ndjson",
                              .headers = {{kCursorHeader, page->cursor}}});
   }
-  run_after(services.worker, kEventPoll, [&services, exchange, next = page->cursor, until] {
+  run_after(services.files, kEventPoll, [&services, exchange, next = page->cursor, until] {
     read_events(services, exchange, next, until);
   });
 }
@@ -71,7 +71,7 @@ void events(const Services& services, const Exchange& exchange) {
     return exchange.refuse(fail(Errc::too_large, "wait_ms may be at most {}", kMaxEventWaitMs));
   }
   const Time until = steady_now() + std::chrono::milliseconds(*wait_ms);
-  services.on_worker([&services, exchange, until] {
+  run_soon(services.files, [&services, exchange, until] {
     read_events(services, exchange, exchange.parameter("after").value_or(""), until);
   });
 }

@@ -42,14 +42,14 @@ void export_images(const Services& services, const Exchange& exchange) {
   }
   const Result<ReplicaStatus> replica = find_replica(services, exchange.names().vm);
   if (!replica) return exchange.refuse(replica.error());
-  const auto spool = std::make_shared<Spool>(services.config.data_dir);
+  const auto spool = std::make_shared<Spool>(services.config.data_dir, services.files);
   const auto sink = [spool](Space space, uint32_t page, std::string_view bytes) -> Result<> {
     if (space == Space::state) return {};
     std::array<char, kMaxPatchSize> patch;
     return spool->append({patch.data(), write_page_patch(patch.data(), space, page, bytes.data())});
   };
   const auto source = [&services, spool](Callback<std::string> done) {
-    services.on_worker([spool, done = std::move(done)] { done(spool->take()); });
+    run_soon(services.files, [spool, done = std::move(done)] { done(spool->take()); });
   };
   services.store.export_images(
       replica->vm, sink, exchange.then([exchange, source, vm = replica->vm](Position at) {

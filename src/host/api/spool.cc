@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "net/timer.h"
 
 namespace keel::host {
 namespace {
@@ -17,7 +18,7 @@ constexpr size_t kKeepFree = 1 * GiB;
 }  // namespace
 
 Spool::~Spool() {
-  if (descriptor_ >= 0) close(descriptor_);
+  if (descriptor_ >= 0) run_soon(closer_, [descriptor = descriptor_] { close(descriptor); });
 }
 
 Result<> Spool::append(std::string_view bytes) {

@@ -4,13 +4,16 @@
 #include <string>
 
 #include "base/result.h"
+#include "net/executor.h"
 
 namespace keel::host {
 
 // A file with no name, written once and then read once. Calls block, and come from one thread at a time.
 class Spool {
  public:
-  explicit Spool(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // Closing the file frees its blocks, which can take seconds, so that is left to `closer`.
+  Spool(std::filesystem::path folder, Executor closer)
+      : folder_(std::move(folder)), closer_(std::move(closer)) {}
   Spool(const Spool&) = delete;
   ~Spool();
 
@@ -23,6 +26,7 @@ class Spool {
   Result<> flush();
 
   std::filesystem::path folder_;
+  Executor closer_;
   int descriptor_ = -1;
   std::string unwritten_;
   off_t taken_ = 0;
