@@ -326,7 +326,7 @@ components:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Id: {type: string, pattern: "^[0-9a-f]{16}$"}
-    VmState: {enum: [starting, running, paused, stopped, exited, halted]}
+    VmState: {enum: [starting, running, paused, stopped, exited, halted, unknown]}
     HostMode: {enum: [active, cordoned, draining, removing]}
     Vm:
       type: object

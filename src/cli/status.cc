@@ -25,7 +25,7 @@ std::string hosts_line(const Json& hosts) {
 
 std::string vms_line(const Json& vms) {
   std::string line = fmt::format("{} of {} running", word(vms.at("running")), word(vms.at("total")));
-  for (const char* state : {"starting", "paused", "stopped", "exited", "halted"}) {
+  for (const char* state : {"starting", "paused", "stopped", "exited", "halted", "unknown"}) {
     if (vms.at(state) != 0) line += fmt::format(", {} {}", word(vms.at(state)), state);
   }
   return line + fmt::format("; {} fully protected", word(vms.at("protected")));

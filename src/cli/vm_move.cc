@@ -15,7 +15,8 @@ struct Options {
 Pending follow(const Json& vm, const Json& destination) {
   if (vm.at("goal").is_null()) return "the lease store does not answer";
   if (vm.at("state") == "halted") return fail(Errc::conflict, "{}", describe_state(vm));
-  const bool steady = vm.at("state") != "starting" && vm.at("state") != "paused";
+  const bool steady =
+      vm.at("state") == "running" || vm.at("state") == "stopped" || vm.at("state") == "exited";
   if (vm.at("primary") == destination) return steady ? Pending(kDone) : describe_state(vm);
   if (vm.at("goal").at("primary") != destination) {
     return fail(Errc::conflict, "the move to {} was cancelled, or overtaken by a failover; {}",

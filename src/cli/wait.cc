@@ -49,6 +49,7 @@ Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions
 std::string describe_state(const Json& vm) {
   std::string text = fmt::format("{} is {}", word(vm.at("name")), word(vm.at("state")));
   if (vm.at("state") == "running") text += " on " + word(vm.at("primary"));
+  if (vm.at("state") == "unknown") text = "the state of " + text;
   if (vm.at("state") == "exited") text = word(vm.at("name")) + " has exited";
   return is_blank(vm.at("reason")) ? text : text + ": " + word(vm.at("reason"));
 }

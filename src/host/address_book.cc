@@ -1,5 +1,6 @@
 #include "host/address_book.h"
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -8,6 +9,7 @@ namespace keel::host {
 namespace {
 
 constexpr Duration kRefresh = 60s;
+constexpr Duration kQuickRefresh = 250ms;  // The period doubles from this while nothing changes.
 constexpr Duration kRefreshRetry = 3s;
 constexpr Duration kSeekAgain = 500ms;
 constexpr size_t kMaxWaitingMessages = 16;  // For each host being looked up. The protocol repeats the rest.
@@ -72,7 +74,7 @@ void AddressBook::look_up(const HostId& host, Callback<HostRecord> done) {
                 if (entry && entry->revision == 0)
                   return done(fail(Errc::not_found, "there is no host named {}", host));
                 const Result<HostRecord> record = entry.and_then(decode_host);
-                if (record && learn(*record)) remember();
+                if (record && learn(*record)) changed();
                 done(record);
               }));
 }
@@ -81,23 +83,21 @@ void AddressBook::refresh(Callback<> done) {
   // A host that is learnt while the listing is on its way may be missing from it.
   auto listed = [this, absent = hosts(), done = std::move(done)](Result<std::vector<Entry>> entries) mutable {
     if (!entries) return done(pass_on(entries));
-    bool changed = false;
+    bool news = false;
     std::set<HostId> gone(absent.begin(), absent.end());
     gone.erase(self_);
     for (const Entry& entry : *entries) {
       const Result<HostRecord> record = decode_host(entry);
       if (!record) continue;
       gone.erase(record->name);
-      changed = learn(*record) || changed;
+      news = learn(*record) || news;
     }
     for (const HostId& host : gone) {
       records_.erase(host);
       peers_.remove_peer(host);
     }
-    if (changed || !gone.empty()) remember();
-    // Hosts tend to come in groups, so one change is soon followed by another look.
-    const Duration period = changed || records_.size() == 1 ? kRefreshRetry : kRefresh;
-    next_refresh_ = clock_.now() + period / 2 + Duration(clock_.random() % period.count());
+    refresh_after(std::clamp(2 * refresh_period_, kQuickRefresh, kRefresh));
+    if (news || !gone.empty()) changed();
     done({});
   };
   leases_.list(std::string(kHostKeyPrefix), lifetime_.guard(std::move(listed)));
@@ -118,7 +118,14 @@ bool AddressBook::learn(const HostRecord& record) {
   return moved;
 }
 
-void AddressBook::remember() const {
+void AddressBook::refresh_after(Duration period) {
+  refresh_period_ = period;
+  next_refresh_ = clock_.now() + period / 2 + Duration(clock_.random() % period.count());
+}
+
+// Hosts tend to come in groups, so one change is soon followed by another look.
+void AddressBook::changed() {
+  refresh_after(kQuickRefresh);
   std::string lines;
   for (const auto& [name, record] : records_) {
     if (name != self_) lines += fmt::format("{} {}\n", host_key(name), encode_host(record));

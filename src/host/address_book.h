@@ -43,7 +43,8 @@ class AddressBook : public Network {
   };
 
   bool learn(const HostRecord& record);
-  void remember() const;
+  void changed();
+  void refresh_after(Duration period);
   Sought& seek(const HostId& host);
 
   PeerNetwork& peers_;
@@ -55,6 +56,7 @@ class AddressBook : public Network {
   std::map<HostId, HostRecord> records_;
   std::map<HostId, Sought> sought_;
   Time next_refresh_ = kLongAgo;
+  Duration refresh_period_{};
   Lifetime lifetime_;
 };
 

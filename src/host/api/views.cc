@@ -38,8 +38,8 @@ Json held_vm_json(const VmStatus& status) {
 }
 
 // With no holder to ask, each replica speaks for itself.
-Json unheld_vm_json(const VmView& view, const Overview& overview) {
-  VmStatus status{view.name, view.id, view.generation, view.state(), view.reason(overview)};
+Json unheld_vm_json(const VmView& view) {
+  VmStatus status{view.name, view.id, view.generation, VmState::paused, view.reason()};
   std::map<HostId, const ReplicaStatus*> replicas = view.replicas;
   if (view.record != nullptr) {
     for (const Member& member : view.record->members) replicas.try_emplace(member.host);
@@ -57,6 +57,7 @@ Json unheld_vm_json(const VmView& view, const Overview& overview) {
     followers.push_back(std::move(follower));
   }
   Json out = held_vm_json(status);
+  out["state"] = view.state_name();
   out["replicas"] = std::move(followers);
   return out;
 }
@@ -72,7 +73,7 @@ void add_record_fields(Json& out, const VmRecord& record) {
 }
 
 Json vm_json(const VmView& view, const Overview& overview) {
-  Json out = view.status != nullptr ? held_vm_json(*view.status) : unheld_vm_json(view, overview);
+  Json out = view.status != nullptr ? held_vm_json(*view.status) : unheld_vm_json(view);
   out["primary"] = name_or_null(view.primary);
   out["memory_mib"] = out["disk_mib"] = out["goal"] = nullptr;
   if (view.record != nullptr) add_record_fields(out, *view.record);
@@ -93,22 +94,22 @@ std::string why_unprotected(const VmStatus& status) {
   return fmt::format("not protected: {}", fmt::join(causes, ", "));
 }
 
-std::string concern(const VmView& view, const Overview& overview) {
-  std::string reason = view.reason(overview);
+std::string concern(const VmView& view) {
+  std::string reason = view.reason();
   return reason.empty() && !view.is_protected() ? why_unprotected(*view.status) : reason;
 }
 
 // Lower is worse; nothing for a VM that needs no attention.
 std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::halted) return 0;
-  if (view.state() == VmState::paused) return 1;
+  if (view.state() == VmState::paused || !view.state()) return 1;
   if (view.state() == VmState::starting) return 2;
   if (view.state() == VmState::running && !view.status->reason.empty()) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
   return view.is_protected() ? std::nullopt : std::optional(5);
 }
 
-Json problems_json(const std::vector<VmView>& views, const Overview& overview) {
+Json problems_json(const std::vector<VmView>& views) {
   std::multimap<int, const VmView*> ranked;
   for (const VmView& view : views) {
     if (const auto rank = problem_rank(view)) ranked.emplace(*rank, &view);
@@ -116,8 +117,7 @@ Json problems_json(const std::vector<VmView>& views, const Overview& overview) {
   Json problems = Json::array();
   for (const auto& [rank, view] : ranked) {
     if (problems.size() == kMaxProblems) break;
-    problems.push_back(
-        {{"vm", view->name}, {"state", to_string(view->state())}, {"reason", concern(*view, overview)}});
+    problems.push_back({{"vm", view->name}, {"state", view->state_name()}, {"reason", concern(*view)}});
   }
   return problems;
 }
@@ -174,8 +174,8 @@ Json brief_vms_json(const Overview& overview) {
       for (const auto& [host, replica] : view.replicas) replicas.push_back(host.value);
     }
     all.push_back({{"name", view.name},
-                   {"state", to_string(view.state())},
-                   {"reason", concern(view, overview)},
+                   {"state", view.state_name()},
+                   {"reason", concern(view)},
                    {"primary", name_or_null(view.primary)},
                    {"generation", view.generation.value},
                    {"protected", view.is_protected()},
@@ -225,12 +225,13 @@ Json status_json(const Overview& overview) {
   Json vms{{"total", views.size()}, {"protected", std::ranges::count_if(views, &VmView::is_protected)}};
   for (const VmState state : kVmStates)
     vms[to_string(state)] = std::ranges::count(views, state, &VmView::state);
+  vms["unknown"] = std::ranges::count_if(views, [](const VmView& view) { return !view.state(); });
   return {{"answered_by", overview.answered_by.value},
           {"lease_store", lease_store_json(overview)},
           {"controller", name_or_null(overview.controller)},
           {"hosts", host_summary_json(overview)},
           {"vms", std::move(vms)},
-          {"problems", problems_json(views, overview)}};
+          {"problems", problems_json(views)}};
 }
 
 Json record_json(const VmRecord& record) {

@@ -56,6 +56,14 @@ TEST_F(ViewsTest, ASurvivorSaysWhyItHasNotTakenOver) {
   EXPECT_EQ(vm().at("replicas").at(2).at("state"), "unknown");
 }
 
+TEST_F(ViewsTest, AVmThatItsBackupsStillHearIsNotCalledPaused) {
+  overview_.reports[kC].replicas.push_back({.name = "teller", .vm = {1}});
+  EXPECT_EQ(vm().at("state"), "unknown");
+  EXPECT_EQ(status_json(overview_).at("vms").at("unknown"), 1);
+  overview_.reports[kB] = {};
+  EXPECT_EQ(vm().at("state"), "paused");
+}
+
 TEST_F(ViewsTest, WithoutTheLeaseStoreTheHostsAreBelieved) {
   overview_.records.clear();
   overview_.lease_store_error = "down";

@@ -4,12 +4,20 @@
 
 namespace keel::host {
 
-std::string VmView::reason(const Overview& overview) const {
+std::optional<VmState> VmView::state() const {
+  if (status != nullptr) return status->state;
+  const bool heard = !replicas.empty() && std::ranges::all_of(replicas, [](const auto& entry) {
+    return entry.second->waiting.empty();
+  });
+  return heard && !primary_answers ? std::nullopt : std::optional(VmState::paused);
+}
+
+std::string VmView::reason() const {
   if (status != nullptr) return status->reason;
-  std::string why = !primary ? "no primary answers"
-                    : overview.reports.contains(primary)
-                        ? fmt::format("{} is not running it", primary)
-                        : fmt::format("its primary {} does not answer", primary);
+  std::string why = !primary          ? "no primary answers"
+                    : primary_answers ? fmt::format("{} is not running it", primary)
+                                      : fmt::format("its primary {} does not answer", primary);
+  if (!state()) return fmt::format("{}, but its lease on {} has not run out", why, replicas.begin()->first);
   for (const auto& [host, replica] : replicas) {
     if (!replica->waiting.empty()) return fmt::format("{}; {}: {}", why, host, replica->waiting);
   }
@@ -23,7 +31,8 @@ std::vector<VmView> view_vms(const Overview& overview) {
   std::map<VmId, VmView> by_id;
   for (const VmRecord& record : overview.records) {
     if (record.goal.deleted) continue;
-    by_id[record.id] = {record.name, record.id, &record, nullptr, record.holder, record.generation};
+    by_id[record.id] = {record.name,   record.id,         &record, nullptr,
+                        record.holder, record.generation, {},      overview.reports.contains(record.holder)};
   }
   // Records decide which VMs exist, if there are records: a host may still hold part of a deleted one.
   const auto find = [&](VmId id, const std::string& name) -> VmView* {

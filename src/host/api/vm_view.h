@@ -14,10 +14,13 @@ struct VmView {
   HostId primary;
   Generation generation;
   std::map<HostId, const ReplicaStatus*> replicas;  // Those whose hosts answered.
+  bool primary_answers = false;
 
-  VmState state() const { return status != nullptr ? status->state : VmState::paused; }
+  // Nothing if its primary is silent here but still heard by its replicas: the fault may be this host's.
+  std::optional<VmState> state() const;
+  std::string_view state_name() const { return state() ? to_string(*state()) : "unknown"; }
   bool is_protected() const { return status != nullptr && status->fully_protected; }
-  std::string reason(const Overview& overview) const;
+  std::string reason() const;
 };
 
 // By name, without deleted VMs.
