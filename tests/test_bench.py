@@ -85,6 +85,13 @@ def test_a_bad_file_is_a_usage_error_that_names_the_cause(tmp_path):
         assert failed.value.code == 2
 
 
+def test_a_workload_too_large_for_the_disk_is_refused_and_leaves_nothing(tmp_path):
+    file = small(tmp_path, 1, "[[class]]\nname = 'huge'\ncount = 90000\nmemory_mib = 65536\nfilled = 1")
+    with pytest.raises(CommandFailed, match="MiB free"):
+        keel("bench", file, dir=tmp_path)
+    assert list(tmp_path.iterdir()) == [file]
+
+
 def test_etcd_takes_the_same_instructions_as_puts(tmp_path):
     report = bench(tmp_path, small(tmp_path, 2), "--etcd")
     assert 30 < report["puts"] < 100 and report["p99_ms"] >= report["p50_ms"] > 0

@@ -1,13 +1,14 @@
 // keel bench and keel check.
 #include <sys/resource.h>
 
-#include <cstring>
+#include <csignal>
 
 #include "bench/chaos.h"
 #include "bench/etcd_puts.h"
 #include "bench/floor.h"
 #include "bench/report.h"
 #include "bench/run.h"
+#include "bench/workspace.h"
 #include "cli/cli.h"
 #include "cluster/private_network.h"
 
@@ -56,14 +57,6 @@ Result<Workload> choose_workload(const BenchOptions& options) {
   return read;
 }
 
-Result<fs::path> make_run_directory(const fs::path& parent) {
-  std::string path = fs::absolute(parent / "keel-bench-XXXXXX");
-  if (mkdtemp(path.data()) == nullptr) {
-    return fail(Errc::invalid, "cannot make a folder in {}: {}", parent.string(), std::strerror(errno));
-  }
-  return path;
-}
-
 cluster::LocalOptions place_in(const fs::path& directory, const BenchOptions& options) {
   return {.directory = directory / "cluster",
           .programs = options.programs.empty() ? "" : fs::absolute(options.programs)};
@@ -104,27 +97,38 @@ bool print_verdict(Cli& cli, const History& history, bool series) {
   return report["passed"];
 }
 
-// `disks` gets the folders that are not worth keeping with the logs.
 Result<History> run_at_site(const Cli& cli, const BenchOptions& options, const Workload& workload,
-                            const fs::path& directory, std::vector<fs::path>& disks) {
-  const Result<double> floor = measure_floor(directory);
+                            Workspace& workspace) {
+  const bool local = options.bank.empty();
+  if (const Result<> room = workspace.has_room_for(workload); local && !room) return pass_on(room);
+  const Result<double> floor = measure_floor(workspace.path());
   if (!floor) return pass_on(floor);
-  Result<Site> site = options.bank.empty() ? Site::start(workload, place_in(directory, options))
-                                           : Site::join(cli.profile_option(), options.bank);
+  const Result<Site> site = local ? Site::start(workload, place_in(workspace.path(), options))
+                                  : Site::join(cli.profile_option(), options.bank);
   if (!site) return pass_on(site);
-  Result<History> history = run(*site, workload, {options.chaos, options.keep, interrupted});
+  const auto full = [&] { return local && workspace.nearly_full(); };
+  Result<History> history =
+      run(*site, workload, {options.chaos, options.keep, [&] { return interrupted() || full(); }});
+  if (!history && full())
+    return fail(Errc::invalid, "stopped before filling {}; choose another --dir", options.directory);
   if (history) history->floor_p99_ms = *floor;
-  if (site->local && !options.keep) {
-    for (const cluster::Server& server : site->local->servers()) disks.push_back(server.data);
-  }
   return history;
 }
 
-Result<> etcd_command(const Cli& cli, const BenchOptions& options, const Workload& workload,
-                      const fs::path& directory) {
-  const Result<Report> report = measure_etcd_puts(workload, place_in(directory, options), interrupted);
-  fs::remove_all(directory);
-  return report.map([&](const Report& figures) { print_figures(cli, figures); });
+Result<> run_and_report(Cli& cli, const BenchOptions& options, const Workload& workload,
+                        Workspace& workspace) {
+  const Result<History> history = run_at_site(cli, options, workload, workspace);
+  Result<> saved;
+  if (history && !options.history.empty()) saved = save_history(*history, options.history);
+  const bool instructive = history ? !print_verdict(cli, *history, options.series) || !saved
+                                   : history.error().code != Errc::invalid && !interrupted();
+  if (options.keep || instructive) {
+    workspace.keep = options.keep ? Workspace::Keep::everything : Workspace::Keep::logs;
+    if (history) std::ignore = save_history(*history, workspace.path() / "history");
+    progress(
+        fmt::format("the logs{} are in {}", history ? " and the history" : "", workspace.path().string()));
+  }
+  return history ? saved : pass_on(history);
 }
 
 Result<> bench_command(Cli& cli, const BenchOptions& options) {
@@ -142,25 +146,13 @@ Result<> bench_command(Cli& cli, const BenchOptions& options) {
     if (!entered) progress("running without a private network: " + entered.error().message);
   }
   interrupted();
+  std::signal(SIGPIPE, SIG_IGN);  // A reader that leaves must not keep the disks from being deleted.
   allow_many_files();
-  const Result<fs::path> directory = make_run_directory(options.directory);
-  if (!directory) return pass_on(directory);
-  if (options.etcd) return etcd_command(cli, options, *workload, *directory);
-
-  std::vector<fs::path> disks;
-  const Result<History> history = run_at_site(cli, options, *workload, *directory, disks);
-  const bool passed = history && print_verdict(cli, *history, options.series);
-  const bool instructive = history ? !passed : history.error().code != Errc::invalid && !interrupted();
-  Result<> saved;
-  if (history && !options.history.empty()) saved = save_history(*history, options.history);
-  if (options.keep || instructive || !saved) {
-    if (history) std::ignore = save_history(*history, *directory / "history");
-    for (const fs::path& disk : disks) fs::remove_all(disk);
-    progress(fmt::format("the logs{} are in {}", history ? " and the history" : "", directory->string()));
-  } else {
-    fs::remove_all(*directory);
-  }
-  return history ? saved : pass_on(history);
+  const auto workspace = Workspace::make(options.directory);
+  if (!workspace) return pass_on(workspace);
+  if (!options.etcd) return run_and_report(cli, options, *workload, **workspace);
+  return measure_etcd_puts(*workload, place_in((*workspace)->path(), options), interrupted)
+      .map([&](const Report& figures) { print_figures(cli, figures); });
 }
 
 Result<> check_command(Cli& cli, const CheckOptions& options) {

@@ -61,7 +61,8 @@ Result<> create_vms(const Site& site, const Workload& workload, Fleet& fleet, co
     const Result<Json> made = create(api, {fleet.names[vm], *program, vms.memory_mib, vms.disk_mib});
     if (!made) return pass_on(made);
     fleet.streams[vm] = stream_name(VmId{std::stoull(made->at("id").get<std::string>(), nullptr, 16)});
-    const Names hosts = made->at("goal").at("hosts");
+    const Names hosts =
+        made->at("goal").is_object() ? made->at("goal").at("hosts").get<Names>() : site.hosts();
     fleet.routes[vm] = {fleet.names[vm], hosts.front(), hosts};
     return {};
   });

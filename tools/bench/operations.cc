@@ -106,7 +106,9 @@ Result<> Operations::move(VmIndex vm, bool other_host, bool optional) {
 void Operations::follow_move(FaultRecord& record) {
   ask("GET", vm_target(stage_.vm_names[record.vms.front()]),
       [this, &record](const Result<Json>& vm) -> Result<> {
-        if (!vm || !vm->at("goal").at("primary").is_null() || vm->at("state") != "running") {
+        // Without the lease store the answer has no goal.
+        const bool has_goal = vm && vm->at("goal").is_object();
+        if (!has_goal || !vm->at("goal").at("primary").is_null() || vm->at("state") != "running") {
           stage_.timeline.after(kLeadIn, [this, &record] { follow_move(record); });
           return {};
         }

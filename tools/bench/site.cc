@@ -105,7 +105,7 @@ Result<> Site::in_parallel(size_t count, const std::function<Result<>(ApiClient&
     workers.emplace_back([&, turn] {
       ApiClient client = api(turn);
       for (size_t index = next++; index < count; index = next++) {
-        Result<> done = work(client, index);
+        Result<> done = guard_against_odd_answers([&] { return work(client, index); });
         if (done) continue;
         next = count;
         const std::lock_guard lock(mutex);
@@ -117,6 +117,6 @@ Result<> Site::in_parallel(size_t count, const std::function<Result<>(ApiClient&
   return outcome;
 }
 
-void progress(std::string_view line) { fmt::print(stderr, "{}\n", line); }
+void progress(std::string_view line) { std::fputs(fmt::format("{}\n", line).c_str(), stderr); }
 
 }  // namespace keel::bench

@@ -30,6 +30,16 @@ struct Site {
   Result<> in_parallel(size_t count, const std::function<Result<>(ApiClient&, size_t)>& work) const;
 };
 
+// Turns an answer that lacks a documented field into an error, so that the run still cleans up.
+template <class Work>
+auto guard_against_odd_answers(const Work& work) -> decltype(work()) {
+  try {
+    return work();
+  } catch (const Json::exception& error) {
+    return fail(Errc::io, "a host gave an answer that the bench does not understand: {}", error.what());
+  }
+}
+
 // One line of progress, on stderr.
 void progress(std::string_view line);
 
