@@ -15,7 +15,7 @@ PAUSE_S = 0.03
 PATIENCE_S = 0.2  # Before another host is asked as well.
 GIVE_UP_S = 20  # On one connection; a host holds a request for 15 s.
 MOST_AT_ONCE = 12
-FINISH_S = 60
+FINISH_S = 20
 NOT_FINAL = (0, 429, 503, 504)
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]

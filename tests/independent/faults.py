@@ -59,7 +59,7 @@ class Faults:
 
     def await_service(self) -> None:
         now = time.time()
-        wait_for(lambda: min(self.clients.served.values()) > now, f"answers after {self.name}", 60)
+        wait_for(lambda: min(self.clients.served.values()) > now, f"answers after {self.name}")
 
     def await_protection(self) -> None:
         for host in self.cluster.hosts:

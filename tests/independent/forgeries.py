@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 from independent.judge import Judge, Request
-from independent.record import Record
+from independent.record import Ending, Record
 
 
 def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
@@ -35,6 +35,9 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     def with_swap(*entries: dict[str, object]) -> Record:
         return replace(record, audit=[*(entry for entry in record.audit if entry is not swap), *entries])
 
+    def with_ending(false: Ending) -> Record:
+        return replace(record, endings=record.endings | {vm: false})
+
     yield "answers", "two replies", plus("tries", replace(first.reply, reply=first.reply.reply + "0"))
     yield "answers", "no reply", plus("tries", replace(first.reply, number=0, status=504))
     yield "answers", "a reply to another body", plus("tries", replace(first.reply, body=b"other"))
@@ -43,8 +46,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "one_past", "a step run twice", reworded(middle, 3, lambda step: step - 1)
     yield "one_past", "a clock that goes back", reworded(middle, 7, lambda _: 0)
     yield "one_past", "an answer too early", plus("tries", replace(last.reply, answered=first.sent))
-    yield "one_past", "a halted VM", replace(record, endings={vm: replace(ending, state="halted")} | {
-        name: other for name, other in record.endings.items() if name != vm})
+    yield "one_past", "a halted VM", with_ending(replace(ending, state="halted"))
     yield "exactly_once", "a swap lost", with_swap()
     yield "exactly_once", "a swap repeated", with_swap(swap, swap)
     yield "exactly_once", "a swap resent", with_swap(swap, swap | {"kind": "resent"})
@@ -52,14 +54,14 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "output_waits", "output without a backup", plus("windows", replace(window, rule="silent"))
     yield "images", "wrong memory", reworded(middle, 5, lambda crc: crc ^ 1)
     yield "images", "a wrong block", reworded(middle, 6, lambda crc: crc ^ 1)
-    for what, false in (("a wrong export", replace(ending, disk=ending.disk[:-1] + b"x")),
-                        ("unequal replicas", replace(ending, digests=[*ending.digests[:2], {}]))):
-        yield "images", what, replace(record, endings=record.endings | {vm: false})
+    yield "images", "a wrong export", with_ending(replace(ending, disk=ending.disk[:-1] + b"x"))
+    yield "images", "unequal replicas", with_ending(replace(ending, digests=[*ending.digests[:2], {}]))
     yield "generations", "an old write", plus("events", promise | {"kind": "accepted", "generation": 0})
     yield "generations", "an old swap", with_swap(swap | {"generation": 0})
     yield "generations", "a stale write taken", plus("stale_writes", {"refused": False})
     yield "one_guest", "two guests", plus("runs", replace(run, host="other"))
     yield "lease_store_needed", "a failover without it", plus(
         "windows", replace(window, rule="pinned", start=run.first - 1, end=run.last))
+    yield "resumption", "no recovery", replace(record, stuck="waited")
     yield "resumption", "a long outage", plus(
         "windows", replace(window, fault="none", start=first.sent - 3.1, end=first.sent))

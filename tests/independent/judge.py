@@ -126,10 +126,12 @@ class Judge:
                     yield f"{vm}: {step} found the wrong memory"
                 if disk.overwrite(step) != step.disk_crc:
                     yield f"{vm}: {step} found the wrong block"
+            if self.record.stuck:
+                continue
             ending = self.record.endings[vm]
             if ending.pages != memory.image() or ending.disk != disk.image().ljust(len(ending.disk), b"\0"):
                 yield f"{vm}: its export differs from what its steps wrote"
-            if ending.digests != ending.digests[:1] * 3:
+            if len(ending.digests) != 3 or ending.digests != ending.digests[:1] * 3:
                 yield f"{vm}: its replicas hold {ending.digests}"
 
     def generations(self) -> Iterator[str]:
@@ -170,6 +172,8 @@ class Judge:
 
     def resumption(self) -> Iterator[str]:
         """Promise 5. Hosts' own stalls are given, since an overloaded machine can be the cause."""
+        if self.record.stuck:
+            yield f"the cluster did not recover: {self.record.stuck}"
         for gap, vm, window in self.gaps():
             if gap > RESUME_S:
                 events = [e for e in self.record.events if window.start < e["time_ns"] / 1e9 < window.end]

@@ -53,9 +53,9 @@ class Ending:
 
     stream: str
     state: str
-    pages: bytes
-    disk: bytes
-    digests: list[Json]
+    pages: bytes = b""
+    disk: bytes = b""
+    digests: list[Json] = field(default_factory=list)
 
 
 @dataclass
@@ -67,3 +67,4 @@ class Record:
     endings: dict[str, Ending] = field(default_factory=dict)
     audit: list[Json] = field(default_factory=list)
     events: list[Json] = field(default_factory=list)
+    stuck: str = ""  # Why the faults ended early.

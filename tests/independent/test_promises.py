@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, wait_for
+from harness import Cluster, CommandFailed, wait_for
 from harness.processes import parent_of
 from independent.clients import Clients
 from independent.faults import Faults
@@ -30,21 +30,20 @@ def inflict_faults(faults: Faults, seconds: float) -> None:
         faults.inflict(faults.random.choice(faults.single() + [faults.storm] * 8))
 
 
-def read_ending(cluster: Cluster, name: str, pages_address: int, folder: Path) -> Ending:
-    vm = cluster.vm(name)
+def read_images(cluster: Cluster, name: str, ending: Ending, pages_address: int, folder: Path) -> None:
     cluster.keel("vm", "stop", name)
     cluster.keel("vm", "export", name, folder)
-    pages = (folder / "memory.img").read_bytes()[pages_address:][:PAGES * PAGE]
+    ending.pages = (folder / "memory.img").read_bytes()[pages_address:][:PAGES * PAGE]
+    ending.disk = (folder / "disk.img").read_bytes()
     stopped = cluster.wait_for_vm(name, lambda vm: all(
         replica["applied"] == vm["checkpoint"] for replica in vm["replicas"] if replica["member"]))
-    digests = [cluster.get(f"/v1/hosts/{replica['host']}/replicas/{name}")["digests"]
-               for replica in stopped["replicas"] if replica["member"]]
-    return Ending(vm["id"], vm["state"], pages, (folder / "disk.img").read_bytes(), digests)
+    ending.digests = [cluster.get(f"/v1/hosts/{replica['host']}/replicas/{name}")["digests"]
+                      for replica in stopped["replicas"] if replica["member"]]
 
 
 def make_record(cluster: Cluster, seconds: float, seed: int, folder: Path) -> Record:
-    for vm in VMS:
-        cluster.create_vm(vm, "witness", memory_mib=16, disk_mib=2, args=[vm])
+    for name in VMS:
+        cluster.create_vm(name, "witness", memory_mib=16, disk_mib=2, args=[name])
     addresses = {host: cluster.servers[host]["address"] for host in cluster.hosts}
     clients = Clients(addresses, cluster.tls, VMS, seed)
     record = Record(tries=clients.tries)
@@ -52,9 +51,17 @@ def make_record(cluster: Cluster, seconds: float, seed: int, folder: Path) -> Re
     pulse_address, pages_address = map(int, console.split())
     pulses = Pulses(parent_of(cluster.server("h1")["pid"]), pulse_address)
     with pulses.watching(), clients.running():
-        inflict_faults(Faults(cluster, clients, record, seed), seconds)
+        try:
+            inflict_faults(Faults(cluster, clients, record, seed), seconds)
+        except (TimeoutError, CommandFailed) as error:  # The record so far usually shows the cause.
+            record.stuck = str(error)
+            cluster.dev("heal")
     record.runs = list(pulses.runs.values())
-    record.endings = {vm: read_ending(cluster, vm, pages_address, folder / vm) for vm in VMS}
+    for name in VMS:
+        vm = cluster.vm(name)
+        record.endings[name] = Ending(vm["id"], vm["state"])
+        if not record.stuck:
+            read_images(cluster, name, record.endings[name], pages_address, folder / name)
     record.audit, record.events = cluster.audit(), cluster.events()
     return record
 
