@@ -98,8 +98,8 @@ const std::map<std::string, Number (*)(const Arguments&)> kCommands{
     for (Number i = a[0]; i < a[1]; i += a[2]) scribble(i, a[3], a[4]);
     return 0;
   }},
-  {"rewrite", [](auto& a) -> Number {  // PAGES ROUNDS
-    for (Number i = 0; i < a[0] * a[1]; ++i) scribble(i % a[0], 8, i);
+  {"rewrite", [](auto& a) -> Number {  // PAGES ROUNDS BYTES
+    for (Number i = 0; i < a[0] * a[1]; ++i) scribble(i % a[0], a[2], i);
     return 0;
   }},
   {"digest", [](auto& a) { return digest(a[0], a[1]); }},

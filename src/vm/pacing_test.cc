@@ -148,10 +148,18 @@ TEST_P(Pacing, HotPagesDoNotFillEpochsWhateverCameBefore) {
     tell("burst", 20'000, 4096, epoch_bytes / KiB, 0);
     ask("nothing");
     const uint64_t before = vm->epochs;
-    ask("rewrite", 1000, 10'000);
+    ask("rewrite", 1000, 10'000, 8);
     // If each write faulted, there would be 40,000 or more.
     EXPECT_LE(vm->epochs - before, 1500);
   }
+}
+
+TEST_P(Pacing, PagesThatWereRewrittenWholeGoBackToSmallPatches) {
+  ask("rewrite", 1000, 1500, 4096);
+  ask("rewrite", 1000, 1, 8);
+  const uint64_t before = vm->bytes;
+  ask("scribble", 0, 1000, 1, 8, 7);
+  EXPECT_LE(vm->bytes - before, 1000 * 48);
 }
 
 TEST_P(Pacing, OutputIsNotHeldBehindTheWorkThatFollowsIt) {

@@ -109,7 +109,7 @@ TEST_P(Resume, MixedWorkEndsTheSameHoweverItIsInterrupted) {
     uint64_t last = 0;
     for (int step = 1; step <= 12; ++step) {
       tell("burst", random() % 15'000, random() % 4 == 0 ? 64 : 4096, step, 0);
-      tell("rewrite", 1 + random() % 3000, random() % 30);
+      tell("rewrite", 1 + random() % 3000, random() % 30, random() % 2 == 0 ? 8 : 4096);
       tell("write", random() % 5000, random() % (pages - 500), random() % 500);
       last = tell("read", random() % 5000, random() % (pages - 500), random() % 500);
     }

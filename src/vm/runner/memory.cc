@@ -41,8 +41,8 @@ void Memory::send_changes(DaemonLink& link, Packer& packer) {
   whole_pages_ = open_.send_changes(link, packer) + burst_.send_changes(link, packer);
 }
 
-void Memory::after_cut(Time now, size_t epoch_pages) {
-  open_.close_cold(now);
+void Memory::after_cut(Time now, size_t epoch_pages, bool had_output) {
+  open_.close_cold(now, had_output);
   burst_.after_cut(now, whole_pages_, epoch_pages);
   counted_ = 0;
 }

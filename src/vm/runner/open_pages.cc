@@ -11,6 +11,10 @@ constexpr uint32_t kSoonInCuts = 64;
 constexpr Duration kLeastIdleTime = 25ms;
 constexpr uint64_t kLeastIdleCuts = 8;
 constexpr uint64_t kIdleComparisons = 1024;
+// While a guest only computes, and keeps changing this many pages all over, their twins would double the
+// cost of a cut and save nothing. They are then kept up only now and again, to see if that still holds.
+constexpr ptrdiff_t kChurning = 256;
+constexpr uint64_t kCutsPerFreshTwin = 8;
 
 }  // namespace
 
@@ -38,7 +42,10 @@ size_t OpenPages::send_changes(DaemonLink& link, Packer& packer) {
   for (Page& page : pages_) {
     link.send_patch([&](char* out) {
       const char* content = at(address_of(page.number));
-      char* end = write_diff_patch(out, Space::memory, page.number, page.twin->data(), content);
+      char* end = page.twin_stale
+                      ? nullptr
+                      : write_diff_patch(out, Space::memory, page.number, page.twin->data(), content);
+      page.sent_whole = end == nullptr;
       page.changed = end != out;
       if (end != nullptr) return end;
       whole += page.hot ? 0 : 1;
@@ -66,9 +73,11 @@ void OpenPages::close_if(Predicate should_close) {
   closing_.clear();
 }
 
-void OpenPages::close_cold(Time now) {
+void OpenPages::close_cold(Time now, bool had_output) {
   ++cuts_;
   const uint64_t idle_cuts = std::max(kLeastIdleCuts, kIdleComparisons / (pages_.size() + 1));
+  const bool churning = !had_output && cuts_ % kCutsPerFreshTwin != 0 &&
+                        std::ranges::count_if(pages_, &Page::sent_whole) > kChurning;
   size_t kept = 0;
   for (Page& page : pages_) {
     // A page that has just faulted was written, if only with the bytes that it held.
@@ -78,7 +87,10 @@ void OpenPages::close_cold(Time now) {
     }
     const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
     page.hot = page.hot && !idle && kept++ < kMaxEpochPages;
-    if (page.hot && page.changed) std::memcpy(page.twin->data(), at(address_of(page.number)), kPageSize);
+    page.twin_stale = churning && page.sent_whole;
+    if (page.hot && page.changed && !page.twin_stale) {
+      std::memcpy(page.twin->data(), at(address_of(page.number)), kPageSize);
+    }
   }
   close_if([](const Page& page) { return !page.hot; });
   opened_since_cut_ = 0;

@@ -33,7 +33,7 @@ class OpenPages {
   // Returns how many pages that are not hot had to be sent whole.
   size_t send_changes(DaemonLink& link, Packer& packer);
   // These two are for when the guest has not run since `send_changes`.
-  void close_cold(Time now);
+  void close_cold(Time now, bool had_output);
   void close_all_in(PageRun run);
 
  private:
@@ -43,6 +43,8 @@ class OpenPages {
     uint32_t number;
     bool hot;
     bool changed = false;
+    bool sent_whole = false;
+    bool twin_stale = false;
     uint64_t changed_in_cut = 0;
     Time changed_at;
     std::unique_ptr<Content> twin;

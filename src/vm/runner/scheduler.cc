@@ -104,7 +104,7 @@ void Scheduler::let_run(Time now, Time wake) {
 void Scheduler::cut(Time now) {
   const bool large = guest_.uses_much_memory();
   guest_.cut(false);
-  guest_.memory.after_cut(now, epoch_pages_);
+  guest_.memory.after_cut(now, epoch_pages_, output_ != Output::none);
   const Time done = host_now();
   turn_ends_ = done + std::min(done - now, kLongestTurn);
   cut_due_ = Time::max();
