@@ -86,7 +86,7 @@ TEST_P(Resume, TheVeryFirstAndLastWordsOfMemorySurvive) {
 }
 
 TEST_P(Resume, ScatteredBurstsSurvive) {
-  start({.memory = 300 * MiB});  // Enough for the pager to have helpers.
+  start({.memory = 160 * MiB});
   const int64_t pages = ask("pages");
   int64_t seed = 0;
   for (const int64_t bytes : {4096, 16, 4096}) {
@@ -103,7 +103,7 @@ TEST_P(Resume, MixedWorkEndsTheSameHoweverItIsInterrupted) {
   const unsigned seed = std::random_device()();
   SCOPED_TRACE(fmt::format("seed {}", seed));
   const auto work = [&](bool interrupted) {
-    start({.memory = 256 * MiB});
+    start({.memory = 128 * MiB});
     const int64_t pages = ask("pages");
     std::mt19937 random(seed);
     uint64_t last = 0;

@@ -57,7 +57,7 @@ void BurstTracker::step_back() {
 
 void BurstTracker::move_end(uint32_t end) {
   open_.close_all_in({end_, end});
-  pager_.between_fills([&] { scanning_->move_scanned_end(end); });
+  scanning_->move_scanned_end(end);
   end_ = end;
 }
 

@@ -4,14 +4,13 @@
 #pragma once
 
 #include "vm/runner/open_pages.h"
-#include "vm/runner/pager.h"
 
 namespace keel::vm {
 
 class BurstTracker {
  public:
-  BurstTracker(Scanning* scanning, Pager& pager, OpenPages& open, uint32_t memory_pages)
-      : scanning_(scanning), pager_(pager), open_(open), memory_pages_(memory_pages) {}
+  BurstTracker(Scanning* scanning, OpenPages& open, uint32_t memory_pages)
+      : scanning_(scanning), open_(open), memory_pages_(memory_pages) {}
 
   bool active() const { return end_ > kFirstGuestPage; }
   bool tracks(uint32_t page) const { return page < end_; }
@@ -30,7 +29,6 @@ class BurstTracker {
   void move_end(uint32_t end);
 
   Scanning* scanning_;  // Null: this class does nothing.
-  Pager& pager_;
   OpenPages& open_;
   uint32_t memory_pages_;
   uint32_t end_ = kFirstGuestPage;

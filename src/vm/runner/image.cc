@@ -20,12 +20,11 @@ Image::Image(const char* name, int pages_fd, int sums_fd)
 }
 
 bool Image::in_hole(PageRun run) const {
-  if (const PageRun hole = known_hole_; hole.first <= run.first && run.end <= hole.end) return true;
+  if (known_hole_.first <= run.first && run.end <= known_hole_.end) return true;
   const off_t data = lseek(pages_fd_, static_cast<off_t>(address_of(run.first)), SEEK_DATA);
   if (data < 0 && errno != ENXIO) return false;
-  const PageRun hole{run.first, data < 0 ? UINT32_MAX : page_of(data)};
-  known_hole_ = hole;
-  return run.end <= hole.end;
+  known_hole_ = {run.first, data < 0 ? UINT32_MAX : page_of(data)};
+  return run.end <= known_hole_.end;
 }
 
 void Image::read_file(int fd, uint64_t offset, std::span<char> out) const {
@@ -46,12 +45,11 @@ Image::Sums Image::read_sums(PageRun run) const {
   return sums;
 }
 
-uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out, OnMismatch on_mismatch) const {
+uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out) const {
   read_file(pages_fd_, address_of(run.first), {out, run.bytes()});
   uint32_t with_data = 0;
   for (uint32_t i = 0; i < run.count(); ++i) {
     if (page_sum(out + address_of(i)) != sums[i]) {
-      if (on_mismatch == OnMismatch::return_nothing) return 0;
       give_up(Errc::corrupt, "page %u of the %s image fails its checksum", run.first + i, name_);
     }
     if (sums[i] != 0) with_data |= 1U << i;
@@ -59,11 +57,11 @@ uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out, OnMismatch 
   return with_data;
 }
 
-uint32_t Image::read_sparse(PageRun run, char* out, OnMismatch on_mismatch) const {
+uint32_t Image::read_sparse(PageRun run, char* out) const {
   const Sums sums = read_sums(run);
   // Sums of zero could themselves be damage, so they are believed only beside a hole.
   if (sums == Sums{} && in_hole(run)) return 0;
-  return read_pages(run, sums, out, on_mismatch);
+  return read_pages(run, sums, out);
 }
 
 }  // namespace keel::vm

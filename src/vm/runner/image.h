@@ -1,8 +1,7 @@
 // Reads one of the local replica's images. A page that cannot be read, or that fails its sum, ends the
-// runner before the guest can see it. Safe on any thread.
+// runner before the guest can see it.
 #pragma once
 
-#include <atomic>
 #include <span>
 
 #include "vm/layout.h"
@@ -15,27 +14,24 @@ class Image {
 
   Image(const char* name, int pages_fd, int sums_fd);
 
-  // A page that the guest has written may be caught between two versions, which is no damage.
-  enum class OnMismatch : uint8_t { give_up, return_nothing };
-
-  void read(PageRun run, char* out) const { read_pages(run, read_sums(run), out, OnMismatch::give_up); }
+  void read(PageRun run, char* out) const { read_pages(run, read_sums(run), out); }
   // Returns a bit for each page that is not all zeros. If that is 0, `out` may hold anything. Only for
   // pages that have not changed since the runner started.
-  uint32_t read_sparse(PageRun run, char* out, OnMismatch on_mismatch) const;
+  uint32_t read_sparse(PageRun run, char* out) const;
 
  private:
   using Sums = std::array<uint64_t, kMaxRead>;
 
   bool in_hole(PageRun run) const;
   Sums read_sums(PageRun run) const;
-  uint32_t read_pages(PageRun run, const Sums& sums, char* out, OnMismatch on_mismatch) const;
+  uint32_t read_pages(PageRun run, const Sums& sums, char* out) const;
   void read_file(int fd, uint64_t offset, std::span<char> out) const;
 
   const char* name_;
   int pages_fd_;
   int sums_fd_;
   // Asking for a hole waits for the file's writer, so the last answer is kept.
-  mutable std::atomic<PageRun> known_hole_;
+  mutable PageRun known_hole_;
 };
 
 }  // namespace keel::vm

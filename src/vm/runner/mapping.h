@@ -17,7 +17,7 @@ class Scanning {
   virtual ~Scanning() = default;
 
   // Pages below `end` are tracked that way from now on. Those that change sides are left protected, and any
-  // writes to them are forgotten. No fill may be running.
+  // writes to them are forgotten.
   virtual void move_scanned_end(uint32_t end) = 0;
   // Reports each scanned page written since the last call.
   virtual void take_written(const std::function<void(uint32_t)>& report) = 0;
@@ -34,8 +34,6 @@ class Mapping {
 
   // Pages are filled in aligned chunks of this many, a power of two.
   virtual uint32_t chunk_pages() const = 0;
-  // Whether other threads may fill pages with content while the guest runs.
-  virtual bool fills_atomically() const = 0;
   // Null where there is no such way.
   virtual Scanning* scanning() = 0;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "vm/runner/burst_tracker.h"
+#include "vm/runner/pager.h"
 
 namespace keel::vm {
 

@@ -36,7 +36,6 @@ class MprotectMapping final : public Mapping {
   void protect(PageRun run) override { set(run, PROT_READ | PROT_EXEC); }
   void unprotect(PageRun run) override { set(run, PROT_READ | PROT_WRITE | PROT_EXEC); }
   uint32_t chunk_pages() const override { return chunk_pages_; }
-  bool fills_atomically() const override { return false; }
   Scanning* scanning() override { return nullptr; }
 
  private:

@@ -40,7 +40,6 @@ class UserfaultMapping final : public Mapping, public Scanning {
   void protect(PageRun run) override { set(run, UFFDIO_WRITEPROTECT_MODE_WP); }
   void unprotect(PageRun run) override { set(run, UFFDIO_WRITEPROTECT_MODE_DONTWAKE); }
   uint32_t chunk_pages() const override { return Image::kMaxRead; }
-  bool fills_atomically() const override { return true; }
   Scanning* scanning() override { return noting_ >= 0 && pagemap_ >= 0 ? this : nullptr; }
 
   void move_scanned_end(uint32_t end) override {
