@@ -10,7 +10,7 @@ from contextlib import contextmanager
 
 from independent.record import Try
 
-CLIENTS_PER_VM = 3
+CLIENTS_PER_VM = 4
 PAUSE_S = 0.03
 PATIENCE_S = 0.2  # Before another host is asked as well.
 GIVE_UP_S = 20  # On one connection; a host holds a request for 15 s.

@@ -42,6 +42,7 @@ class Faults:
         self.random.shuffle(self.backups)
         self.name = f"{fault.__name__} ({self.vm} on {self.primary})"
         print(f"{time.time():.3f} {self.name}", flush=True)
+        self.slow_the_bank()
         fault()
         with self.window("serving"):
             self.dev("heal")
@@ -66,6 +67,11 @@ class Faults:
             self.cluster.call("GET", "/readyz", via=[host])
         for vm in self.clients.vms:
             self.cluster.wait_until_protected(vm)
+
+    def slow_the_bank(self) -> None:
+        """So that a fault finds swaps decided but not yet answered. A restart of the bank undoes it."""
+        self.cluster.bank("behave", reply_ms=[20, 100], lose_reply=0.01)
+        self.await_service()
 
     def offer_stale_writes(self) -> None:
         for host in [self.primary, *self.backups]:

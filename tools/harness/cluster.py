@@ -158,9 +158,13 @@ class Cluster:
         events = [json.loads(line) for log in logs for line in log.split("\n")[:-1]]
         return sorted((e for e in events if wanted.items() <= e.items()), key=lambda e: int(e["time_ns"]))
 
+    def bank(self, command: str, **options: object) -> str:
+        """Runs `keel-bank` as this cluster's operator."""
+        tls = {"ca": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
+        options |= {flag: self.directory / file for flag, file in tls.items()}
+        options["bank"] = self.servers["bank"]["address"]
+        return run(BUILD / "bin/keel-bank", command, *flags(options))
+
     def audit(self) -> list[Json]:
         """The bank's audit log."""
-        tls = {"ca": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
-        options = flags({flag: self.directory / file for flag, file in tls.items()})
-        lines = run(BUILD / "bin/keel-bank", "audit", "--bank", self.servers["bank"]["address"], *options)
-        return [json.loads(line) for line in lines.splitlines()]
+        return [json.loads(line) for line in self.bank("audit").splitlines()]
