@@ -1,5 +1,6 @@
 """The keel command, as docs/cli.md describes it."""
 
+import base64
 import errno
 import json
 import shutil
@@ -71,6 +72,7 @@ def test_a_restart_keeps_the_disk_the_stream_and_the_inbox(shared_cluster):
 
     c.send("upgraded", "exit 3")
     assert c.wait_for_vm("upgraded", lambda vm: vm["state"] == "exited")["exit"] == {"code": 3, "signal": 0}
+    assert failure(c, "vm", "start", "upgraded")[0] == REFUSED
     assert c.keel("vm", "restart", "upgraded", program=SETTLE)["state"] == "running"
     assert c.send("upgraded", "settle upgraded 1") == "settled 2"
 
@@ -124,10 +126,19 @@ def test_an_unknown_vm_is_named(shared_cluster, arguments):
 
 
 @pytest.mark.parametrize("arguments", ["", "vm", "vm show", "vm show a/b", "vm send a b --number -1",
+                                       f"vm send a b --number {2**64}", "vm send a b --number 0x10",
                                        f"vm create a --program {SETTLE} --memory lots",
                                        f"vm create a --program {SETTLE} --memory -1"])
 def test_a_wrong_command_line_exits_with_2(shared_cluster, arguments):
     assert failure(shared_cluster, *arguments.split())[0] == USAGE
+
+
+def test_numbers_are_decimal_and_replies_keep_their_bytes(shared_cluster):
+    c = shared_cluster
+    assert c.keel("vm", "create", "padded", program=SETTLE, memory="010")["memory_mib"] == 10
+    c.call("PUT", "/v1/vms/padded/inbox/a/1", b"settle padded \xff")
+    sent = c.keel("vm", "send", "padded", "settle padded 2", number="010")
+    assert sent["number"] == 10 and base64.b64decode(sent["reply_base64"]).endswith(b"holds \xff")
 
 
 def host_config(cluster, host):
@@ -234,6 +245,19 @@ def test_status_says_what_is_down_and_exit_codes_tell_no_quorum(cluster):
 
     cluster.dev("kill", *cluster.hosts)
     assert failure(cluster, "status")[0] == NO_QUORUM
+
+
+def test_an_interrupted_send_says_how_to_learn_its_outcome(cluster):
+    cluster.create_vm("teller")
+    fault = cluster.dev("pause", "bank")["fault"]
+    send = ["vm", "send", "teller", "settle once 1"]
+    with subprocess.Popen(command(cluster, *send), stderr=subprocess.PIPE, text=True) as sending:
+        cluster.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1)
+        sending.send_signal(signal.SIGINT)
+        assert sending.wait() == INTERRUPTED
+        options = sending.stderr.read().split()[-4:]
+    cluster.dev("heal", fault)
+    assert text(cluster, *send, *options) == "settled 1\n"
 
 
 def test_a_wait_can_time_out_or_be_interrupted_and_the_cluster_goes_on(cluster):

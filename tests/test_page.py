@@ -22,6 +22,9 @@ def relay(cluster, host):
             self.end_headers()
             self.wfile.write(response.body)
 
+        def log_request(self, *_):
+            pass
+
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"http://127.0.0.1:{server.server_port}/"

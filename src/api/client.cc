@@ -17,6 +17,14 @@ constexpr Duration kSuspicion = 250ms;  // A call with no answer for this long h
 constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, other hosts are.
 constexpr int kAttempts = 4;
 
+// A refusal speaks only for its own attempt, so it cannot settle an earlier one that went unanswered.
+Result<HttpResponse> after_doubt(const HttpCall& call, HttpResponse response) {
+  Result<HttpResponse> checked = check_response(std::move(response));
+  if (checked || (call.method == "DELETE" && checked.error().code == Errc::not_found)) return checked;
+  return fail(Errc::unknown, "one host took the request and went silent, and then another said: {}",
+              checked.error().message);
+}
+
 }  // namespace
 
 class ApiClient::Session {
@@ -50,7 +58,7 @@ class ApiClient::Session {
         break;
       }
       Result<HttpResponse> response = ask_chosen(call);
-      if (response) return response;
+      if (response) return may_have_acted ? after_doubt(call, std::move(*response)) : response;
       last = response.error();
       may_have_acted = may_have_acted || (last.code == Errc::unknown && call.method != "GET");
     }

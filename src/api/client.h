@@ -30,10 +30,8 @@ class ApiClient {
   ApiClient(ApiClient&&) noexcept;
   ~ApiClient();
 
-  // Asks any host. It stays with one while that answers, and leaves a dead or frozen one within a fraction
-  // of a second, to repeat the call on another: that is safe on all routes but
-  // one. If no host answers, the error is Errc::unknown when one may have got a call that changes something,
-  // else Errc::unavailable.
+  // Asks any host. It stays with one while that answers, and leaves a dead or frozen one within a second, to
+  // repeat the call on another. Once a change may have reached some host, any failure is Errc::unknown.
   Result<HttpResponse> call(const HttpCall& call);
   // The same for a restart, which would run again: it goes to one host, once.
   Result<HttpResponse> call_once(const HttpCall& call);

@@ -12,7 +12,15 @@
 namespace keel {
 namespace {
 
-enum class Mood : uint8_t { well, frozen, freezes_on_a_call, drops_calls, slow, refuses };
+enum class Mood : uint8_t {
+  well,
+  frozen,
+  freezes_on_a_call,
+  drops_calls,
+  slow,
+  refuses,
+  drops_once_then_refuses
+};
 
 // Hosts that answer a call with their own name, unless their mood says otherwise.
 class ApiClientTest : public ::testing::Test {
@@ -45,6 +53,10 @@ class ApiClientTest : public ::testing::Test {
     if (mood == Mood::frozen || (!probe && mood == Mood::slow)) return held_.push_back(std::move(respond));
     if (mood == Mood::slow && !held_.empty() && ++probes_while_held_ == 5) held_.back()({.body = name});
     if (!probe && mood == Mood::drops_calls) return;
+    if (!probe && mood == Mood::drops_once_then_refuses) {
+      if (calls_ > 1) respond(error_response({Errc::unavailable, "cut off"}));
+      return;
+    }
     respond(!probe && mood == Mood::refuses ? error_response({Errc::too_old, "below the floor"})
                                             : HttpResponse{.body = name});
   }
@@ -81,6 +93,13 @@ TEST_F(ApiClientTest, AnErrorKeepsItsCodeAndIsNotRepeated) {
   EXPECT_EQ(error.code, Errc::too_old);
   EXPECT_EQ(error.message, "below the floor");
   EXPECT_EQ(calls_, 1);
+}
+
+TEST_F(ApiClientTest, ARefusalOfARepeatDoesNotSayThatNothingWasDone) {
+  ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});
+  EXPECT_EQ(client.submit("vm", "me", 1, "").error().code, Errc::unknown);
+  EXPECT_EQ(calls_, 2);
+  EXPECT_EQ(client.submit("vm", "me", 2, "").error().code, Errc::unavailable);
 }
 
 TEST_F(ApiClientTest, OnlyAnUnansweredChangeHasAnUnknownOutcome) {

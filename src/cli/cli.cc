@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "api/errors.h"
+#include "api/number.h"
 
 namespace keel::cli {
 namespace {
@@ -74,11 +75,16 @@ void Cli::report(const Error& error) {
   exit_ = signalled ? Exit::interrupted : exit_for(error.code);
 }
 
-CLI::Validator not_negative() {
-  return {[](const std::string& text) {
-            return text.find('-') == std::string::npos ? "" : "must not be negative";
-          },
-          ""};
+void read_numbers_strictly(CLI::App& app) {
+  const auto decimal = [](std::string& text) -> std::string {
+    const Result<uint64_t> number = parse_number(text, "it");
+    if (number) text = std::to_string(*number);
+    return number ? "" : number.error().message;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_type_name().starts_with("UINT")) option->transform(CLI::Validator(decimal, ""));
+  }
+  for (CLI::App* command : app.get_subcommands({})) read_numbers_strictly(*command);
 }
 
 bool interrupted() {

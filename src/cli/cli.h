@@ -52,8 +52,9 @@ class Cli {
   Exit exit_ = Exit::ok;
 };
 
-// For an unsigned option, which CLI11 would otherwise let "-1" wrap around.
-CLI::Validator not_negative();
+// Makes every unsigned option of `app` and its commands plain decimal. CLI11 alone reads "010" as 8, wraps
+// "-1" around, and saturates what is too large.
+void read_numbers_strictly(CLI::App& app);
 
 // From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
 bool interrupted();

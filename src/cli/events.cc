@@ -134,9 +134,7 @@ void add_events_command(Cli& cli) {
       *cli.api_command(cli.root(), "events", "Print the hosts' events, oldest first",
                        [&cli, options](ApiClient& api) { return events(cli, api, *options); });
   command.add_flag("-f,--follow", options->follow, "Go on printing new ones");
-  command.add_option("--last", options->last, "How many past events")
-      ->check(not_negative())
-      ->capture_default_str();
+  command.add_option("--last", options->last, "How many past events")->capture_default_str();
   command.add_option("--vm", options->vm, "Only this VM's")->type_name("VM");
   command.add_option("--host", options->host, "Only this host's")->type_name("HOST");
 }

@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   add_events_command(cli);
   add_doctor_command(cli);
   add_bench_commands(cli);
+  read_numbers_strictly(app);
 
   try {
     app.parse(argc, argv);

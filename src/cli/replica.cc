@@ -92,8 +92,7 @@ void add_replica_commands(Cli& cli) {
     command->add_option("VM", options->vm)->required();
     command->add_option("--host", options->host, "Only the replica there")->type_name("HOST");
   }
-  offering->add_option("--generation", options->generation, "Default: the one before the replica's promise")
-      ->check(not_negative());
+  offering->add_option("--generation", options->generation, "Default: the one before the replica's promise");
 }
 
 }  // namespace keel::cli

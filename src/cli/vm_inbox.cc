@@ -1,7 +1,12 @@
 // keel vm send|forget
+#include <unistd.h>
+
+#include <csignal>
+
 #include "cli/cli.h"
 #include "cli/text.h"
 #include "config/files.h"
+#include "outlet/bank_json.h"
 #include "protocol/limits.h"
 
 namespace keel::cli {
@@ -17,22 +22,36 @@ struct Options {
 // Rises from one command to the next, as a client's numbers must, and fits in a JSON reader's double.
 uint64_t number_from_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
+// The request may be on its way, and sending it again under a new number would run it twice.
+void say_if_interrupted(std::string text) {
+  static std::string last_words;
+  last_words = std::move(text);
+  for (const int signal : {SIGINT, SIGTERM}) {
+    std::signal(signal, [](int) {
+      std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+      _exit(static_cast<int>(Exit::interrupted));
+    });
+  }
+}
+
 Result<> send(const Cli& cli, ApiClient& api, const Options& options, bool numbered) {
   const Result<std::string> body =
       options.body == "-" ? read_file("/dev/stdin", limits::kRequest) : options.body;
   if (!body) return pass_on(body);
   const uint64_t number = numbered ? options.number : number_from_clock();
+  const std::string advice =
+      fmt::format("To learn the outcome, send it again with --client {} --number {}", options.client, number);
+  say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
   const Result<Reply> reply = api.submit(options.vm, options.client, number, *body);
-  if (!reply && reply.error().code == Errc::unknown) {
-    return fail(Errc::unknown, "{}\nTo learn the outcome, send it again with --client {} --number {}",
-                reply.error().message, options.client, number);
-  }
+  if (!reply && reply.error().code == Errc::unknown)
+    return fail(Errc::unknown, "{}\n{}", reply.error().message, advice);
   if (!reply) return pass_on(reply);
   cli.print({{"vm", options.vm},
              {"client", options.client},
              {"number", number},
              {"primary", reply->primary.value},
-             {"reply", reply->body}},
+             {"reply", reply->body},
+             {"reply_base64", bank::to_base64(reply->body)}},
             guest_text(reply->body) + (options.body == "-" || reply->body.ends_with('\n') ? "" : "\n"));
   return {};
 }
@@ -49,10 +68,8 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
   sending.add_option("VM", options->vm)->required();
   sending.add_option("REQUEST", options->body, "Its text, or - for standard input")->required();
   sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
-  sending
-      .add_option("--number", options->number,
-                  "A repeated number gets the first reply (default: from the clock)")
-      ->check(not_negative());
+  sending.add_option("--number", options->number,
+                     "A repeated number gets the first reply (default: from the clock)");
 
   CLI::App& forgetting = *cli.api_command(
       vm, "forget", "Forget a client's numbers, so that they can run again", [&cli, options](ApiClient& api) {

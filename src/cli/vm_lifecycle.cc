@@ -1,4 +1,5 @@
 // keel vm create|restart|stop|start|delete
+#include "api/number.h"
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "config/files.h"
@@ -23,9 +24,15 @@ Result<std::string> read_program(const std::string& file) {
 Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, const Options& options,
                 std::string_view wanted, bool and_protected = false) {
   if (!recorded) return pass_on(recorded);
+  const bool loaded = !options.program_file.empty();  // A new program may well finish at once.
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [&](const Json& now) -> Pending {
     const std::string state = now.at("state");
     if (state == "halted") return fail(Errc::conflict, "{}", describe_state(now));
+    if (state == "exited" && (!loaded || now.at("exit") != Json{{"code", 0}, {"signal", 0}}) &&
+        wanted == "running") {
+      return fail(Errc::conflict, "{}\nSee `keel vm logs`; `keel vm restart` runs a program afresh",
+                  describe_state(now));
+    }
     if (state != wanted && state != "exited") return describe_state(now);
     if (and_protected && !now.at("protected")) return "waiting for three current replicas";
     return kDone;
@@ -68,8 +75,17 @@ Result<> remove(const Cli& cli, ApiClient& api, const std::string& name) {
 
 // Takes "2048", "2048M" or "2GiB".
 CLI::Validator mebibytes() {
-  const std::map<std::string, uint64_t> units{{"m", 1}, {"mib", 1}, {"g", 1024}, {"gib", 1024}};
-  return (not_negative() & CLI::AsNumberWithUnit(units)).description("");
+  const auto convert = [](std::string& text) -> std::string {
+    const std::map<std::string, uint64_t> units{{"", 1}, {"m", 1}, {"mib", 1}, {"g", 1024}, {"gib", 1024}};
+    const size_t digits = std::min(text.find_first_not_of("0123456789"), text.size());
+    const Result<uint64_t> number = parse_number(text.substr(0, digits), "");
+    const auto unit = units.find(CLI::detail::to_lower(text.substr(digits)));
+    if (!number || *number > UINT32_MAX || unit == units.end())
+      return "it must be a size such as 512, 512M or 2G";
+    text = std::to_string(*number * unit->second);
+    return "";
+  };
+  return {convert, ""};
 }
 
 void add_program_options(CLI::App& command, Options& options) {

@@ -10,7 +10,7 @@ void WaitOptions::add_to(CLI::App& command) {
   command.add_flag("--no-wait", no_wait, "Return once the change is recorded");
   command.add_option("--timeout", timeout_s, "Stop waiting after this long; 0 for never")
       ->type_name("SECONDS")
-      ->check(not_negative())
+      ->check(CLI::Range(0.0, 1e9).description(""))
       ->capture_default_str();
 }
 

@@ -1,6 +1,5 @@
 #include "host/api/exchange.h"
 
-#include <charconv>
 #include <sstream>
 #include <utility>
 
@@ -34,12 +33,5 @@ void Exchange::respond(HttpResponse response) const {
 void Exchange::reply(const Json& body, int status) const { respond({status, to_text(body) + "\n"}); }
 
 void Exchange::refuse(const Error& error) const { respond(error_response(error)); }
-
-Result<uint64_t> parse_number(std::string_view text, std::string_view what) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error == std::errc() && end == text.end()) return value;
-  return fail(Errc::invalid, "{} must be a whole number below 2^64", what);
-}
 
 }  // namespace keel::host

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "api/json.h"
+#include "api/number.h"
 #include "base/ids.h"
 #include "net/http_server.h"
 
@@ -73,8 +74,5 @@ struct Continuation {
   Exchange exchange;
   Next next;
 };
-
-// Decimal digits and nothing else. `what` is for the message.
-Result<uint64_t> parse_number(std::string_view text, std::string_view what);
 
 }  // namespace keel::host

@@ -61,6 +61,7 @@ function toneOf(vm) {
 function showSummary() {
   const {lease_store: store, hosts, vms, controller} = overview.status;
   const answering = store.members.filter(member => member.answers).length;
+  const unread = overview.hosts.filter(host => host.up && !samples.has(host.name)).length;
   const tile = (label, tone, value, note) => element(
       'div', {className: tone}, element('dt', {}, label), element('dd', {}, value), element('small', {}, note));
   $('summary').replaceChildren(
@@ -75,7 +76,7 @@ function showSummary() {
       tile('Reply p99', 'idle', ...recent('keel_inbox_seconds')),
       tile('Commit p99', 'idle', ...recent('keel_commit_seconds')),
       tile('Failovers', 'idle', overview.hosts.reduce((sum, host) => sum + failovers(host), 0),
-           'since each daemon started'));
+           unread ? `${unread} hosts not yet read` : 'since each daemon started'));
 }
 
 function hostCard(host, vms = []) {
