@@ -40,7 +40,7 @@ class LoggedStore final : public DiskStore {
     });
   }
 
-  void save(const ReplicaMeta& meta, Done done) override { any_replica(meta.vm).save(meta, std::move(done)); }
+  void save(const ReplicaMeta& meta, Done done) override { any_replica(meta.vm).save(meta, done); }
 
   void append(VmId vm, const Checkpoint& checkpoint, Done done) override {
     replica(vm).append(checkpoint, std::move(done));
@@ -141,6 +141,7 @@ class LoggedStore final : public DiskStore {
 
   std::vector<std::shared_ptr<Images>> all_images() const {
     std::vector<std::shared_ptr<Images>> images;
+    images.reserve(catalog_.replicas.size());
     for (const auto& [vm, entry] : catalog_.replicas) images.push_back(replicas_.at(vm).images());
     return images;
   }

@@ -23,6 +23,7 @@ struct ImageDigests {
 };
 
 // Runs on a worker, one call at a time, with each page that is not zeros: once, and in no order.
+// The replica applies nothing during a call, so it must not wait for a client.
 using PageSink = std::function<Result<>(Space space, uint32_t page, std::string_view bytes)>;
 
 struct StoreStats {

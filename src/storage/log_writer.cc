@@ -98,7 +98,7 @@ Result<LogWriter::Frame> LogWriter::write_frame() {
   KEEL_ASSERT(next_.offset + size <= current_.size);
 
   if (const auto stored = store(std::array<std::string_view, 2>{header, body}); !stored) {
-    // A frame after a lost one would make recovery take the lost one for acknowledged.
+    // The next task may be queued already, and must not write to a disk that has failed.
     broken_ = stored.error().code != Errc::busy;
     const std::lock_guard lock(mutex_);
     waiting_.insert(waiting_.begin(), records.begin(), records.end());

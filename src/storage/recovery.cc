@@ -113,6 +113,7 @@ class Recoverer {
   Result<> restore_replicas() {
     std::map<VmId, Result<std::shared_ptr<Images>>> results;
     std::vector<Workers::Task> tasks;
+    tasks.reserve(scan_.catalog.replicas.size());
     for (auto& [vm, replica] : scan_.catalog.replicas) {
       tasks.emplace_back(
           [this, &of = replica, &result = results[vm]] { result = restore(files_, workers_, of); });

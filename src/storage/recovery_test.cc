@@ -107,6 +107,22 @@ TEST_F(Recovery, OneSyncFailsAndTheNextWouldSucceed) {
   EXPECT_THAT(recovered_last(), testing::AnyOf(1, 2));
 }
 
+TEST(FailedSync, NoFrameFollowsItThoughItsTaskWasAlreadyQueued) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    TestHost host(seed);
+    host.open();
+    ASSERT_TRUE(host.save(test_meta()));
+    host.files->fail_next_sync();
+    host.store->append(kVm, filling(1, 0, 1, 'a'), [] { FAIL(); });
+    ASSERT_TRUE(host.step());  // The write and the sync, but not yet the news of their failure.
+    host.store->append(kVm, filling(2, 0, 1, 'b'), [] { FAIL(); });
+    host.settle();
+    host.reopen_after_crash();
+    ASSERT_EQ(host.recovered.damage, "");
+    ASSERT_LE(last_of(host.recovered.replicas.at(0)), 1);
+  }
+}
+
 TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsReported) {
   const LogPoint start = log_end();
   for (CheckpointNumber number = 1; number <= 3; ++number) ASSERT_TRUE(append(filling(number, 0, 1, 'a')));

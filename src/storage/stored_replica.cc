@@ -53,7 +53,7 @@ void StoredReplica::on_images(MakeTask make_task, Then then) {
   });
 }
 
-void StoredReplica::save(const ReplicaMeta& meta, Done done) {
+void StoredReplica::save(const ReplicaMeta& meta, const Done& done) {
   if (!meta.copying_over) copying_ = same_catch_up_ = false;
   const bool is_new = !exists();
   if (is_new) number_ = ++parts_.highest_images;

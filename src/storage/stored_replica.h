@@ -32,7 +32,7 @@ class StoredReplica {
   bool gone() const { return !exists() && order_.idle(); }
   const std::shared_ptr<Images>& images() const { return images_; }
 
-  void save(const ReplicaMeta& meta, Done done);
+  void save(const ReplicaMeta& meta, const Done& done);
   void append(const Checkpoint& checkpoint, Done done);
   void cut(CheckpointNumber last_kept, Done done);
   void remove(Done done);
