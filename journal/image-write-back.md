@@ -1,0 +1,72 @@
+# Applying to the images, and writing them back
+
+## The problem
+
+The log can be reused only once the images hold its checkpoints durably. Under steady.toml about 50,000 scattered
+pages a second are patched on one disk, which takes 120,000 to 145,000 random writes a second when it does
+nothing else. With the first version, `storage-bench steady` wrote back 47,000 to 53,000 pages a second and its
+appends had a p99 of 9 ms or more, against 0.4 ms for a bare commit. [host-log.md](host-log.md) describes the
+machine and the terms busy and quiet.
+
+## `pwrite` or `mmap`
+
+| 200 bytes into a cached page | File filled 4 KiB at a time | Filled 1 MiB at a time |
+|---|---|---|
+| `pwrite` | 1.0 µs | 3.7 µs |
+| `mmap`, first touch; again | 1.4 µs; 0.08 µs | 0.4 µs; 0.06 µs |
+
+A mapping is far cheaper for hot pages. But a full disk or a read error arrives as `SIGBUS`, and a touch dirties a
+whole folio. The store uses `pread` and `pwrite`, and sorts the patches of all waiting checkpoints so that a page is
+written once.
+
+The last column was a surprise. Long writes and read-ahead make ext4 cache a file in large folios, and each later
+small write walks all the folio's buffers. So images are written two pages at a time, with read-ahead off. Against
+16 pages, the median burst took 1.15 s instead of 1.33 s, in one busy run each.
+
+## How fast to write back
+
+Commits of three writers, beside one `sync_file_range` loop over scattered pages:
+
+| Pages in each call | Pages a second | Commit p99 |
+|---|---|---|
+| 16 | 67,000 | 0.5 ms |
+| 64 | 122,000 | 0.8 ms |
+| 256 | 145,000 | 1.6 ms |
+
+A plain `fdatasync` of 50,000 such pages takes 150 to 210 ms. So the store tracks dirty pages itself, sends 32 at a
+time, sweeps again over what was dirtied meanwhile, and syncs when few are left.
+
+1. **A fixed rate**, 32 pages a millisecond, with a log of 256 MiB (01d3037). That is gentle for one host, but six
+   of them take the whole disk. And a round came every 7 s, too often for patches to share a write.
+2. **Spread over 10 s**, faster only once the log is half full, with a log of 1 GiB (36573f3).
+3. **The same, but following the log's growth from the round's start** (bf31e7a, in use). Under the disk load,
+   version 2 idled through the first half of its room and then could not finish in the second.
+
+On the quiet machine, three runs each:
+
+| | steady, 30 s: p99, ms | Pages written back a second | Start, s | disk, 14 s: p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 1 | 8.8, 19.3, 1,241 | 47,000 to 50,000 | 0.2 to 0.6 | 1,474, 798, 5,377 | 2,483, 1,188, 7,287 |
+| 2 | 4.2, 47.8, 8.2 | 31,000 to 34,000 | 0.2 to 0.4 | 2.7, 24, 126 | 563, 1,743, 1,826 |
+
+Each side's worst steady run is one in which the virtual machine waited 10 s or more for its own CPUs. This load
+picks pages uniformly, which is harder than steady.toml's Zipf.
+
+## Wrong guesses
+
+- That zeroing segments ahead is always worth it. At 120 MB/s a host it doubles the writing, in small serial
+  pieces. It is now skipped while frames average 64 KiB or more.
+- That deleting is free. This file system discards as it frees, at about 0.5 ms a MiB, and everything waits. The
+  last `close` of a removed image even ran on the core thread, and stalled a host for seconds. Files are now
+  truncated 1 MiB at a time, and spare bulk files are mostly kept.
+- That a copy could leave its pages to `end_copy`. A 2 GiB copy looked fast, then synced for 5 s while the log
+  overflowed, and began again. It now waits for the disk beyond 1 MiB.
+- That any page which the log will patch may fail its sum after a restart. The simulator flipped a bit outside the
+  patched range, and a copy spread it to a second replica. The patches must now make the page right.
+
+## What limits the disk load
+
+Eight VMs at 5,000 blocks a second log 480 MiB/s and write back most of that again. The disk did 1.2 GB/s of this mix
+for some seconds and then fell to about 470 MiB/s, apparently as the hypervisor's own cache filled. That is below what
+the log alone needs, so appends stall. Twenty VMs were far out of reach: the first version logged 486 of the 1,200
+MiB/s offered. Avoiding the second write would take images that point into the log, and give up flat files.
