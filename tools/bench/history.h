@@ -13,6 +13,8 @@ struct Sent {
   Seconds answered = kNever;
   bool probe = false;
   std::optional<load::Receipt> receipt;
+  Seconds lag = 0;         // How late the generator woke for it.
+  bool held_back = false;  // It waited for room among its VM's unanswered ones.
 };
 
 // One swap, as the bank saw it.

@@ -76,6 +76,8 @@ Latencies measure_latencies(const History& history, const DecisionTimes& decided
       const Seconds latency = std::min(decided[vm][id].last, history.end) - sent.scheduled;
       const int64_t step = std::llround(std::floor(sent.scheduled / kSeriesStep));
       latencies.all.push_back(latency);
+      latencies.send_lags.push_back(sent.lag);
+      latencies.held_back += sent.held_back ? 1 : 0;
       latencies.series[step].push_back(latency);
       if (windows.bursting.contain(sent.scheduled)) {
         latencies.bursting.push_back(latency);
@@ -86,7 +88,6 @@ Latencies measure_latencies(const History& history, const DecisionTimes& decided
       latencies.undisturbed.push_back(latency);
       latencies.undisturbed_series[step].push_back(latency);
       of_class.push_back(latency);
-      latencies.send_lags.push_back(std::min(sent.sent, history.end) - sent.scheduled);
     }
   }
   return latencies;

@@ -20,7 +20,8 @@ struct Latencies {
   std::map<std::string, std::vector<Seconds>> undisturbed_by_class;
   std::vector<Seconds> bursting;
   std::vector<Seconds> neighbours;
-  std::vector<Seconds> send_lags;  // How late the generator was, for the undisturbed ones.
+  std::vector<Seconds> send_lags;
+  uint64_t held_back = 0;
   // By the kSeriesStep in which they were due.
   std::map<int64_t, std::vector<Seconds>> series;
   std::map<int64_t, std::vector<Seconds>> undisturbed_series;

@@ -165,6 +165,7 @@ Report judge(const History& history, bool with_series) {
   add_recovery(report, recovery);
   add_costs(report, history);
   report["send_lag_p99_ms"] = percentile_ms(latencies.send_lags, 0.99);
+  report["held_back"] = latencies.held_back;
   report["setup_s"] = rounded(history.setup);
   const Report holds = check_holds(report, history.holds);
   report["holds"] = holds;

@@ -6,40 +6,16 @@
 namespace keel::bench {
 
 // The report's figures that [hold] may limit.
-inline constexpr auto kHoldKeys = std::to_array<std::string_view>({"instructions",
-                                                                   "duplicated",
-                                                                   "lost",
-                                                                   "violations",
-                                                                   "resent",
-                                                                   "stale_refused",
-                                                                   "p50_ms",
-                                                                   "p99_ms",
-                                                                   "p999_ms",
-                                                                   "class_p99_ms",
-                                                                   "all_p99_ms",
-                                                                   "burst_p99_ms",
-                                                                   "neighbour_p99_ms",
-                                                                   "burst_s",
-                                                                   "after_burst_ms",
-                                                                   "outage_s",
-                                                                   "backlog_s",
-                                                                   "move_outage_s",
-                                                                   "drain_outage_s",
-                                                                   "longest_drain_s",
-                                                                   "reprotect_s",
-                                                                   "failovers",
-                                                                   "needless_failovers",
-                                                                   "lease_requests",
-                                                                   "background_done",
-                                                                   "cpu_cores",
-                                                                   "net_bytes",
-                                                                   "disk_bytes",
-                                                                   "overhead_mib_per_vm",
-                                                                   "floor_p99_ms",
-                                                                   "send_lag_p99_ms",
-                                                                   "setup_s",
-                                                                   "busy_refused",
-                                                                   "faults"});
+// clang-format off
+inline constexpr auto kHoldKeys = std::to_array<std::string_view>({
+    "instructions", "faults", "duplicated", "lost", "violations", "resent", "stale_refused", "busy_refused",
+    "p50_ms", "p99_ms", "p999_ms", "class_p99_ms", "all_p99_ms",
+    "burst_p99_ms", "neighbour_p99_ms", "burst_s", "after_burst_ms",
+    "outage_s", "backlog_s", "move_outage_s", "drain_outage_s", "longest_drain_s", "reprotect_s",
+    "failovers", "needless_failovers", "lease_requests",
+    "background_done", "cpu_cores", "net_bytes", "disk_bytes", "overhead_mib_per_vm",
+    "floor_p99_ms", "send_lag_p99_ms", "held_back", "setup_s"});
+// clang-format on
 
 // The one limit that is a least value.
 inline constexpr std::string_view kLowerLimitKey = "background_done";

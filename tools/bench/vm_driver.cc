@@ -67,7 +67,10 @@ void VmDriver::await_arrival() {
 
 void VmDriver::arrive(Seconds scheduled, load::Instruction instruction) {
   instruction.id = static_cast<uint32_t>(record_.size());
-  record_.push_back({.scheduled = scheduled, .probe = instruction.space == load::KeySpace::probe});
+  record_.push_back({.scheduled = scheduled,
+                     .probe = instruction.space == load::KeySpace::probe,
+                     .lag = clock_->now() - scheduled,
+                     .held_back = instructions_.span() >= window_});
   waiting_.push_back(std::move(instruction));
   ++tally_.open;
   send_waiting();
