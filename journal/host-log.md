@@ -58,7 +58,7 @@ in the log, in order of arrival.
 | Bodies | Neighbours' p99 in a burst, ms | Median burst, s |
 |---|---|---|
 | In bulk files | 15.6, 13.7, 24.2 | 1.4, 1.3, 2.2 |
-| In the log | 225, 159 | 6.2, 5.5 |
+| In the log | 225, 159, 194 | 6.2, 5.5, 6.5 |
 
 Part of the second row is that the log is smaller than the bulk files, so its bursts also force write-back.
 Cutting bodies into fragments inside the log was considered and not built: every small commit would carry one.

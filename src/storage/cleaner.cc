@@ -6,7 +6,7 @@ namespace keel::storage {
 namespace {
 
 // A long log lets many writes to a page share one write-back, and a short one is quick to recover.
-constexpr double kCleanLogAt = 0.25;
+constexpr double kCleanLogAt = 0.375;
 constexpr double kCleanBulkAt = 0.125;
 // Most bursts are over by then. They have the disk to themselves, and one round takes in all their pages.
 constexpr Duration kBurst = 1500ms;
@@ -14,10 +14,8 @@ constexpr double kCleanBulkNowAt = 0.5;
 // A flush must get from its start to its end before the log has filled to this share.
 constexpr double kFlushDueBy = 0.85;
 constexpr double kLatestStart = 0.5;  // One that starts with a fuller log is late already.
-// A slowly growing log is cleaned sooner. That keeps it small, and comes before the kernel's own
-// write-back, which after 30 s would send all the dirty pages at once.
-constexpr Duration kOldLog = 15s;
-constexpr uint64_t kOldLogSpreadMs = 10'000;  // So that hosts which start together do not stay in step.
+// The next burst should find the bulk files free again.
+constexpr Duration kFlushAfterBurst = 8s;
 
 }  // namespace
 
@@ -36,8 +34,10 @@ bool Cleaner::anything_to_free() const { return log_share() > 0 || bulk_share() 
 void Cleaner::log_grew() {
   if (age_ == Age::new_log) {
     age_ = Age::ageing;
-    const std::chrono::milliseconds spread(parts_.log.salt() % kOldLogSpreadMs);
-    after_unless_round(kOldLog + spread, [this] { age_ = Age::old; });
+    // A slow log is cleaned by age: from a third to two thirds of the time, which leaves a third for the
+    // flush. The salt keeps hosts that start together from staying in step.
+    const Duration third = dirty_for_ / 3;
+    after_unless_round(third + Duration(parts_.log.salt() % third.count()), [this] { age_ = Age::old; });
   }
   if (cleaning_) return;
   if (log_share() >= kCleanLogAt || bulk_share() >= kCleanBulkNowAt ||
@@ -81,7 +81,8 @@ void Cleaner::start_round() {
     log_grew();
   };
   const auto write = [this, snapshot] { return write_snapshot(parts_.disk.files(), *snapshot); };
-  parts_.flusher.flush(parts_.images(), flush_schedule(),
+  parts_.flusher.flush(parts_.images(), bulk_share() >= kCleanBulkAt ? kFlushAfterBurst : dirty_for_ / 3,
+                       flush_schedule(),
                        [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
 }
 

@@ -21,8 +21,8 @@ class Cleaner {
     std::function<std::vector<std::shared_ptr<Images>>()> images;  // Of every replica.
   };
 
-  Cleaner(Parts parts, const LogSizes& sizes, uint64_t serial)
-      : parts_(std::move(parts)), sizes_(sizes), serial_(serial) {}
+  Cleaner(Parts parts, const Options& options, uint64_t serial)
+      : parts_(std::move(parts)), sizes_(options.sizes), dirty_for_(options.dirty_for), serial_(serial) {}
 
   // Call it whenever the log has grown. Nothing else starts a round, so an idle host writes nothing.
   void log_grew();
@@ -38,6 +38,7 @@ class Cleaner {
 
   const Parts parts_;
   const LogSizes sizes_;
+  const Duration dirty_for_;
   uint64_t serial_;
   bool cleaning_ = false;
   bool awaiting_burst_end_ = false;

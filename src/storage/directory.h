@@ -11,7 +11,7 @@ namespace keel::storage {
 // Opens the data directory, making and formatting it if need be. It blocks. Callbacks are posted to `core`.
 // Errc::conflict if another store has it open; Errc::invalid if it is of another format version.
 Result<OpenedStore> open_directory(const std::filesystem::path& path,
-                                   const boost::asio::any_io_executor& core, const Options& options);
+                                   const boost::asio::any_io_executor& core, Options options);
 
 // What a restart would find in the directory of a stopped host, as a JSON document. It changes nothing.
 Result<std::string> dump_directory(const std::filesystem::path& path);

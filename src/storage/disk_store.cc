@@ -21,7 +21,7 @@ class LoggedStore final : public DiskStore {
         bulk_(disk_, eraser_, options.sizes, recovery.bulk_files, recovery.bulk_bytes),
         flusher_(disk_),
         parts_{disk_, catalog_, log_, bulk_, flusher_, eraser_, options.sizes.bulk_from},
-        cleaner_({disk_, catalog_, log_, bulk_, flusher_, [this] { return all_images(); }}, options.sizes,
+        cleaner_({disk_, catalog_, log_, bulk_, flusher_, [this] { return all_images(); }}, options,
                  recovery.snapshot_serial),
         scrubber_(disk_, replicas_, options),
         segment_size_(options.sizes.segment),

@@ -13,14 +13,14 @@ constexpr size_t kMostPages = 256;
 constexpr double kPagesForEachShareLate = 1024;
 constexpr size_t kWritesWhenLate = 4;
 
-constexpr Duration kGentleFlush = 10s;
 constexpr Duration kShortestPause = 1ms;
-constexpr Duration kLongestPause = 10ms;
+constexpr size_t kFewestSteps = 1000;  // For reckoning the pause: a flush with fewer ends early.
 
 }  // namespace
 
 struct Flusher::Job {
   std::vector<std::shared_ptr<Images>> owners;
+  Duration spread;
   Due due;
   std::function<void()> done;
   std::vector<LazyFile*> files;  // Those not yet synced.
@@ -45,8 +45,9 @@ struct Flusher::Job {
   }
 };
 
-void Flusher::flush(std::vector<std::shared_ptr<Images>> images, Due due, std::function<void()> done) {
-  const auto job = std::make_shared<Job>(Job{std::move(images), std::move(due), std::move(done)});
+void Flusher::flush(std::vector<std::shared_ptr<Images>> images, Duration spread, Due due,
+                    std::function<void()> done) {
+  const auto job = std::make_shared<Job>(Job{std::move(images), spread, std::move(due), std::move(done)});
   for (const auto& owner : job->owners) std::ranges::copy(owner->files(), std::back_inserter(job->files));
   step(job);
 }
@@ -64,7 +65,7 @@ void Flusher::step(const std::shared_ptr<Job>& job) {
       late ? std::min(kGentlePages + static_cast<size_t>(lateness * kPagesForEachShareLate), kMostPages)
            : kGentlePages;
   const Duration pause =
-      std::clamp<Duration>(kGentleFlush * kGentlePages / total, kShortestPause, kLongestPause);
+      std::max<Duration>(job->spread / std::max(total / kGentlePages, kFewestSteps), kShortestPause);
   disk_.run(
       Crew::background, [=] { return job->write(late ? kWritesWhenLate : 1, pages); },
       [=, this](size_t written) {

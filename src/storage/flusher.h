@@ -9,8 +9,7 @@ namespace keel::storage {
 // For the core thread.
 class Flusher {
  public:
-  // The share of a flush that should be done by now. One that is ahead of it takes some seconds; one that
-  // is behind goes faster the further behind it is.
+  // The share of a flush that should be done by now. The further it is behind, the faster it goes.
   using Due = std::function<double()>;
 
   // For a flush that someone waits for.
@@ -19,7 +18,9 @@ class Flusher {
   explicit Flusher(Disk& disk) : disk_(disk) {}
 
   // `done` runs when the images' files, and all that was written to them before this call, are durable.
-  void flush(std::vector<std::shared_ptr<Images>> images, Due due, std::function<void()> done);
+  // While it is not behind, it takes about `spread`.
+  void flush(std::vector<std::shared_ptr<Images>> images, Duration spread, Due due,
+             std::function<void()> done);
 
   uint64_t pages_written() const { return pages_written_; }
 

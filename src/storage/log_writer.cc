@@ -75,8 +75,8 @@ std::vector<Record> LogWriter::take_records() {
   size_t size = frame_size_bound(waiting_.front());
   if (next_.offset + size > current_.size) {
     if (spare_.empty()) return {};
-    current_ = std::move(spare_.front());
-    spare_.pop_front();
+    current_ = std::move(spare_.back());
+    spare_.pop_back();
     next_ = {next_.sequence, current_.number, 0};
     KEEL_ASSERT(size <= current_.size);
   }
