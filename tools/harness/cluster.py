@@ -19,8 +19,8 @@ T = TypeVar("T")
 
 
 class CommandFailed(Exception):
-    def __init__(self, code: int, message: str) -> None:
-        super().__init__(f"exit {code}: {message}")
+    def __init__(self, code: int, message: str, output: str = "") -> None:
+        super().__init__(f"exit {code}: {message}{output}")
         self.code = code
         self.message = message
 
@@ -38,7 +38,7 @@ def flags(options: dict[str, object]) -> list[str]:
 def run(program: Path, *arguments: object, timeout: float = 120) -> str:
     done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
     if done.returncode != 0:
-        raise CommandFailed(done.returncode, done.stderr + done.stdout)
+        raise CommandFailed(done.returncode, done.stderr, done.stdout)
     return done.stdout
 
 
