@@ -67,4 +67,4 @@ class Record:
     endings: dict[str, Ending] = field(default_factory=dict)
     audit: list[Json] = field(default_factory=list)
     events: list[Json] = field(default_factory=list)
-    stuck: str = ""  # Why the faults ended early.
+    stuck: str = ""  # Why the run ended early.

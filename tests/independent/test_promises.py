@@ -3,6 +3,8 @@
 import pickle
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -18,6 +20,16 @@ from independent.pulses import Pulses
 from independent.record import Ending, Record
 
 VMS = ["a", "b", "c"]
+
+
+@contextmanager
+def noting_if_stuck(cluster: Cluster, record: Record) -> Iterator[None]:
+    """The record so far is still judged, and usually shows the cause."""
+    try:
+        yield
+    except (TimeoutError, CommandFailed) as error:
+        record.stuck = str(error)
+        cluster.dev("heal")
 
 
 def inflict_faults(faults: Faults, seconds: float) -> None:
@@ -50,18 +62,15 @@ def make_record(cluster: Cluster, seconds: float, seed: int, folder: Path) -> Re
     console = wait_for(lambda: cluster.call("GET", f"/v1/vms/{VMS[0]}/console").body, "the guest")
     pulse_address, pages_address = map(int, console.split())
     pulses = Pulses(parent_of(cluster.server("h1")["pid"]), pulse_address)
-    with pulses.watching(), clients.running():
-        try:
-            inflict_faults(Faults(cluster, clients, record, seed), seconds)
-        except (TimeoutError, CommandFailed) as error:  # The record so far usually shows the cause.
-            record.stuck = str(error)
-            cluster.dev("heal")
+    with pulses.watching(), clients.running(), noting_if_stuck(cluster, record):
+        inflict_faults(Faults(cluster, clients, record, seed), seconds)
     record.runs = list(pulses.runs.values())
     for name in VMS:
         vm = cluster.vm(name)
         record.endings[name] = Ending(vm["id"], vm["state"])
         if not record.stuck:
-            read_images(cluster, name, record.endings[name], pages_address, folder / name)
+            with noting_if_stuck(cluster, record):
+                read_images(cluster, name, record.endings[name], pages_address, folder / name)
     record.audit, record.events = cluster.audit(), cluster.events()
     return record
 
