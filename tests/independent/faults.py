@@ -32,7 +32,8 @@ class Faults:
                 self.partition, self.one_way_partition, self.partial_partition, self.wipe, self.rollback,
                 self.slow_link, self.stalled_disk, self.frozen_majority, self.stalled_majority,
                 self.lease_store_loss, self.bank_restart, self.move, self.broken_move, self.drain,
-                self.runner_kill, self.stop_and_start, self.everything_killed]
+                self.runner_kill, self.stop_and_start, self.everything_killed,
+                self.crash_with_a_backup_behind, self.crash_and_wipe, self.crash_and_rollback]
 
     def inflict(self, fault: Callable[[], None]) -> None:
         self.vm = self.random.choice(self.clients.vms)
@@ -125,12 +126,40 @@ class Faults:
     def wipe(self) -> None:
         self.ride_out("kill", self.primary, wipe=True)
 
-    def rollback(self) -> None:
-        snapshot = self.dev("snapshot", self.primary)["snapshot"]
+    def old_copy(self, host: str) -> int:
+        snapshot: int = self.dev("snapshot", host)["snapshot"]
         self.await_service()
         time.sleep(2.5)  # A fresher copy is the known limit of docs/promises.md.
         self.await_protection()
-        self.ride_out("kill", self.primary, restore=snapshot)
+        return snapshot
+
+    def rollback(self) -> None:
+        self.ride_out("kill", self.primary, restore=self.old_copy(self.primary))
+
+    def leave_a_backup_behind(self) -> None:
+        self.dev("partition", self.primary, from_=self.backups[0])
+        time.sleep(0.3)
+        self.await_service()
+
+    def crash_with_a_backup_behind(self) -> None:
+        self.leave_a_backup_behind()
+        self.ride_out("kill", self.primary)
+
+    def crash_and_wipe(self) -> None:
+        self.crash_and_spoil_the_current_backup(wipe=True)
+
+    def crash_and_rollback(self) -> None:
+        self.crash_and_spoil_the_current_backup(restore=self.old_copy(self.backups[1]))
+
+    def crash_and_spoil_the_current_backup(self, **how: object) -> None:
+        """Only the dead primary has the last commits, so the VM must wait for it."""
+        self.leave_a_backup_behind()
+        self.dev("kill", self.primary)
+        self.dev("kill", self.backups[1], **how)
+        self.dev("restart", self.backups[1])
+        time.sleep(PAST_THE_LEASE_S + 0.4)
+        self.dev("heal")
+        self.await_service()
 
     def slow_link(self) -> None:
         self.ride_out("slow-net", self.primary, delay_ms=20, jitter_ms=20, loss=0.02, mbit_s=50)
