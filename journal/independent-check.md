@@ -1,0 +1,48 @@
+# A second opinion on the promises
+
+## The problem
+The simulator and `keel bench` were written with the system, and share its idea of what is right. The check in
+`tests/independent` was written from the documents, and uses only the API, the `keel` command, the bank's audit log,
+the hosts' event logs and `/proc`.
+
+## Choices
+| Question | Options | Chosen |
+|---|---|---|
+| Who knows what memory should hold? | The guest verifies itself, as the load guest does; or it only reports what it finds | It reports. A guest that goes back to a consistent past passes its own checks, and a model built from clients' replies does not go back with it |
+| How to see two guests at once? | Hosts' events; runners' CPU time; a counter in the guest's memory | The counter. Events are the system's own word, and a runner whose lease has ended can still use CPU |
+| How to see an early release? | Only by the loss that follows a crash; or also by stalling every majority and listening | Both. Killing a process leaves its unsynced writes, so only the second can catch a missing sync |
+
+## Can it fail?
+Each check has forged records that it must notice. That proves the judge and not the faults, so the one-minute run
+(seed 1) was also tried on daemons built with twelve of the simulator's mutations.
+
+| Mutation | Noticed by |
+|---|---|
+| `release-before-commit`, `commit-on-one-replica` | `one_past`: the VM halts after a partition |
+| `acknowledge-before-sync` | `output_waits` |
+| `send-without-opening` | `exactly_once`, after change 1 |
+| `resume-before-applying` | `one_past` and `images` in one run; a stuck VM in two others |
+| `apply-uncommitted` | A daemon ends by itself |
+| `adopt-stalest-log` | `resumption`, after change 2 |
+| `wiped-replica-votes`, `rollback-unnoticed` | `one_past`: the VM halts, after change 2 |
+| `skip-generation-check` | `generations` |
+| `reckless-holder` | `one_guest` |
+| `skip-lease-wait` | Not noticed. A claim normally comes only after the old lease has ended; the simulator stages the late claims that need the wait |
+
+The first version passed at once on the real daemon, and then on five of these too. Two guesses were wrong:
+
+1. That steady traffic keeps a swap in flight. The bank answers in a fraction of a millisecond, so at 100 requests a
+   second a crash almost never found one. The bank now takes 20 ms, and loses 1% of its answers.
+2. That single faults test the choice of log. Both backups are then current, and any choice is right. Three faults
+   now leave a backup behind first, and two of them also spoil the other backup's disk.
+
+## What it found
+Two runs of four minutes, with 53,072 requests, broke none of the five promises. The longest outage was 1.3 s.
+
+Reading the code against the documents found what the run could not, because its clients always try again:
+
+| Finding | Cause |
+|---|---|
+| With 400 ms of delay and a VM being started, 16 of 40 requests, each sent once, got 503 "nothing was done" and were then applied | A host repeats a forwarded request after 500 ms. The first copy was refused and the second ran |
+| `keel vm send` could exit with "nothing was done" after an earlier attempt had reached the guest | It reported its last attempt's answer |
+| `--number 010` meant 8, and a number past 2^64 − 1 meant 2^64 − 1 | The option parser's own conversions |
