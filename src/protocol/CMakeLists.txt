@@ -5,8 +5,8 @@ keel_library(keel_protocol
           devices/inbox.cc devices/journal.cc devices/replies.cc devices/state.cc devices/stream.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_machine.cc holder/takeover.cc
-          node/disk_witness.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc node/vm.cc
-          node/vm_claim.cc node/watchdog.cc
+          node/burials.cc node/disk_witness.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
+          node/vm.cc node/vm_claim.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test SOURCES devices/inbox_test.cc devices/journal_test.cc devices/replies_test.cc DEPS keel_protocol)

@@ -7,22 +7,36 @@ namespace {
 
 constexpr uint32_t kClients = 3;
 
-bool worth_repeating(Errc code) {
-  return code == Errc::unavailable || code == Errc::unknown || code == Errc::busy;
-}
+bool did_nothing(Errc code) { return code == Errc::unavailable || code == Errc::busy; }
 
 }  // namespace
 
-const Request& Clients::send(const std::string& vm, Order order, std::vector<Host*> through) {
+Request& Clients::add(const std::string& vm, Order order) {
   order.id = static_cast<uint32_t>(requests_.size());
   KEEL_ASSERT(order.id < kMaxOrders);
-  Request& request = requests_.emplace_back(Request{
+  return requests_.emplace_back(Request{
       .submission = {vm, fmt::format("c{}", order.id % kClients), order.id / kClients + 1, encode(order)},
       .order = order.id,
-      .through = std::move(through),
       .sent_at = world_.sim.now()});
+}
+
+const Request& Clients::send(const std::string& vm, Order order, std::vector<Host*> through) {
+  Request& request = add(vm, order);
+  request.through = std::move(through);
   persist(request);
   return request;
+}
+
+void Clients::send_once(const std::string& vm, Order order) {
+  Request& request = add(vm, order);
+  request.refusal = Error{Errc::unknown, "it is sent only once"};
+  Host& host = world_.any_host();
+  host.run([this, &host, &request] {
+    host.node().submit(request.submission, [this, &request](const Result<Answer>& answer) {
+      hear(request, answer);
+      if (!answer && did_nothing(answer.error().code)) disowned_.push_back(&request);
+    });
+  });
 }
 
 void Clients::persist(Request& request) {
@@ -45,7 +59,7 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   if (answer) world_.audit.released(answer->reply, "promise 1: a client got a reply");
   if (request.refusal) return;
   if (!answer) {
-    if (worth_repeating(answer.error().code)) return;
+    if (answer.error().code == Errc::unknown || did_nothing(answer.error().code)) return;
     if (!excused_.contains(request.submission.vm)) {
       sim.fail("order {} was refused: {}", request.order, answer.error().message);
     }

@@ -26,6 +26,8 @@ class Clients {
 
   // The result lives as long as this object.
   const Request& send(const std::string& vm, Order order, std::vector<Host*> through = {});
+  // Never repeats it. If the answer is that nothing was done, `disowned` lists it.
+  void send_once(const std::string& vm, Order order);
   // Asks once more, whether or not it has been answered.
   void repeat(const Request& request, Host& host) { ask(requests_[request.order], host); }
 
@@ -35,18 +37,21 @@ class Clients {
   void abandon(const std::string& vm);
 
   const std::deque<Request>& requests() const { return requests_; }
+  const std::vector<const Request*>& disowned() const { return disowned_; }
   size_t open_count(const std::string& vm) const;
   const Request* first_open() const;
 
   Duration patience = 400ms;
 
  private:
+  Request& add(const std::string& vm, Order order);
   void persist(Request& request);
   void ask(Request& request, Host& host);
   void hear(Request& request, const Result<Answer>& answer);
 
   World& world_;
   std::deque<Request> requests_;
+  std::vector<const Request*> disowned_;
   std::set<std::string> excused_;
 };
 

@@ -53,7 +53,7 @@ void Operator::recreate(const std::string& vm) {
 }
 
 void Operator::await_deletion(const std::string& vm, VmAudit& old) {
-  if (old.record().goal.deleted && !old.has_guest()) {
+  if (old.record().goal.deleted) {
     deleting_.erase(vm);
     return create(vm, old.record().sizes);
   }

@@ -12,7 +12,7 @@ class Operator {
 
   // Tries until the VM has a record. With no `hosts`, the controller or chance places it.
   void create(const std::string& vm, ImageSizes sizes, std::vector<HostId> hosts = {});
-  // Deletes the VM, and creates another under its name once its guest is gone.
+  // Deletes the VM, and creates another under its name.
   void recreate(const std::string& vm);
   // The VM that has this name and is not being deleted, if any.
   VmAudit* find(const std::string& vm);

@@ -104,6 +104,7 @@ class Trial {
         clients_.repeat(random_.pick(clients_.requests()), world_.any_host());
       }
       if (random_.chance(0.05)) operator_.read_console(vm);
+      if (random_.chance(0.2)) clients_.send_once(vm, {});
       for (uint32_t count = random_.chance(0.1) ? random_.between(2U, 6U) : 1; count > 0; --count) {
         clients_.send(vm,
                       {.kind = random_.one_of({Order::Kind::echo, Order::Kind::settle, Order::Kind::settle}),
@@ -252,11 +253,23 @@ class Trial {
     std::string trouble;
     const auto at_rest = [&] { return (trouble = unfinished()).empty(); };
     for (const Duration end = sim_.now() + kRecoveryLimit; sim_.now() < end && !sim_.failed();) {
-      if (world_.poll_until(at_rest, 1s)) return;
+      if (world_.poll_until(at_rest, 1s)) return check_refusals();
       for (Host& host : world_.hosts) operator_.end_drain(host);
       for (const std::string& vm : vms_) operator_.revive(vm);
     }
     sim_.fail("the cluster never came to rest: {}", trouble);
+  }
+
+  void check_refusals() {
+    for (const Request* request : clients_.disowned()) {
+      const VmRecord& record = operator_.find(request->submission.vm)->record();
+      std::ignore = read_image(
+          world_.host(record.holder).store(), record.id, Space::disk, [&](uint32_t page, auto bytes) {
+            if (page == 0 && has_taken(bytes, request->order)) {
+              sim_.fail("order {} ran, though its client was told that nothing was done", request->order);
+            }
+          });
+    }
   }
 
   std::string unfinished() {

@@ -112,22 +112,12 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   }
   const std::string name = vm.name;
   context.directory.read(
-      name, [this, &context, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
-        if (!old && old.error().code != Errc::not_found) return done(old);
-        if (old && !old->goal.deleted)
-          return done(fail(Errc::conflict, "a VM named {} already exists", vm.name));
-        if (!context.trouble.empty())
-          return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
-        const VmRecord record{.name = vm.name,
-                              .id = {context.ports.clock.random()},
-                              .sizes = vm.sizes,
-                              .generation = {old ? old->generation.value + 1 : 1},
-                              .holder = context.self(),
-                              .holder_boot = context.boot,
-                              .goal = {vm.hosts},
-                              .fingerprint = vm.fingerprint,
-                              .revision = old ? old->revision : 0};
-        parts_->add_vm(record).create(record, vm.image, done);
+      name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
+        if (!old) return old.error().code == Errc::not_found ? parts_->create(vm, {}, done) : done(old);
+        if (!old->goal.deleted) return done(fail(Errc::conflict, "a VM named {} already exists", vm.name));
+        parts_->burials.await(*old, [this, vm, old, done](const Result<>& gone) {
+          gone ? parts_->create(vm, *old, done) : done(pass_on(gone));
+        });
       });
 }
 

@@ -21,6 +21,21 @@ Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
   for (RecoveredReplica& replica : recovered.replicas) add_vm(std::move(replica));
 }
 
+void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
+  if (!context.trouble.empty())
+    return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
+  const VmRecord record{.name = vm.name,
+                        .id = {context.ports.clock.random()},
+                        .sizes = vm.sizes,
+                        .generation = {old.generation.value + 1},
+                        .holder = context.self(),
+                        .holder_boot = context.boot,
+                        .goal = {vm.hosts},
+                        .fingerprint = vm.fingerprint,
+                        .revision = old.revision};
+  add_vm(record).create(record, vm.image, done);
+}
+
 Vm* Node::Parts::find(VmId id) const {
   const auto found = vms.find(id);
   return found == vms.end() ? nullptr : found->second.get();
@@ -42,6 +57,7 @@ void Node::Parts::tick() {
   remove_unwanted();
   router.tick();
   surveys.tick();
+  burials.tick();
 }
 
 // Silence while this host was itself stalled is no evidence against another.
@@ -62,7 +78,8 @@ void Node::Parts::remove_unwanted() {
     Vm& vm = *entry.second;
     if (!vm.removable()) return false;
     vm.replica().note(EventKind::replica_removed, vm.replica().meta().promised);
-    context.ports.store.remove(entry.first, [] {});
+    const auto removal = removing_.emplace(entry.first, vm.replica().status());
+    context.ports.store.remove(entry.first, [this, removal] { removing_.erase(removal); });
     std::erase_if(by_name, [&](const auto& named) { return named.second == &vm; });
     return true;
   });
@@ -79,7 +96,8 @@ void Node::Parts::on_fence(const HostId& from, const Fence& fence) {
   if (vm == nullptr) {
     const VmRecord& known = *context.directory.find(fence.record.name);
     const bool wanted = known.id == fence.record.id && !known.goal.deleted && known.involves(context.self());
-    if (!wanted || !context.trouble.empty()) return;
+    if (!wanted) return context.send(from, Announce{known});
+    if (!context.trouble.empty()) return;
     vm = &add_vm(fence.record);
   }
   vm->on(from, fence);
@@ -126,6 +144,9 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
   for (; vm != end; ++vm) {
     report.replicas.push_back(vm->second->replica_status());
     if (Holder* holder = vm->second->holder()) report.vms.push_back(holder->status());
+  }
+  for (const auto& [id, replica] : removing_) {
+    if (only_vm.empty() || replica.name == only_vm) report.replicas.push_back(replica);
   }
   return report;
 }

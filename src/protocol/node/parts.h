@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/node.h"
+#include "protocol/node/burials.h"
 #include "protocol/node/heartbeats.h"
 #include "protocol/node/router.h"
 #include "protocol/node/surveys.h"
@@ -24,6 +25,8 @@ class Node::Parts {
     by_name.emplace(meta.name, vm.get());
     return *vms.emplace(meta.vm, std::move(vm)).first->second;
   }
+  // `old` is the tombstone under its name, if there is one.
+  void create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done);
   Vm* find(VmId id) const;
   Primary* primary(const std::string& name) const;
 
@@ -31,6 +34,7 @@ class Node::Parts {
   DiskWitness witness;
   Router router;
   Surveys surveys;
+  Burials burials{context, surveys};
   Vms vms;
   std::multimap<std::string, Vm*> by_name;  // A deleted VM's replica may linger beside its namesake's.
   Heartbeats heartbeats;
@@ -42,6 +46,7 @@ class Node::Parts {
   void remove_unwanted();
 
   Time ticked_at_;
+  std::multimap<VmId, ReplicaStatus> removing_;  // A power cut could still bring these back.
 };
 
 }  // namespace keel

@@ -12,6 +12,10 @@ constexpr Duration kResend = 500ms;
 // The VM's own hosts usually know first; the lease store is for when all that this host knew of have gone.
 constexpr Duration kAskStore = 2s;
 
+bool says_nothing_was_done(Errc code) {
+  return code == Errc::busy || code == Errc::unavailable || code == Errc::too_large;
+}
+
 Result<> check(const Submission& submission) {
   if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
   if (!limits::valid_name(submission.client))
@@ -78,6 +82,7 @@ void Router::route(uint64_t id) {
   const std::string& name = call.submission.vm;
   if (Primary* primary = local_primary_(name)) {
     if (std::exchange(call.sent_to, primary->generation()) == primary->generation()) return;
+    ++call.tries;
     return primary->submit(call.submission, [this, id](Result<std::string> reply) {
       finish(id, std::move(reply).map([&](std::string&& text) {
         return Answer{std::move(text), context_.self()};
@@ -91,6 +96,7 @@ void Router::route(uint64_t id) {
     context_.send(call.origin->first, Announce{*record});
     remove(id);
   } else if (call.sent_to != record->generation || context_.now() - call.sent_at >= kResend) {
+    ++call.tries;
     call.sent_to = record->generation;
     call.sent_at = context_.now();
     context_.send(record->holder, Submit{id, call.submission});
@@ -170,7 +176,14 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
 }
 
 void Router::finish(uint64_t id, Result<Answer> answer) {
-  if (const auto call = remove(id)) call->done(std::move(answer));
+  const auto call = remove(id);
+  if (!call) return;
+  // A refusal speaks for one try, and another may have run or may yet.
+  if (!answer && call->tries > 1 && says_nothing_was_done(answer.error().code)) {
+    answer = fail(Errc::unknown, "{}; another try may have been taken, so send the same number again",
+                  answer.error().message);
+  }
+  call->done(std::move(answer));
 }
 
 }  // namespace keel

@@ -30,6 +30,7 @@ class Router {
     Callback<Answer> done;
     std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
     Time began;
+    int tries = 0;
     Generation sent_to;
     Time sent_at = kLongAgo;
   };

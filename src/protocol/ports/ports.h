@@ -21,7 +21,8 @@ class Clock {
 };
 
 // Messages may be lost, repeated, delayed or reordered, though the protocol is fast only when those of
-// one flow (wire.h) arrive in order. A host may send to itself.
+// one flow (wire.h) arrive in order. A host may send to itself. A Submit is never repeated: its
+// sender must know how many copies there are, to tell a client that nothing was done.
 class Network {
  public:
   virtual ~Network() = default;

@@ -49,7 +49,6 @@ class VmAudit {
   Position final_position() const { return final_; }  // The latest that was released or applied.
   GuestState final_guest() const;
   const GuestRun* running_guest() const;
-  bool has_guest() const { return !guests_.empty(); }
   // Whether the member's replica is still on its host's disk.
   bool intact(const Member& member);
 

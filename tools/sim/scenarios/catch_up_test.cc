@@ -49,6 +49,25 @@ TEST_F(CatchUp, ACreatorRestartsAndItsFirstRecordLandsLate) {
   EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
 }
 
+TEST_F(CatchUp, ANameIsNotReusedWhileItsDeletedVmCanStillCommit) {
+  const auto cut =
+      drop([this](const Packet& packet) { return (packet.from <= B.index) != (packet.to <= B.index); });
+  const VmId old = vm().record().id;
+  VmRecord tombstone = vm().record();
+  tombstone.goal.deleted = true;
+  world.leases.swap(vm_key("vm"), tombstone.revision, encode_record(tombstone));
+  world.leases.cut_off = {A.name, B.name};
+  operate.create("vm", {4, 4}, {C.name, D.name, E.name});
+  wait(10s);
+  EXPECT_EQ(vm().record().id, old);
+
+  lift(cut);
+  world.leases.heal();
+  ASSERT_TRUE(within(kPromised, [&] { return vm().record().id != old; }));
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(applied_at_bank(), 1);
+}
+
 TEST_F(CatchUp, AnIdleReplicaIsDamagedAndItsReportIsLost) {
   drop(once(a<Rejected>()));
   C.node().replica_damaged(vm().record().id, "rot");

@@ -30,7 +30,8 @@ void FakeNetwork::route(Packet packet) {
   }
   Random& random = sim_.random;
   if (random.chance(weather.loss)) return;
-  if (random.chance(weather.repeat)) deliver_after(random.spread(weather.delay, weather.lateness), packet);
+  if (packet.as<Submit>() == nullptr && random.chance(weather.repeat))
+    deliver_after(random.spread(weather.delay, weather.lateness), packet);
 
   const Flow flow = flow_of(packet.message);
   const Duration flight = weather.delay + random.between(0ns, weather.jitter);

@@ -58,6 +58,10 @@ Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes) {
   return Bytes(std::move(changes));
 }
 
+bool has_taken(std::string_view first_block, uint32_t order) {
+  return (first_block[order / 8] >> order % 8 & 1) != 0;
+}
+
 void Guest::load(Space space, uint32_t page, std::string_view bytes) {
   Page& loaded = pages_[{space, page}];
   std::memcpy(loaded.bytes.data(), bytes.data(), kPageSize);

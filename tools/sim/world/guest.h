@@ -32,6 +32,9 @@ inline constexpr size_t kMaxOpenSwaps = 128;
 // Changes that load the program.
 Bytes load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes);
 
+// Whether a guest with this first disk block has ever taken the order.
+bool has_taken(std::string_view first_block, uint32_t order);
+
 class Guest {
  public:
   Guest(Simulation& sim, Audit& audit, const Habits& habits, VmId vm, ImageSizes sizes, uint64_t next_swap)

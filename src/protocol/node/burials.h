@@ -1,0 +1,32 @@
+// Waits until a deleted VM can commit nothing more. Its hosts may not have heard of the deletion, and a
+// request for the next VM of that name could otherwise run on both.
+#pragma once
+
+#include "protocol/node/surveys.h"
+
+namespace keel {
+
+class Burials {
+ public:
+  Burials(Context& context, Surveys& surveys) : context_(context), surveys_(surveys) {}
+
+  // Succeeds once most of the tombstone's members have deleted their replicas, or have left the cluster.
+  void await(VmRecord tombstone, Callback<> done);
+  void tick();
+
+ private:
+  struct Burial {
+    VmRecord tombstone;
+    Time give_up_at;
+    Callback<> done;
+  };
+
+  void ask(Burial burial);
+  void judge(Burial burial, const std::map<HostId, HostReport>& reports);
+
+  Context& context_;
+  Surveys& surveys_;
+  std::vector<Burial> ask_again_;
+};
+
+}  // namespace keel
