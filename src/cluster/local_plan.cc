@@ -25,7 +25,10 @@ constexpr uint16_t kEtcdClientPort = 7479;  // Not etcd's own, which the machine
 constexpr uint16_t kEtcdPeerPort = 7480;
 // The hosts share one machine's memory and disk, so placement has no true figure to go by.
 constexpr uint64_t kCapacityMib = uint64_t{1} << 24;
-constexpr uint64_t kHostsWithFullLogs = 25;  // More hosts than this share the same room on the disk.
+// The logs of more hosts than this share one allowance, so that they fit on one disk.
+constexpr uint64_t kHostsWithFullLogs = 8;
+constexpr uint64_t kSharedLogMib = 10 << 10;
+constexpr uint64_t kLeastBulkMib = 128;  // That keeld accepts.
 
 // What cannot change once the cluster has data.
 struct Shape {
@@ -134,9 +137,10 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   if (!shape.etcd_outlet) spec.shared.outlet = {*spec.bank};
   spec.shared.outlet_kind = shape.etcd_outlet ? OutletKind::etcd : OutletKind::bank;
   spec.shared.memory_mib = spec.shared.disk_mib = kCapacityMib;
-  const uint64_t crowding = (shape.hosts + kHostsWithFullLogs - 1) / kHostsWithFullLogs;
-  spec.shared.log_mib /= crowding;
-  spec.shared.bulk_mib /= crowding;
+  if (shape.hosts > kHostsWithFullLogs) {
+    spec.shared.log_mib = kSharedLogMib / shape.hosts / 3;
+    spec.shared.bulk_mib = std::max(2 * spec.shared.log_mib, kLeastBulkMib);
+  }
   spec.shared.repair_after_s = options.repair_after_s;
   return spec;
 }
