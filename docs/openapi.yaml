@@ -39,6 +39,11 @@ paths:
     get:
       operationId: listVms
       summary: List the VMs
+      parameters:
+        - name: brief
+          in: query
+          description: Only a few fields of each, with `replicas` as a list of names
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: By name
@@ -47,7 +52,7 @@ paths:
               schema:
                 type: object
                 properties:
-                  vms: {type: array, items: {$ref: "#/components/schemas/Vm"}}
+                  vms: {type: array, items: {$ref: "#/components/schemas/Vm"}, description: Unless brief}
                   lease_store_error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}:

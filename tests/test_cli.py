@@ -241,6 +241,10 @@ def test_status_says_what_is_down_and_exit_codes_tell_no_quorum(cluster):
     assert cluster.keel("vm", "list")["vms"][0]["state"] == "running"
     assert cluster.keel("vm", "show", "teller")["state"] == "running"
     assert text(cluster, "vm", "logs", "teller") == "ready to settle\n"
+    for host in ("h1", "h2", "h4"):  # The primary, a backup, and a host with no part in the VM.
+        assert cluster.vm("teller", via=[host])["state"] == "running"
+        console = cluster.call("GET", "/v1/vms/teller/console", via=[host], patience=30, timeout=0)
+        assert console.body == b"ready to settle\n"
     assert failure(cluster, "vm", "stop", "teller")[0] == NO_QUORUM
 
     cluster.dev("kill", *cluster.hosts)

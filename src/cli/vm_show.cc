@@ -5,27 +5,21 @@
 namespace keel::cli {
 namespace {
 
-std::string replica_list(const Json& vm) {
-  std::vector<std::string> words;
-  for (const Json& replica : vm.at("replicas")) {
-    const bool current = replica.at("state") == "current";
-    words.push_back(word(replica.at("host")) + (current ? "" : "(" + word(replica.at("state")) + ")"));
-  }
-  return fmt::to_string(fmt::join(words, ","));
-}
-
 Result<> list(const Cli& cli, ApiClient& api) {
-  const Result<Json> listed = api.get("/v1/vms");
+  if (cli.json()) {  // As it comes: parsing thousands of VMs would double the time.
+    return api.call({.target = "/v1/vms"}).map([](const HttpResponse& all) { fmt::print("{}", all.body); });
+  }
+  const Result<Json> listed = api.get("/v1/vms?brief=true");
   if (!listed) return pass_on(listed);
   warn_if_partial(*listed);
   std::vector<std::vector<std::string>> rows{
       {"NAME", "STATE", "PRIMARY", "GEN", "PROTECTED", "REPLICAS", "REASON"}};
   for (const Json& vm : listed->at("vms")) {
     rows.push_back({word(vm.at("name")), word(vm.at("state")), word(vm.at("primary")),
-                    word(vm.at("generation")), word(vm.at("protected")), replica_list(vm),
+                    word(vm.at("generation")), word(vm.at("protected")), some_of(vm.at("replicas")),
                     word(vm.at("reason"))});
   }
-  cli.print(*listed, table(rows));
+  cli.print({}, table(rows));
   return {};
 }
 

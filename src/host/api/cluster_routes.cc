@@ -30,11 +30,9 @@ void uncordon(const Services& services, const Exchange& exchange) {
 }
 
 void drain(const Services& services, const Exchange& exchange) {
-  const std::string replicas = exchange.parameter("replicas").value_or("false");
-  if (replicas != "true" && replicas != "false") {
-    return exchange.refuse(fail(Errc::invalid, "replicas must be true or false"));
-  }
-  services.control.drain(exchange.names().host, replicas == "true",
+  const Result<bool> replicas = exchange.flag("replicas");
+  if (!replicas) return exchange.refuse(replicas.error());
+  services.control.drain(exchange.names().host, *replicas,
                          exchange.then([exchange](const DrainProgress& progress) {
                            exchange.reply({{"host", exchange.names().host.value},
                                            {"finished", progress.finished},

@@ -19,6 +19,12 @@ Result<uint64_t> Exchange::number(std::string_view name, std::optional<uint64_t>
   return fail(Errc::invalid, "the parameter {} is missing", name);
 }
 
+Result<bool> Exchange::flag(std::string_view name) const {
+  const std::string text = parameter(name).value_or("false");
+  if (text == "true" || text == "false") return text == "true";
+  return fail(Errc::invalid, "{} must be true or false", name);
+}
+
 std::vector<HostId> Exchange::hosts(std::string_view name) const {
   std::vector<HostId> all;
   std::istringstream list(parameter(name).value_or(""));

@@ -34,6 +34,7 @@ class Exchange {
   std::optional<std::string> parameter(std::string_view name) const;
   // Without a fallback it is required.
   Result<uint64_t> number(std::string_view name, std::optional<uint64_t> fallback = {}) const;
+  Result<bool> flag(std::string_view name) const;
   // Names with commas between.
   std::vector<HostId> hosts(std::string_view name) const;
 

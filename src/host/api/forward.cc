@@ -7,6 +7,7 @@ namespace {
 
 constexpr const char* kForwardedHeader = "keel-forwarded-by";
 constexpr Duration kRecordWait = 400ms;
+constexpr Duration kSearchWait = 500ms;
 constexpr Duration kLongestAnswer = 60s;  // Digests of large images, and waits for events.
 
 HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeout) {
@@ -35,6 +36,18 @@ void relay(const Exchange& exchange, const HostId& host, Result<HttpResponse> an
   exchange.respond(std::move(*answer));
 }
 
+// Without the lease store, only the hosts can say who holds a VM.
+void search_and_forward(const Services& services, const Exchange& exchange, const Error& otherwise) {
+  const auto answered = [&services, exchange, otherwise](const std::map<HostId, HostReport>& reports) {
+    std::map<Generation, HostId> holders;
+    for (const auto& [host, report] : reports) {
+      for (const VmStatus& vm : report.vms) holders[vm.generation] = host;
+    }
+    holders.empty() ? exchange.refuse(otherwise) : forward(services, exchange, holders.rbegin()->second);
+  };
+  services.node.survey(services.addresses.hosts(), exchange.names().vm, kSearchWait, answered);
+}
+
 }  // namespace
 
 void forward(const Services& services, const Exchange& exchange, const HostId& host, Duration timeout) {
@@ -55,10 +68,12 @@ void forward(const Services& services, const Exchange& exchange, const HostId& h
 void on_holder(const Services& services, const Exchange& exchange, const std::function<void()>& serve) {
   const std::string& vm = exchange.names().vm;
   if (!services.node.report(vm).vms.empty()) return serve();
-  find_record(services, vm, exchange.then([&services, exchange](const VmRecord& record) {
-    if (record.holder != services.config.name) return forward(services, exchange, record.holder);
-    exchange.refuse(fail(Errc::unavailable, "{} has no primary at present", record.name));
-  }));
+  find_record(services, vm, [&services, exchange](const Result<VmRecord>& record) {
+    if (!record && record.error().code == Errc::not_found) return exchange.refuse(record.error());
+    if (!record) return search_and_forward(services, exchange, record.error());
+    if (record->holder != services.config.name) return forward(services, exchange, record->holder);
+    exchange.refuse(fail(Errc::unavailable, "{} has no primary at present", record->name));
+  });
 }
 
 void find_record(const Services& services, const std::string& vm, Callback<VmRecord> done) {

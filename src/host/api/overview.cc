@@ -19,7 +19,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void list_and_survey() {
     services_.leases.list(std::string(kVmKeyPrefix),
                           from_store<std::vector<Entry>>(kStoreWait, [this](auto entries) {
-                            if (entries) entries_ = std::move(*entries);
+                            if (entries) decode_on_worker(std::move(*entries));
                             if (!entries) overview_.lease_store_error = entries.error().message;
                           }));
     services_.addresses.refresh(
@@ -44,7 +44,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void arrived() {
     if (--awaited_ > 0) return;
     overview_.hosts = services_.addresses.records();
-    services_.on_worker([self = shared_from_this()] { self->finish(); });
+    services_.on_worker([self = shared_from_this()] { self->done_(self->overview_); });
   }
 
  private:
@@ -69,17 +69,19 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
         part<std::map<HostId, HostReport>>([this](auto reports) { overview_.reports = std::move(reports); }));
   }
 
-  void finish() {
-    for (const Entry& entry : entries_) {
-      if (Result<VmRecord> record = decode_record(entry)) overview_.records.push_back(std::move(*record));
-    }
-    done_(overview_);
+  // While the survey is still out. The core does not touch `records`, and `done_` runs after this.
+  void decode_on_worker(std::vector<Entry> entries) {
+    services_.on_worker([self = shared_from_this(), entries = std::move(entries)] {
+      for (const Entry& entry : entries) {
+        if (Result<VmRecord> record = decode_record(entry))
+          self->overview_.records.push_back(std::move(*record));
+      }
+    });
   }
 
   const Services& services_;
   std::function<void(const Overview&)> done_;
   Overview overview_;
-  std::vector<Entry> entries_;
   int awaited_ = 1;
 };
 

@@ -164,6 +164,12 @@ Json vms_json(const Overview& overview) {
   return all;
 }
 
+std::string vms_text(const Overview& overview) {
+  std::vector<std::string> each;
+  for (const VmView& view : view_vms(overview)) each.push_back(to_text(vm_json(view, overview)));
+  return fmt::format("[{}]", fmt::join(each, ",\n"));
+}
+
 Json brief_vms_json(const Overview& overview) {
   Json all = Json::array();
   for (const VmView& view : view_vms(overview)) {

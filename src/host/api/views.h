@@ -26,7 +26,8 @@ struct Overview {
   HostId controller;
 };
 
-Json vms_json(const Overview& overview);  // An array, by name.
+Json vms_json(const Overview& overview);         // An array, by name.
+std::string vms_text(const Overview& overview);  // The same as text, which is much faster for thousands.
 Json brief_vms_json(const Overview& overview);
 Json hosts_json(const Overview& overview);
 Json status_json(const Overview& overview);

@@ -11,9 +11,13 @@ Callback<VmRecord> reply_with_record(const Exchange& exchange) {
 }
 
 void list(const Services& services, const Exchange& exchange) {
-  gather_cluster(services, [exchange](const Overview& overview) {
+  const Result<bool> brief = exchange.flag("brief");
+  if (!brief) return exchange.refuse(brief.error());
+  gather_cluster(services, [exchange, brief = *brief](const Overview& overview) {
     const auto& error = overview.lease_store_error;
-    exchange.reply({{"vms", vms_json(overview)}, {"lease_store_error", error ? Json(*error) : Json()}});
+    exchange.respond({.body = fmt::format("{{\"lease_store_error\":{},\"vms\":{}}}\n",
+                                          to_text(error ? Json(*error) : Json()),
+                                          brief ? to_text(brief_vms_json(overview)) : vms_text(overview))});
   });
 }
 
@@ -75,7 +79,7 @@ void console(const Services& services, const Exchange& exchange) {
 }  // namespace
 
 void add_vm_routes(Router& router, const Services& services) {
-  router.add({"GET", "/v1/vms", on_core(services, list)});
+  router.add({"GET", "/v1/vms", on_core(services, list), {"brief"}});
   router.add({"GET", "/v1/vms/{vm}", on_core(services, show)});
   router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id"}});
   router.add({"POST", "/v1/vms/{vm}/stop", on_core(services, set_running<false>)});
