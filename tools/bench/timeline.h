@@ -40,7 +40,7 @@ class Timeline {
   // From `from` on, for good.
   void every(Seconds from, Seconds period, const Step& step) {
     at(from, [=, this] {
-      every(std::max(from, clock_.now()) + period, period, step);
+      every(std::max(from + period, clock_.now()), period, step);
       return step.take();
     });
   }
