@@ -39,8 +39,12 @@ time, sweeps again over what was dirtied meanwhile, and syncs when few are left.
 1. **A fixed rate**, 32 pages a millisecond, with a log of 256 MiB (01d3037). That is gentle for one host, but six
    of them take the whole disk. And a round came every 7 s, too often for patches to share a write.
 2. **Spread over 10 s**, faster only once the log is half full, with a log of 1 GiB (36573f3).
-3. **The same, but following the log's growth from the round's start** (bf31e7a, in use). Under the disk load,
-   version 2 idled through the first half of its room and then could not finish in the second.
+3. **The same, but following the log's growth from the round's start** (bf31e7a). Under the disk load,
+   version 2 idled through the first half of its room and then could not finish in the second. It was not
+   timed apart on the quiet machine.
+4. **Later, and spread over up to 60 s** (5e7f6a6, in use). On the quiet machine, fio's commits kept a p99 of 0.6 ms
+   beside 5,000 scattered writes a second, and 1 to 5 ms beside 15,000. A round squeezed into 10 s is far past that.
+   The kernel's own write-back sets the longest wait, so the store reads `vm.dirty_expire_centisecs`.
 
 On the quiet machine, three runs each:
 
@@ -51,6 +55,10 @@ On the quiet machine, three runs each:
 
 Each side's worst steady run is one in which the virtual machine waited 10 s or more for its own CPUs. This load
 picks pages uniformly, which is harder than steady.toml's Zipf.
+
+Versions 3 and 4 had one run each of steady for 50 s, on the busy machine. Write-back fell from 37,000 to 15,000 pages
+a second, and a start took 0.95 s instead of 0.40 s. The p99 was 80 ms and 727 ms, at load averages of 45 to 67 and
+with three times the foreign disk traffic in the second run, so the gain in latency is not yet shown.
 
 ## Wrong guesses
 
