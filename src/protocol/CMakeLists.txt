@@ -1,5 +1,5 @@
 keel_library(keel_protocol
-  SOURCES directory.cc record.cc status.cc wire.cc
+  SOURCES checkpoint.cc directory.cc record.cc status.cc wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/replica_log.cc
           devices/inbox.cc devices/journal.cc devices/replies.cc devices/state.cc devices/stream.cc
@@ -9,5 +9,7 @@ keel_library(keel_protocol
           node/vm.cc node/vm_claim.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
 
-keel_test(protocol_test SOURCES devices/inbox_test.cc devices/journal_test.cc devices/replies_test.cc DEPS keel_protocol)
+keel_test(protocol_test
+  SOURCES checkpoint_test.cc devices/inbox_test.cc devices/journal_test.cc devices/replies_test.cc
+  DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -11,6 +11,8 @@ struct Checkpoint {
   Position position;
   Bytes guest;    // Changes to memory (CPU state included) and disk.
   Bytes devices;  // Changes to the state image.
+  // Not 0 if both are packed in `guest`, as one LZ4 block. So read them through `changes`.
+  uint32_t unpacked_size = 0;
   uint64_t checksum = 0;
 
   static Checkpoint seal(Position position, Bytes guest, Bytes devices) {
@@ -19,16 +21,21 @@ struct Checkpoint {
     return checkpoint;
   }
 
+  // The same, but packed if it is small and shrinks. Bytes that a guest copies from a request to its heap,
+  // a buffer, its disk and a swap are then sent and logged once.
+  static Checkpoint pack(Position position, Bytes guest, Bytes devices);
+
+  // All of its patches, in order.
+  std::array<Bytes, 2> changes() const;
+
   size_t size() const { return guest.size() + devices.size(); }
 
   uint64_t compute_checksum() const {
-    return hash64(guest.view(), hash64(devices.view(), position.generation.value << 40 ^ position.number));
+    const uint64_t seed = hash64(devices.view(), position.generation.value << 40 ^ position.number);
+    return hash64(guest.view(), seed + unpacked_size);
   }
 
-  bool intact(const ImageSizes& sizes) const {
-    return checksum == compute_checksum() && valid_changes(guest.view(), sizes, Author::daemon) &&
-           valid_changes(devices.view(), sizes, Author::daemon);
-  }
+  bool intact(const ImageSizes& sizes) const;
 };
 
 }  // namespace keel

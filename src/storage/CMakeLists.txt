@@ -3,7 +3,7 @@ keel_library(keel_storage_core
   SOURCES bulk_writer.cc catalog.cc cleaner.cc disk_store.cc eraser.cc flusher.cc format.cc image.cc images.cc
           instant.cc lazy_file.cc log_writer.cc page_check.cc recovery.cc scan.cc scrubber.cc sequencer.cc
           snapshot_files.cc stored_replica.cc
-  DEPS keel_base)
+  DEPS keel_protocol)
 
 keel_library(keel_storage
   SOURCES directory.cc dump.cc posix_file_system.cc thread_workers.cc

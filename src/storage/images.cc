@@ -71,10 +71,10 @@ std::vector<LazyFile*> Images::files() {
 
 Result<> Images::apply(std::span<const Checkpoint> checkpoints) {
   forget_hashed();
+  std::vector<Bytes> unpacked;
   std::vector<std::string_view> changes;
   for (const Checkpoint& checkpoint : checkpoints) {
-    changes.push_back(checkpoint.guest.view());
-    changes.push_back(checkpoint.devices.view());
+    for (const Bytes& part : checkpoint.changes()) changes.push_back(unpacked.emplace_back(part).view());
   }
   return patch(changes);
 }

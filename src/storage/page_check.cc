@@ -23,7 +23,8 @@ Result<> PageCheck::operator()(uint32_t page, const char* content, uint64_t true
 void PageCheck::collect() {
   patches_.emplace();
   for (const Checkpoint& checkpoint : unsettled_) {
-    for (std::string_view changes : {checkpoint.guest.view(), checkpoint.devices.view()}) {
+    for (const Bytes& part : checkpoint.changes()) {
+      std::string_view changes = unpacked_.emplace_back(part).view();
       while (const auto patch = take_patch(changes)) {
         if (patch->header.space != space_) continue;
         cleared_ = cleared_ || patch->header.kind == PatchKind::clear;

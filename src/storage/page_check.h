@@ -25,6 +25,7 @@ class PageCheck {
   const Space space_;
   const Unsettled& unsettled_;
   std::optional<std::map<uint32_t, std::vector<Patch>>> patches_;  // Collected when a page first fails.
+  std::vector<Bytes> unpacked_;                                    // What the patches point into.
   bool cleared_ = false;
 };
 

@@ -21,7 +21,9 @@ struct LogEntry {
   std::optional<BulkPlace> bulk;
 
   LogEntry as_stored() const {
-    return bulk ? LogEntry{{checkpoint.position, {}, {}, checkpoint.checksum}, bulk} : *this;
+    LogEntry entry = *this;
+    if (bulk) entry.checkpoint.guest = entry.checkpoint.devices = {};
+    return entry;
   }
 };
 

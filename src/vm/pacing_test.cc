@@ -190,6 +190,25 @@ TEST_P(Pacing, BytesSentFollowTheBytesChanged) {
   EXPECT_GE(bytes_for(4096, 2), 5000 * 4096);
 }
 
+TEST_P(Pacing, BlockWrittenAgainSoonIsSentAsItsDifferences) {
+  ask("scribble", 0, 1, 1, 4096, 1);
+  ask("write", 3, 0, 1);
+  for (int seed = 2; seed < 100; ++seed) {
+    ask("scribble", 0, 1, 1, 8 * (seed % 5), seed);
+    size_t disk_bytes = 0;
+    vm->on_epoch = [&](const Epoch& epoch) {
+      std::string_view changes = epoch.changes.view();
+      while (const auto patch = take_patch(changes)) {
+        disk_bytes += patch->header.space == Space::disk ? patch->payload.size() : 0;
+      }
+    };
+    ask("write", 3, 0, 1);
+    vm->on_epoch = nullptr;
+    EXPECT_LE(disk_bytes, 40);
+    EXPECT_TRUE(vm->disk.read(3) == vm->memory.read(page_of(ask("address", 0))));
+  }
+}
+
 TEST_P(Pacing, PagesAreCompressedWhenTheGuestIsHeldBack) {
   const int64_t address = ask("address", 0);
   const uint64_t before = vm->bytes;

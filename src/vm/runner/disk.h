@@ -30,9 +30,15 @@ class Disk {
   static constexpr size_t kMaxUnapplied = 32 * MiB / kPageSize;
   static constexpr uint64_t kUncut = UINT64_MAX;
 
+  // Writes kept after they are applied, so that a block written again soon is sent as its differences.
+  static constexpr size_t kKeptWrites = 32;
+
+  using Content = std::array<char, kPageSize>;
+
   struct Block {
     uint64_t epoch = 0;  // The one that holds this content, counting from 1.
-    std::array<char, kPageSize> content;
+    Content content;
+    std::unique_ptr<Content> before;  // As of the last cut, if it has been written since and that is known.
   };
   struct Sent {
     uint64_t epoch;

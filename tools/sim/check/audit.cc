@@ -24,7 +24,8 @@ void Audit::close_epoch(VmId vm, const GuestState& state, uint64_t first_page_su
 
 const GuestState* Audit::epoch_in(const Checkpoint& checkpoint) const {
   const GuestState* state = nullptr;
-  std::string_view changes = checkpoint.guest.view();
+  const Bytes with_memory = checkpoint.changes().front();
+  std::string_view changes = with_memory.view();
   while (const auto patch = take_patch(changes)) {
     if (patch->header.space != Space::memory || patch->header.page != 0) continue;
     if (const auto found = epochs_by_sum_.find(patch->header.sum); found != epochs_by_sum_.end()) {
