@@ -1,0 +1,43 @@
+# Getting a burst through the runner
+
+The problem: a guest rewrites 614 MiB at random while requests keep coming. Each output waits behind all the bytes cut
+before it. These figures are for the runner alone (`vm_bench burst`, three alternating runs on a busy machine); a link
+and disks add to every latency in proportion to the size of an epoch.
+
+| Way | Epoch | Burst | p99 of requests |
+|---|---|---|---|
+| Stop and copy every 25 ms (0965ea1) | 9 to 13 MiB | 1.2 to 1.6 s | 34 to 40 ms |
+| Hold the guest at a cap, with a signal for each page | 256 KiB | 1.4 to 2.0 s | 5 to 10 ms |
+| Hold it at a cap, and scan the page tables | 1 MiB | 0.96 to 1.2 s | 6 to 9 ms |
+| The same | 4 MiB | 1.1 to 1.3 s | 14 to 20 ms |
+| The same | 16 MiB | 1.1 to 1.3 s | 25 to 32 ms |
+
+Small epochs with scanning won. On a less busy machine it once took 0.81 s. Copy-on-write was not built: it shortens the
+guest's pause, but not the queue ahead of an output.
+
+## Changing trackers in mid-flight
+The mode belongs to a userfaultfd, so memory has to move from one descriptor to another. Doing 2 GiB at once took 37 ms
+each way, more than the whole latency target. It moves 32 MiB after each cut instead. While scanning, nothing stops the
+guest at the cap, so a timer looks at the thread's count of page faults.
+
+The first version could not get out again. A guest that went from a burst to computing on hot pages still filled each
+epoch with whole pages, which looked like more burst, and a test of ten million such writes timed out. Scanned pages now
+count as evidence only if they were not written lately.
+
+## A burst over memory that is not loaded
+Just after a resume, a uniform burst touches every 64 KiB chunk, so the whole 2 GiB is read, checked and copied. The aim
+was well under a second, and it is missed.
+
+| Loading | Burst | p99 of requests |
+|---|---|---|
+| On the guest's thread | 2.4 to 2.7 s | 9 to 10 ms |
+| With three more threads, once the guest races (removed by 3398c72) | 1.8 to 2.0 s | 31 to 42 ms |
+
+The threads were expected to hide nearly all of it. But with several processors in one address space, each change of
+protection needs interrupts to the others, which are slow under a hypervisor. Latency is the number that matters, and the
+threads also widened the sandbox, so they went. A private mapping of the image would load faster, but it cannot be
+write-protected in the signalling mode, and it bypasses the sums.
+
+## LZ4 in a burst
+Compressing a page takes longer than sending it over a fast link, and far less than over a slow one. Instead of guessing
+the link, the runner compresses only with time that the guest has spent held back, and backs off on pages that do not shrink.
