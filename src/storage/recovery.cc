@@ -36,6 +36,7 @@ Result<std::vector<Checkpoint>> load_batch(FileSystem& files, Workers& workers, 
     };
     entry.bulk ? void(reads.emplace_back(load)) : load();
     bytes += entry.bulk ? entry.bulk->guest_size + entry.bulk->devices_size : entry.checkpoint.size();
+    bytes += entry.checkpoint.unpacked_size;
   }
   workers.run_now(reads);
   std::vector<Checkpoint> batch;

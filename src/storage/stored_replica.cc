@@ -114,7 +114,7 @@ void StoredReplica::apply(const Checkpoint& checkpoint, Done done) {
   if (!joins) gathering_ = std::make_shared<Applying>();
   gathering_->checkpoints.push_back(checkpoint);
   gathering_->callbacks.push_back(std::move(done));
-  gathering_->bytes += checkpoint.size();
+  gathering_->bytes += checkpoint.size() + checkpoint.unpacked_size;
   if (!joins) order_.add(Kind::images, [this, batch = gathering_] { start_applying(batch); });
 }
 
