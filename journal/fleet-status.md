@@ -32,3 +32,20 @@ lines, keep no state, and leave the asker with 28 connections in place of 400.
 
 The command has the same problem in small: its first host may be frozen. It races `/healthz` on hosts 40 ms apart and sends the
 real request only to the winner, so a slow survey is never repeated on a second host.
+
+## The whole command
+
+The JSON did matter in the end. With a dead host the survey takes its full 550 ms, and on a machine with a load average of 100,
+`vm list` then took 0.9 to 1.6 s. Records are now decoded while the survey is out, the table asks only for the fields that it
+shows, and `--json` passes the answer through unparsed.
+
+200 daemons and 4,000 idle 16 MiB guests on 32 cores, load average 60; the command's wall time, three to five runs each:
+
+| | All up | A rack dead and two hosts frozen |
+|---|---|---|
+| `keel status` | 0.10 to 0.12 s | 0.59 to 0.68 s |
+| `keel vm list` | 0.14 to 0.15 s | 0.63 to 0.72 s (0.78 to 0.87 s with the command before, run alternately) |
+| `keel vm list --json` | 0.19 to 0.24 s | 0.68 to 0.71 s |
+
+One more wrong answer turned up. A host that could not reach a primary called its VMs paused, though they were running. It now
+says `unknown` unless a replica has also given up on that primary.
