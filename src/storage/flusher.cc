@@ -8,7 +8,7 @@ namespace keel::storage {
 namespace {
 
 // A commit that arrives during a write waits for all its pages, so only a late flush makes long ones.
-constexpr size_t kGentlePages = 32;
+constexpr size_t kGentlePages = 8;
 constexpr size_t kMostPages = 256;
 constexpr double kPagesForEachShareLate = 1024;
 constexpr size_t kWritesWhenLate = 4;
