@@ -72,6 +72,7 @@ TEST_F(InboxTest, NeverRunsAForgottenNumberAgainUntilItsClientIsRemoved) {
   EXPECT_EQ(forgotten->value().error().code, Errc::too_old);
   EXPECT_EQ(remembered->value(), "run 2");
   ASSERT_TRUE(inbox.remove_client("client"));
+  EXPECT_EQ(inbox.remove_client("client").error().code, Errc::not_found);
   send(0);
   EXPECT_EQ(queue.size(), 1);
   EXPECT_EQ(inbox.remove_client("client").error().code, Errc::conflict);

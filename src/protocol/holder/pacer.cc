@@ -5,7 +5,7 @@ namespace {
 
 constexpr int64_t kUnlimited = int64_t{1} << 50;
 // Past this, a busy guest puts more work into each epoch, which costs less than more epochs would.
-constexpr uint64_t kEpochsInFlight = 8;
+constexpr uint64_t kEpochsInFlight = 4;
 constexpr Duration kSample = 100ms;
 // A replica this far behind is either waited for or written off, well before it is half a second behind.
 constexpr Duration kLagToJudge = 200ms;

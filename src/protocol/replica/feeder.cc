@@ -4,7 +4,9 @@ namespace keel {
 namespace {
 
 constexpr uint64_t kAppendsPerWindow = 32;  // Checkpoints share a message, up to this part of the window.
-constexpr uint64_t kUntoldCommitBytes = 1 * MiB;
+// A replica applies when it hears of a commit. Hearing of many at once, it writes each hot page only once.
+constexpr Duration kUntoldCommit = 80ms;
+constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
 
@@ -71,11 +73,14 @@ void Feeder::tell_commit() {
 void Feeder::send(std::vector<Checkpoint> checkpoints) {
   // If it has fallen off the end of the log, naming the base draws the rejection that starts a copy.
   const CheckpointNumber previous = std::max(sent_ - checkpoints.size(), feed_.log.base().number);
-  told_commit_ = std::min(feed_.committed, sent_);
   sent_at_ = feed_.context.now();
+  if (checkpoints.empty() || sent_at_ - told_at_ >= kUntoldCommit) {
+    told_commit_ = std::min(feed_.committed, sent_);
+    told_at_ = sent_at_;
+  }
   if (!unanswered_since_) unanswered_since_ = sent_at_;
   feed_.context.send(to_, Append{route_, round_, feed_.adopted, feed_.log.position(previous),
-                                 std::move(checkpoints), feed_.committed, feed_.keep_after});
+                                 std::move(checkpoints), told_commit_, feed_.keep_after});
 }
 
 void Feeder::tick() {

@@ -54,6 +54,7 @@ class Feeder {
   uint64_t round_ = 0;
   CheckpointNumber sent_ = 0;
   CheckpointNumber told_commit_ = 0;
+  Time told_at_ = kLongAgo;
   Time sent_at_ = kLongAgo;
   std::optional<Time> unanswered_since_;
   std::deque<Sent> unapplied_;

@@ -22,8 +22,13 @@ void Replica::on(const HostId& from, const Append& append) {
   take_stamp(append.adopted);
   committed_ = std::max(committed_, std::min(append.committed, matched_));
   keep_after_ = append.keep_after;
+  const CheckpointNumber was_applying = applying_;
   apply_committed();
   const bool stamped = whole() && meta_.stamp == meta_.promised;
+  // The news of a last commit is answered once, when it has been applied.
+  const bool answered = last_answer_ && last_answer_->first == from && last_answer_->second.stamped &&
+                        last_answer_->second.durable == matched_;
+  if (answered && was_applying < applying_ && applying_ == log_.last().number) return;
   when_durable([this, from, answer = Appended{append.route, matched_, 0, stamped}]() mutable {
     answer.applied = std::min(applied_, answer.durable);
     context_.send(from, answer);
