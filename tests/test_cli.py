@@ -83,7 +83,7 @@ def programs(tmp_path_factory):
     (folder / "script").write_text("#!/bin/sh\n")
     (folder / "empty").touch()
     (folder / "cut").write_bytes(SETTLE.read_bytes()[:5000])
-    shutil.copy(BUILD / "bin/keeld", folder / "dynamic")
+    shutil.copy("/bin/true", folder / "dynamic")
     subprocess.run(["cc", "-static", "-xc", "-", "-o", folder / "big"], check=True, text=True,
                    input="char big[100 << 20]; int main(void) { return big[1]; }")
     return folder

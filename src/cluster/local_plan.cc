@@ -28,7 +28,7 @@ constexpr uint64_t kCapacityMib = uint64_t{1} << 24;
 // The logs of more hosts than this share one allowance, so that they fit on one disk.
 constexpr uint64_t kHostsWithFullLogs = 8;
 constexpr uint64_t kSharedLogMib = 10 << 10;
-constexpr uint64_t kLeastBulkMib = 128;  // That keeld accepts.
+constexpr uint64_t kLeastBulkMib = 32;  // That keeld accepts.
 
 // What cannot change once the cluster has data.
 struct Shape {

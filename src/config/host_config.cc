@@ -99,7 +99,7 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   config.repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, config.repair_after_s);
   const TomlTable storage = root.table("storage");
   config.log_mib = storage.within<uint64_t>("log_mib", 16, 65'536, config.log_mib);
-  config.bulk_mib = storage.within<uint64_t>("bulk_mib", 128, 1'048'576, config.bulk_mib);
+  config.bulk_mib = storage.within<uint64_t>("bulk_mib", 32, 1'048'576, config.bulk_mib);
   config.scrub_mib_per_s = storage.within<uint64_t>("scrub_mib_per_s", 1, 10'000, config.scrub_mib_per_s);
 }
 

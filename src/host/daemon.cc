@@ -51,6 +51,12 @@ HostRecord describe_host(const HostConfig& config) {
           .disk_bytes = config.disk_mib.value_or(disk / MiB * kPercentForVms / 100) * MiB};
 }
 
+storage::LogSizes log_sizes(const HostConfig& config) {
+  storage::LogSizes sizes{.log = config.log_mib * MiB, .bulk = config.bulk_mib * MiB};
+  sizes.bulk_file = std::min(sizes.bulk_file, sizes.bulk / 4);  // Room is freed a file at a time.
+  return sizes;
+}
+
 class Daemon : Observer {
  public:
   Daemon(const HostConfig& config, Tls tls) : config_(config), tls_(std::move(tls)), router_(config.name) {}
@@ -78,7 +84,7 @@ class Daemon : Observer {
   Result<> open_disk() {
     auto opened = storage::open_directory(
         config_.data_dir, core_.get_executor(),
-        {.sizes = {.log = config_.log_mib * MiB, .bulk = config_.bulk_mib * MiB},
+        {.sizes = log_sizes(config_),
          .scrub_bytes_per_s = config_.scrub_mib_per_s * MiB,
          .on_failure = [this](const std::string& why) { node_->disk_failed(why); },
          .on_corrupt = [this](VmId vm, const std::string& why) { node_->replica_damaged(vm, why); }});
