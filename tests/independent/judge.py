@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from harness.cluster import Json
-from independent.model import BLOCKS, PAGES, Pages, Step
+from independent.model import BLOCKS, Memory, Pages, Step
 from independent.record import Record, Try, Window
 
 RESUME_S = 3
@@ -120,7 +120,7 @@ class Judge:
     def images(self) -> Iterator[str]:
         """Promise 2: each step found just what the steps before it wrote, and so does an export."""
         for vm, requests in self.requests.items():
-            memory, disk = Pages(PAGES), Pages(BLOCKS)
+            memory, disk = Memory(), Pages(BLOCKS)
             for step in (request.step for request in requests):
                 if memory.overwrite(step) != step.memory_crc:
                     yield f"{vm}: {step} found the wrong memory"

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 PAGE = 4096
 PAGES = 509
+BALLAST = 5000
 BLOCKS = 251
 
 
@@ -42,3 +43,17 @@ class Pages:
 
     def image(self) -> bytes:
         return b"".join(self.pages)
+
+
+class Memory:
+    def __init__(self) -> None:
+        self.pages = Pages(PAGES)
+        self.ballast = Pages(1)  # Its pages are all alike.
+
+    def overwrite(self, step: Step) -> int:
+        if step.mark >> 56 == 0:
+            self.ballast.overwrite(step)
+        return self.pages.overwrite(step) ^ zlib.crc32(self.ballast.image())
+
+    def image(self) -> bytes:
+        return self.pages.image() + self.ballast.image() * BALLAST

@@ -15,7 +15,7 @@ from independent.clients import Clients
 from independent.faults import Faults
 from independent.forgeries import forgeries
 from independent.judge import Judge
-from independent.model import PAGE, PAGES
+from independent.model import BALLAST, PAGE, PAGES
 from independent.pulses import Pulses
 from independent.record import Ending, Record
 
@@ -45,7 +45,7 @@ def inflict_faults(faults: Faults, seconds: float) -> None:
 def read_images(cluster: Cluster, name: str, ending: Ending, pages_address: int, folder: Path) -> None:
     cluster.keel("vm", "stop", name)
     cluster.keel("vm", "export", name, folder)
-    ending.pages = (folder / "memory.img").read_bytes()[pages_address:][:PAGES * PAGE]
+    ending.pages = (folder / "memory.img").read_bytes()[pages_address:][:(PAGES + BALLAST) * PAGE]
     ending.disk = (folder / "disk.img").read_bytes()
     stopped = cluster.wait_for_vm(name, lambda vm: all(
         replica["applied"] == vm["checkpoint"] for replica in vm["replicas"] if replica["member"]))
@@ -55,7 +55,7 @@ def read_images(cluster: Cluster, name: str, ending: Ending, pages_address: int,
 
 def make_record(cluster: Cluster, seconds: float, seed: int, folder: Path) -> Record:
     for name in VMS:
-        cluster.create_vm(name, "witness", memory_mib=16, disk_mib=2, args=[name])
+        cluster.create_vm(name, "witness", memory_mib=32, disk_mib=2, args=[name])
     addresses = {host: cluster.servers[host]["address"] for host in cluster.hosts}
     clients = Clients(addresses, cluster.tls, VMS, seed)
     record = Record(tries=clients.tries)

@@ -1,7 +1,7 @@
-/* A guest whose every reply shows which past it has. Each request is one step: the guest draws a random mark,
- * says what it finds in one memory page and one disk block, and then writes the mark into both. A step that
- * is run again draws another mark, so lost, repeated and leaked work all show. model.py predicts the same
- * pages.
+/* A guest whose every reply shows which past it has. Each request is one step: the guest draws a random
+ * mark, says what it finds in one memory page and one disk block, and then writes the mark into both. A step
+ * that is run again draws another mark, so lost, repeated and leaked work all show. One step in 256 is a
+ * burst, which writes its mark into all the ballast pages too. model.py predicts every page.
  *
  *   witness NAME
  *
@@ -13,14 +13,14 @@
 #include <string.h>
 #include <sys/random.h>
 
-enum { PAGES = 509, BLOCKS = 251, TEXT = 512, TICK_NS = 5000000 };
+enum { PAGES = 509, BALLAST = 5000, BLOCKS = 251, TEXT = 512, TICK_NS = 5000000 };
 
 struct waiting {
   uint64_t ticket;
   char step[TEXT];
 };
 
-static unsigned char pages[PAGES][KEEL_BLOCK_SIZE];
+static unsigned char pages[PAGES + BALLAST][KEEL_BLOCK_SIZE];
 static struct waiting waiting[KEEL_MAX_OPEN_SWAPS];
 static char last_seen[TEXT]; /* What the contended key held. */
 static uint32_t crc_table[256];
@@ -46,13 +46,26 @@ static uint32_t crc32(const void* data, size_t size) {
   return ~crc;
 }
 
-/* Returns the page's checksum from before. Some marks cover a few bytes of it, and some nearly all. */
-static uint32_t overwrite(unsigned char* page, uint64_t mark) {
-  const uint32_t before = crc32(page, KEEL_BLOCK_SIZE);
+/* Some marks cover a few bytes of the page, and some all of it. */
+static void write_mark(unsigned char* page, uint64_t mark) {
   const size_t start = mark % KEEL_BLOCK_SIZE;
   const size_t length = (size_t)8 << ((mark >> 12) % 10);
   for (size_t at = 0; at < length; ++at) page[(start + at) % KEEL_BLOCK_SIZE] = mark >> (at % 8 * 8);
+}
+
+/* Returns the page's checksum from before. */
+static uint32_t overwrite(unsigned char* page, uint64_t mark) {
+  const uint32_t before = crc32(page, KEEL_BLOCK_SIZE);
+  write_mark(page, mark);
   return before;
+}
+
+/* Returns the checksum of one of its pages, which are all alike. */
+static uint32_t stir_ballast(uint64_t mark) {
+  if (mark >> 56 == 0) {
+    for (size_t page = 0; page < BALLAST; ++page) write_mark(pages[PAGES + page], mark);
+  }
+  return crc32(pages[PAGES + mark % BALLAST], KEEL_BLOCK_SIZE);
 }
 
 static void take_step(const struct keel_event* request, char* text) {
@@ -62,7 +75,7 @@ static void take_step(const struct keel_event* request, char* text) {
   ++step;
   if (getrandom(&mark, sizeof mark, 0) != sizeof mark || keel_disk_read(step % BLOCKS, block, 1) != 0)
     abort();
-  const uint32_t in_memory = overwrite(pages[step % PAGES], mark);
+  const uint32_t in_memory = overwrite(pages[step % PAGES], mark) ^ stir_ballast(mark);
   const uint32_t on_disk = overwrite(block, mark);
   if (keel_disk_write(step % BLOCKS, block, 1) != 0) abort();
   snprintf(text, TEXT, "%s %" PRIu64 " %" PRIu32 " %" PRIu64 " %" PRIu64 " %" PRIu32 " %" PRIu32 " %" PRId64,
