@@ -25,19 +25,20 @@ processes manage a fault every few seconds. The simulator manages about 900 a se
 | 9 | Tickets were used again after a failover, so a guest's second reply to one request could answer another. A new program could be killed for its predecessor's open swaps | Reading | Tickets include the generation; a machine is told of all open swaps |
 | 10 | A claim landed and was not followed up, and the running holder never heard of it. Hosts that had read the record sent its requests to the claimant for good | 1 seed in 200,000 | Replicas and routers that know a later record tell the holder, which claims again |
 | 11 | **One request ran twice.** A VM was deleted and its name reused, but its hosts missed the news. A request ran on the old VM, and its retry on the new | 1 seed in 250,000, and that rare only because the fake operator waited for the old guest to stop | A name is free only once most old members have dropped their replicas. The operator no longer waits |
+| 12 | Lost messages doubled a copy's patience, so one that commits were waiting for stood idle for 3 s after the network healed | 1 seed in 200,000 | Only a late answer, which shows slowness, doubles it |
 
 Real processes found five more. Each was then reproduced here before it was fixed.
 
 | # | Bug | Why the simulator had missed it | Fix |
 |---|---|---|---|
-| 12 | Where all disks were slow, VMs went from host to host: 9 hand-overs in 30 s, and 3 claims for one failover | Needless changes were checked only under one fault at a time | Hand over only if both backups stay ahead for 2 s. Give a takeover up early only if the others could do better |
-| 13 | A claim landed 2 s late and deposed a holder that had recovered | The same | The claimant hands the VM straight back |
-| 14 | A new replica never caught up with a guest faster than the link | Guests calmed down before the end was checked | Keep the log for what it has yet to receive, not to apply. Judge speed over several samples |
-| 15 | The source of a move raced its heir | Nothing checked where a move ended | See below |
-| 16 | **A request ran after its client was told that nothing was done.** The router had sent it twice, and one copy was refused | Clients always repeated their requests | After a second try, a refusal becomes "unknown" |
+| 13 | Where all disks were slow, VMs went from host to host: 9 hand-overs in 30 s, and 3 claims for one failover | Needless changes were checked only under one fault at a time | Hand over only if both backups stay ahead for 2 s. Give a takeover up early only if the others could do better |
+| 14 | A claim landed 2 s late and deposed a holder that had recovered | The same | The claimant hands the VM straight back |
+| 15 | A new replica never caught up with a guest faster than the link | Guests calmed down before the end was checked | Keep the log for what it has yet to receive, not to apply. Judge speed over several samples |
+| 16 | The source of a move raced its heir | Nothing checked where a move ended | See below |
+| 17 | **A request ran after its client was told that nothing was done.** The router had sent it twice, and one copy was refused | Clients always repeated their requests | After a second try, a refusal becomes "unknown" |
 
 ## Wrong guesses
-- The first fix for 8 let any host that the record named claim without agreement. That caused 15, and let a
+- The first fix for 8 let any host that the record named claim without agreement. That caused 16, and let a
   claimant with a hung disk claim again ahead of the others. Over 15,000 seeds passed with both in. Seeds
   now check where a move ends, and a scenario hangs a claimant's disk.
 - A clean run looked like proof after 100,000 seeds, with 5 still in the code. It was missed again by

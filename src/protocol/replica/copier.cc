@@ -39,12 +39,18 @@ void Copier::tick() {
     slot_ = context.copies.take_slot();
     if (slot_ || feed_.urgent) begin_pass();
   } else if (now - progress_at_ > patience_) {
-    // Something was lost. A new pass skips all that did arrive.
-    patience_ = std::min(2 * patience_, kMostPatience);
+    // Something was lost, or is slow. A new pass skips all that did arrive.
+    gave_up_ = true;
+    if (reading_sums_ + reading_pages_ > 0) note_slow();
     begin_pass();
   } else {
     pump();
   }
+}
+
+// Only slowness earns more patience. After losses alone, a copy must go on as soon as they end.
+void Copier::note_slow() {
+  if (std::exchange(gave_up_, false)) patience_ = std::min(2 * patience_, kMostPatience);
 }
 
 void Copier::begin_pass() {
@@ -58,7 +64,7 @@ void Copier::begin_pass() {
   pass_ = std::max<uint64_t>(pass_ + 1, (now - kLongAgo).count());
   start_ = feed_.log.position(feed_.local.applied());
   log_bytes_at_start_ = feed_.log.bytes_pushed();
-  pass_bytes_ = space_ = page_ = reading_sums_ = 0;
+  pass_bytes_ = space_ = page_ = reading_sums_ = reading_pages_ = 0;
   covered_ = 0;
   comparing_.clear();
   waiting_.clear();
@@ -108,8 +114,9 @@ void Copier::compare(PageRange range) {
 }
 
 void Copier::on(const CopySums& theirs) {
+  if (theirs.pass != pass_) return note_slow();
   const auto mine = std::ranges::find(comparing_, theirs.range, &Comparison::range);
-  if (stage_ != Stage::copying || theirs.pass != pass_ || mine == comparing_.end()) return;
+  if (stage_ != Stage::copying || mine == comparing_.end()) return;
   if (!theirs.sums.empty() && theirs.sums.size() != mine->sums.size()) return;
   const PageRange range = mine->range;
   Shipment shipment{range.space};
@@ -130,9 +137,11 @@ void Copier::on(const CopySums& theirs) {
 void Copier::ship(Shipment shipment) {
   const uint64_t step = ++last_step_;
   shipping_[step] = shipment.covers;
+  ++reading_pages_;
   feed_.context.copies.spend(shipment.pages.size() * kPageSize, feed_.context.now());
   feed_.context.ports.store.read_pages(
       route_.vm, shipment.space, std::move(shipment.pages), life_.guard([this, step](Result<Bytes> changes) {
+        --reading_pages_;
         if (!changes) return feed_.local.mark_damaged(changes.error().message);
         pass_bytes_ += changes->size();
         total_bytes_ += changes->size();
@@ -141,7 +150,7 @@ void Copier::ship(Shipment shipment) {
 }
 
 void Copier::on(const CopyDone& done) {
-  if (done.pass != pass_) return;
+  if (done.pass != pass_) return note_slow();
   if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
     stage_ = Stage::copying;
   } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {

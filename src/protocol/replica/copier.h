@@ -38,6 +38,7 @@ class Copier {
     double covers = 0;  // Its part of the pass, in pages compared.
   };
 
+  void note_slow();
   void begin_pass();
   void pump();
   std::optional<PageRange> next_range();
@@ -59,6 +60,7 @@ class Copier {
   uint64_t previous_pass_bytes_ = UINT64_MAX;
   bool stuck_ = false;        // Passes have stopped shrinking.
   bool much_slower_ = false;  // The latest pass moved far less than the guest wrote meanwhile.
+  bool gave_up_ = false;      // On a pass, since the patience last grew.
   Duration patience_;
   Time progress_at_;
 
@@ -71,6 +73,7 @@ class Copier {
   size_t space_ = 0;
   uint32_t page_ = 0;
   size_t reading_sums_ = 0;
+  size_t reading_pages_ = 0;
   std::vector<Comparison> comparing_;
   std::deque<Shipment> waiting_;
   std::map<uint64_t, double> shipping_;  // What each unconfirmed step covers.

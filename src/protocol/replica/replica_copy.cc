@@ -61,6 +61,9 @@ void Replica::on(const HostId& from, const CopyCompare& compare) {
 }
 
 void Replica::on(const HostId& from, const CopyPages& pages) {
+  // The answer to an abandoned pass tells its sender that the pages were slow, not lost.
+  if (pages.route == route() && pages.pass < pass_)
+    return context_.send(from, CopyDone{route(), pages.pass, pages.step});
   if (!in_pass(from, pages.route, pages.pass)) return;
   if (!valid_changes(pages.changes.view(), meta_.sizes, Author::daemon)) return;
   context_.ports.store.write_pages(meta_.vm, pages.changes, confirm_copy_step(from, pages.step));
@@ -71,9 +74,10 @@ void Replica::on(const HostId& from, const CopyEnd& end) {
   pass_open_ = false;
   context_.ports.store.end_copy(meta_.vm, end.applied,
                                 life_.guard([this, end, confirm = confirm_copy_step(from, kCopyEndStep)] {
-                                  if (end.route != route() || end.pass != pass_) return;
-                                  restart_log(end.applied);
-                                  whole_at_ = end.whole_at;
+                                  if (end.route == route() && end.pass == pass_) {
+                                    restart_log(end.applied);
+                                    whole_at_ = end.whole_at;
+                                  }
                                   confirm();
                                 }));
 }

@@ -75,6 +75,28 @@ TEST_F(CatchUp, AnIdleReplicaIsDamagedAndItsReportIsLost) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(CatchUp, ACopyWhosePagesWereLostForLongGoesOnSoonAfter) {
+  const auto lossy = drop(a<CopyPages>());
+  C.wipe();
+  C.start();
+  for (int i = 0; i < 4; ++i) ASSERT_EQ(await(EventKind::copy_repeated), &A);
+  wait(kPromptly);
+  lift(lossy);
+  EXPECT_EQ(await(EventKind::copy_finished, 1s), &A);
+}
+
+TEST_F(CatchUp, ACopyFinishesThoughEachStepTakesLongerThanItFirstWaits) {
+  ASSERT_TRUE(answered(settle({&A}, 200), kPromptly));
+  world.network.add_rule([this](const Packet& packet) {
+    if (packet.as<CopyPages>() == nullptr) return Fate::pass;
+    world.sim.after(2500ms, [this, packet] { C.receive(A.name, packet.message); });
+    return Fate::drop;
+  });
+  C.wipe();
+  C.start();
+  EXPECT_EQ(await(EventKind::copy_finished, 15s), &A);
+}
+
 TEST_F(CatchUp, ANewVmNeedsNoCopy) {
   const uint64_t copies = world.sim.counters[EventKind::copy_started];
   launch("new", {D.name, E.name, A.name});
