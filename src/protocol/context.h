@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/config.h"
+#include "protocol/convoy.h"
 #include "protocol/copy_budget.h"
 #include "protocol/directory.h"
 #include "protocol/peers.h"
@@ -34,6 +35,7 @@ struct Context {
   Peers peers;
   Directory directory;
   CopyBudget copies;
+  Convoy convoy;
 };
 
 }  // namespace keel

@@ -112,9 +112,13 @@ void Group::start_feeding(const HostId& host, Follower& follower) {
                                              host == context_.self() ? local_.shape() : promise.log);
 }
 
-void Group::append(Bytes guest, Bytes devices) {
+void Group::append(Bytes guest, Bytes devices, bool urgent) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
+  context_.convoy.send(urgent, context_.now(), life_.guard([this] { pump(); }));
+}
+
+void Group::pump() {
   for (auto& [host, follower] : followers_) {
     if (follower.feeder) follower.feeder->pump();
   }
@@ -124,9 +128,7 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
   const auto held = quorum_vote();
   if (held <= feed_.committed) return;
   while (feed_.committed < *held) each(++feed_.committed);
-  for (auto& [host, follower] : followers_) {
-    if (follower.feeder) follower.feeder->pump();
-  }
+  pump();
 }
 
 void Group::tell_commit() {

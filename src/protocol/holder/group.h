@@ -29,7 +29,7 @@ class Group {
 
   // Takes the local replica's log as this generation's, and starts to feed it to the others.
   void adopt();
-  void append(Bytes guest, Bytes devices);
+  void append(Bytes guest, Bytes devices, bool urgent);
   // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
   void commit(const std::function<void(CheckpointNumber)>& each);
   void tell_commit();
@@ -59,6 +59,7 @@ class Group {
 
  private:
   void fence(const HostId& host, Follower& follower);
+  void pump();
   void start_feeding(const HostId& host, Follower& follower);
 
   // The greatest value that a majority of `members` have reached. One without a promise counts as `none`.
@@ -78,6 +79,7 @@ class Group {
   Feed feed_;
   Time lease_deadline_ = kLongAgo;
   std::map<HostId, Follower> followers_;
+  Lifetime life_;
 };
 
 }  // namespace keel

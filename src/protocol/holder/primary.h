@@ -40,7 +40,7 @@ class Primary {
   };
 
   void after_commit(std::function<void()> action);
-  void cut(Bytes changes);
+  void cut(Bytes changes, bool urgent = true);
   void release_committed();
   void drive_machine(bool run);
   void start_machine();
