@@ -5,12 +5,6 @@
 #include "protocol/limits.h"
 
 namespace keel {
-namespace {
-
-// Holding back an epoch this large would leave the link idle in a burst.
-constexpr size_t kUrgentBytes = 64 * KiB;
-
-}  // namespace
 
 void Primary::drive_machine(bool run) {
   const DeviceState& state = journal_.state();
@@ -73,7 +67,7 @@ void Primary::on_epoch(Epoch epoch) {
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
-  const bool urgent = !epoch.swaps.empty() || epoch.last || epoch.changes.size() >= kUrgentBytes;
+  const bool urgent = true;
   record_epoch(epoch);
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
