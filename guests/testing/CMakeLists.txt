@@ -1,3 +1,4 @@
 # Guests for the tests and benchmarks of src/vm.
 keel_guest(compute compute.cc)
+keel_guest(compute-pie compute.cc PIE)
 keel_guest(probe probe.cc)

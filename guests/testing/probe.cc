@@ -83,19 +83,6 @@ Number spin(const Arguments&) {  // Answers, then counts for ever in every word 
   }
 }
 
-// Makes a system call from an address outside the guest's memory, as the runner's own code would. The
-// test gives the address of a `syscall; ret` there.
-Number system_call_at(const Arguments& a) {  // ADDRESS NUMBER ARGUMENT...
-  Number result = a[1];
-  register Number r10 asm("r10") = a[5];
-  register Number r8 asm("r8") = a[6];
-  asm volatile("sub $128, %%rsp; call *%[code]; add $128, %%rsp"
-               : "+a"(result)
-               : [code] "b"(a[0]), "D"(a[2]), "S"(a[3]), "d"(a[4]), "r"(r10), "r"(r8)
-               : "rcx", "r11", "memory");
-  return result;
-}
-
 // clang-format off
 const std::map<std::string, Number (*)(const Arguments&)> kCommands{
   {"nothing", [](auto&) -> Number { return 0; }},
@@ -106,9 +93,13 @@ const std::map<std::string, Number (*)(const Arguments&)> kCommands{
   {"peek", [](auto& a) { return *pointer<Number>(a[0]); }},
   {"poke", [](auto& a) { return *pointer<Number>(a[0]) = a[1]; }},
   {"memset", [](auto& a) -> Number { std::memset(pointer<char>(a[0]), static_cast<int>(a[1]), a[2]); return 0; }},
-  {"jump", [](auto& a) { return pointer<Number()>(a[0])(); }},
+  {"jump", [](auto& a) { return pointer<Number(...)>(a[0])(a[1], a[2], a[3], a[4], a[5], a[6]); }},
   {"scribble", [](auto& a) -> Number {  // FIRST END STEP BYTES SEED
     for (Number i = a[0]; i < a[1]; i += a[2]) scribble(i, a[3], a[4]);
+    return 0;
+  }},
+  {"rewrite", [](auto& a) -> Number {  // PAGES ROUNDS BYTES
+    for (Number i = 0; i < a[0] * a[1]; ++i) scribble(i % a[0], a[2], i);
     return 0;
   }},
   {"digest", [](auto& a) { return digest(a[0], a[1]); }},
@@ -148,7 +139,6 @@ const std::map<std::string, Number (*)(const Arguments&)> kCommands{
     const Number result = syscall(a[0], a[1], a[2], a[3], a[4], a[5], a[6]);
     return result == -1 ? -errno : result;
   }},
-  {"syscall_at", system_call_at},
   {"avx512", [](auto&) -> Number { asm volatile("vpternlogd $255, %zmm20, %zmm20, %zmm20"); return getpid(); }},
   {"exit", [](auto& a) -> Number { answer(event.ticket, 0); std::exit(static_cast<int>(a[0])); }},
   {"abort", [](auto&) -> Number { std::abort(); }},

@@ -1,9 +1,10 @@
 # The runner shares an address space with its guest. So it is static, and position-independent to stay
 # clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
 add_executable(keel-runner
-  runner/cpu.cc runner/daemon_link.cc runner/devices.cc runner/disk.cc runner/free_pages.cc runner/guest.cc
-  runner/image.cc runner/main.cc runner/mapping.cc runner/memory.cc runner/pager.cc runner/sandbox.cc
-  runner/scheduler.cc runner/switch.S runner/system.cc runner/system_calls.cc
+  runner/burst_tracker.cc runner/cpu.cc runner/daemon_link.cc runner/devices.cc runner/disk.cc
+  runner/free_pages.cc runner/guest.cc runner/image.cc runner/main.cc runner/memory.cc
+  runner/mprotect_mapping.cc runner/open_pages.cc runner/pager.cc runner/sandbox.cc runner/scheduler.cc
+  runner/switch.S runner/system.cc runner/system_calls.cc runner/userfault_mapping.cc
   ring.cc tracker.cc ../base/changes.cc)
 target_include_directories(keel-runner PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(keel-runner PRIVATE -fPIE -mfsgsbase -fno-stack-protector)
@@ -18,8 +19,13 @@ add_dependencies(keel_vm keel-runner)
 
 keel_library(keel_vm_testing SOURCES testing/test_vm.cc DEPS keel_vm)
 target_compile_definitions(keel_vm_testing PUBLIC KEEL_BUILD_DIR="${PROJECT_BINARY_DIR}")
-add_dependencies(keel_vm_testing guest_compute guest_probe guest_settle)
+add_dependencies(keel_vm_testing guest_compute guest_compute-pie guest_probe guest_settle)
 
-keel_test(vm_test SOURCES resume_test.cc DEPS keel_vm_testing)
+keel_test(vm_test
+  SOURCES devices_test.cc loader_test.cc pacing_test.cc resume_test.cc sandbox_test.cc
+          runner/free_pages.cc runner/free_pages_test.cc
+  DEPS keel_vm_testing)
+keel_fuzzer(loader_fuzz SOURCES loader_fuzz.cc DEPS keel_vm)
+keel_fuzzer(epoch_reader_fuzz SOURCES epoch_reader_fuzz.cc DEPS keel_vm)
 keel_program(vm_bench SOURCES testing/vm_bench.cc DEPS keel_vm_testing)
 set_target_properties(vm_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

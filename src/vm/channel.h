@@ -26,7 +26,10 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
 inline constexpr uint64_t kChannelFormat = 1;
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
-inline constexpr size_t kMaxUnappliedBlocks = 32 * MiB / kPageSize;
+// An epoch has at most this many new pages and blocks, whatever the pace, and as many hot pages again. A
+// timer that is late in a burst can add more, but nothing like kMaxEpochBytes.
+inline constexpr size_t kMaxEpochPages = 16 * MiB / kPageSize;
+inline constexpr size_t kMaxEpochBytes = 128 * MiB;
 
 // What a runner inherits, and nothing else.
 enum Descriptor : int {

@@ -39,17 +39,10 @@ Result<EpochReader::Progress> EpochReader::read(size_t budget) {
   return progress;
 }
 
-size_t EpochReader::max_changes() const {
-  return (sizes_.memory_pages + 2 * kMaxUnappliedBlocks) * kMaxPatchSize;
-}
-
 Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
-  std::string_view body = frame.body;
+  const std::string_view body = frame.body;
   if (body.empty()) return bad("an empty frame");
   switch (frame.kind) {
-    case FrameKind::reserve:
-      changes_.reserve(std::min(take_header<size_t>(body).value_or(0), max_changes()));
-      return {};
     case FrameKind::changes:
       return take_changes(body);
     case FrameKind::swap:
@@ -69,7 +62,7 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
 
 Result<> EpochReader::take_changes(std::string_view body) {
   const size_t start = changes_.size();
-  if (start + body.size() > max_changes()) return bad("too large an epoch");
+  if (start + body.size() > kMaxEpochBytes) return bad("too large an epoch");
   changes_ += body;
   if (!valid_changes(std::string_view(changes_).substr(start), sizes_, Author::guest)) {
     return bad("an invalid patch");

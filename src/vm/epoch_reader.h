@@ -27,7 +27,6 @@ class EpochReader {
   Result<> take_swap(std::string_view body);
   Result<> take_reply(std::string_view body);
   Result<> take_cut(std::string_view body, std::vector<Epoch>& epochs);
-  size_t max_changes() const;
 
   RingReader ring_;
   ImageSizes sizes_;

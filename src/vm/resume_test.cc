@@ -9,7 +9,8 @@
 namespace keel::vm {
 namespace {
 
-KEEL_TEST_BOTH_TRACKERS(Resume);
+class Resume : public MachineTest {};
+INSTANTIATE_TEST_SUITE_P(, Resume, kBothTrackers, tracker_name);
 
 // What the probe's "digest" would give if its memory were the image.
 int64_t image_digest(const TestImage& image, int64_t address, int64_t pages) {
@@ -95,6 +96,33 @@ TEST_P(Resume, ScatteredBurstsSurvive) {
     EXPECT_EQ(image_digest(vm->memory, ask("address", 0), pages), digest);
     vm->resume();
   }
+}
+
+// Crashes and moves land in every phase of tracking: loading, bursts, hot pages, and changes between them.
+TEST_P(Resume, MixedWorkEndsTheSameHoweverItIsInterrupted) {
+  const unsigned seed = std::random_device()();
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  const auto work = [&](bool interrupted) {
+    start({.memory = 128 * MiB});
+    const int64_t pages = ask("pages");
+    std::mt19937 random(seed);
+    uint64_t last = 0;
+    for (int step = 1; step <= 12; ++step) {
+      tell("burst", random() % 15'000, random() % 4 == 0 ? 64 : 4096, step, 0);
+      tell("rewrite", 1 + random() % 3000, random() % 30, random() % 2 == 0 ? 8 : 4096);
+      tell("write", random() % 5000, random() % (pages - 500), random() % 500);
+      last = tell("read", random() % 5000, random() % (pages - 500), random() % 500);
+    }
+    while (interrupted &&
+           !vm->run_until([&] { return vm->replies.contains(last); }, 1ms * (random() % 300))) {
+      vm->epoch_bytes = 128 * KiB << random() % 6;
+      random() % 2 == 0 ? vm->move() : vm->resume();
+    }
+    const int64_t digest = ask("digest", 0, pages);
+    EXPECT_EQ(image_digest(vm->memory, ask("address", 0), pages), digest);
+    return digest;
+  };
+  EXPECT_EQ(work(true), work(false));
 }
 
 TEST_P(Resume, IdleVmFailsOverFromHostToHost) {

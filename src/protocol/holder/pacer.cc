@@ -4,6 +4,8 @@ namespace keel {
 namespace {
 
 constexpr int64_t kUnlimited = int64_t{1} << 50;
+// Past this, a busy guest puts more work into each epoch, which costs less than more epochs would.
+constexpr uint64_t kEpochsInFlight = 4;
 constexpr Duration kSample = 100ms;
 // A replica this far behind is either waited for or written off, well before it is half a second behind.
 constexpr Duration kLagToJudge = 200ms;
@@ -76,7 +78,10 @@ Room Pacer::room() {
   for (const auto& [host, follower] : group_.followers()) {
     if (follower.feeder) bytes = std::min(bytes, room_for(host, *follower.feeder, now));
   }
-  return {group_.committed() == log.last().number ? 1U : 0U, bytes, kUnlimited};
+  bytes = std::min(bytes, static_cast<int64_t>(window_.bytes()) -
+                              static_cast<int64_t>(log.bytes_after(group_.committed())));
+  const uint64_t in_flight = std::min(log.last().number - group_.committed(), kEpochsInFlight);
+  return {kEpochsInFlight - in_flight, bytes, window_.epoch_bytes()};
 }
 
 }  // namespace keel

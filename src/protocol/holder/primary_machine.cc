@@ -5,6 +5,12 @@
 #include "protocol/limits.h"
 
 namespace keel {
+namespace {
+
+// Holding back an epoch this large would leave the link idle in a burst.
+constexpr size_t kUrgentBytes = 64 * KiB;
+
+}  // namespace
 
 void Primary::drive_machine(bool run) {
   const DeviceState& state = journal_.state();
@@ -67,7 +73,7 @@ void Primary::on_epoch(Epoch epoch) {
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
-  const bool urgent = true;
+  const bool urgent = !epoch.swaps.empty() || epoch.last || epoch.changes.size() >= kUrgentBytes;
   record_epoch(epoch);
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();

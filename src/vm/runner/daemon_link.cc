@@ -1,12 +1,18 @@
 #include "vm/runner/daemon_link.h"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include "vm/runner/cpu.h"
 
 namespace keel::vm {
+namespace {
+
+constexpr size_t kSmallRing = 2 * RingWriter::kRewindAt;
+
+}  // namespace
 
 void DaemonLink::sleep(uint32_t seen_updates, uint32_t reasons, Time deadline) {
   const timespec until = to_timespec(deadline.time_since_epoch());
@@ -14,7 +20,6 @@ void DaemonLink::sleep(uint32_t seen_updates, uint32_t reasons, Time deadline) {
   syscall(SYS_futex, &control_.updates, FUTEX_WAIT_BITSET, seen_updates,
           deadline == Time::max() ? nullptr : &until, nullptr, FUTEX_BITSET_MATCH_ANY);
   control_.waiting_for = 0;
-  if ((reasons & kWakeInput) != 0) outputs_.rewind();
 }
 
 bool DaemonLink::interrupt_for(uint32_t seen_updates, uint32_t reasons) {
@@ -34,6 +39,7 @@ void DaemonLink::take_input() {
 }
 
 std::span<char> DaemonLink::wait_for_room(size_t least) {
+  if (std::exchange(rewind_next_, false)) outputs_.rewind();
   for (uint64_t rung_at = UINT64_MAX;;) {
     const uint32_t seen = updates();
     const std::span<char> room = outputs_.room(least);
@@ -70,10 +76,6 @@ void DaemonLink::send_console(std::string_view text) {
   if (!text.empty()) uncut_.console_bytes += send(FrameKind::console, {text});
 }
 
-void DaemonLink::announce_patches(size_t count) {
-  send(FrameKind::reserve, {bytes_of(count * kMaxPatchSize)});
-}
-
 void DaemonLink::close_changes_frame() {
   if (changes_size_ > 0) outputs_.commit(FrameKind::changes, changes_size_);
   bytes_ += std::exchange(changes_size_, 0);
@@ -81,19 +83,25 @@ void DaemonLink::close_changes_frame() {
 }
 
 void DaemonLink::next_changes_frame() {
-  const bool midway = changes_size_ > 0;
   close_changes_frame();
-  if (midway) ring_doorbell();
-  // Half the ring at most, so that the daemon can empty one half while this fills the other.
   changes_room_ = wait_for_room(kMaxPatchSize);
-  changes_room_ = changes_room_.first(std::min(changes_room_.size(), sizeof(Channel::outputs) / 2));
+}
+
+void DaemonLink::trim_ring() {
+  if (control_.outputs.read != control_.outputs.written) return;
+  const auto rest = std::span(channel().outputs).subspan(kSmallRing);
+  madvise(rest.data(), rest.size(), MADV_REMOVE);
+  ring_grown_ = false;
 }
 
 void DaemonLink::send_cut(CutFrame cut) {
   close_changes_frame();
+  ring_grown_ |= control_.outputs.written % sizeof(Channel::outputs) > kSmallRing;
   cut.inputs_taken = std::exchange(uncut_, {}).inputs;
   send(FrameKind::cut, {bytes_of(cut)});
   ++epochs_;
+  // Rewinding leaves little room at first, which would stall a large epoch.
+  rewind_next_ = bytes_ - std::exchange(bytes_at_cut_, bytes_) < RingWriter::kRewindAt / 2;
   ring_doorbell();
 }
 

@@ -42,7 +42,6 @@ class DaemonLink {
   void send_swap(std::string_view key, std::optional<std::string_view> expected, std::string_view value);
   void send_reply(uint64_t ticket, std::string_view body);
   void send_console(std::string_view text);
-  void announce_patches(size_t count);
   // `write` gets room for kMaxPatchSize bytes, and returns the end of what it wrote.
   template <class Write>
   void send_patch(Write write) {
@@ -51,9 +50,13 @@ class DaemonLink {
   }
   void send_cut(CutFrame cut);
 
+  // Whether large epochs have made the ring take up more memory than small ones need.
+  bool ring_grown() const { return ring_grown_; }
+  void trim_ring();
+
   const Uncut& uncut() const { return uncut_; }
   uint64_t epochs() const { return epochs_; }
-  bool may_cut(const Pace& pace) const { return epochs_ < pace.epochs && bytes_ < pace.bytes; }
+  bool may_cut(const Pace& pace) const { return epochs_ < pace.epochs && bytes_at_cut_ < pace.bytes; }
 
  private:
   std::span<char> wait_for_room(size_t least);
@@ -69,6 +72,9 @@ class DaemonLink {
   Uncut uncut_;
   uint64_t epochs_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t bytes_at_cut_ = 0;
+  bool rewind_next_ = false;
+  bool ring_grown_ = false;
 };
 
 }  // namespace keel::vm

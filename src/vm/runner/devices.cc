@@ -14,7 +14,10 @@ int64_t next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t
     scheduler.wait(deadline, true);
     input = guest.link.peek_input();
   }
-  if (!input) return KEEL_NOTHING;
+  if (!input) {
+    scheduler.hurry();
+    return KEEL_NOTHING;
+  }
 
   keel_event event;  // Only its header is used.
   std::memcpy(&event, input->data(), kEventHeaderSize);

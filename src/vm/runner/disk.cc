@@ -22,16 +22,25 @@ void Disk::read(PageRun blocks, char* out) const {
 void Disk::write(PageRun blocks, const char* content) {
   for (uint32_t number = blocks.first; number < blocks.end; ++number, content += kPageSize) {
     Block& block = overlay_[number];
-    if (std::exchange(block.epoch, kUncut) != kUncut) dirty_.push_back(number);
+    if (block.epoch != kUncut) {
+      if (block.epoch != 0) block.before = std::make_unique<Content>(block.content);
+      block.epoch = kUncut;
+      dirty_.push_back(number);
+    }
     std::memcpy(block.content.data(), content, kPageSize);
   }
 }
 
-void Disk::cut(DaemonLink& link) {
+void Disk::send_changes(DaemonLink& link, Packer& packer) {
   for (const uint32_t number : dirty_) {
     Block& block = overlay_.at(number);
-    link.send_patch(
-        [&](char* out) { return write_page_patch(out, Space::disk, number, block.content.data()); });
+    link.send_patch([&](char* out) {
+      const char* content = block.content.data();
+      char* end =
+          block.before ? write_diff_patch(out, Space::disk, number, block.before->data(), content) : nullptr;
+      return end != nullptr ? end : packer.write(out, Space::disk, number, content);
+    });
+    block.before.reset();
     block.epoch = link.epochs() + 1;
     sent_.push_back({block.epoch, number});
   }
@@ -39,7 +48,7 @@ void Disk::cut(DaemonLink& link) {
 }
 
 void Disk::forget_applied(uint64_t applied_epochs) {
-  for (; !sent_.empty() && sent_.front().epoch <= applied_epochs; sent_.pop_front()) {
+  for (; sent_.size() > kKeptWrites && sent_.front().epoch <= applied_epochs; sent_.pop_front()) {
     const auto block = overlay_.find(sent_.front().block);
     if (block->second.epoch == sent_.front().epoch) overlay_.erase(block);
   }

@@ -7,6 +7,7 @@
 
 #include "vm/runner/daemon_link.h"
 #include "vm/runner/image.h"
+#include "vm/runner/packer.h"
 
 namespace keel::vm {
 
@@ -19,19 +20,25 @@ class Disk {
   void write(PageRun blocks, const char* content);
 
   size_t dirty_blocks() const { return dirty_.size(); }
+  size_t unapplied_blocks() const { return overlay_.size(); }
   // The guest must wait for the replica to apply more.
-  bool full() const {
-    return overlay_.size() >= kMaxUnappliedBlocks || sent_.size() >= 16 * kMaxUnappliedBlocks;
-  }
-  void cut(DaemonLink& link);
+  bool full() const { return overlay_.size() >= kMaxUnapplied || sent_.size() >= 16 * kMaxUnapplied; }
+  void send_changes(DaemonLink& link, Packer& packer);
   void forget_applied(uint64_t applied_epochs);
 
  private:
+  static constexpr size_t kMaxUnapplied = 32 * MiB / kPageSize;
   static constexpr uint64_t kUncut = UINT64_MAX;
+
+  // Writes kept after they are applied, so that a block written again soon is sent as its differences.
+  static constexpr size_t kKeptWrites = 32;
+
+  using Content = std::array<char, kPageSize>;
 
   struct Block {
     uint64_t epoch = 0;  // The one that holds this content, counting from 1.
-    std::array<char, kPageSize> content;
+    Content content;
+    std::unique_ptr<Content> before;  // As of the last cut, if it has been written since and that is known.
   };
   struct Sent {
     uint64_t epoch;

@@ -1,8 +1,16 @@
 #include "vm/runner/guest.h"
 
+#include <malloc.h>
+
 #include <cstdarg>
+#include <cstring>
 
 namespace keel::vm {
+namespace {
+
+constexpr size_t kFewPages = 128;
+
+}  // namespace
 
 int64_t wall_clock() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
@@ -12,6 +20,7 @@ Guest::Guest(const Setup& setup)
       oldest_open_swap(setup.oldest_open_swap),
       memory(memory_image_, setup.tracker, sizes.memory_pages) {
   memory_image_.read({0, kStatePages}, state_pages_.page(0));
+  saved_state_ = state_pages_;
   if (state.format != kImageFormat) give_up(Errc::io, "the memory image has an unknown format");
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
@@ -33,18 +42,31 @@ void Guest::exit(int code, int signal) {
   state.exit_signal = signal;
 }
 
+bool Guest::uses_much_memory() const {
+  return memory.twins() > kFewPages || disk.unapplied_blocks() > kFewPages || link.ring_grown();
+}
+
+void Guest::trim() {
+  if (memory.twins() > kFewPages) memory.drop_twins();
+  link.trim_ring();
+  malloc_trim(0);
+}
+
 void Guest::cut(bool last) {
   state.monotonic_ns = clock();
   state.wall_ns = wall_clock();
   const uint32_t state_pages =
       pages_for(offsetof(GuestState, free.runs) + state.free.count * sizeof(PageRun));
-  link.announce_patches(state_pages + memory.dirty_pages() + disk.dirty_blocks());
   for (uint32_t page = 0; page < state_pages; ++page) {
-    link.send_patch(
-        [&](char* out) { return write_page_patch(out, Space::memory, page, state_pages_.page(page)); });
+    const char* content = state_pages_.page(page);
+    link.send_patch([&](char* out) {
+      char* end = write_diff_patch(out, Space::memory, page, saved_state_.page(page), content);
+      return end != nullptr ? end : write_page_patch(out, Space::memory, page, content);
+    });
+    std::memcpy(saved_state_.page(page), content, kPageSize);
   }
-  memory.cut(link);
-  disk.cut(link);
+  memory.send_changes(link, packer);
+  disk.send_changes(link, packer);
   link.send_cut({.last = last,
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,

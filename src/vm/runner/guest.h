@@ -22,9 +22,14 @@ class Guest {
   void exit(int code, int signal);
   // Sends everything since the last cut as one epoch.
   void cut(bool last);
+  // Whether the runner holds more than an idle guest should cost.
+  bool uses_much_memory() const;
+  // Gives that back. For when the guest has not run since the last cut.
+  void trim();
 
  private:
   StatePages state_pages_;
+  StatePages saved_state_;  // As of the last cut.
   const Image memory_image_{"memory", kMemoryPagesFd, kMemorySumsFd};
   const Image disk_image_{"disk", kDiskPagesFd, kDiskSumsFd};
   Time clock_zero_;
@@ -36,6 +41,7 @@ class Guest {
   GuestState& state = state_pages_.state;
   Registers& registers = state.registers;
   DaemonLink link;
+  Packer packer;
   Cpu cpu{registers};
   Memory memory;
   Disk disk{disk_image_};

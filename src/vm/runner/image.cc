@@ -1,5 +1,6 @@
 #include "vm/runner/image.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -7,6 +8,24 @@
 #include "vm/runner/system.h"
 
 namespace keel::vm {
+
+Image::Image(const char* name, int pages_fd, int sums_fd)
+    : name_(name), pages_fd_(pages_fd), sums_fd_(sums_fd) {
+  // Otherwise a guest's read would wait for the file system's journal to record its time, and reading
+  // ahead would fill the cache with large folios, which make every small write to the image a large one.
+  for (const int fd : {pages_fd, sums_fd}) {
+    fcntl(fd, F_SETFL, O_NOATIME);
+    posix_fadvise(fd, 0, 0, POSIX_FADV_RANDOM);
+  }
+}
+
+bool Image::in_hole(PageRun run) const {
+  if (known_hole_.first <= run.first && run.end <= known_hole_.end) return true;
+  const off_t data = lseek(pages_fd_, static_cast<off_t>(address_of(run.first)), SEEK_DATA);
+  if (data < 0 && errno != ENXIO) return false;
+  known_hole_ = {run.first, data < 0 ? UINT32_MAX : page_of(data)};
+  return run.end <= known_hole_.end;
+}
 
 void Image::read_file(int fd, uint64_t offset, std::span<char> out) const {
   while (!out.empty()) {
@@ -38,15 +57,10 @@ uint32_t Image::read_pages(PageRun run, const Sums& sums, char* out) const {
   return with_data;
 }
 
-uint32_t Image::read(PageRun run, char* out) const { return read_pages(run, read_sums(run), out); }
-
 uint32_t Image::read_sparse(PageRun run, char* out) const {
   const Sums sums = read_sums(run);
   // Sums of zero could themselves be damage, so they are believed only beside a hole.
-  if (sums == Sums{}) {
-    const off_t data = lseek(pages_fd_, static_cast<off_t>(address_of(run.first)), SEEK_DATA);
-    if (data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= address_of(run.end)) return 0;
-  }
+  if (sums == Sums{} && in_hole(run)) return 0;
   return read_pages(run, sums, out);
 }
 

@@ -1,5 +1,5 @@
 // Reads one of the local replica's images. A page that cannot be read, or that fails its sum, ends the
-// runner before the guest can see it. Safe on any thread.
+// runner before the guest can see it.
 #pragma once
 
 #include <span>
@@ -12,16 +12,17 @@ class Image {
  public:
   static constexpr uint32_t kMaxRead = 16;  // Pages.
 
-  Image(const char* name, int pages_fd, int sums_fd) : name_(name), pages_fd_(pages_fd), sums_fd_(sums_fd) {}
+  Image(const char* name, int pages_fd, int sums_fd);
 
-  // Fills `out`, and returns a bit for each page that is not all zeros.
-  uint32_t read(PageRun run, char* out) const;
-  // The same, but it may leave `out` alone when it returns 0.
+  void read(PageRun run, char* out) const { read_pages(run, read_sums(run), out); }
+  // Returns a bit for each page that is not all zeros. If that is 0, `out` may hold anything. Only for
+  // pages that have not changed since the runner started.
   uint32_t read_sparse(PageRun run, char* out) const;
 
  private:
   using Sums = std::array<uint64_t, kMaxRead>;
 
+  bool in_hole(PageRun run) const;
   Sums read_sums(PageRun run) const;
   uint32_t read_pages(PageRun run, const Sums& sums, char* out) const;
   void read_file(int fd, uint64_t offset, std::span<char> out) const;
@@ -29,6 +30,8 @@ class Image {
   const char* name_;
   int pages_fd_;
   int sums_fd_;
+  // Asking for a hole waits for the file's writer, so the last answer is kept.
+  mutable PageRun known_hole_;
 };
 
 }  // namespace keel::vm

@@ -1,13 +1,27 @@
-// The guest's memory in this process, and the two ways of making its pages fault. A page is absent at
-// first; once filled, it is write-protected or writable.
+// The guest's memory in this process, and the ways of learning which pages it writes. A page is absent at
+// first, and touching it raises a signal. Once filled it is write-protected, and writing it raises another.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "vm/layout.h"
 #include "vm/tracker.h"
 
 namespace keel::vm {
+
+// A cheaper way for many writes: the kernel just notes them, and is asked later. The asking costs time for
+// every page, written or not.
+class Scanning {
+ public:
+  virtual ~Scanning() = default;
+
+  // Pages below `end` are tracked that way from now on. Those that change sides are left protected, and any
+  // writes to them are forgotten.
+  virtual void move_scanned_end(uint32_t end) = 0;
+  // Reports each scanned page written since the last call.
+  virtual void take_written(const std::function<void(uint32_t)>& report) = 0;
+};
 
 class Mapping {
  public:
@@ -20,10 +34,12 @@ class Mapping {
 
   // Pages are filled in aligned chunks of this many, a power of two.
   virtual uint32_t chunk_pages() const = 0;
-  // How many scattered pages may be writable at once.
-  virtual size_t max_writable() const = 0;
+  // Null where there is no such way.
+  virtual Scanning* scanning() = 0;
 };
 
-std::unique_ptr<Mapping> make_mapping(Tracker tracker, uint32_t memory_pages);
+// Each takes over a new, writable mapping of `all`. The first is null if this process may not use it.
+std::unique_ptr<Mapping> make_userfault_mapping(PageRun all);
+std::unique_ptr<Mapping> make_mprotect_mapping(PageRun all);
 
 }  // namespace keel::vm

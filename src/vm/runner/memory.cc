@@ -1,11 +1,27 @@
 #include "vm/runner/memory.h"
 
+#include <sys/mman.h>
+
 namespace keel::vm {
+namespace {
+
+std::unique_ptr<Mapping> make_mapping(Tracker tracker, PageRun all) {
+  char* memory = map_at(address_of(all.first), all.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC);
+  madvise(memory, all.bytes(), MADV_NOHUGEPAGE);
+  if (tracker != Tracker::mprotect) {
+    if (auto mapping = make_userfault_mapping(all)) return mapping;
+    if (tracker == Tracker::userfaultfd) give_up(Errc::io, "the runner may not use userfaultfd on this host");
+  }
+  return make_mprotect_mapping(all);
+}
+
+}  // namespace
 
 Memory::Memory(const Image& image, Tracker tracker, uint32_t pages)
-    : mapping_(make_mapping(tracker, pages)), pager_(image, *mapping_, pages), is_dirty_(pages) {
-  dirty_.reserve(pages);
-}
+    : mapping_(make_mapping(tracker, {kFirstGuestPage, pages})),
+      pager_(image, *mapping_, pages),
+      open_(*mapping_, pages),
+      burst_(mapping_->scanning(), open_, pages) {}
 
 std::string_view Memory::readable(uint64_t address, size_t size) {
   if (size == 0) return {};
@@ -16,29 +32,19 @@ std::string_view Memory::readable(uint64_t address, size_t size) {
 char* Memory::writable(uint64_t address, size_t size) {
   if (readable(address, size).empty()) return at(address);
   for (uint32_t page = page_of(address); page < pages_for(address + size); ++page) {
-    if (is_dirty_[page]) continue;
-    mapping_->unprotect({page, page + 1});
-    is_dirty_[page] = true;
-    dirty_.push_back(page);
+    if (!burst_.tracks(page)) open_.open(page);
   }
   return at(address);
 }
 
-void Memory::cut(DaemonLink& link) {
-  std::ranges::sort(dirty_);
-  PageRun run;
-  for (const uint32_t page : dirty_) {
-    link.send_patch(
-        [=](char* out) { return write_page_patch(out, Space::memory, page, at(address_of(page))); });
-    is_dirty_[page] = false;
-    if (page != run.end) {
-      if (run.count() > 0) mapping_->protect(run);
-      run.first = page;
-    }
-    run.end = page + 1;
-  }
-  if (run.count() > 0) mapping_->protect(run);
-  dirty_.clear();
+void Memory::send_changes(DaemonLink& link, Packer& packer) {
+  whole_pages_ = open_.send_changes(link, packer) + burst_.send_changes(link, packer);
+}
+
+void Memory::after_cut(Time now, size_t epoch_pages, bool had_output) {
+  open_.close_cold(now, had_output);
+  burst_.after_cut(now, whole_pages_, epoch_pages);
+  counted_ = 0;
 }
 
 }  // namespace keel::vm

@@ -15,6 +15,7 @@
 
 #include <vector>
 
+#include "vm/runner/pagemap_scan.h"
 #include "vm/runner/system.h"
 
 namespace keel::vm {
@@ -53,9 +54,7 @@ class Filter {
     decide(SECCOMP_RET_KILL_PROCESS);
     const sock_fprog program{static_cast<uint16_t>(program_.size()), program_.data()};
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
-    must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                 SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH, &program),
-         "install its seccomp filter");
+    must(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), "install its seccomp filter");
   }
 
  private:
@@ -89,17 +88,20 @@ void enter_sandbox(uint64_t guest_memory) {
   set_limit(RLIMIT_CORE, 0);
   set_limit(RLIMIT_AS, guest_memory + kRunnerAddressSpace);
   mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, kRunnerAddressSpace);  // Guest::trim does that, when the guest is quiet.
 
   Filter filter;
-  filter.allow(SYS_ioctl, 1, {UFFDIO_WRITEPROTECT, UFFDIO_COPY, UFFDIO_ZEROPAGE});
+  filter.allow(
+      SYS_ioctl, 1,
+      {UFFDIO_WRITEPROTECT, UFFDIO_COPY, UFFDIO_ZEROPAGE, UFFDIO_REGISTER, UFFDIO_UNREGISTER, kPagemapScan});
   filter.allow(SYS_futex, 1, {FUTEX_WAIT_BITSET});
   filter.allow(SYS_write, 0, {kDoorbellFd});
-  filter.allow(SYS_madvise, 2, {MADV_POPULATE_WRITE});
+  filter.allow(SYS_madvise, 2, {MADV_POPULATE_WRITE, MADV_DONTNEED, MADV_REMOVE});
   filter.allow(SYS_clock_gettime, 0, {CLOCK_MONOTONIC, CLOCK_REALTIME});
   filter.allow(SYS_pread64, 0, {kMemoryPagesFd, kMemorySumsFd, kDiskPagesFd, kDiskSumsFd});
   filter.allow(SYS_lseek, 0, {kMemoryPagesFd});
-  for (const int call : {SYS_timer_settime, SYS_mprotect, SYS_getrandom, SYS_brk, SYS_rt_sigreturn,
-                         SYS_restart_syscall, SYS_exit_group}) {
+  for (const int call : {SYS_timer_settime, SYS_mprotect, SYS_getrandom, SYS_getrusage, SYS_brk,
+                         SYS_rt_sigreturn, SYS_restart_syscall, SYS_exit_group}) {
     filter.allow(call);
   }
   filter.install();

@@ -5,18 +5,51 @@
 namespace keel::vm {
 namespace {
 
-constexpr Duration kEpoch = 25ms;
+constexpr Duration kLongestEpoch = 25ms;
+// Outputs come in groups, such as a reply and the next swap, which are cheaper in one epoch.
+constexpr Duration kLinger = 100us;
+constexpr Duration kLongestTurn = 2ms;
+constexpr Duration kTrimAfter = 1s;
+// Enough for any one instruction or device call.
+constexpr size_t kLeastEpochPages = 32;
+// While scanning, only the timer stops the guest. It cannot write new pages faster than this.
+constexpr Duration kFastestPage = 1500ns;
 
 }  // namespace
 
+size_t Scheduler::epoch_size() const {
+  return guest_.memory.new_pages() + guest_.disk.dirty_blocks() +
+         guest_.link.uncut().output_bytes / kPageSize;
+}
+
 bool Scheduler::epoch_full() const {
   const DaemonLink::Uncut& uncut = guest_.link.uncut();
-  return guest_.memory.full() || uncut.replies >= kMaxEpochReplies ||
+  return epoch_size() >= epoch_pages_ || uncut.replies >= kMaxEpochReplies ||
          uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
 }
 
 void Scheduler::yield() {
-  if (Cpu::interrupted() || epoch_full() || guest_.disk.full()) wait(0, false);
+  const bool first_output = output_ == Output::none && guest_.link.uncut().output_bytes > 0;
+  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full()) wait(0, false);
+}
+
+void Scheduler::hurry() {
+  if (output_ != Output::lingering) return;
+  output_ = Output::hurried;
+  cut_due_ = std::min(cut_due_, turn_ends_);
+  Cpu::interrupt();
+}
+
+Pace Scheduler::look_around(Time now) {
+  const Pace pace = guest_.link.pace();
+  epoch_pages_ = std::clamp(pace.epoch_bytes / kPageSize, kLeastEpochPages, kMaxEpochPages);
+  guest_.disk.forget_applied(pace.applied);
+  if (has_run()) guest_.memory.recount();
+  if (output_ == Output::none && guest_.link.uncut().output_bytes > 0) {
+    output_ = Output::lingering;
+    cut_due_ = std::min(cut_due_, std::max(now + kLinger, turn_ends_));
+  }
+  return pace;
 }
 
 void Scheduler::wait(int64_t deadline, bool for_input) {
@@ -27,32 +60,66 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
     const uint32_t seen = link.updates();
     if (link.finishing()) cut_last();
     const Time now = host_now();
-    const Pace pace = link.pace();
-    guest_.disk.forget_applied(pace.applied);
-    const bool cut_wanted = now >= cut_due_;
+    const Pace pace = look_around(now);
+    const bool parked = now < until && !(for_input && link.peek_input());
+    const bool full = epoch_full();
+    const bool cut_wanted = full || now >= cut_due_ || (parked && output_ != Output::none);
     if (cut_wanted && link.may_cut(pace)) {
-      guest_.cut(false);
-      cut_due_ = Time::max();
+      cut(now);
+      continue;
+    }
+    if (parked && now >= chores_due()) {
+      do_chore(now);
       continue;
     }
 
     uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : kWakeNothing);
     Time wake = cut_wanted ? Time::max() : cut_due_;
-    if (now < until && !(for_input && link.peek_input())) {
+    if (parked) {
       reasons |= for_input ? kWakeInput : kWakeNothing;
-      wake = std::min(wake, until);
+      wake = std::min({wake, until, chores_due()});
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;
-    } else if (epoch_full() || guest_.disk.full()) {
+    } else if (full || guest_.disk.full()) {
       reasons |= kWakePace;
     } else {
-      if (!link.interrupt_for(seen, reasons)) continue;
-      if (cut_due_ == Time::max()) wake = cut_due_ = now + kEpoch - (now - started_) % kEpoch;
-      return guest_.cpu.interrupt_by(std::min(wake, link.lease()), now);
+      if (link.interrupt_for(seen, reasons)) return let_run(now, wake);
+      continue;
     }
     guest_.cpu.no_interrupt_before(wake);
     link.sleep(seen, reasons, wake);
+    if (full) guest_.packer.guest_was_held(host_now() - now);
   }
+}
+
+void Scheduler::let_run(Time now, Time wake) {
+  if (!has_run()) wake = cut_due_ = now + kLongestEpoch;
+  if (guest_.memory.scanning()) {
+    const auto room = static_cast<int64_t>(epoch_pages_ - epoch_size());
+    wake = std::min(wake, now + std::max(room * kFastestPage, kLinger));
+  }
+  guest_.cpu.interrupt_by(std::min(wake, guest_.link.lease()), now);
+}
+
+void Scheduler::cut(Time now) {
+  const bool large = guest_.uses_much_memory();
+  guest_.cut(false);
+  guest_.memory.after_cut(now, epoch_pages_, output_ != Output::none);
+  const Time done = host_now();
+  turn_ends_ = done + std::min(done - now, kLongestTurn);
+  cut_due_ = Time::max();
+  output_ = Output::none;
+  if (large || guest_.uses_much_memory()) trim_due_ = done + kTrimAfter;
+}
+
+Time Scheduler::chores_due() const {
+  return has_run() ? Time::max() : std::min(trim_due_, guest_.memory.scanning_ends());
+}
+
+void Scheduler::do_chore(Time now) {
+  if (now < trim_due_) return guest_.memory.stop_scanning_some();
+  guest_.trim();
+  trim_due_ = guest_.uses_much_memory() ? now + kTrimAfter : Time::max();
 }
 
 void Scheduler::end() {

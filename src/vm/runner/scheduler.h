@@ -1,5 +1,10 @@
-// Decides when the guest runs and when an epoch is cut. Any of these calls may cut, and may be the end of
-// the process, so make them only when the guest's registers agree with its memory and devices.
+// Decides when the guest runs and when an epoch is cut. `yield`, `wait` and `end` may cut, and may be the
+// end of the process, so call them only when the guest's registers agree with its memory and devices.
+//
+// An epoch is cut, as soon as the pace allows:
+//   - when it holds output and the guest has nothing more to do, or has gone on for a moment;
+//   - when it is full, and until then the guest is held, so that a burst becomes many small epochs;
+//   - 25 ms after the guest began to run in it.
 #pragma once
 
 #include "vm/runner/guest.h"
@@ -17,16 +22,30 @@ class Scheduler {
   void yield();
   // The same, once the guest's clock has reached `deadline` or, if wanted, there is an input.
   void wait(int64_t deadline, bool for_input);
+  // The guest has looked for an input and found none, so no more output is likely to follow.
+  void hurry();
   // The guest has exited.
   [[noreturn]] void end();
 
  private:
+  enum class Output : uint8_t { none, lingering, hurried };
+
+  bool has_run() const { return cut_due_ != Time::max(); }
+  size_t epoch_size() const;
   bool epoch_full() const;
+  Pace look_around(Time now);
+  void cut(Time now);
   [[noreturn]] void cut_last();
+  Time chores_due() const;
+  void do_chore(Time now);
+  void let_run(Time now, Time wake);
 
   Guest& guest_;
-  Time started_ = host_now();
+  size_t epoch_pages_ = 0;      // When an epoch is full.
   Time cut_due_ = Time::max();  // Never, while the guest has not run.
+  Output output_ = Output::none;
+  Time turn_ends_;  // A busy guest runs until then, so that cutting takes half its time at most.
+  Time trim_due_ = Time::max();
 };
 
 }  // namespace keel::vm

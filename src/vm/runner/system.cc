@@ -46,6 +46,12 @@ int64_t must(int64_t result, const char* what) {
   return result;
 }
 
+void* map_zeros(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  must(memory == MAP_FAILED ? -1 : 0, "map its tables");
+  return memory;
+}
+
 char* map_at(uint64_t address, size_t size, int protection) {
   constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
   must(mmap(at(address), size, protection, kFlags, -1, 0) == at(address) ? 0 : -1, "map the guest's memory");

@@ -21,6 +21,14 @@ int64_t must(int64_t result, const char* what);
 // Anonymous memory at exactly this address.
 char* map_at(uint64_t address, size_t size, int protection);
 
+// Zeros that take no time or memory until they are touched, and last as long as the process.
+void* map_zeros(size_t size);
+
+template <class T>
+std::span<T> zeroed_array(size_t count) {
+  return {static_cast<T*>(map_zeros(count * sizeof(T))), count};
+}
+
 // NOLINTNEXTLINE(performance-no-int-to-ptr)
 inline char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 

@@ -43,9 +43,10 @@ class MachineTest : public testing::TestWithParam<Tracker> {
   std::unique_ptr<TestVm> vm;
 };
 
-}  // namespace keel::vm
+inline const auto kBothTrackers = testing::Values(Tracker::userfaultfd, Tracker::mprotect);
 
-#define KEEL_TEST_BOTH_TRACKERS(Suite)                                                        \
-  class Suite : public ::keel::vm::MachineTest {};                                            \
-  INSTANTIATE_TEST_SUITE_P(, Suite, testing::Values(Tracker::userfaultfd, Tracker::mprotect), \
-                           [](const auto& info) { return info.index == 0 ? "userfaultfd" : "mprotect"; })
+inline std::string tracker_name(const testing::TestParamInfo<Tracker>& info) {
+  return info.param == Tracker::userfaultfd ? "userfaultfd" : "mprotect";
+}
+
+}  // namespace keel::vm

@@ -48,6 +48,7 @@ class TestVm {
 
   uint64_t send(std::string body);  // Returns the ticket.
   void deliver(const GuestInput& input);
+  void forget_inputs() { untaken_.clear(); }
   // The reply, or else why there is none.
   std::string await_reply(uint64_t ticket);
   std::string call(std::string body) { return await_reply(send(std::move(body))); }
@@ -58,7 +59,7 @@ class TestVm {
   // While `applying` is false, epochs and their outputs wait here, and up to `window` more are cut.
   void apply_pending();
   void send_pace();
-  pid_t runner_pid() const;
+  pid_t runner_pid() const;  // 0 if there is none.
 
   bool applying = true;
   bool patching = true;  // Otherwise applying leaves the images as they are.

@@ -41,7 +41,7 @@ class Probe {
   Probe(size_t memory, bool filled) : vm({.memory = memory, .tracker = tracker}) {
     vm.resume();
     pages = std::stoll(vm.call("pages"));
-    if (filled) KEEL_ASSERT(vm.call(fmt::format("scribble 0 {} 1 4096 1", pages)) == "0");
+    if (filled) call(fmt::format("scribble 0 {} 1 4096 1", pages));
     vm.patching = false;
     vm.on_epoch = [this](const Epoch& epoch) {
       for (const GuestReply& reply : epoch.replies) {
@@ -63,7 +63,10 @@ class Probe {
     sent_[vm.send("nothing")] = sent;
   }
 
-  void call(const std::string& command) { KEEL_ASSERT(!vm.call(command).starts_with("no reply")); }
+  void call(const std::string& command) {
+    const std::string reply = vm.call(command);
+    if (reply.starts_with("no reply")) throw std::runtime_error(reply);
+  }
   void load_all() { call(fmt::format("digest 0 {}", pages)); }
 
   TestVm vm;
@@ -110,13 +113,18 @@ void burst() {
     probe.load_all();
     time_burst(probe, "pages loaded", kPageSize, 3);
     time_burst(probe, "16 bytes a page", 16, 4);
+    // The first is too small for scanning to pay, so it shows a signal for each page.
+    for (const size_t kib : {256, 4096, 16384}) {
+      probe.vm.epoch_bytes = kib * KiB;
+      time_burst(probe, fmt::format("pages loaded, epochs of {} KiB", kib), kPageSize, static_cast<int>(kib));
+    }
   }
   Probe empty(kLarge, false);
   time_burst(empty, "pages never written", kPageSize, 2);
 }
 
 void compute() {
-  const std::string rounds = "400";
+  const std::string rounds = "200";
   Time start = now();
   KEEL_ASSERT(std::system((KEEL_BUILD_DIR "/guests/compute hot " + rounds + " >/dev/null").c_str()) == 0);
   const Duration native = now() - start;
@@ -124,7 +132,7 @@ void compute() {
   vm.patching = false;
   start = now();
   vm.resume();
-  KEEL_ASSERT(vm.run_until([&] { return vm.stopped; }) && vm.exit == GuestExit{});
+  KEEL_ASSERT(vm.run_until([&] { return vm.stopped || vm.failure; }) && vm.exit == GuestExit{});
   fmt::print("1,000 hot pages: {:.0f} ms, natively {:.0f} ms; {} epochs\n", to_ms(now() - start),
              to_ms(native), vm.epochs);
 }

@@ -1,0 +1,64 @@
+#include "vm/runner/burst_tracker.h"
+
+#include <sys/resource.h>
+
+namespace keel::vm {
+namespace {
+
+constexpr uint32_t kStep = 32 * MiB / kPageSize;
+// A burst is this many whole pages, each within this time of the last on average.
+constexpr size_t kEvidence = 1024;
+constexpr Duration kSlowestPage = 25us;
+constexpr Duration kLull = 50ms;
+// Scanning cannot see that a guest has gone over to small changes, so it stops now and then to find out.
+constexpr Duration kLongestScanning = 3s;
+// A signal costs as much as scanning this many pages.
+constexpr size_t kScannedPerSignal = 4096;
+
+size_t page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt + usage.ru_majflt;
+}
+
+}  // namespace
+
+size_t BurstTracker::count_written() const { return active() ? page_faults() - faults_at_cut_ : 0; }
+
+size_t BurstTracker::send_changes(DaemonLink& link, Packer& packer) {
+  if (!active()) return 0;
+  size_t cold = 0;
+  scanning_->take_written([&](uint32_t page) {
+    link.send_patch([&](char* out) { return packer.write(out, Space::memory, page, at(address_of(page))); });
+    cold += open_.written_lately(page) ? 0 : 1;
+    open_.note_written(page);
+  });
+  return cold;
+}
+
+void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
+  const bool fast = now - std::exchange(last_cut_, now) <= kSlowestPage * static_cast<int64_t>(whole_pages);
+  evidence_ = fast ? std::min(evidence_ + whole_pages, 4 * kEvidence) : evidence_ / 2;
+  if (!active()) began_ = now;
+  const bool pays = scanning_ != nullptr && memory_pages_ <= epoch_pages * kScannedPerSignal;
+  if (pays && evidence_ >= kEvidence && now - began_ < kLongestScanning) {
+    burst_until_ = now + kLull;
+    if (end_ < memory_pages_) move_end(std::min((end_ / kStep + 1) * kStep, memory_pages_));
+  } else if (now >= step_back_due()) {
+    step_back();
+  }
+  if (active()) faults_at_cut_ = page_faults();
+}
+
+void BurstTracker::step_back() {
+  move_end(std::max((end_ - 1) / kStep * kStep, kFirstGuestPage));
+  if (!active()) evidence_ = 0;
+}
+
+void BurstTracker::move_end(uint32_t end) {
+  open_.close_all_in({end_, end});
+  scanning_->move_scanned_end(end);
+  end_ = end;
+}
+
+}  // namespace keel::vm

@@ -1,0 +1,103 @@
+#include "vm/runner/open_pages.h"
+
+#include <cstring>
+
+namespace keel::vm {
+namespace {
+
+constexpr uint32_t kSoonInCuts = 64;
+// A hot page must be unchanged for this long, and for this many cuts, to be closed. When few are open they
+// get more cuts, since comparing them all costs little.
+constexpr Duration kLeastIdleTime = 25ms;
+constexpr uint64_t kLeastIdleCuts = 8;
+constexpr uint64_t kIdleComparisons = 1024;
+// While a guest only computes, and keeps changing this many pages all over, their twins would double the
+// cost of a cut and save nothing. They are then kept up only now and again, to see if that still holds.
+constexpr ptrdiff_t kChurning = 256;
+constexpr uint64_t kCutsPerFreshTwin = 8;
+
+}  // namespace
+
+OpenPages::OpenPages(Mapping& mapping, uint32_t memory_pages)
+    : mapping_(mapping),
+      is_open_(zeroed_array<uint64_t>(memory_pages / 64 + 1)),
+      written_(zeroed_array<Written>(kMaxEpochPages)) {}
+
+bool OpenPages::written_lately(uint32_t page) const {
+  const Written written = written_[page % written_.size()];
+  return written.page == page && static_cast<uint32_t>(cuts_) - written.cut <= kSoonInCuts;
+}
+
+void OpenPages::add(uint32_t page) {
+  pages_.push_back(
+      {.number = page, .hot = written_lately(page), .twin = std::make_unique_for_overwrite<Content>()});
+  std::memcpy(pages_.back().twin->data(), at(address_of(page)), kPageSize);
+  mapping_.unprotect({page, page + 1});
+  is_open_[page / 64] |= bit_of(page);
+  ++opened_since_cut_;
+}
+
+size_t OpenPages::send_changes(DaemonLink& link, Packer& packer) {
+  size_t whole = 0;
+  for (Page& page : pages_) {
+    link.send_patch([&](char* out) {
+      const char* content = at(address_of(page.number));
+      char* end = page.twin_stale
+                      ? nullptr
+                      : write_diff_patch(out, Space::memory, page.number, page.twin->data(), content);
+      page.sent_whole = end == nullptr;
+      page.changed = end != out;
+      if (end != nullptr) return end;
+      whole += page.hot ? 0 : 1;
+      return packer.write(out, Space::memory, page.number, content);
+    });
+  }
+  return whole;
+}
+
+template <class Predicate>
+void OpenPages::close_if(Predicate should_close) {
+  std::erase_if(pages_, [&](Page& page) {
+    if (!should_close(page)) return false;
+    closing_.push_back(page.number);
+    return true;
+  });
+  std::ranges::sort(closing_);
+  for (size_t i = 0, first = 0; i < closing_.size(); ++i) {
+    const uint32_t page = closing_[i];
+    is_open_[page / 64] &= ~bit_of(page);
+    note_written(page);
+    if (i + 1 < closing_.size() && closing_[i + 1] == page + 1) continue;
+    mapping_.protect({closing_[std::exchange(first, i + 1)], page + 1});
+  }
+  closing_.clear();
+}
+
+void OpenPages::close_cold(Time now, bool had_output) {
+  ++cuts_;
+  const uint64_t idle_cuts = std::max(kLeastIdleCuts, kIdleComparisons / (pages_.size() + 1));
+  const bool churning = !had_output && cuts_ % kCutsPerFreshTwin != 0 &&
+                        std::ranges::count_if(pages_, &Page::sent_whole) > kChurning;
+  size_t kept = 0;
+  for (Page& page : pages_) {
+    // A page that has just faulted was written, if only with the bytes that it held.
+    if (page.changed || page.changed_in_cut == 0) {
+      page.changed_in_cut = cuts_;
+      page.changed_at = now;
+    }
+    const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
+    page.hot = page.hot && !idle && kept++ < kMaxEpochPages;
+    page.twin_stale = churning && page.sent_whole;
+    if (page.hot && page.changed && !page.twin_stale) {
+      std::memcpy(page.twin->data(), at(address_of(page.number)), kPageSize);
+    }
+  }
+  close_if([](const Page& page) { return !page.hot; });
+  opened_since_cut_ = 0;
+}
+
+void OpenPages::close_all_in(PageRun run) {
+  close_if([run](const Page& page) { return run.contains(page.number); });
+}
+
+}  // namespace keel::vm
