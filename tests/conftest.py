@@ -1,5 +1,6 @@
 """Fixtures for tests on real processes. tools/harness has the classes that they give."""
 
+import fcntl
 import itertools
 import json
 import shutil
@@ -22,6 +23,19 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "network_faults: cuts or slows links, which needs user namespaces")
+    config.addinivalue_line("markers", "alone: can saturate the disk or the cores, so nothing runs beside it")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("alone") is not None)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    """Parallel workers are separate processes, so they take turns through a file lock."""
+    with open(BUILD / "tests.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX if item.get_closest_marker("alone") else fcntl.LOCK_SH)
+        yield
 
 
 def pytest_runtest_setup(item):

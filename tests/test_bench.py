@@ -42,6 +42,7 @@ def bench(tmp_path, *arguments):
     return json.loads(done.stdout)
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_smoke_passes_and_its_history_gives_the_same_report(tmp_path):
     history = tmp_path / "history"
@@ -57,12 +58,14 @@ def test_smoke_passes_and_its_history_gives_the_same_report(tmp_path):
     assert "crash" in plot.read_text()
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_every_kind_of_fault_is_survived(tmp_path):
     report = bench(tmp_path, ROOT / "workloads/every-fault.toml")
     assert report["faults"] >= 15 and report["stale_refused"] > 0 and report["move_gap_s"]["count"] >= 1
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_chaos_is_survived(tmp_path):
     assert bench(tmp_path, "--chaos", "--duration", "45", "--rate-scale", "0.25")["faults"] >= 10

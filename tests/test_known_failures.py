@@ -108,16 +108,19 @@ def test_the_bank_is_restored_to_an_earlier_state(cluster):
     assert [entry["number"] for entry in cluster.audit() if entry["kind"] == "applied"] == [1]
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_every_vm_bursts_on_a_capped_link_with_a_slow_disk(bench):
     assert bench("every-vm-bursts")["failovers"] == 0
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_a_new_replica_joins_while_the_guest_dirties_memory_faster_than_the_link(bench):
     assert bench("join-under-churn")["reprotect_s"] > 0
 
 
+@pytest.mark.alone
 @pytest.mark.network_faults
 def test_a_primary_dies_just_after_a_burst_on_a_slow_link(bench):
     assert bench("death-after-burst")["failovers"] == 1
