@@ -33,7 +33,7 @@ Commits of three writers, beside one `sync_file_range` loop over scattered pages
 | 64 | 122,000 | 0.8 ms |
 | 256 | 145,000 | 1.6 ms |
 
-A plain `fdatasync` of 50,000 such pages takes 150 to 210 ms. So the store tracks dirty pages itself, sends 32 at a
+A plain `fdatasync` of 50,000 such pages takes 150 to 210 ms. So the store tracks dirty pages itself, sends a few at a
 time, sweeps again over what was dirtied meanwhile, and syncs when few are left.
 
 1. **A fixed rate**, 32 pages a millisecond, with a log of 256 MiB (01d3037). That is gentle for one host, but six
@@ -41,10 +41,12 @@ time, sweeps again over what was dirtied meanwhile, and syncs when few are left.
 2. **Spread over 10 s**, faster only once the log is half full, with a log of 1 GiB (36573f3).
 3. **The same, but following the log's growth from the round's start** (bf31e7a). Under the disk load,
    version 2 idled through the first half of its room and then could not finish in the second. It was not
-   timed apart on the quiet machine.
-4. **Later, and spread over up to 60 s** (5e7f6a6, in use). On the quiet machine, fio's commits kept a p99 of 0.6 ms
+   timed under that load on the quiet machine.
+4. **Later, and spread over up to 60 s** (5e7f6a6). On the quiet machine, fio's commits kept a p99 of 0.6 ms
    beside 5,000 scattered writes a second, and 1 to 5 ms beside 15,000. A round squeezed into 10 s is far past that.
    The kernel's own write-back sets the longest wait, so the store reads `vm.dirty_expire_centisecs`.
+5. **The same, 8 pages at a time instead of 32** (111ecb7, in use). Stack samples under steady.toml showed commits
+   waiting behind the write-back's requests, also to write the inode block that the segment's new mtime dirties.
 
 On the quiet machine, three runs each:
 
@@ -56,9 +58,15 @@ On the quiet machine, three runs each:
 Each side's worst steady run is one in which the virtual machine waited 10 s or more for its own CPUs. This load
 picks pages uniformly, which is harder than steady.toml's Zipf.
 
-Versions 3 and 4 had one run each of steady for 50 s, on the busy machine. Write-back fell from 37,000 to 15,000 pages
-a second, and a start took 0.95 s instead of 0.40 s. The p99 was 80 ms and 727 ms, at load averages of 45 to 67 and
-with three times the foreign disk traffic in the second run, so the gain in latency is not yet shown.
+Later, steady for 38 s on the quiet machine:
+
+| | p50, ms | p99, ms | Pages written back a second | Median start, s |
+|---|---|---|---|---|
+| 3 | 1.45, 1.22, 1.23 | 22.4, 6.3, 33.9 | 33,000 to 38,000 | 0.34 to 0.40 |
+| 5 | 0.96, 0.96, 0.89 | 26.1, 4.7, 3.8 | 19,000 to 20,000 | 0.49 to 0.68 |
+
+The p50 is better in each run, and the p99 in two of three. Part of the saving is only put off: version 5 starts its
+first round later, so a longer run would write back more. The longer log makes a start slower, 1.4 s at worst.
 
 ## Wrong guesses
 
