@@ -45,3 +45,18 @@ wall times were too noisy to show it).
   `memcmp` is the runner's largest cost, at 14%.
 - Hiding AVX-512 and RTM through `GLIBC_TUNABLES` made glibc 2.36 fall back to SSE2, since it avoids `vzeroupper` on
   processors with RTM. A profile showed it. Its parser also reads past the end of the variable.
+
+## Hot pages that never stayed open
+
+A hot page was closed after 8 cuts and 25 ms without a change. We assumed that a loop comes round sooner. With 32-page
+epochs, a loop over 1,000 pages takes 31 cuts while it faults, and over 25 ms if the guest is short of CPU or its
+epochs are taken slowly. Each page was then closed just before its next write, for good. A pacing test that failed
+by 0.5% under ThreadSanitizer led to it; raising that test's bound would have hidden it.
+
+Now an epoch in which 16 hot pages fault again gives every hot page 64 cuts. A longer allowance for all epochs
+would have added comparisons to every small checkpoint, and was not tried.
+
+| 10,000 rounds over 1,000 pages | Before | After |
+|---|---|---|
+| Four runners and their readers on one core | 52,567 to 67,975 epochs, 87 to 112 s | 72 to 83 epochs, 0.52 to 0.56 s |
+| Cores to spare | 117 to 140 epochs (four runs), 0.14 to 0.16 s | 139 epochs (one run), 0.14 s |

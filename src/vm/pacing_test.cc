@@ -154,6 +154,18 @@ TEST_P(Pacing, HotPagesDoNotFillEpochsWhateverCameBefore) {
   }
 }
 
+TEST_P(Pacing, HotPagesStayOpenThoughEachEpochIsTakenSlowly) {
+  vm->epoch_bytes = 128 * KiB;
+  vm->window = 1;
+  vm->send_pace();
+  ask("nothing");
+  vm->on_epoch = [](const Epoch&) { usleep(2000); };
+  const uint64_t before = vm->epochs;
+  ask("rewrite", 1000, 100, 8);
+  // If each write faulted, there would be 3,000 or more.
+  EXPECT_LE(vm->epochs - before, 500);
+}
+
 TEST_P(Pacing, PagesThatWereRewrittenWholeGoBackToSmallPatches) {
   ask("rewrite", 1000, 1500, 4096);
   ask("rewrite", 1000, 1, 8);

@@ -11,6 +11,9 @@ constexpr uint32_t kSoonInCuts = 64;
 constexpr Duration kLeastIdleTime = 25ms;
 constexpr uint64_t kLeastIdleCuts = 8;
 constexpr uint64_t kIdleComparisons = 1024;
+// If this many hot pages fault in one epoch, the faults themselves are filling epochs. A guest that is short
+// of CPU would then find each page closed again on every round, so pages get as long as it takes to be hot.
+constexpr size_t kThrashing = 16;
 // While a guest only computes, and keeps changing this many pages all over, their twins would double the
 // cost of a cut and save nothing. They are then kept up only now and again, to see if that still holds.
 constexpr ptrdiff_t kChurning = 256;
@@ -35,6 +38,7 @@ void OpenPages::add(uint32_t page) {
   mapping_.unprotect({page, page + 1});
   is_open_[page / 64] |= bit_of(page);
   ++opened_since_cut_;
+  reopened_since_cut_ += pages_.back().hot ? 1 : 0;
 }
 
 size_t OpenPages::send_changes(DaemonLink& link, Packer& packer) {
@@ -75,7 +79,8 @@ void OpenPages::close_if(Predicate should_close) {
 
 void OpenPages::close_cold(Time now, bool had_output) {
   ++cuts_;
-  const uint64_t idle_cuts = std::max(kLeastIdleCuts, kIdleComparisons / (pages_.size() + 1));
+  const uint64_t least_idle_cuts = reopened_since_cut_ >= kThrashing ? kSoonInCuts : kLeastIdleCuts;
+  const uint64_t idle_cuts = std::max(least_idle_cuts, kIdleComparisons / (pages_.size() + 1));
   const bool churning = !had_output && cuts_ % kCutsPerFreshTwin != 0 &&
                         std::ranges::count_if(pages_, &Page::sent_whole) > kChurning;
   size_t kept = 0;
@@ -94,6 +99,7 @@ void OpenPages::close_cold(Time now, bool had_output) {
   }
   close_if([](const Page& page) { return !page.hot; });
   opened_since_cut_ = 0;
+  reopened_since_cut_ = 0;
 }
 
 void OpenPages::close_all_in(PageRun run) {

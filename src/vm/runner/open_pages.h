@@ -65,6 +65,7 @@ class OpenPages {
   std::span<Written> written_;  // Indexed by page number, modulo its size.
   std::vector<uint32_t> closing_;
   size_t opened_since_cut_ = 0;
+  size_t reopened_since_cut_ = 0;  // Those of them that are hot.
   uint64_t cuts_ = 0;
 };
 
