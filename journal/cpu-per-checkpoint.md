@@ -11,9 +11,8 @@ checkpoints took a quarter of all CPU, rewriting the same few pages (stack, regi
 ## What was changed
 1. **Commits are told in batches**, every 80 ms or 512 KiB. A replica applies only when told, and merges what
    it applies together. The appliers' share fell from 26% to 13% (one profile each).
-2. **A convoy.** On a host that cut another checkpoint in the last 2 ms, one that holds no swap waits up to 2 ms
-   for one that does. This is a trade: on a busy host a client's reply can come up to 2 ms later, and as much
-   as a tick (20 ms) later if the host falls silent just then. No swap waits.
+2. **A convoy.** If another VM on the host cut a checkpoint in the last 2 ms, one that holds no swap waits up to
+   2 ms for one that does. This is a trade: on a busy host a client's reply can come 2 ms later. No swap waits.
 3. **mimalloc** in `keeld`, because buffers are freed by other threads than made them.
 
 A ten-second copy of steady.toml with small VMs, on tmpfs, run alternately. The machine was far overloaded by
@@ -26,6 +25,10 @@ other work (load 58 to 74 on 32 cores), so only the direction means anything:
 | With all three | 7.8, 6.8, 5.8 | 189, 65, 36 | 4.4, 4.5, 4.8 | 13.4, 13.5, 16.1 |
 
 The guess that the convoy would cut total CPU was wrong, or is hidden: a starved host batches by itself.
+
+The first convoy, which the table measures, had no timer, and counted a VM's own swap as company for its reply.
+On a quiet host every reply then waited for the next tick: 20 ms for a lone client, up from 1.2 ms. The bench
+times to the bank, so it could not see this; the independent check's client did.
 
 ## Not tried
 Moving the outlet's HTTP and TLS off the core thread; sharding VMs over several core threads; feeding the

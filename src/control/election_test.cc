@@ -16,6 +16,7 @@ class ElectionTest : public testing::Test, public Clock, public LeaseStore {
  protected:
   Time now() override { return time; }
   uint64_t random() override { return draws(); }
+  void set_alarm(Duration, std::function<void()>) override { FAIL(); }
 
   void get(std::string, Callback<Entry> done) override {
     calls.emplace_back([this, done] { done(entry); });

@@ -31,12 +31,20 @@ constexpr Duration kFlushWait = 60ms;  // For the last answers and messages to l
 
 class SystemClock : public Clock {
  public:
+  explicit SystemClock(const Executor& core) : alarm_(core) {}
+
   Time now() override { return steady_now(); }
   uint64_t random() override {
     uint64_t value = 0;
     KEEL_ASSERT(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1);
     return value;
   }
+  void set_alarm(Duration delay, std::function<void()> ring) override {
+    alarm_.after(delay, std::move(ring));
+  }
+
+ private:
+  Timer alarm_;
 };
 
 HostRecord describe_host(const HostConfig& config) {
@@ -216,8 +224,6 @@ class Daemon : Observer {
 
   const HostConfig& config_;
   const Tls tls_;
-  SystemClock clock_;
-  const BootId boot_{clock_.random()};
   Metrics metrics_;
   Router router_;
 
@@ -226,6 +232,8 @@ class Daemon : Observer {
   IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
   boost::asio::io_context core_{1};
+  SystemClock clock_{core_.get_executor()};
+  const BootId boot_{clock_.random()};
   Timer ticker_{core_.get_executor()};
   boost::asio::signal_set signals_{core_, SIGTERM, SIGINT, SIGHUP};
   Phase phase_ = Phase::serving;

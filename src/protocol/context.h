@@ -17,7 +17,8 @@ struct Context {
         ports(node_ports),
         boot{ports.clock.random()},
         directory(ports),
-        copies(config.copy_bytes_per_s) {}
+        copies(config.copy_bytes_per_s),
+        convoy(ports.clock) {}
 
   const HostId& self() const { return config.self; }
   Time now() const { return ports.clock.now(); }

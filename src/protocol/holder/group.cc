@@ -115,7 +115,7 @@ void Group::start_feeding(const HostId& host, Follower& follower) {
 void Group::append(Bytes guest, Bytes devices, bool urgent) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
-  context_.convoy.send(urgent, context_.now(), life_.guard([this] { pump(); }));
+  context_.convoy.send(record_.id, urgent, life_.guard([this] { pump(); }));
 }
 
 void Group::pump() {

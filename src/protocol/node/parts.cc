@@ -51,7 +51,6 @@ Primary* Node::Parts::primary(const std::string& name) const {
 void Node::Parts::tick() {
   excuse_stall(context.now());
   ticked_at_ = context.now();
-  context.convoy.poll(ticked_at_);
   heartbeats.tick();
   witness.tick();
   for (const auto& [id, vm] : vms) vm->tick();
@@ -107,7 +106,6 @@ void Node::Parts::on_fence(const HostId& from, const Fence& fence) {
 void Node::Parts::receive(const HostId& from, Message message) {
   const Time now = context.now();
   excuse_stall(now);
-  context.convoy.poll(now);
   context.peers[from].heard_at = now;
   const auto with_vm = [&](VmId id, const auto& use) {
     if (Vm* vm = find(id)) use(*vm);

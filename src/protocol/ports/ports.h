@@ -18,6 +18,8 @@ class Clock {
 
   virtual Time now() = 0;
   virtual uint64_t random() = 0;
+  // For a wait shorter than a tick. There is one alarm, and it is not set again until it has rung.
+  virtual void set_alarm(Duration delay, std::function<void()> ring) = 0;
 };
 
 // Messages may be lost, repeated, delayed or reordered, though the protocol is fast only when those of

@@ -21,6 +21,7 @@ class Process final : public Clock {
 
   Time now() override { return origin_ + scaled(sim_.now() - born_, rate_); }
   uint64_t random() override { return sim_.random.next(); }
+  void set_alarm(Duration delay, std::function<void()> ring) override { post(delay, std::move(ring)); }
   // The true time at which this clock reads `reading`.
   Duration when(Time reading) const { return born_ + scaled(reading - origin_, 1 / rate_); }
 
