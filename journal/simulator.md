@@ -47,3 +47,8 @@ Real processes found five more. Each was then reproduced here before it was fixe
 - The mutations measure the faults as well as the checks. At first 5,000 seeds missed three: adopting the
   longest log, committing on the old members alone, and not waiting out the earlier lease. Flapping links, a
   slow lease store and faults aimed at chosen steps were added for them.
+
+## The first million
+Seeds 1 to 1,000,000 gave one failure, of liveness. A page rotted in a new VM's first replica before the other
+two existed, and its host then claimed the VM for ever, unable to adopt its own damaged log. The guest had never
+run and no one had been told that it would, so the host now deletes the record, which frees the name.

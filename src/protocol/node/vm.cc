@@ -45,9 +45,24 @@ void Vm::tick() {
 void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted()) return refresh_record();
+  if (known->members == std::vector<Member>{{context_.self(), replica_.id()}} && !replica_.whole())
+    return abort_creation(*known);
   watchdog_.tick(*known);
   if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, Reason::failover);
   if (!watchdog_.has_majority() && watchdog_.suspected_for() > kDoubtRecord) refresh_record();
+}
+
+// The only copy of the program is damaged, so the VM can never start. It has not run, and its creator was
+// never told that it would.
+void Vm::abort_creation(VmRecord record) {
+  if (swapping_ || context_.now() < next_read_) return;
+  swapping_ = true;
+  record.goal.deleted = true;
+  context_.directory.swap(record, life_.guard([this](const Result<VmRecord>& now) {
+    swapping_ = false;
+    next_read_ = context_.now() + timing::kRetry;
+    if (now) context_.directory.announce(*now, *now);
+  }));
 }
 
 // Only a read of the lease store itself may delete a replica: an announcement can be of any age.

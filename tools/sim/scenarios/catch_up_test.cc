@@ -49,6 +49,22 @@ TEST_F(CatchUp, ACreatorRestartsAndItsFirstRecordLandsLate) {
   EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
 }
 
+TEST_F(CatchUp, TheOnlyCopyOfANewProgramRotsAndTheNameIsFreed) {
+  const auto cut =
+      drop([this](const Packet& packet) { return (packet.from == D.index) != (packet.to == D.index); });
+  constexpr ImageSizes kSizes{4, 4};
+  VmId id;
+  D.node().create({"new", kSizes, {D.name, A.name, B.name}, load_program(world.sim, world.audit, kSizes)},
+                  [&](const Result<VmRecord>& record) { id = record.value().id; });
+  ASSERT_TRUE(within(kPromptly, [&] { return bool(id); }));
+  D.node().replica_damaged(id, "rot");
+  ASSERT_TRUE(within(10s, [&] { return D.node().report("new").replicas.empty(); }));
+
+  lift(cut);
+  launch("new", {D.name, A.name, B.name});
+  EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
+}
+
 TEST_F(CatchUp, ANameIsNotReusedWhileItsDeletedVmCanStillCommit) {
   const auto cut =
       drop([this](const Packet& packet) { return (packet.from <= B.index) != (packet.to <= B.index); });
