@@ -31,3 +31,13 @@ The first idea was that a replica in mid-copy reports an empty log. That is safe
 since the other two then hold all that it ever did. It is not safe for a replica with one corrupt page, which
 may be one of only two that hold a commit. So it keeps reporting the length that it had. A takeover that finds
 it the freshest of every majority waits, and does not adopt less.
+
+## A replica that was copied twice
+
+After a copy, a replica takes the log that built up meanwhile, and applies none of it until it has all. The pacer
+measured only bytes applied, so it wrote the replica off as slow, and the guest ran on until the log was gone. The
+churn scenario passed by luck until an unrelated change shifted its timing. Durable bytes now count until the
+replica is whole. Of 33 variants of that scenario (links of 3 to 5 MiB/s), 14 missed its limits before and 3 after.
+In those three the replica becomes whole after one copy, and then does not catch up; the one that we traced kept
+being sent the same checkpoints again after rejections. The likely cause is that jitter on a capped fake link lets a small
+message overtake a large one, which TCP does not.

@@ -108,7 +108,10 @@ void Feeder::on(const Appended& appended) {
   durable_ = std::max(durable_, appended.durable);
   applied_ = std::max(applied_, appended.applied);
   sent_ = std::max(sent_, durable_);
-  for (; !unapplied_.empty() && unapplied_.front().number <= applied_; unapplied_.pop_front()) {
+  // After a copy it applies nothing until it is whole. If that looked like standing still, the guest would
+  // not wait for it, and it would fall off the log again.
+  const CheckpointNumber taken = vote_ ? applied_ : std::max(applied_, durable_);
+  for (; !unapplied_.empty() && unapplied_.front().number <= taken; unapplied_.pop_front()) {
     unapplied_bytes_ -= unapplied_.front().bytes;
     applied_bytes_ += unapplied_.front().bytes;
   }
