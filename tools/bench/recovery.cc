@@ -75,6 +75,7 @@ class Measurer {
   }
 
   void measure_fault(const FaultRecord& fault) {
+    recovery_.blows.push_back({&fault});
     Seconds all_resumed = -kNever;
     for (VmIndex vm = 0; vm < history_.vms.size(); ++vm) {
       if (!touches(fault, placements_.at(vm, fault.at))) continue;
@@ -124,6 +125,7 @@ class Measurer {
 
   void measure_failover(const Failover& failover, VmIndex vm, Seconds start, Seconds applied) {
     recovery_.primary_outages.push_back(applied - start);
+    recovery_.blows.back().primary_outages.push_back(applied - start);
     Seconds previous = start;
     for (size_t phase = 0; phase < kPhases.size(); ++phase) {
       const Seconds time =
@@ -161,6 +163,8 @@ class Measurer {
     if (change == changes.end() || change->from > fault.healed + kAftermath) return;
     change = std::find_if(change, changes.end(), [](const Placement& now) { return now.is_protected; });
     recovery_.reprotections.push_back((change == changes.end() ? history_.end : change->from) - fault.at);
+    Seconds& longest = recovery_.blows.back().reprotection;
+    longest = std::max(longest, recovery_.reprotections.back());
   }
 
   void count_lease_requests(Seconds from, Seconds to) {

@@ -9,7 +9,15 @@ namespace keel::bench {
 inline constexpr std::array<std::string_view, 6> kPhases{"detect", "claim",  "fence",
                                                          "settle", "resume", "output"};
 
+// What one fault of hosts did.
+struct Blow {
+  const FaultRecord* fault = nullptr;  // In the history.
+  std::vector<Seconds> primary_outages;
+  Seconds reprotection = 0;
+};
+
 struct Recovery {
+  std::vector<Blow> blows;
   std::vector<Seconds> outages;          // For each fault, of each VM with a replica on its hosts.
   std::vector<Seconds> primary_outages;  // Those among them whose VM then failed over.
   std::vector<Seconds> backlogs;         // From the end of each of those until all that waited was decided.

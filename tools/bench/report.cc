@@ -8,6 +8,9 @@
 namespace keel::bench {
 namespace {
 
+constexpr Seconds kDuringAFault = 3;
+constexpr Seconds kAroundAFault = 5;
+
 Report rounded(std::optional<double> value, double scale = 1) {
   return value ? Report(std::round(*value * scale * 1e4) / 1e4) : Report();
 }
@@ -60,6 +63,33 @@ void add_recovery(Report& report, const Recovery& recovery) {
     by_phase[std::string(kPhases[phase])] = spread(recovery.phases[phase]);
   }
   report["move_gap_s"] = spread(recovery.move_gaps);
+}
+
+Report undisturbed_p99_ms(const Latencies& latencies, Seconds from, Seconds to) {
+  const auto step = [&](Seconds at) {
+    return latencies.undisturbed_series.lower_bound(std::llround(std::floor(at / kSeriesStep)));
+  };
+  std::vector<Seconds> values;
+  for (const auto& [number, of_step] : std::ranges::subrange(step(from), step(to))) {
+    values.insert(values.end(), of_step.begin(), of_step.end());
+  }
+  return percentile_ms(values, 0.99);
+}
+
+Report by_fault(const Recovery& recovery, const Latencies& latencies) {
+  Report list = Report::array();
+  for (const auto& [fault, outages, reprotection] : recovery.blows) {
+    const Seconds over = fault->at + kDuringAFault;
+    list.push_back({{"at_s", rounded(fault->at)},
+                    {"kind", to_string(fault->kind)},
+                    {"servers", fault->servers},
+                    {"failover_s", spread(outages)},
+                    {"reprotect_s", rounded(reprotection)},
+                    {"p99_before_ms", undisturbed_p99_ms(latencies, fault->at - kAroundAFault, fault->at)},
+                    {"p99_during_ms", undisturbed_p99_ms(latencies, fault->at, over)},
+                    {"p99_after_ms", undisturbed_p99_ms(latencies, over, over + kAroundAFault)}});
+  }
+  return list;
 }
 
 // A VM that could not say counts as having done nothing.
@@ -163,6 +193,7 @@ Report judge(const History& history, bool with_series) {
                     })}};
   add_latencies(report, history, latencies);
   add_recovery(report, recovery);
+  report["by_fault"] = by_fault(recovery, latencies);
   add_costs(report, history);
   report["send_lag_p99_ms"] = percentile_ms(latencies.send_lags, 0.99);
   report["held_back"] = latencies.held_back;

@@ -94,6 +94,25 @@ TEST_F(ReportTest, PercentilesLeaveOutWarmUpProbesAndDisturbedVms) {
   EXPECT_EQ(all["all_p99_ms"], 800);
 }
 
+TEST_F(ReportTest, EachFaultHasItsOwnOutagesAndTheLatencyOfUntouchedVmsAroundIt) {
+  fault(FaultKind::crash, 20, 30, {"h1"});
+  fault(FaultKind::crash, 70, 80, {"h3"});
+  fail_over(21);
+  settle(0, 20.5, 21.25);
+  settle(2, 14, 14.9);
+  settle(2, 16, 16.002);
+  settle(2, 22, 22.005);
+  settle(2, 24, 24.003);
+  settle(2, 29, 29.9);
+  const Report faults = report()["by_fault"];
+  ASSERT_EQ(faults.size(), 2);
+  EXPECT_EQ(faults[0]["failover_s"], (Report{{"count", 1}, {"median", 1.25}, {"worst", 1.25}}));
+  EXPECT_EQ(faults[0]["p99_before_ms"], 2);
+  EXPECT_EQ(faults[0]["p99_during_ms"], 5);
+  EXPECT_EQ(faults[0]["p99_after_ms"], 3);
+  EXPECT_EQ(faults[1]["failover_s"]["count"], 0);
+}
+
 TEST_F(ReportTest, ABurstCoversItsVmAndThoseOnItsHostForAtLeastTwoSeconds) {
   history.bursts = {{0, 10, 10.4, 10.5}};
   settle(0, 11.9, 11.93);

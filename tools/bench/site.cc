@@ -9,7 +9,7 @@
 namespace keel::bench {
 namespace {
 
-constexpr size_t kWorkers = 16;
+constexpr size_t kLeastWorkers = 16;
 constexpr size_t kHostsForEachClient = 8;
 constexpr Duration kRegistration = 60s;
 
@@ -101,7 +101,9 @@ Result<> Site::in_parallel(size_t count, const std::function<Result<>(ApiClient&
   std::mutex mutex;
   Result<> outcome;
   std::vector<std::jthread> workers;
-  for (size_t turn = 0; turn < std::min(kWorkers, count); ++turn) {
+  // Separate machines can all work at once.
+  const size_t most = local ? kLeastWorkers : std::max(kLeastWorkers, racks.size() / 2);
+  for (size_t turn = 0; turn < std::min(most, count); ++turn) {
     workers.emplace_back([&, turn] {
       ApiClient client = api(turn);
       for (size_t index = next++; index < count; index = next++) {

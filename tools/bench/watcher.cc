@@ -47,7 +47,9 @@ Watcher::~Watcher() { thread_.stop(); }
 
 void Watcher::ping(Host& host) {
   const Time asked = steady_now();
-  http_.send(host.address, {.target = "/healthz", .timeout = kPingTimeout},
+  // The first pings all wait for their handshakes, which is no silence of the hosts.
+  const Duration timeout = host.clock.known() ? kPingTimeout : kEventTimeout;
+  http_.send(host.address, {.target = "/healthz", .timeout = timeout},
              [=, this, &host](Result<HttpResponse> response) {
                const Time answered = steady_now();
                host.ping_timer.at(asked + kPing, [this, &host] { ping(host); });
