@@ -6,6 +6,7 @@ namespace keel {
 namespace {
 
 // The pause between rounds grows with the fleet, which keeps the controller's share of its thread flat.
+// Records of deleted VMs do not count, or repair would slow down with the cluster's age.
 constexpr Duration kShortestPeriod = 250ms;
 constexpr Duration kPeriodForAVm = 250us;
 constexpr int kIdlePeriods = 4;
@@ -103,7 +104,8 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins) {
   if (2 * heard >= fleet->hosts.size()) heard_most_hosts_ = now;
   should_resign_ = now - heard_most_hosts_ > kIsolation;
   removed_ = fleet->host(config_.self.name) == nullptr;
-  busy_period_ = std::max(kShortestPeriod, kPeriodForAVm * std::ssize(fleet->vms));
+  const auto live = std::ranges::count_if(fleet->vms, [](const auto& vm) { return !vm->goal.deleted; });
+  busy_period_ = std::max(kShortestPeriod, kPeriodForAVm * live);
   round_ended_ = now;
   reading_ = false;
   for (const Order& order : std::exchange(in_round_, {})) order.done(desk_.place(order.request, now));

@@ -9,7 +9,7 @@ namespace keel {
 // Copies under way at once, for repairs and drains.
 inline constexpr int kCopiesFromAHost = 2;
 inline constexpr int kCopiesToAHost = 2;
-inline constexpr int kCopiesInTheFleet = 128;
+inline constexpr int kCopiesInTheFleet = 512;
 // A move or a copy is given up when its destination has been away this long.
 inline constexpr Duration kAbandonAfter = 3s;
 
