@@ -1,6 +1,9 @@
 #include "net/http_server.h"
 
 #include <algorithm>
+#include <boost/asio/dispatch.hpp>
+#include <boost/asio/post.hpp>
+#include <deque>
 #include <unordered_map>
 
 #include "net/http_session.h"
@@ -10,22 +13,25 @@
 namespace keel {
 namespace {
 
-class Server final : public HttpServer {
+// The connections of one thread.
+class Sessions {
  public:
-  Server(const Executor& executor, Tls tls, HttpServerOptions options)
-      : executor_(executor), tls_(std::move(tls)), options_(std::move(options)), sweeper_(executor) {}
-
-  Result<> listen() {
-    sweep();
-    return Listener::start(executor_, options_.listen, [this](auto socket) { admit(std::move(socket)); })
-        .map([this](auto listener) { listener_ = std::move(listener); });
+  Sessions(const Executor& executor, Tls tls, HttpServerOptions options)
+      : executor_(executor), tls_(std::move(tls)), options_(std::move(options)), sweeper_(executor) {
+    run_soon(executor_, lifetime_.guard([this] { sweep(); }));
   }
 
-  Address address() const override { return listener_->address(); }
+  // From the listener's thread.
+  void take(std::unique_ptr<Socket> socket) {
+    socket->detach();
+    boost::asio::dispatch(
+        executor_, [admit = admit_, socket = std::move(socket)]() mutable { admit(std::move(socket)); });
+  }
 
  private:
   void admit(std::unique_ptr<Socket> socket) {
     if (sessions_.size() >= options_.max_connections && !close_longest_idle()) return;
+    socket->attach(executor_);
     const uint64_t id = ++last_id_;
     sessions_.try_emplace(id, executor_, tls_, std::move(socket), options_,
                           [this, id] { sessions_.erase(id); });
@@ -52,16 +58,48 @@ class Server final : public HttpServer {
   const HttpServerOptions options_;
   std::unordered_map<uint64_t, HttpSession> sessions_;
   uint64_t last_id_ = 0;
-  std::unique_ptr<Listener> listener_;
   Timer sweeper_;
+  Lifetime lifetime_;
+  const std::function<void(std::unique_ptr<Socket>)> admit_ =
+      lifetime_.guard([this](std::unique_ptr<Socket> socket) { admit(std::move(socket)); });
+};
+
+class Server final : public HttpServer {
+ public:
+  Server(const Executor& executor, const Tls& tls, HttpServerOptions options) {
+    if (options.connection_loops.empty()) {
+      options.connection_loops = {executor};
+    } else {
+      options.handler = [executor, handle = lifetime_.guard(options.handler)](auto request, auto respond) {
+        boost::asio::post(executor, [handle, request = std::move(request), respond]() mutable {
+          handle(std::move(request), std::move(respond));
+        });
+      };
+    }
+    options.max_connections /= options.connection_loops.size();
+    for (const Executor& loop : options.connection_loops) loops_.emplace_back(loop, tls, options);
+  }
+
+  Result<> listen(const Executor& executor, const Address& address) {
+    const auto deal = [this](auto socket) { loops_[accepted_++ % loops_.size()].take(std::move(socket)); };
+    return Listener::start(executor, address, deal).map([this](auto made) { listener_ = std::move(made); });
+  }
+
+  Address address() const override { return listener_->address(); }
+
+ private:
+  std::deque<Sessions> loops_;
+  size_t accepted_ = 0;
+  std::unique_ptr<Listener> listener_;
+  Lifetime lifetime_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const Executor& executor, const Tls& tls,
                                                       HttpServerOptions options) {
-  auto server = std::make_unique<Server>(executor, tls, std::move(options));
-  if (const auto listening = server->listen(); !listening) return pass_on(listening);
+  auto server = std::make_unique<Server>(executor, tls, options);
+  if (const auto listening = server->listen(executor, options.listen); !listening) return pass_on(listening);
   return server;
 }
 

@@ -35,6 +35,9 @@ struct HttpServerOptions {
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.
   Duration idle_timeout = 300s;
+  // Other threads to share the connections, and so TLS and `body_limit`. The handler stays on the server's.
+  // Stop them before destroying the server, and keep them until its own context is gone.
+  std::vector<Executor> connection_loops;
 };
 
 // Destroying it closes every connection, and no callback follows.

@@ -4,6 +4,7 @@
 
 #include "net/http_client.h"
 #include "net/http_server.h"
+#include "net/io_thread.h"
 #include "net/test_support.h"
 #include "net/tls_dial.h"
 
@@ -56,6 +57,7 @@ class Http : public testing::Test {
     return answer;
   }
 
+  std::array<IoThread, 2> loops{IoThread("first"), IoThread("second")};
   boost::asio::io_context context;
   test::Authority authority;
   Tls server_tls = authority.tls({"server", Role::host}, {"127.0.0.1", "localhost"});
@@ -253,6 +255,22 @@ TEST_F(Http, DropsAWaitingStreamWhenItsClientLeaves) {
   EXPECT_TRUE(call({.on_body = [](std::string_view) { return false; }}));
   EXPECT_TRUE(test::run_until(context, [&] { return token.use_count() == 1; }));
   waiting("too late");
+}
+
+TEST_F(Http, OtherThreadsCanCarryTheConnectionsWhileTheHandlerStaysOnItsOwn) {
+  serve({.listen = {"127.0.0.1", 0}, .connection_loops = {loops[0].executor(), loops[1].executor()}});
+  handler = [this, own = std::this_thread::get_id()](const HttpRespond& respond) {
+    EXPECT_EQ(std::this_thread::get_id(), own);
+    respond({.body = seen.back().body});
+  };
+  int answered = 0;
+  for (int i = 0; i < 50; ++i) {
+    client.send(address, {.body = std::to_string(i)}, [&, i](const Result<HttpResponse>& response) {
+      answered += response && response->body == std::to_string(i);
+    });
+  }
+  EXPECT_TRUE(test::run_until(context, [&] { return answered == 50; }));
+  for (IoThread& loop : loops) loop.stop();
 }
 
 TEST_F(Http, TheBlockingClientWorksFromAnotherThread) {

@@ -2,13 +2,14 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/io_context.hpp>
-
 #include <boost/asio/signal_set.hpp>
+#include <deque>
 #include <thread>
 
 #include "bank/load.h"
 #include "bank/operator_json.h"
 #include "bank/service.h"
+#include "net/io_thread.h"
 #include "outlet/conformance.h"
 #include "outlet/http_outlet.h"
 #include "protocol/limits.h"
@@ -16,6 +17,7 @@
 namespace keel::bank {
 namespace {
 
+constexpr unsigned kMostConnectionThreads = 3;
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
 constexpr Duration kFollowPeriod = 100ms;
@@ -47,6 +49,13 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
 
+  // Sockets and TLS cost several times what the ledger does.
+  std::deque<IoThread> threads;
+  std::vector<Executor> loops;
+  while (loops.size() < std::min(kMostConnectionThreads, std::thread::hardware_concurrency() / 2)) {
+    loops.push_back(threads.emplace_back("bank-net").executor());
+  }
+
   Result<> result;
   boost::asio::io_context context(1);
   boost::asio::signal_set signals(context, SIGINT, SIGTERM);
@@ -55,10 +64,11 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
     result = tl::unexpected(std::move(error));
     context.stop();
   };
-  auto service = Service::start(context.get_executor(), tls, {{data}, address, on_failure});
+  auto service = Service::start(context.get_executor(), tls, {{data}, address, on_failure, loops});
   if (!service) return pass_on(service);
   fmt::print(stderr, "keel-bank: serving {} on {}\n", data.string(), (*service)->address());
   context.run();
+  for (IoThread& thread : threads) thread.stop();
   service->reset();  // Ends the thread that may set `result`.
   return result;
 }

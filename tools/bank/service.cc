@@ -44,7 +44,8 @@ class HttpService final : public Service {
                                     {.listen = options.listen,
                                      .handler = std::bind_front(&HttpService::handle, this),
                                      .body_limit = [](const HttpRequest&) { return kMaxBody; },
-                                     .max_connections = kMaxConnections});
+                                     .max_connections = kMaxConnections,
+                                     .connection_loops = options.connection_loops});
     if (!server) return pass_on(server);
     server_ = std::move(*server);
     expire_early_batches();

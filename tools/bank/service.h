@@ -15,6 +15,7 @@ struct ServiceOptions {
   Address listen;
   // The log cannot be written, so nothing more will be answered. Called on another thread.
   std::function<void(Error)> on_failure;
+  std::vector<Executor> connection_loops;  // As in HttpServerOptions.
 };
 
 class Service {
