@@ -17,13 +17,13 @@ constexpr Seconds kLeastStartup = 0.2;
 class Run {
  public:
   Run(const Site& site, const Workload& workload, const RunOptions& options, const Fleet& fleet,
-      Generator& generator)
+      const LogCursors& logs, Generator& generator)
       : options_(options),
         fleet_(fleet),
         generator_(generator),
         timeline_({steady_now() + to_duration(Script::lead_time(workload) + kLeastStartup +
                                               kStartupPerVm * workload.vms())}),
-        watcher_(site, fleet.names, timeline_.clock(),
+        watcher_(site, fleet.names, logs, timeline_.clock(),
                  {.placed =
                       [&generator](VmIndex vm, const Placement& placement) {
                         generator.with(vm, [members = placement.members](VmDriver& driver) {
@@ -186,6 +186,8 @@ Result<> await_protection(const Site& site, const Fleet& fleet, const Cancelled&
 Result<History> run_fleet(const Site& site, const Workload& workload, const RunOptions& options,
                           Fleet& fleet) {
   History history = empty_history(site, workload);
+  // Reading a running cluster's old events would hold up the pings, and look like silence.
+  const LogCursors logs = ends_of_logs(site);
   const Time start = steady_now();
   progress(fmt::format("creating {} VMs on {} hosts", workload.vms(), site.racks.size()));
   if (const Result<> created = create_vms(site, workload, fleet, options.cancelled); !created)
@@ -200,7 +202,7 @@ Result<History> run_fleet(const Site& site, const Workload& workload, const RunO
   history.setup = to_seconds(steady_now() - start);
 
   progress(fmt::format("warming up, after {:.1f} s", history.setup));
-  if (const Result<> ran = Run(site, workload, options, fleet, generator).go(history); !ran)
+  if (const Result<> ran = Run(site, workload, options, fleet, logs, generator).go(history); !ran)
     return pass_on(ran);
   return history;
 }

@@ -1,5 +1,6 @@
 #include "bench/watcher.h"
 
+#include <latch>
 #include <thread>
 
 namespace keel::bench {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kPing = 100ms;
 constexpr Duration kPingTimeout = 400ms;
+constexpr Duration kStartup = 2s;
 constexpr Duration kEventWait = 1s;
 constexpr Duration kEventTimeout = 2s;
 constexpr Duration kBetweenReads = 10ms;  // So that a storm of events is not a storm of requests.
@@ -25,7 +27,34 @@ bool Silences::missed(const std::string& server, Seconds asked) {
   return true;
 }
 
-Watcher::Watcher(const Site& site, const Names& vms, RunClock clock, Hooks hooks)
+bool SeenEvents::is_new(const Json& line) {
+  const uint64_t number = line.value("seq", uint64_t{0});
+  uint64_t& highest = highest_[line.value("boot", "")];
+  if (number <= highest) return false;
+  highest = number;
+  return true;
+}
+
+LogCursors ends_of_logs(const Site& site) {
+  LogCursors cursors;
+  std::latch waiting(std::ssize(site.profile.hosts));
+  IoThread thread("bench-logs");
+  HttpClient http(thread.executor(), site.tls, {.spare_connections = 0});
+  run_soon(thread.executor(), [&] {
+    for (const auto& [name, address] : site.profile.hosts) {
+      http.send(address, {.target = "/v1/hosts/-/events?after=end", .timeout = kEventTimeout},
+                [&, host = name.value](Result<HttpResponse> response) {
+                  cursors[host] = response ? response->headers["keel-cursor"] : "";
+                  waiting.count_down();
+                });
+    }
+  });
+  waiting.wait();
+  thread.stop();
+  return cursors;
+}
+
+Watcher::Watcher(const Site& site, const Names& vms, const LogCursors& from, RunClock clock, Hooks hooks)
     : local_(site.local != nullptr),
       clock_(clock),
       hooks_(std::move(hooks)),
@@ -34,6 +63,7 @@ Watcher::Watcher(const Site& site, const Names& vms, RunClock clock, Hooks hooks
   for (const std::string& name : vms) vms_.emplace(name, vms_.size());
   for (const auto& [name, address] : site.profile.hosts) {
     hosts_.push_back(std::make_unique<Host>(thread_.executor(), name.value, address));
+    hosts_.back()->cursor = from.at(name.value);
   }
   run_soon(thread_.executor(), [this] {
     for (const auto& host : hosts_) {
@@ -47,8 +77,8 @@ Watcher::~Watcher() { thread_.stop(); }
 
 void Watcher::ping(Host& host) {
   const Time asked = steady_now();
-  // The first pings all wait for their handshakes, which is no silence of the hosts.
-  const Duration timeout = host.clock.known() ? kPingTimeout : kEventTimeout;
+  // The first pings wait behind handshakes and the events of set-up, which is no silence of the hosts.
+  const Duration timeout = asked < started_ + kStartup ? kStartup : kPingTimeout;
   http_.send(host.address, {.target = "/healthz", .timeout = timeout},
              [=, this, &host](Result<HttpResponse> response) {
                const Time answered = steady_now();
@@ -87,8 +117,8 @@ void Watcher::read_events(Host& host) {
                  const std::string_view line = rest.substr(0, rest.find('\n'));
                  rest.remove_prefix(std::min(line.size() + 1, rest.size()));
                  // A power cut can tear a line.
-                 if (const Result<Json> event = parse_json(line); event && event->is_object())
-                   take_event(host, *event);
+                 const Result<Json> event = parse_json(line);
+                 if (event && event->is_object() && host.seen.is_new(*event)) take_event(host, *event);
                }
                again(kBetweenReads);
              });

@@ -12,6 +12,19 @@
 
 namespace keel::bench {
 
+// A host whose log a power cut shortened serves it again from the start.
+class SeenEvents {
+ public:
+  bool is_new(const Json& line);
+
+ private:
+  std::map<std::string, uint64_t> highest_;  // By boot.
+};
+
+// By host. Empty for one that does not answer, whose log is then read from its start.
+using LogCursors = std::map<std::string, std::string>;
+LogCursors ends_of_logs(const Site& site);
+
 // Turns the answers and failures of a server's pings into faults.
 class Silences {
  public:
@@ -34,7 +47,7 @@ class Watcher {
   };
 
   // `vms` has the VMs' names. Times are on `clock`. The hooks run on the watcher's thread.
-  Watcher(const Site& site, const Names& vms, RunClock clock, Hooks hooks);
+  Watcher(const Site& site, const Names& vms, const LogCursors& from, RunClock clock, Hooks hooks);
   ~Watcher();
 
   Placement placement(VmIndex vm) const;
@@ -55,6 +68,7 @@ class Watcher {
     std::string name;
     Address address;
     std::string cursor;
+    SeenEvents seen;
     Time read_to_end = kLongAgo;  // The log had nothing more up to this time.
     ForeignClock clock;
     Silences silences;
@@ -67,6 +81,7 @@ class Watcher {
   void ping(Host& host);
 
   const bool local_;
+  const Time started_ = steady_now();
   const RunClock clock_;
   const Hooks hooks_;
   std::unordered_map<std::string, VmIndex> vms_;
