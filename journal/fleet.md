@@ -15,12 +15,12 @@ tombstones.
 |---|---|---|---|
 | Run 1 | 4,000 | 32 s | 13 s |
 | Run 2 | 8,000 | 41 s | 24 s |
-| Run 3 | 12,000 | 49 s | 27 s, ended by the rack's return |
+| Run 3 | 12,000 | 49 s | 27 s |
 | Run 4: only live VMs count, and 512 copies at once | 16,000 | 36 s, with a new controller to elect | 9 s |
 
 The two changes were made together and measured once, so their shares are unknown. The limit of 128 was what bound the
-rate; now the two copies for each host do. During that repair three tenths of a second had an untouched p99 of 45 to
-47 ms, against one at 50 ms with 128. Tombstones are still never removed, and the controller lists them in every round.
+rate; now the two copies for each host do. During that repair the worst tenth of a second had an untouched p99 of
+47 ms, against 44 ms with 128. Tombstones are still never removed, and the controller lists them in every round.
 
 ## The bank's one thread
 
@@ -39,7 +39,7 @@ the slowness began before any takeover, when the bench starts probing 1,200 VMs,
   A longer timeout for only the first ping did not help (run 4). Starting at the logs' ends did (run 5 passed), though
   59 hosts still showed a short silence. Pings of the first 2 s now wait longer, which has not been tried on 200 hosts.
 - **Twelve violations of check 4** (run 4). A power cut shortened a host's log to before the bench's cursor, so the host
-  served it from the start, and generation 1 seemed to follow generation 2. The file on the host had each line once.
+  served it from the start, and generation 1 seemed to follow generation 2. The lines were exact repeats.
   The watcher now drops lines by `boot` and `seq`. Run 5 repeated that fault and passed. The check is unchanged.
 
 ## Cutting a rack at one instant
