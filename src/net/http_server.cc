@@ -98,8 +98,9 @@ class Server final : public HttpServer {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const Executor& executor, const Tls& tls,
                                                       HttpServerOptions options) {
-  auto server = std::make_unique<Server>(executor, tls, options);
-  if (const auto listening = server->listen(executor, options.listen); !listening) return pass_on(listening);
+  const Address address = options.listen;
+  auto server = std::make_unique<Server>(executor, tls, std::move(options));
+  if (const auto listening = server->listen(executor, address); !listening) return pass_on(listening);
   return server;
 }
 
