@@ -52,3 +52,7 @@ Real processes found five more. Each was then reproduced here before it was fixe
 Seeds 1 to 1,000,000 gave one failure, of liveness. A page rotted in a new VM's first replica before the other
 two existed, and its host then claimed the VM for ever, unable to adopt its own damaged log. The guest had never
 run and no one had been told that it would, so the host now deletes the record, which frees the name.
+
+The next million gave one more, again of liveness. A claimant was fetching by copy from a source that restarted
+with its clock behind. Passes are numbered by that clock, so the claimant ignored the new ones and the VM missed
+its 3 s. A takeover is now tied to one life of its source, and starts again if that ends.

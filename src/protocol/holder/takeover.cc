@@ -20,8 +20,8 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Duration pati
 Result<std::optional<Journal>> Takeover::advance() {
   if (!context_.trouble.empty()) return fail(Errc::io, "{}", context_.trouble);
   if (step_ == Step::fence) choose_log();
-  if (step_ == Step::fetch && context_.peers[source_].silent(context_.now())) {
-    return fail(Errc::unavailable, "{}, which has the freshest log, has gone silent", source_);
+  if (step_ == Step::fetch && source_lost()) {
+    return fail(Errc::unavailable, "{}, which has the freshest log, has gone silent or restarted", source_);
   }
   if (step_ == Step::fetch) fetch();
   if (step_ > Step::fetch && !local_.whole()) return fail(Errc::corrupt, "this host's replica is damaged");
@@ -73,6 +73,7 @@ void Takeover::choose_source() {
   }
   if (!best) return;
   source_ = best->second;
+  source_route_ = group_.followers().at(source_).promise->route;
   local_.note(EventKind::fenced, group_.generation());
   local_.note(EventKind::fetching, group_.generation(), fmt::format("from {}", source_));
   enter(Step::fetch);
@@ -83,13 +84,16 @@ void Takeover::fetch() {
     group_.adopt();
     return enter(Step::settle);
   }
-  const auto source = group_.followers().find(source_);
-  if (source == group_.followers().end() || !source->second.promise ||
-      context_.now() - fetched_at_ < timing::kRetry) {
-    return;
-  }
+  if (context_.now() - fetched_at_ < timing::kRetry) return;
   fetched_at_ = context_.now();
-  context_.send(source_, Fetch{source->second.promise->route, local_.route(), local_.shape()});
+  context_.send(source_, Fetch{source_route_, local_.route(), local_.shape()});
+}
+
+// A restarted source cannot go on: its clock numbers the passes of a copy, and may now be behind.
+bool Takeover::source_lost() const {
+  const Follower* source = group_.follower({source_, source_route_.replica});
+  return source == nullptr || source->promise->route != source_route_ ||
+         context_.peers[source_].silent(context_.now());
 }
 
 void Takeover::settle() {

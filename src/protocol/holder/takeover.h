@@ -22,6 +22,7 @@ class Takeover {
   void choose_source();
   bool covers_majority(const Freshness& freshness) const;
   void fetch();
+  bool source_lost() const;
   void settle();
   void enter(Step step);
   bool stalled();
@@ -37,6 +38,7 @@ class Takeover {
   Time began_;
   Time progress_at_;
   HostId source_;
+  Route source_route_;
   Time fetched_at_ = kLongAgo;
   std::optional<Result<Journal>> loaded_;
   Lifetime life_;

@@ -65,6 +65,21 @@ TEST_F(CatchUp, TheOnlyCopyOfANewProgramRotsAndTheNameIsFreed) {
   EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
 }
 
+TEST_F(CatchUp, TheSourceRestartsDuringAFetchAndTheClaimantStartsAgain) {
+  drop(from(A) & to(B) & a<Append>());
+  ASSERT_TRUE(answered(settle(), kPromptly));
+  world.leases.cut_off = {C.name};
+  const auto fetches = drop(a<Fetch>());
+  A.crash();
+  ASSERT_EQ(await(EventKind::fetching), &B);
+  world.leases.heal();
+  C.crash();
+  C.start();
+  EXPECT_EQ(await(EventKind::takeover_abandoned, 2 * kPromptly), &B);
+  lift(fetches);
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 TEST_F(CatchUp, ANameIsNotReusedWhileItsDeletedVmCanStillCommit) {
   const auto cut =
       drop([this](const Packet& packet) { return (packet.from <= B.index) != (packet.to <= B.index); });
