@@ -3,7 +3,7 @@
 import os
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
@@ -117,6 +117,22 @@ def test_a_drain_for_removal_survives_the_controller(start_cluster):
     for name in names:
         assert len({replica["rack"] for replica in cluster.wait_until_protected(name)["replicas"]}) == 3
     assert tally(cluster, teller).exactly_once()
+
+
+def test_a_removed_host_that_still_runs_sends_callers_elsewhere(start_cluster):
+    cluster = start_cluster(hosts=5)
+    cluster.create_vm("teller", hosts=["h3", "h4", "h5"])
+    for host in cluster.hosts:
+        assert len(load(cluster, "replicas", via=[host])) == 5
+    cluster.keel("host", "remove", "h1")
+    cluster.keel("host", "remove", "h2")
+    for host in ("h3", "h4", "h5"):
+        assert len(load(cluster, "replicas", via=[host])) == 3
+    for host, target in (("h1", "/v1/vms/teller"), ("h2", "/v1/status")):
+        with closing(cluster.api([host], patience=10)) as api:
+            response = api.once("GET", target)
+        assert response.status == 503 and b"removed" in response.body, response.body
+    assert cluster.vm("teller")["protected"]
 
 
 def test_a_controller_that_is_removed_gives_way(cluster):

@@ -81,17 +81,20 @@ void AddressBook::look_up(const HostId& host, Callback<HostRecord> done) {
 
 void AddressBook::refresh(Callback<> done) {
   // A host that is learnt while the listing is on its way may be missing from it.
-  auto listed = [this, absent = hosts(), done = std::move(done)](Result<std::vector<Entry>> entries) mutable {
+  auto listed = [this, absent = hosts(), was_listed = ever_listed_,
+                 done = std::move(done)](Result<std::vector<Entry>> entries) mutable {
     if (!entries) return done(pass_on(entries));
     bool news = false;
     std::set<HostId> gone(absent.begin(), absent.end());
-    gone.erase(self_);
     for (const Entry& entry : *entries) {
       const Result<HostRecord> record = decode_host(entry);
       if (!record) continue;
       gone.erase(record->name);
       news = learn(*record) || news;
     }
+    const bool listed_now = gone.erase(self_) == 0;
+    ever_listed_ = ever_listed_ || listed_now;
+    removed_ = was_listed && !listed_now;
     for (const HostId& host : gone) {
       records_.erase(host);
       peers_.remove_peer(host);

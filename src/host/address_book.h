@@ -31,6 +31,8 @@ class AddressBook : public Network {
   // Asks the lease store if the host is not known yet.
   void look_up(const HostId& host, Callback<HostRecord> done);
   void refresh(Callback<> done);
+  // A listing has lacked this host after one that had it. The others no longer answer it.
+  bool removed() const { return removed_; }
 
   // The sender of a message that an operator offers. No host can have this name.
   static inline const HostId kOperator{"an operator"};
@@ -57,6 +59,8 @@ class AddressBook : public Network {
   std::map<HostId, Sought> sought_;
   Time next_refresh_ = kLongAgo;
   Duration refresh_period_{};
+  bool ever_listed_ = false;
+  bool removed_ = false;
   Lifetime lifetime_;
 };
 

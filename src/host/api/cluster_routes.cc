@@ -11,11 +11,12 @@ Callback<HostRecord> reply_with_host(const Exchange& exchange) {
 }
 
 void status(const Services& services, const Exchange& exchange) {
-  gather_status(services, [exchange](const Overview& overview) { exchange.reply(status_json(overview)); });
+  gather_status(services, exchange,
+                [exchange](const Overview& overview) { exchange.reply(status_json(overview)); });
 }
 
 void list(const Services& services, const Exchange& exchange) {
-  gather_cluster(services, [exchange](const Overview& overview) {
+  gather_cluster(services, exchange, [exchange](const Overview& overview) {
     const auto& error = overview.lease_store_error;
     exchange.reply({{"hosts", hosts_json(overview)}, {"lease_store_error", error ? Json(*error) : Json()}});
   });

@@ -13,8 +13,11 @@ constexpr Duration kStoreWait = 700ms;
 // Collects answers on the core thread, and goes to the worker when the last has come.
 class Gathering : public std::enable_shared_from_this<Gathering> {
  public:
-  Gathering(const Services& services, std::function<void(const Overview&)> done)
-      : services_(services), done_(std::move(done)), overview_{.answered_by = services.config.name} {}
+  Gathering(const Services& services, Exchange exchange, std::function<void(const Overview&)> done)
+      : services_(services),
+        exchange_(std::move(exchange)),
+        done_(std::move(done)),
+        overview_{.answered_by = services.config.name} {}
 
   void list_and_survey() {
     services_.leases.list(std::string(kVmKeyPrefix),
@@ -43,6 +46,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   // Call it once every question has been asked.
   void arrived() {
     if (--awaited_ > 0) return;
+    if (services_.addresses.removed()) {
+      return exchange_.refuse(fail(Errc::unavailable, "{} was removed from the cluster; ask another host",
+                                   services_.config.name));
+    }
     overview_.hosts = services_.addresses.records();
     services_.on_worker([self = shared_from_this()] { self->done_(self->overview_); });
   }
@@ -65,8 +72,13 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm) {
     services_.node.survey(
-        hosts, only_vm, kSurveyWait,
-        part<std::map<HostId, HostReport>>([this](auto reports) { overview_.reports = std::move(reports); }));
+        hosts, only_vm, kSurveyWait, part<std::map<HostId, HostReport>>([this](auto reports) {
+          overview_.reports = std::move(reports);
+          // Perhaps nobody answers because this host was removed.
+          if (overview_.reports.empty() && !overview_.lease_store_error) {
+            services_.addresses.refresh(from_store<void>(kHostListWait, [](const auto&) {}));
+          }
+        }));
   }
 
   // While the survey is still out. The core does not touch `records`, and `done_` runs after this.
@@ -80,6 +92,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   const Services& services_;
+  Exchange exchange_;
   std::function<void(const Overview&)> done_;
   Overview overview_;
   int awaited_ = 1;
@@ -87,22 +100,24 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
 }  // namespace
 
-void gather_cluster(const Services& services, std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, std::move(done));
+void gather_cluster(const Services& services, const Exchange& exchange,
+                    std::function<void(const Overview&)> done) {
+  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
   gathering->list_and_survey();
   gathering->arrived();
 }
 
-void gather_status(const Services& services, std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, std::move(done));
+void gather_status(const Services& services, const Exchange& exchange,
+                   std::function<void(const Overview&)> done) {
+  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
   gathering->list_and_survey();
   gathering->ask_about_store();
   gathering->arrived();
 }
 
-void gather_vm(const Services& services, const std::string& name, Result<VmRecord> record,
-               std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, std::move(done));
+void gather_vm(const Services& services, const Exchange& exchange, const std::string& name,
+               Result<VmRecord> record, std::function<void(const Overview&)> done) {
+  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
   gathering->survey_vm(name, std::move(record));
   gathering->arrived();
 }

@@ -16,7 +16,7 @@ std::function<void(const Exchange&)> file(std::string_view content, const char* 
 }
 
 void overview(const Services& services, const Exchange& exchange) {
-  gather_status(services, [exchange](const Overview& now) {
+  gather_status(services, exchange, [exchange](const Overview& now) {
     exchange.reply({{"status", status_json(now)}, {"hosts", hosts_json(now)}, {"vms", brief_vms_json(now)}});
   });
 }

@@ -13,7 +13,7 @@ Callback<VmRecord> reply_with_record(const Exchange& exchange) {
 void list(const Services& services, const Exchange& exchange) {
   const Result<bool> brief = exchange.flag("brief");
   if (!brief) return exchange.refuse(brief.error());
-  gather_cluster(services, [exchange, brief = *brief](const Overview& overview) {
+  gather_cluster(services, exchange, [exchange, brief = *brief](const Overview& overview) {
     const auto& error = overview.lease_store_error;
     exchange.respond({.body = fmt::format("{{\"lease_store_error\":{},\"vms\":{}}}\n",
                                           to_text(error ? Json(*error) : Json()),
@@ -24,12 +24,13 @@ void list(const Services& services, const Exchange& exchange) {
 void show(const Services& services, const Exchange& exchange) {
   find_record(services, exchange.names().vm, [&services, exchange](Result<VmRecord> record) {
     if (!record && record.error().code == Errc::not_found) return exchange.refuse(record.error());
-    gather_vm(services, exchange.names().vm, std::move(record), [exchange](const Overview& overview) {
-      const Json found = vms_json(overview);
-      if (!found.empty()) return exchange.reply(found.front());
-      exchange.refuse(fail(Errc::unavailable, "no host that answers knows {}, and {}", exchange.names().vm,
-                           overview.lease_store_error.value_or("")));
-    });
+    gather_vm(services, exchange, exchange.names().vm, std::move(record),
+              [exchange](const Overview& overview) {
+                const Json found = vms_json(overview);
+                if (!found.empty()) return exchange.reply(found.front());
+                exchange.refuse(fail(Errc::unavailable, "no host that answers knows {}, and {}",
+                                     exchange.names().vm, overview.lease_store_error.value_or("")));
+              });
   });
 }
 
