@@ -14,7 +14,8 @@ the hosts' event logs and `/proc`.
 
 ## Can it fail?
 Each check has forged records that it must notice. That proves the judge and not the faults, so the one-minute run
-(seed 1) was also tried on daemons built with twelve of the simulator's mutations.
+(seed 1, before its guest had bursts) was also tried on daemons built with twelve
+of the simulator's mutations.
 
 | Mutation | Noticed by |
 |---|---|
@@ -37,12 +38,19 @@ The first version passed at once on the real daemon, and then on five of these t
    now leave a backup behind first, and two of them also spoil the other backup's disk.
 
 ## What it found
-Two runs of four minutes, with 53,072 requests, broke none of the five promises. The longest outage was 1.3 s.
+No run on the real daemon broke a promise. The last two were of b3de72b, for 250 s each on a shared 32-core machine:
 
-Reading the code against the documents found what the run could not, because its clients always try again:
+| Seed | Data on | Faults (storms among them) | Requests | Tries | Longest outage |
+|---|---|---|---|---|---|
+| 13 | ext4 | 71 (12) | 26,929 | 61,789 | 1.46 s |
+| 14 | tmpfs | 65 (11) | 26,870 | 61,459 | 1.41 s |
+
+Reading the code against the documents found what the run could not, because its clients always try again. All are
+fixed:
 
 | Finding | Cause |
 |---|---|
 | With 400 ms of delay and a VM being started, 16 of 40 requests, each sent once, got 503 "nothing was done" and were then applied | A host repeats a forwarded request after 500 ms. The first copy was refused and the second ran |
 | `keel vm send` could exit with "nothing was done" after an earlier attempt had reached the guest | It reported its last attempt's answer |
 | `--number 010` meant 8, and a number past 2^64 − 1 meant 2^64 − 1 | The option parser's own conversions |
+| On a quiet host each reply waited for the 20 ms tick, where it had taken 1.2 ms | A reply followed its own swap within 2 ms, so the convoy took the host for busy, and it had no timer. The benchmark times only to the bank |
