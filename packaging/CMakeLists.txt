@@ -3,9 +3,11 @@
 set(home lib/keel)
 install(TARGETS keel keeld keel-bank keel-runner RUNTIME DESTINATION ${home}/bin)
 install(TARGETS keel-slow-disk LIBRARY DESTINATION ${home}/lib/keel)
-install(TARGETS guest_settle guest_load RUNTIME DESTINATION ${home}/guests)
+install(TARGETS guest_settle guest_ledger guest_load RUNTIME DESTINATION ${home}/guests)
 install(PROGRAMS keel-demo DESTINATION ${home}/bin)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/tools/harness DESTINATION ${home} PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/keel_client DESTINATION lib/python3/dist-packages
+        PATTERN __pycache__ EXCLUDE)
 foreach(program keel keeld keel-bank keel-demo)
   file(CREATE_LINK ../${home}/bin/${program} ${CMAKE_CURRENT_BINARY_DIR}/${program} SYMBOLIC)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${program} DESTINATION bin)

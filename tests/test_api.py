@@ -4,6 +4,7 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import jsonschema
@@ -154,9 +155,9 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
 
 
 def test_another_site_cannot_use_a_browsers_certificate(teller):
-    with closing(teller.api(patience=30)) as api:
-        api.connections[0].request("POST", "/v1/vms/teller/stop", headers={"Origin": "https://example.com"})
-        assert api.connections[0].getresponse().status == 403
+    with closing(HTTPSConnection(teller.servers["h1"]["address"], context=teller.tls, timeout=30)) as browser:
+        browser.request("POST", "/v1/vms/teller/stop", headers={"Origin": "https://example.com"})
+        assert browser.getresponse().status == 403
     assert teller.vm("teller")["goal"]["run"]
 
 

@@ -1,12 +1,15 @@
 """The Debian package, unpacked outside the checkout."""
 
 import os
+import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness import BUILD
 
+ROOT = Path(__file__).parents[1]
 ECHO_GUEST = """
 #include <keel/guest.h>
 
@@ -58,6 +61,29 @@ def test_a_users_guest_builds_and_runs(shell, build):
         keel vm send echo hello
     """
     assert shell(script, **{"echo.c": ECHO_GUEST, "CMakeLists.txt": ECHO_PROJECT}).strip() == "hello"
+
+
+def test_the_examples_of_the_python_page_run_while_a_host_is_frozen(shell):
+    plain, journaled, curl = re.findall(r"```\w+\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.S)
+    script = """
+        trap 'keel dev down --delete' EXIT
+        keel dev up --hosts 3 >&2
+        keel vm create teller --program $USR/lib/keel/guests/settle --hosts h1,h2,h3 >&2
+        keel dev pause h1 >&2
+        export PYTHONPATH=$USR/lib/python3/dist-packages
+        for example in plain journaled journaled; do python3 $example; done
+        (cd .keel && sh -e ../curl)
+    """
+    assert re.findall(r"settled (\d+)", shell(script, plain=plain, journaled=journaled, curl=curl)) == [
+        "1", "1001", "1001", "1002", "1002"]
+
+
+def test_pip_installs_the_client_with_its_types(shell):
+    shell(f"""
+        cp -r {ROOT}/python source
+        python3 -m pip install --quiet --no-index --no-build-isolation --target here ./source
+        cd here && test -f keel_client/py.typed && python3 -c 'from keel_client import Client'
+    """)
 
 
 @pytest.mark.parametrize("line, offered", [

@@ -1,59 +1,37 @@
-"""A small client of the HTTP API that moves on to another host when one is silent."""
+"""keel_client, in the form that tests want: chosen hosts, any status, and a timeout as a TimeoutError."""
 
-import http.client
 import ssl
-import time
-from dataclasses import dataclass
 from pathlib import Path
 
-RETRY_STATUSES = (429, 503, 504)
+from keel_client import Client, KeelError, Profile, Response
 
-
-@dataclass
-class Response:
-    status: int
-    body: bytes
-    headers: http.client.HTTPMessage
+__all__ = ["Api", "Response", "tls_context"]
 
 
 def tls_context(folder: Path) -> ssl.SSLContext:
     """For the certificate that `keel init` or `keel cert issue` wrote to this folder."""
-    context = ssl.create_default_context(cafile=folder / "ca.pem")
-    context.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
-    return context
+    return Profile.load(folder / "profile.toml").tls
 
 
 class Api:
-    """Keeps one connection open. For one thread."""
-
     def __init__(self, addresses: list[str], context: ssl.SSLContext, patience: float) -> None:
         """`patience` is how many seconds a host may be silent before the next is asked."""
-        self.connections = [
-            http.client.HTTPSConnection(address, context=context, timeout=patience) for address in addresses
-        ]
+        self.client = Client(Profile(addresses, context))
+        self.patience = patience
 
     def close(self) -> None:
-        self.connections[0].close()
+        self.client.close()
 
     def once(self, method: str, target: str, body: bytes = b"") -> Response:
-        connection = self.connections[0]
-        connection.request(method, target, body)
-        response = connection.getresponse()
-        return Response(response.status, response.read(), response.headers)
+        return self.client.call(method, target, body, timeout=self.patience, repeat=False)
 
     def call(self, method: str, target: str, body: bytes = b"", timeout: float = 30) -> Response:
-        """Repeats the request until some host gives an answer that is final."""
-        deadline = time.monotonic() + timeout
-        while True:
-            try:
-                response = self.once(method, target, body)
-                if response.status not in RETRY_STATUSES:
-                    return response
-                problem = repr(response.body)
-            except (OSError, http.client.HTTPException) as error:
-                problem = repr(error)
-            self.close()
-            self.connections.append(self.connections.pop(0))
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"{method} {target}: {problem}")
-            time.sleep(0.02)
+        """Repeats the request until some host gives an answer that is final. A timeout of 0 is one try."""
+        try:
+            if timeout > 0:
+                return self.client.call(method, target, body, timeout=timeout, patience=self.patience)
+            if (response := self.once(method, target, body)).status in (429, 503, 504):
+                raise response.error()
+            return response
+        except KeelError as error:
+            raise TimeoutError(f"{method} {target}: {error}") from error

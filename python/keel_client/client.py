@@ -1,0 +1,75 @@
+"""The way in: a cluster, as one certificate sees it."""
+
+import random
+import re
+import time
+from typing import Self
+from urllib.parse import unquote
+
+from keel_client.connections import Message
+from keel_client.courier import Courier, Delivery
+from keel_client.errors import Invalid
+from keel_client.inbox import TIMEOUT_S, Inbox, as_bytes
+from keel_client.journal import Journal
+from keel_client.profile import FilePath, Profile
+from keel_client.response import Response
+from keel_client.worker import Worker
+
+MOST_IN_FLIGHT = 256  # Each takes a connection, and up to three while hosts are silent.
+
+
+class Client:
+    """Safe from any thread. It has a thread of its own, until it is closed."""
+
+    def __init__(self, profile: Profile | FilePath | None = None) -> None:
+        """A Profile's hosts are asked in their order. A file's are shuffled, to spread clients out."""
+        if not isinstance(profile, Profile):
+            profile = Profile.load(profile)
+            random.shuffle(profile.addresses)
+        if not profile.addresses:
+            raise Invalid("the profile lists no host")
+        self._courier = Courier(profile)
+        self._journals: list[Journal] = []
+        self._worker = Worker()
+
+    def inbox(self, vm: str, client: str, *, journal: FilePath | None = None, in_flight: int = 64,
+              patience: float = 0.25, follow_primary: bool = True) -> Inbox:
+        """`client` names the sender to the VM: give each process its own, and keep it through restarts.
+
+        Another host is asked as well after `patience` seconds of silence.
+        """
+        if not 1 <= in_flight <= MOST_IN_FLIGHT or patience <= 0:
+            raise Invalid(f"in_flight must be from 1 to {MOST_IN_FLIGHT}, and patience above 0")
+
+        async def make() -> Inbox:
+            opened = None if journal is None else Journal(journal, vm, client)
+            self._journals += [opened] if opened else []
+            return Inbox(self._worker, self._courier, vm, client, opened, in_flight, patience, follow_primary)
+        return self._worker.run(make)
+
+    def call(self, method: str, target: str, body: bytes | str = b"", *, timeout: float = TIMEOUT_S,
+             patience: float = 2, repeat: bool = True) -> Response:
+        """Any route of the HTTP API. The response's `check` and `json` turn a failure into an error.
+
+        Without `repeat` it makes one attempt, as it always does for the one route that is not safe to repeat.
+        """
+        if not re.fullmatch("GET|PUT|POST|DELETE", method) or not re.fullmatch("/[!-~]*", target):
+            raise Invalid(f"{method!r} {target!r} is no request: percent-encode the target")
+        repeat = repeat and not re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(target.partition("?")[0]))
+        message, deadline = Message(method, target, as_bytes(body)), time.monotonic() + timeout
+        return self._worker.run(lambda: Delivery(self._courier, message).run(
+            deadline, patience if repeat else timeout, repeat))
+
+    def close(self) -> None:
+        """Requests still in flight end with `OutcomeUnknown`."""
+        def clean_up() -> None:
+            self._courier.connections.close()
+            for journal in self._journals:
+                journal.close()
+        self._worker.close(clean_up)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,99 @@
+"""HTTP/1.1 over open TLS connections. The standard library has no client that works with asyncio."""
+
+import asyncio
+import ssl
+from collections import defaultdict
+from dataclasses import dataclass
+
+from keel_client.response import Response
+
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+FAILURES = (OSError, EOFError, ValueError, asyncio.LimitOverrunError)
+# With one host. Hundreds at once would all finish late, and the host would seem silent.
+MOST_HANDSHAKES = 16
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 65536):
+        raise ValueError(f"{address!r} is not IP:PORT")
+    return host.strip("[]"), int(port)
+
+
+@dataclass(frozen=True)
+class Message:
+    method: str
+    target: str
+    body: bytes
+
+    def encode(self, address: str) -> bytes:
+        head = f"{self.method} {self.target} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(self.body)}"
+        return b"%b\r\n\r\n%b" % (head.encode(), self.body)
+
+
+@dataclass
+class Attempt:
+    address: str
+    sent: bool = False
+
+
+async def read_response(reader: asyncio.StreamReader) -> Response:
+    status, _, head = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
+    response = Response(int(status[9:12]), head)
+    if (length := response.header("content-length")) is not None:
+        response.body = await reader.readexactly(int(length))
+    elif response.header("transfer-encoding") == "chunked":
+        pieces: list[bytes] = []
+        while not pieces or pieces[-1]:
+            pieces.append((await reader.readexactly(int(await reader.readline(), 16) + 2))[:-2])
+        response.body = b"".join(pieces)
+    elif response.status != 204:
+        raise ValueError("the answer has no length")
+    return response
+
+
+class Connections:
+    """A connection carries one request at a time. For the event loop's thread."""
+
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        self.tls = tls
+        self.idle: defaultdict[str, list[Connection]] = defaultdict(list)
+        self.handshakes = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_HANDSHAKES))
+
+    async def ask(self, attempt: Attempt, message: Message) -> Response | Exception:
+        """Returns a failure, so that an attempt which nobody awaits any more leaves no warning."""
+        writer = None
+        try:
+            reader, writer = self.reuse(attempt.address) or await self.connect(attempt.address)
+            attempt.sent = True
+            writer.write(message.encode(attempt.address))
+            response = await read_response(reader)
+            if response.header("connection") != "close":
+                self.idle[attempt.address].append((reader, writer))
+                writer = None
+            return response
+        except FAILURES as failure:
+            return failure
+        finally:
+            if writer:
+                writer.transport.abort()
+
+    async def connect(self, address: str) -> Connection:
+        async with self.handshakes[address]:
+            return self.reuse(address) or await asyncio.open_connection(*split_address(address), ssl=self.tls)
+
+    def reuse(self, address: str) -> Connection | None:
+        while self.idle[address]:
+            reader, writer = self.idle[address].pop()
+            if not (reader.at_eof() or reader.exception()):
+                return reader, writer
+            writer.transport.abort()
+        return None
+
+    def drop(self, address: str) -> None:
+        for _, writer in self.idle.pop(address, []):
+            writer.transport.abort()
+
+    def close(self) -> None:
+        for address in list(self.idle):
+            self.drop(address)

@@ -1,0 +1,156 @@
+"""Numbers one client's requests to one VM, and sends each until it is answered."""
+
+import asyncio
+import itertools
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from concurrent.futures import Future
+from contextlib import asynccontextmanager
+from typing import Any
+from urllib.parse import quote
+
+from keel_client.connections import Message
+from keel_client.courier import BUSY, LONGEST_BACKOFF_S, Courier, Delivery, Trail, backoff
+from keel_client.errors import (Conflict, Invalid, KeelError, OutcomeUnknown, Refused, Request, TooOld,
+                                Unavailable)
+from keel_client.journal import Journal
+from keel_client.response import considering
+from keel_client.worker import Worker
+
+TIMEOUT_S = 60.0
+FINAL_ERRORS = {error.__name__: error for error in (Conflict, TooOld)}
+
+
+def as_bytes(body: bytes | str) -> bytes:
+    return body.encode() if isinstance(body, str) else memoryview(body).tobytes()
+
+
+class Inbox:
+    """Made by `Client.inbox`. Safe from any thread."""
+
+    def __init__(self, worker: Worker, courier: Courier, vm: str, client: str, journal: Journal | None,
+                 in_flight: int, patience: float, follow_primary: bool) -> None:
+        self._worker = worker
+        self._courier = courier
+        self._prefix = f"/v1/vms/{quote(vm, safe='')}/inbox/{quote(client, safe='')}/"
+        self._journal = journal
+        self._patience = patience
+        self._follow_primary = follow_primary
+        self._trail = Trail()
+        self._room = asyncio.Semaphore(in_flight)
+        self._keys_in_flight: dict[str, asyncio.Event] = {}
+        self._last_number = journal.last_number() if journal else 0
+
+    def send(self, body: bytes | str, *, key: str | None = None, timeout: float = TIMEOUT_S) -> bytes:
+        """The guest's reply. With a journal, `key` names the request, which then runs once for good."""
+        return self._worker.run(self._sending(body, key, timeout))
+
+    def submit(self, body: bytes | str, *, key: str | None = None,
+               timeout: float = TIMEOUT_S) -> Future[bytes]:
+        """`send`, without the wait. Requests in flight together reach the guest in any order."""
+        return self._worker.start(self._sending(body, key, timeout))
+
+    def resend(self, request: Request, *, timeout: float = TIMEOUT_S) -> bytes:
+        """The reply to a request from `OutcomeUnknown` or `unfinished`, which runs now if it never did."""
+        if self._journal:
+            return self.send(request.body, key=request.key, timeout=timeout)
+        deadline = time.monotonic() + timeout
+        return self._worker.run(lambda: self._run(request, deadline))
+
+    def unfinished(self) -> list[Request]:
+        """The journal's requests that have no outcome yet, oldest first."""
+        async def read() -> list[Request]:
+            return self._journal.unfinished() if self._journal else []
+        return self._worker.run(read)
+
+    def forget(self, *, older_than_s: float) -> None:
+        """Drops finished requests from the journal. Sending one of their keys again runs it again."""
+        async def drop() -> None:
+            if self._journal:
+                await self._journal.forget_below(time.time_ns() - int(older_than_s * 1e9))
+        self._worker.run(drop)
+
+    def _sending(self, body: bytes | str, key: str | None,
+                 timeout: float) -> Callable[[], Coroutine[Any, Any, bytes]]:
+        unnumbered, deadline = Request(0, as_bytes(body), key), time.monotonic() + timeout
+        if (key is None) != (self._journal is None):
+            raise Invalid("an inbox with a journal needs a key for each request, and one without takes none")
+        return lambda: (self._run if key is None else self._run_keyed)(unnumbered, deadline)
+
+    async def _run_keyed(self, request: Request, deadline: float) -> bytes:
+        assert self._journal and request.key is not None
+        key = request.key
+        while twin := self._keys_in_flight.get(key):
+            try:
+                await asyncio.wait_for(twin.wait(), deadline - time.monotonic())
+            except TimeoutError:
+                raise self._about(request, OutcomeUnknown(f"{key!r} is still in flight")) from None
+        if found := self._journal.find(key):
+            known, reply, error, message = found
+            if known.body != request.body:
+                raise self._about(known, Conflict(f"the key {key!r} was used for another request"))
+            if reply is not None:
+                return reply
+            if error:
+                raise self._about(known, FINAL_ERRORS[error](message))
+            request = known
+        self._keys_in_flight[key] = asyncio.Event()
+        try:
+            return await self._run(request, deadline)
+        finally:
+            self._keys_in_flight.pop(key).set()
+
+    async def _run(self, request: Request, deadline: float) -> bytes:
+        """One that has a number already may have been sent before."""
+        sent_before = request.number != 0
+        try:
+            async with self._turn(deadline, sent_before):
+                for refusals in itertools.count(1):
+                    request = request if sent_before else await self._number(request)
+                    message = Message("PUT", f"{self._prefix}{request.number}", request.body)
+                    delivery = Delivery(self._courier, message, self._trail, in_doubt=sent_before)
+                    response = await delivery.run(deadline, self._patience, until_busy=True)
+                    # A full inbox has not seen this number, and later ones could raise the floor past it
+                    # while it waits. So it comes back with a new one.
+                    if response.status != BUSY or time.monotonic() + 2 * LONGEST_BACKOFF_S > deadline:
+                        break
+                    await asyncio.sleep(backoff(refusals))
+            reply = response.check().body
+        except asyncio.CancelledError:
+            raise self._about(request, OutcomeUnknown("the client was closed first")) from None
+        except KeelError as error:
+            if self._journal and isinstance(error, Refused):
+                await self._journal.withdraw(request)
+            elif self._journal and isinstance(error, Conflict | TooOld):
+                self._journal.finish(request, error)
+            raise self._about(request, error)
+        if self._follow_primary:
+            self._trail.primary = response.header("keel-primary-address")
+        if self._journal:
+            self._journal.finish(request, reply)
+        return reply
+
+    @asynccontextmanager
+    async def _turn(self, deadline: float, sent_before: bool) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(deadline - time.monotonic() if self._room.locked() else None):
+                await self._room.acquire()
+        except TimeoutError:
+            raise considering(sent_before, Unavailable("earlier requests took until the timeout")) from None
+        try:
+            yield
+        finally:
+            self._room.release()
+
+    async def _number(self, request: Request) -> Request:
+        # The time, so that a process which remembers nothing does not meet its predecessor's replies.
+        self._last_number = max(self._last_number + 1, time.time_ns())
+        request = Request(self._last_number, request.body, request.key)
+        if self._journal:
+            await self._journal.begin(request)
+        return request
+
+    @staticmethod
+    def _about(request: Request, error: KeelError) -> KeelError:
+        error.request = request
+        return error

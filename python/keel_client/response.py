@@ -1,0 +1,54 @@
+"""An answer of the HTTP API."""
+
+import http.client
+import io
+import json
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+from keel_client import errors
+
+ERRORS: dict[int, type[errors.KeelError]] = {
+    400: errors.Invalid, 403: errors.Forbidden, 404: errors.NotFound, 409: errors.Conflict,
+    410: errors.TooOld, 413: errors.TooLarge, 429: errors.Busy, 431: errors.TooLarge, 503: errors.Unavailable,
+}
+
+
+@dataclass
+class Response:
+    status: int
+    head: bytes  # The header lines. Parsing all of them would take longer than the rest of a request.
+    body: bytes = b""
+    in_doubt: bool = False  # Another attempt at the same request may have taken effect.
+
+    @cached_property
+    def headers(self) -> http.client.HTTPMessage:
+        return http.client.parse_headers(io.BytesIO(self.head))
+
+    def header(self, name: str) -> str | None:
+        _, found, rest = (b"\r\n" + self.head.lower()).partition(b"\r\n%b:" % name.lower().encode())
+        return self.head[-len(rest):].partition(b"\r\n")[0].strip().decode("latin-1") if found else None
+
+    def json(self) -> Any:
+        return json.loads(self.check().body)
+
+    def check(self) -> "Response":
+        """Raises the error that the status stands for, if any."""
+        if self.status >= 300:
+            raise self.error()
+        return self
+
+    def error(self) -> errors.KeelError:
+        try:
+            message = str(json.loads(self.body)["message"])
+        except (ValueError, KeyError, TypeError):
+            message = f"HTTP status {self.status}"
+        return considering(self.in_doubt, ERRORS.get(self.status, errors.OutcomeUnknown)(message))
+
+
+def considering(in_doubt: bool, error: errors.KeelError) -> errors.KeelError:
+    """A refusal speaks only for its own attempt, so it cannot settle one that went unanswered."""
+    if in_doubt and isinstance(error, errors.Refused):
+        return errors.OutcomeUnknown(f"{error}; but an earlier attempt may have taken effect")
+    return error
