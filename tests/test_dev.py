@@ -61,7 +61,8 @@ def test_clusters_share_the_machines_network_and_leave_it_alone(tmp_path):
         trap 'keel dev --dir a down --delete; keel dev --dir b down --delete' EXIT
         for dir in a b; do keel dev --dir $dir up --hosts 3; done
         keel dev --dir a kill r1
-        keel --profile a/profile.toml status
+        # r1 may have held etcd's leader, and until the next is elected there is no quorum.
+        timeout 10 sh -c 'until keel --profile a/profile.toml status; do sleep 0.1; done'
         keel --profile b/profile.toml status
         if keel dev --dir b partition h1; then exit 1; fi
         test -z "$(nft list ruleset)"

@@ -1,23 +1,16 @@
 """Streams instructions through a few VMs, kills one primary's host, freezes another, and counts."""
 
-import signal
 import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
-from harness import network
 from harness.cluster import Cluster, Json, wait_for
+from harness.program import in_scratch_folder, say
 from harness.teller import Teller, tally
 
 VMS = ["cash", "bonds", "equities", "futures"]
 FREEZE_S = 10
-START = time.monotonic()
-
-
-def say(text: str) -> None:
-    print(f"[{time.monotonic() - START:5.1f} s] {text}", flush=True)
 
 
 def held_by(cluster: Cluster, host: str) -> list[Json]:
@@ -96,15 +89,10 @@ def run(cluster: Cluster) -> bool:
     return count.exactly_once()
 
 
-def main() -> int:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    network.leave_the_machines_network()  # Where that is allowed, a killed host sends its peers no reset.
-    try:
-        with TemporaryDirectory(prefix="keel-demo-") as folder, Cluster.start(Path(folder)) as cluster:
-            return 0 if run(cluster) else 1
-    except KeyboardInterrupt:
-        return 130
+def show(folder: Path) -> bool:
+    with Cluster.start(folder) as cluster:
+        return run(cluster)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(in_scratch_folder(show))
