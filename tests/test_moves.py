@@ -13,7 +13,7 @@ from harness import CommandFailed, Teller, processes, tally, wait_for
 
 MEMBERS = ["h1", "h2", "h3"]
 # The events that a move to another host passes, in order.
-STEPS = ["copy_started", "handing_over", "claimed", "members_changing"]
+STEPS = ["copy_started", "preparing", "handing_over", "claimed", "members_changing"]
 
 
 def members(vm):

@@ -4,7 +4,7 @@ keel_library(keel_protocol
           replica/replica_log.cc
           devices/inbox.cc devices/journal.cc devices/replies.cc devices/state.cc devices/stream.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
-          holder/primary.cc holder/primary_machine.cc holder/takeover.cc
+          holder/primary.cc holder/primary_machine.cc holder/takeover.cc holder/warmup.cc
           node/burials.cc node/disk_witness.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)

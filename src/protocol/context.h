@@ -33,6 +33,7 @@ struct Context {
   DiskId disk;
   std::string trouble;  // While not empty, this host's replicas answer nothing.
   bool leaving = false;
+  Time next_handover = kLongAgo;
   Peers peers;
   Directory directory;
   CopyBudget copies;

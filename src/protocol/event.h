@@ -17,7 +17,7 @@ BOOST_DEFINE_ENUM_CLASS(
     // it takes, and `refused` carries the generation that it turned away.
     replica_created, replica_removed, replica_damaged, promised, accepted, refused, stamped, log_cut,
     // A takeover, in order. The detail of `claimed` is "create", "failover" or "handover".
-    suspected, claimed, claim_lost, fenced, fetching, settled, resumed, takeover_abandoned,
+    suspected, preparing, claimed, claim_lost, fenced, fetching, settled, resumed, takeover_abandoned,
     // A holder.
     paused, unpaused, deposed, handing_over, guest_stopped, guest_exited, runner_failed, halted,
     stream_opened, stream_failed, stream_fenced, degraded, fully_protected, replica_slow, copy_started,

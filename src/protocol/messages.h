@@ -118,10 +118,22 @@ struct Fetch {
   LogShape log;  // The claimant's.
 };
 
-// A holder that has stopped its guest for good invites the receiver to claim at once.
-// So does a claimant that has won, and finds the holder alive after all.
+// A holder asks its heir to get ready, while the guest still runs.
+struct Prepare {
+  Route route;
+};
+
+struct Prepared {
+  Route route;
+};
+
+// A holder that has stopped its guest for good invites the receiver to take over at once. So does a
+// claimant that has won, and finds the holder alive after all. The receiver claims, unless the record
+// shows that the sender has claimed for it.
 struct Handover {
   VmRecord record;
+  Generation released;             // The sender's.
+  CheckpointNumber committed = 0;  // Under that generation.
 };
 
 // The log.
@@ -219,6 +231,7 @@ struct Submission {
 struct Submit {
   uint64_t call = 0;
   Submission submission;
+  Generation generation;  // Which the sender's record says that the receiver holds.
 };
 
 struct Submitted {
@@ -240,9 +253,9 @@ struct Surveyed {
   HostId host;  // Whose report it is.
 };
 
-using Message =
-    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
-                 Fetch, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare, CopySums, CopyPages,
-                 CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed>;
+using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
+                             Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
+                             CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
+                             Submit, Submitted, Survey, Surveyed>;
 
 }  // namespace keel

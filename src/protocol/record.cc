@@ -52,6 +52,15 @@ bool VmRecord::involves(const HostId& host) const {
   return holder == host || member_on(host) != nullptr || std::ranges::count(goal.hosts, host) > 0;
 }
 
+VmRecord VmRecord::claimed_by(const HostId& host, BootId boot, Generation known) const {
+  VmRecord next = *this;
+  next.generation = {std::max(generation, known).value + 1};
+  next.holder = host;
+  next.holder_boot = boot;
+  next.goal.primary.reset();
+  return next;
+}
+
 std::string host_list(const std::vector<Member>& members) {
   std::string list;
   for (const Member& member : members) list += (list.empty() ? "" : ",") + member.host.value;

@@ -50,6 +50,8 @@ struct VmRecord {
   // Every host with a part in the VM: the members, the holder and the goal's hosts.
   std::vector<HostId> hosts() const;
   bool involves(const HostId& host) const;
+  // What a claim swaps it for: the generation after both its own and `known`, with no move pending.
+  VmRecord claimed_by(const HostId& host, BootId boot, Generation known) const;
   bool operator==(const VmRecord&) const = default;
 };
 

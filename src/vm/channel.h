@@ -23,7 +23,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
               KEEL_MAX_KEY == limits::kKey && KEEL_MAX_VALUE == limits::kValue &&
               KEEL_MAX_OPEN_SWAPS == limits::kOpenSwaps);
 
-inline constexpr uint64_t kChannelFormat = 1;
+inline constexpr uint64_t kChannelFormat = 2;
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
 // An epoch has at most this many new pages and blocks, whatever the pace, and as many hot pages again. A
@@ -56,8 +56,6 @@ enum Wake : uint32_t {
 struct Setup {
   uint64_t format = kChannelFormat;
   ImageSizes sizes;
-  uint64_t next_swap = 0;
-  uint64_t oldest_open_swap = 0;
   int32_t daemon_pid = 0;
   Tracker tracker = Tracker::automatic;
 };
@@ -68,6 +66,7 @@ struct Control {
   // Written by the daemon.
   alignas(64) std::atomic<uint32_t> updates;  // The futex. Rises after every change that it makes.
   std::atomic<uint32_t> finish;
+  std::atomic<uint64_t> next_swap, oldest_open_swap;  // Before the first lease.
   std::atomic<int64_t> lease_ns;
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied;  // The Pace.
   std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.

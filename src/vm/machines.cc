@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <map>
 #include <system_error>
 
 #include "base/lifetime.h"
@@ -37,8 +38,11 @@ struct Shared {
 
 class RunnerMachine final : public Machine {
  public:
-  RunnerMachine(Shared& shared, MachineStart start)
-      : shared_(shared), start_(std::move(start)), doorbell_(shared.core), finish_timer_(shared.core) {
+  RunnerMachine(Shared& shared, VmId vm, const std::string& name, ImageSizes sizes)
+      : shared_(shared),
+        start_{.vm = vm, .name = name, .sizes = sizes, .on_failure = [](const Error&) {}},
+        doorbell_(shared.core),
+        finish_timer_(shared.core) {
     if (auto launched = launch(); !launched) {
       stop();
       asio::post(shared_.core, lifetime_.guard([this, error = launched.error()] { give_up(error); }));
@@ -46,6 +50,13 @@ class RunnerMachine final : public Machine {
   }
 
   ~RunnerMachine() override { stop(); }
+
+  bool alive() const { return link_ != nullptr; }
+
+  void begin(MachineStart start) {
+    start_ = std::move(start);
+    if (link_) link_->number_swaps(start_.next_swap, start_.oldest_open_swap);
+  }
 
   void deliver(const GuestInput& input) override {
     ++untaken_inputs_;
@@ -87,11 +98,7 @@ class RunnerMachine final : public Machine {
     }
     doorbell_.assign(ends[0]);
     (*inheritance)[kDoorbellFd] = ends[1];
-    const Setup setup{.sizes = start_.sizes,
-                      .next_swap = start_.next_swap,
-                      .oldest_open_swap = start_.oldest_open_swap,
-                      .daemon_pid = getpid(),
-                      .tracker = shared_.options.tracker};
+    const Setup setup{.sizes = start_.sizes, .daemon_pid = getpid(), .tracker = shared_.options.tracker};
     auto link = RunnerLink::create(setup, *inheritance);
     if (!link) return pass_on(link);
     link_ = std::move(*link);
@@ -197,12 +204,28 @@ class RunnerMachines final : public Machines {
     shared_.reaper.join();
   }
 
+  Standby prepare(VmId vm, const std::string& name, ImageSizes sizes) override {
+    std::erase_if(prepared_, [](const auto& entry) { return entry.second.expired(); });
+    auto standby = std::make_shared<Owner>(std::make_unique<RunnerMachine>(shared_, vm, name, sizes));
+    prepared_[vm] = standby;
+    return standby;
+  }
+
   std::unique_ptr<Machine> start(MachineStart start) override {
-    return std::make_unique<RunnerMachine>(shared_, std::move(start));
+    const auto prepared = prepared_.extract(start.vm);
+    const auto standby = prepared ? prepared.mapped().lock() : nullptr;
+    Owner machine = standby && (*standby)->alive()
+                        ? std::move(*standby)
+                        : std::make_unique<RunnerMachine>(shared_, start.vm, start.name, start.sizes);
+    machine->begin(std::move(start));
+    return machine;
   }
 
  private:
+  using Owner = std::unique_ptr<RunnerMachine>;
+
   Shared shared_;
+  std::map<VmId, std::weak_ptr<Owner>> prepared_;
 };
 
 }  // namespace

@@ -94,6 +94,11 @@ bool RunnerLink::deliver_held() {
   return held_.size() < before;
 }
 
+void RunnerLink::number_swaps(uint64_t next, uint64_t oldest_open) {
+  control_.next_swap = next;
+  control_.oldest_open_swap = oldest_open;
+}
+
 void RunnerLink::lease_until(Time deadline) {
   control_.lease_ns = deadline.time_since_epoch().count();
   notify(kWakeLease);

@@ -25,6 +25,7 @@ class RunnerLink {
   void deliver(const GuestInput& input);
   // Moves inputs that did not fit before into the ring, and says whether any went.
   bool deliver_held();
+  void number_swaps(uint64_t next, uint64_t oldest_open);
   void lease_until(Time deadline);
   void pace(const Pace& pace);
   void finish();

@@ -19,13 +19,14 @@ constexpr std::array kHarmless{Fault::cut_link, Fault::lease_outage, Fault::bank
 
 // Steps that leave something half done. A fault may strike just after one, which chance alone seldom does.
 constexpr std::array kCues{
-    EventKind::suspected,       EventKind::claimed,         EventKind::claim_lost,
-    EventKind::promised,        EventKind::fenced,          EventKind::fetching,
-    EventKind::log_cut,         EventKind::stamped,         EventKind::settled,
-    EventKind::resumed,         EventKind::stream_opened,   EventKind::unpaused,
-    EventKind::handing_over,    EventKind::guest_stopped,   EventKind::copy_started,
-    EventKind::copy_finished,   EventKind::replica_damaged, EventKind::members_changing,
-    EventKind::members_changed, EventKind::disk_renewed,    EventKind::host_ready};
+    EventKind::suspected,        EventKind::claimed,         EventKind::claim_lost,
+    EventKind::promised,         EventKind::fenced,          EventKind::fetching,
+    EventKind::log_cut,          EventKind::stamped,         EventKind::settled,
+    EventKind::resumed,          EventKind::stream_opened,   EventKind::unpaused,
+    EventKind::preparing,        EventKind::handing_over,    EventKind::guest_stopped,
+    EventKind::copy_started,     EventKind::copy_finished,   EventKind::replica_damaged,
+    EventKind::members_changing, EventKind::members_changed, EventKind::disk_renewed,
+    EventKind::host_ready};
 
 // Each seed has its own few kinds of fault, which finds more than mixing all of them every time.
 std::vector<Fault> draw_faults(Random& random) {

@@ -16,20 +16,48 @@ void put_event(Encoder& encoder, const DeviceEvent& event) {
 
 Result<Journal> Journal::load(const Bytes& image) {
   Journal journal;
-  Decoder decoder(image);
+  return journal.read(image).map([&] { return std::move(journal); });
+}
+
+// `pages` start with the one that the run ends in so far.
+Result<> Journal::read(const Bytes& pages) {
+  const size_t start = length_ - last_page_.size();
+  Decoder decoder(pages.slice(last_page_.size(), pages.size() - last_page_.size()));
   while (const auto format = decoder.next<uint8_t>()) {
     auto event = decoder.next<DeviceEvent>();
     if (format != kFormat || decoder.next<uint8_t>() != kFormat) {
       return fail(Errc::invalid, "the state image is malformed, or has a format ({}) newer than this version",
                   format);
     }
-    journal.length_ = image.size() - decoder.left();
-    if (std::holds_alternative<device::SnapshotEnd>(event)) journal.snapshot_length_ = journal.length_;
-    journal.state_.apply(std::move(event));
+    length_ = start + pages.size() - decoder.left();
+    if (std::holds_alternative<device::SnapshotEnd>(event)) snapshot_length_ = length_;
+    state_.apply(std::move(event));
   }
-  const size_t in_last_page = journal.length_ % kPageSize;
-  journal.last_page_ = image.view().substr(journal.length_ - in_last_page, in_last_page);
-  return journal;
+  const size_t in_last_page = length_ % kPageSize;
+  last_page_ = pages.view().substr(length_ - start - in_last_page, in_last_page);
+  return {};
+}
+
+// A checkpoint patches consecutive pages, from the run's last or, if it rewrites the run, from the first.
+Result<> Journal::follow(const Checkpoint& checkpoint) {
+  std::string pages;
+  for (const Bytes& part : checkpoint.changes()) {
+    std::string_view rest = part.view();
+    while (const auto patch = take_patch(rest)) {
+      const PatchHeader& header = patch->header;
+      if (header.space != Space::state) continue;
+      if (header.page == 0 && header.kind != PatchKind::ranges) *this = {};
+      const size_t offset = pages.size();
+      if (header.page != (length_ + offset) / kPageSize || header.kind == PatchKind::clear)
+        return fail(Errc::invalid, "the checkpoint does not continue the state image");
+      if (offset == 0) pages = last_page_;
+      pages.resize(offset + kPageSize);
+      apply_patch(*patch, &pages[offset]);
+      if (page_sum(&pages[offset]) != header.sum)
+        return fail(Errc::corrupt, "page {} of the state image fails its checksum", header.page);
+    }
+  }
+  return pages.empty() ? Result<>() : read(Bytes(std::move(pages)));
 }
 
 void Journal::record(DeviceEvent event) {

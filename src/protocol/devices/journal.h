@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "protocol/checkpoint.h"
 #include "protocol/devices/state.h"
 
 namespace keel {
@@ -11,6 +12,8 @@ namespace keel {
 class Journal {
  public:
   static Result<Journal> load(const Bytes& image);
+  // Takes in the image's next checkpoint, as `load` would after that was applied. A failure spoils this.
+  Result<> follow(const Checkpoint& checkpoint);
 
   const DeviceState& state() const { return state_; }
   void record(DeviceEvent event);
@@ -19,6 +22,7 @@ class Journal {
   Bytes take_changes();
 
  private:
+  Result<> read(const Bytes& pages);
   Bytes write(std::string_view events);
 
   DeviceState state_;

@@ -42,6 +42,7 @@ TEST(Journal, ReloadsTheSameStateAtEveryCheckpointAndStaysShort) {
   std::mt19937_64 random(1);
   Image image;
   Journal journal = Journal::load({}).value();
+  Journal following = Journal::load({}).value();
   for (uint64_t number = 1; number <= 600; ++number) {
     // Values of zeros end some events in pages that the store leaves out.
     const std::string value(random() % limits::kValue, random() % 2 == 0 ? 'v' : '\0');
@@ -49,10 +50,14 @@ TEST(Journal, ReloadsTheSameStateAtEveryCheckpointAndStaysShort) {
     journal.record(device::Replied{number, "done"});
     journal.record(device::Learned{number - 1});
     journal.record(device::Issued{{"key", value, value}});
-    image.apply(journal.take_changes());
+    const Bytes changes = journal.take_changes();
+    image.apply(changes);
     Journal loaded = Journal::load(image.read()).value();
+    ASSERT_TRUE(following.follow(Checkpoint::pack({}, {}, changes))) << number;
+    ASSERT_EQ(describe(following.state()), describe(journal.state())) << number;
     ASSERT_EQ(describe(loaded.state()), describe(journal.state())) << number;
     if (random() % 3 == 0) journal = std::move(loaded);
+    if (random() % 50 == 0) journal = std::exchange(following, Journal::load(image.read()).value());
   }
   EXPECT_EQ(journal.state().issued(), 600);
   EXPECT_LT(image.read().size(), 512 * KiB);  // 2.4 MB of events were written.
@@ -64,6 +69,20 @@ TEST(Journal, ReloadsTheLongestEventWhenItIsAllZeros) {
   journal.record(device::Printed{std::string(limits::kConsole, '\0')});
   image.apply(journal.take_changes());
   EXPECT_EQ(Journal::load(image.read()).value().state().console.size(), limits::kConsole);
+}
+
+TEST(Journal, DoesNotFollowPastAMissedCheckpoint) {
+  for (const size_t missed : {size_t{10}, 2 * kPageSize}) {
+    Journal journal = Journal::load({}).value();
+    Journal following = Journal::load({}).value();
+    const auto print = [&](size_t size) {
+      journal.record(device::Printed{std::string(size, 'x')});
+      return Checkpoint::seal({}, {}, journal.take_changes());
+    };
+    ASSERT_TRUE(following.follow(print(10)));
+    print(missed);
+    EXPECT_FALSE(following.follow(print(10))) << missed;
+  }
 }
 
 TEST(Journal, RefusesALaterFormat) {

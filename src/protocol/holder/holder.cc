@@ -2,21 +2,22 @@
 
 namespace keel {
 
-Holder::Holder(Context& context, Replica& local, const VmRecord& record, Generation released,
+Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
                Duration patience, Hooks hooks)
     : context_(context),
       local_(local),
       hooks_(std::move(hooks)),
       group_(context, local, record, released),
       membership_(context, local, group_),
-      takeover_(std::make_unique<Takeover>(context, local, group_, patience, [this] { advance(); })) {}
+      takeover_(std::make_unique<Takeover>(context, local, group_, warmup, patience, [this] { advance(); })) {
+}
 
 void Holder::tick() {
   group_.tick();
   if (primary_) {
     primary_->tick();
     note_changes();
-    if (!leaving_) membership_.advance();
+    if (!leaving_ || !leaving_->claim) membership_.advance();
     consider_leaving();
   }
   advance();
@@ -33,7 +34,8 @@ void Holder::advance() {
   const bool handing_over = leaving_ && leaving_->began;
   primary_->advance(group_.record().goal.run && !handing_over);
   group_.trim();
-  if (handing_over && ready_to_leave()) end(leaving_->heir);
+  if (handing_over && ready_to_leave()) return leave();
+  if (leaving_ && leaving_->asked_at != kLongAgo && !handing_over) keep_heir_close();
 }
 
 Result<> Holder::finish_takeover() {
@@ -48,6 +50,7 @@ Result<> Holder::finish_takeover() {
 }
 
 void Holder::on_record(const VmRecord& record) {
+  if (claim_open() && record.revision > leaving_->claim->revision) settle_claim(record);
   if (record.generation == group_.generation()) {
     group_.update(record);
   } else if (!outbid_since_) {

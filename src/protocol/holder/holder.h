@@ -12,18 +12,19 @@ class Holder {
  public:
   struct Hooks {
     std::function<void()> resumed;  // It now has a Primary.
-    // It is finished, and must be destroyed. With an heir, it asks that host to claim at once.
-    std::function<void(std::optional<HostId> heir)> ended;
+    // It is finished, and must be destroyed. The holder that an offer's record names is to take over at once.
+    std::function<void(std::optional<Handover> offer)> ended;
   };
 
-  Holder(Context& context, Replica& local, const VmRecord& record, Generation released, Duration patience,
-         Hooks hooks);
+  Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
+         Duration patience, Hooks hooks);
 
   // These two may end the holder.
   void tick();
   void advance();
 
   void on_record(const VmRecord& record);
+  void on(const HostId& from, const Prepared& prepared);
   // The later claim will not be followed up, so this host should claim again at once.
   void on_claim_given_up() { outbid_since_ = kLongAgo; }
   void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const;
@@ -38,7 +39,10 @@ class Holder {
   struct Leaving {
     HostId heir;
     std::string why;
-    std::optional<Time> began;  // Once the lease store has shown that it is there to take the heir's claim.
+    Time asked_at = kLongAgo;  // For the heir to prepare.
+    std::optional<Time> warm_since;
+    std::optional<VmRecord> claim;  // For the heir. Once sent it may land at any time.
+    std::optional<Time> began;      // To stop the guest.
   };
 
   Result<> finish_takeover();
@@ -48,8 +52,16 @@ class Holder {
   std::optional<HostId> backup_with_outlet();
   std::optional<HostId> backup_with_faster_disk();
   void consider_leaving();
+  void check_lease_store();
+  void keep_heir_close();
+  void send_claim();
+  bool claim_open() const { return leaving_ && leaving_->claim && !leaving_->began; }
+  void settle_claim(const VmRecord& record);
+  void begin_leaving();
+  bool heir_silent() const;
   bool ready_to_leave() const;
-  void end(std::optional<HostId> heir) const { std::function(hooks_.ended)(std::move(heir)); }
+  void leave();
+  void end(std::optional<Handover> offer) const { std::function(hooks_.ended)(std::move(offer)); }
 
   Context& context_;
   Replica& local_;

@@ -1,12 +1,17 @@
-// When a holder hands its VM to another host, and how: stop the guest, commit its last checkpoint, give up
-// the lease. If the heir then fails to claim, an ordinary takeover follows.
+// When a holder hands its VM to another host, and how. While the guest still runs, the heir warms up and the
+// holder claims the next generation for it. Only then does it stop the guest, commit its last checkpoint and
+// give up the lease. If the heir then fails, an ordinary takeover follows.
 #include "protocol/holder/holder.h"
 
 namespace keel {
 namespace {
 
-// An heir further behind would lengthen the gap that clients see.
-constexpr Duration kHeirLag = 150ms;
+// An heir further behind would lengthen the gap that clients see, so it gets some time to come closer.
+constexpr uint64_t kHeirBehind = 256 * KiB;
+constexpr Duration kCatchUp = 1s;
+// Hand-overs that begin together wait for each other with their guests stopped, so a drain spaces them.
+constexpr Duration kSpacing = 5ms;
+constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 constexpr Duration kOwnDiskLag = 500ms;
 constexpr Duration kSlowDisk = 2s;
@@ -64,10 +69,11 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   if (outbid_since_ && now - *outbid_since_ > 2 * timing::kLease && has_lease()) {
     return Leaving{context_.self(), "a claim that no host followed up has passed its generation"};
   }
-  if (const auto& to = record.goal.primary; to && group_.state_of(*to) == ReplicaState::current &&
-                                            group_.followers().at(*to).feeder->lag(now) < kHeirLag &&
+  if (outbid_since_) return std::nullopt;  // No swap of the record that it holds can succeed.
+  if (const auto& to = record.goal.primary; to && *to != context_.self() &&
+                                            group_.state_of(*to) == ReplicaState::current &&
                                             !membership_.changing()) {
-    if (*to != context_.self()) return Leaving{*to, "planned move"};
+    return Leaving{*to, "planned move"};
   }
   if (!context_.trouble.empty() || !local_.whole()) {
     if (const auto heir = best_backup(kAny)) return Leaving{*heir, "this host's replica is out of service"};
@@ -86,23 +92,85 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
 }
 
 void Holder::consider_leaving() {
-  if (leaving_ || context_.now() < leave_after_) return;
-  leaving_ = reason_to_leave();
+  const Time now = context_.now();
+  if (now < leave_after_ || (leaving_ && leaving_->began)) return;
+  if (claim_open()) return send_claim();
+  auto wanted = reason_to_leave();
+  if (!wanted || !leaving_ || wanted->heir != leaving_->heir) leaving_ = std::move(wanted);
   if (!leaving_) return;
-  // Without the lease store nobody could claim the VM, so it is better left running. The read also shows
-  // whether a move has just been cancelled.
+  if (leaving_->heir == context_.self()) return check_lease_store();
+  if (now - leaving_->asked_at < timing::kRetry) return;
+  if (leaving_->asked_at == kLongAgo && context_.trouble.empty()) {
+    if (context_.next_handover > now) return;
+    context_.next_handover = std::max(context_.next_handover, now - timing::kTick) + kSpacing;
+  }
+  leaving_->asked_at = now;
+  context_.send(leaving_->heir, Prepare{group_.followers().at(leaving_->heir).promise->route});
+}
+
+// This host is to claim anew. Without the lease store it could not, so the VM is better left running.
+void Holder::check_lease_store() {
+  leave_after_ = Time::max();
   context_.directory.read(group_.record().name, life_.guard([this](const Result<VmRecord>& record) {
+    leave_after_ = context_.now() + (record ? Duration{} : timing::kLease);
     leaving_ = record ? reason_to_leave() : std::nullopt;
-    if (!leaving_) {
-      leave_after_ = context_.now() + (record ? Duration{} : timing::kLease);
-      return;
-    }
-    leaving_->began = context_.now();
-    local_.note(EventKind::handing_over, group_.generation(),
-                fmt::format("to {}: {}", leaving_->heir, leaving_->why));
-    group_.tell_commit();
+    if (!leaving_ || leaving_->heir != context_.self()) return;
+    leaving_->claim = group_.record();
+    begin_leaving();
     advance();
   }));
+}
+
+void Holder::on(const HostId& from, const Prepared& prepared) {
+  if (!leaving_ || leaving_->warm_since || from != leaving_->heir || !group_.feeder_for(from, prepared.route))
+    return;
+  leaving_->warm_since = context_.now();
+  advance();
+}
+
+// The heir applies each commit as it comes, so that little is left when the guest stops.
+void Holder::keep_heir_close() {
+  group_.tell_commit();
+  const auto heir = group_.followers().find(leaving_->heir);
+  if (leaving_->claim || !leaving_->warm_since || heir == group_.followers().end()) return;
+  const bool close = group_.log().bytes_after(heir->second.feeder->applied()) <= kHeirBehind;
+  if (!close && context_.now() - *leaving_->warm_since < kCatchUp) return;
+  leaving_->claim =
+      group_.record().claimed_by(heir->first, heir->second.promise->route.boot, group_.generation());
+  send_claim();
+}
+
+// The swap names a revision, so it fails if the move has been cancelled, and the same swap again is harmless.
+void Holder::send_claim() {
+  leave_after_ = Time::max();
+  context_.directory.swap(*leaving_->claim, life_.guard([this](const Result<VmRecord>& now) {
+    leave_after_ = context_.now() + (now ? timing::kTick : timing::kRetry);
+    if (now && claim_open()) settle_claim(*now);
+    advance();
+  }));
+}
+
+void Holder::settle_claim(const VmRecord& record) {
+  if (record.generation != leaving_->claim->generation || record.holder != leaving_->heir)
+    return leaving_.reset();
+  leaving_->claim = record;
+  context_.directory.announce(record, record);
+  begin_leaving();
+}
+
+void Holder::begin_leaving() {
+  leaving_->began = context_.now();
+  local_.note(EventKind::handing_over, group_.generation(),
+              fmt::format("to {}: {}", leaving_->heir, leaving_->why));
+}
+
+bool Holder::heir_silent() const {
+  return context_.now() - context_.peers[leaving_->heir].heard_at > kHeirSilence;
+}
+
+// Its own record names this host, which then takes the VM back.
+void Holder::leave() {
+  end(Handover{heir_silent() ? group_.record() : *leaving_->claim, group_.generation(), group_.committed()});
 }
 
 bool Holder::ready_to_leave() const {
@@ -111,7 +179,7 @@ bool Holder::ready_to_leave() const {
   if (!primary_->at_rest() || group_.committed() < last) return false;
   const auto heir = group_.followers().find(leaving_->heir);
   return heir == group_.followers().end() || heir->first == context_.self() || !heir->second.feeder ||
-         heir->second.feeder->vote() >= last;
+         heir->second.feeder->vote() >= last || heir_silent();
 }
 
 }  // namespace keel

@@ -7,11 +7,12 @@ constexpr int kLonePatience = 8;
 
 }  // namespace
 
-Takeover::Takeover(Context& context, Replica& local, Group& group, Duration patience,
+Takeover::Takeover(Context& context, Replica& local, Group& group, Warmup& warmup, Duration patience,
                    std::function<void()> wake)
     : context_(context),
       local_(local),
       group_(group),
+      warmup_(warmup),
       patience_(patience),
       wake_(std::move(wake)),
       began_(context.now()),
@@ -104,6 +105,10 @@ void Takeover::settle() {
   if (!own.vote() || local_.applied() < group_.log().last().number) return;
   local_.note(EventKind::settled, group_.generation(), fmt::format("at checkpoint {}", local_.applied()));
   enter(Step::load);
+  if (auto journal = warmup_.take_journal()) {
+    loaded_ = std::move(*journal);
+    return;
+  }
   context_.ports.store.read_state(local_.meta().vm, life_.guard([this](const Result<Bytes>& image) {
     if (!image) local_.mark_damaged(image.error().message);
     loaded_ = image.and_then(Journal::load);

@@ -1,15 +1,16 @@
 // The steps between a won claim and a running guest: fence, adopt, settle, wait and load.
 #pragma once
 
-#include "protocol/devices/journal.h"
 #include "protocol/holder/group.h"
+#include "protocol/holder/warmup.h"
 
 namespace keel {
 
 class Takeover {
  public:
   // `wake` is called when the disk has answered. A step that makes no progress for `patience` fails.
-  Takeover(Context& context, Replica& local, Group& group, Duration patience, std::function<void()> wake);
+  Takeover(Context& context, Replica& local, Group& group, Warmup& warmup, Duration patience,
+           std::function<void()> wake);
 
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
@@ -31,6 +32,7 @@ class Takeover {
   Context& context_;
   Replica& local_;
   Group& group_;
+  Warmup& warmup_;
   Duration patience_;
   std::function<void()> wake_;
   Step step_ = Step::fence;

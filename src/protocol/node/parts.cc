@@ -116,7 +116,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },
                  [&](OneOf<Ask, AskAnswer> auto& m) { with_vm(m.vm, [&](Vm& vm) { vm.on(from, m); }); },
                  [&](Fence& m) { on_fence(from, m); },
-                 [&](OneOf<Promise, Refusal, Fetch> auto& m) {
+                 [&](OneOf<Promise, Refusal, Fetch, Prepare, Prepared> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.on(from, m); });
                  },
                  [&](Handover& m) {

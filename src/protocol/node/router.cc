@@ -49,7 +49,7 @@ void Router::on(const HostId& from, Submit submit) {
     }
     context_.send(from, std::move(submitted));
   };
-  add({std::move(submit.submission), answer, Origin{from, submit.call}});
+  add({std::move(submit.submission), answer, Origin{from, submit.call}, submit.generation});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -91,7 +91,8 @@ void Router::route(uint64_t id) {
   }
   const VmRecord* record = context_.directory.find(name);
   if (record == nullptr || record->goal.deleted) return look_for(name, waiting_[name]);
-  if (record->holder == context_.self()) return;  // Its takeover or hand-over is under way.
+  // Its takeover or hand-over is under way.
+  if (record->holder == context_.self() || record->generation < call.expected) return;
   if (call.origin) {
     context_.send(call.origin->first, Announce{*record});
     remove(id);
@@ -99,7 +100,7 @@ void Router::route(uint64_t id) {
     ++call.tries;
     call.sent_to = record->generation;
     call.sent_at = context_.now();
-    context_.send(record->holder, Submit{id, call.submission});
+    context_.send(record->holder, Submit{id, call.submission, record->generation});
   }
 }
 

@@ -29,6 +29,7 @@ class Router {
     Submission submission;
     Callback<Answer> done;
     std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
+    Generation expected;           // By its origin, which may know of a later record than this host.
     Time began;
     int tries = 0;
     Generation sent_to;

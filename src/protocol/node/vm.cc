@@ -35,6 +35,7 @@ void Vm::tick() {
     replica_.forget_old();
   }
   if (offer_) tend_offer();
+  warmup_.tick();
   if (holder_) {
     holder_->tick();
   } else if (context_.trouble.empty()) {
@@ -45,7 +46,7 @@ void Vm::tick() {
 void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted()) return refresh_record();
-  if (known->members == std::vector<Member>{{context_.self(), replica_.id()}} && !replica_.whole())
+  if (!replica_.whole() && known->members == std::vector<Member>{{context_.self(), replica_.id()}})
     return abort_creation(*known);
   watchdog_.tick(*known);
   if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, Reason::failover);
@@ -125,6 +126,7 @@ void Vm::on(const HostId& from, const Fence& fence) {
   if (generation > replica_.meta().promised) {
     source_.reset();
     offer_.reset();
+    if (from != context_.self()) warmup_.cool_down();
   }
   if (context_.trouble.empty()) replica_.on(from, fence);
 }

@@ -14,6 +14,7 @@ class Vm {
       : context_(context),
         replica_(context, std::forward<Origin>(origin)),
         watchdog_(context, replica_),
+        warmup_(context, replica_),
         on_primary_(std::move(on_primary)) {}
 
   // Stores the program, and only then the record, so that a record never lacks its VM.
@@ -30,6 +31,8 @@ class Vm {
   void on(const HostId& from, const Promise& promise);
   void on(const HostId& from, const Refusal& refusal);
   void on(const HostId& from, const Fetch& fetch);
+  void on(const HostId& from, const Prepare& prepare);
+  void on(const HostId& from, const Prepared& prepared);
   void on(const HostId& from, const Handover& handover);
 
   // Requests to the replica.
@@ -73,8 +76,7 @@ class Vm {
   };
   // This host has given the VM up, and waits for its heir's fence.
   struct Offer {
-    HostId heir;
-    VmRecord record;
+    Handover handover;
     Time made_at;
     Time sent_at = kLongAgo;
   };
@@ -91,13 +93,15 @@ class Vm {
   void claim(const VmRecord& seen, Generation released, Reason why);
   void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
                   Generation released, Reason why);
+  bool won(const VmRecord& record) const;
   void hold(const VmRecord& record, Generation released, Reason why);
-  void on_ended(std::optional<HostId> heir);
+  void on_ended(std::optional<Handover> offer);
   void depose(const std::string& why);
 
   Context& context_;
   Replica replica_;
   Watchdog watchdog_;
+  Warmup warmup_;
   std::function<void(const std::string&)> on_primary_;
   std::unique_ptr<Source> source_;
   std::unique_ptr<Holder> holder_;

@@ -48,11 +48,7 @@ void Vm::bury(Revision revision) {
 
 void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
   if (seen.goal.deleted || !context_.trouble.empty()) return;
-  VmRecord wanted = seen;
-  wanted.generation = {std::max(seen.generation, replica_.meta().promised).value + 1};
-  wanted.holder = context_.self();
-  wanted.holder_boot = context_.boot;
-  wanted.goal.primary.reset();
+  const VmRecord wanted = seen.claimed_by(context_.self(), context_.boot, replica_.meta().promised);
   swapping_ = true;
   context_.directory.swap(wanted,
                           life_.guard([this, seen, wanted, released, why](const Result<VmRecord>& now) {
@@ -65,23 +61,27 @@ void Vm::on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<V
                     Generation released, Reason why) {
   store_trouble_ = now ? "" : now.error().message;
   if (!now || now->id != wanted.id) return;
-  const bool mine = now->generation == wanted.generation && now->holder == context_.self() &&
-                    now->holder_boot == context_.boot;
-  const bool won = mine && now->generation > replica_.meta().promised && now->generation > released_;
+  const bool mine = now->generation == wanted.generation && won(*now);
   // A claim can take seconds to land. If the holder has been heard meanwhile, it keeps the VM.
   if (why == Reason::failover && context_.now() < replica_.granted_until()) {
     replica_.note(EventKind::claim_lost, wanted.generation, "the holder was heard again");
-    if (!won) return;
+    if (!mine) return;
     released_ = now->generation;
-    return context_.send(seen.holder, Handover{*now});
+    return context_.send(seen.holder, Handover{*now, released_});
   }
-  if (won && !unwanted()) return hold(*now, released, why);
+  if (mine && !unwanted()) return hold(*now, released, why);
   // A change of goal alone takes nothing from the reason to claim.
   if (now->generation == seen.generation && now->members == seen.members && now->involves(context_.self())) {
     return claim(*now, released, why);
   }
   replica_.note(EventKind::claim_lost, wanted.generation, fmt::format("to {}", now->holder));
   watchdog_.hold_off(context_.now() + Duration(context_.ports.clock.random() % timing::kRetry.count()));
+}
+
+// The record's generation is this host's to hold, and it has neither held it nor given it up.
+bool Vm::won(const VmRecord& record) const {
+  return record.holder == context_.self() && record.holder_boot == context_.boot &&
+         record.generation > replica_.meta().promised && record.generation > released_;
 }
 
 void Vm::hold(const VmRecord& record, Generation released, Reason why) {
@@ -94,8 +94,8 @@ void Vm::hold(const VmRecord& record, Generation released, Reason why) {
     on_primary_(replica_.meta().name);
   };
   holder_ = std::make_unique<Holder>(
-      context_, replica_, record, released, patience_,
-      Holder::Hooks{resumed, [this](std::optional<HostId> heir) { on_ended(std::move(heir)); }});
+      context_, replica_, warmup_, record, released, patience_,
+      Holder::Hooks{resumed, [this](std::optional<Handover> offer) { on_ended(std::move(offer)); }});
   // The directory may have heard of a later change while the claim's answer was on its way.
   if (const VmRecord* known = this->record()) holder_->on_record(*known);
 }
@@ -113,43 +113,48 @@ void Vm::depose(const std::string& why) {
   stop_holding();
 }
 
-void Vm::on_ended(std::optional<HostId> heir) {
-  const VmRecord held = holder_->group().record();
+void Vm::on_ended(std::optional<Handover> offer) {
+  if (offer) offer_ = {std::move(*offer), context_.now()};
   stop_holding();
-  if (!heir) {
-    // If every disk is slower than the patience, only more patience ends the round of takeovers.
-    patience_ = std::min(2 * patience_, kMostPatience);
-    abandoned_at_ = context_.now();
-    return;
-  }
-  offer_ = {*heir, held, context_.now()};
-  tend_offer();
+  if (offer_) return tend_offer();
+  // If every disk is slower than the patience, only more patience ends the round of takeovers.
+  patience_ = std::min(2 * patience_, kMostPatience);
+  abandoned_at_ = context_.now();
 }
 
 void Vm::tend_offer() {
   const Time now = context_.now();
   const VmRecord* known = record();
   if (known == nullptr || now - offer_->made_at > timing::kLease) return offer_.reset();
-  // The heir may be dead. Taking the VM back is quicker than a failover, and the lease store picks one
-  // winner.
-  const bool take_back =
-      now - offer_->made_at > kHeirPatience && known->generation == offer_->record.generation;
-  if (offer_->heir == context_.self() || take_back) {
+  // The heir has not fenced this replica, and may be dead. Taking the VM back is quicker than a failover.
+  const VmRecord& offered = offer_->handover.record;
+  const bool take_back = now - offer_->made_at > kHeirPatience && known->generation == offered.generation;
+  if (offered.holder == context_.self() || take_back) {
     if (!swapping_) claim(*known, released_, Reason::handover);
   } else if (now - offer_->sent_at >= timing::kRetry) {
     offer_->sent_at = now;
-    context_.send(offer_->heir, Handover{offer_->record});
+    context_.send(offered.holder, offer_->handover);
   }
+}
+
+void Vm::on(const HostId& from, const Prepare& prepare) {
+  if (!holder_ && context_.trouble.empty()) warmup_.on(from, prepare);
+}
+
+void Vm::on(const HostId& from, const Prepared& prepared) {
+  if (holder_) holder_->on(from, prepared);
 }
 
 void Vm::on(const HostId& /*from*/, const Handover& handover) {
   const VmRecord* known = record();
   if (known == nullptr || swapping_ || unwanted() || known->generation != handover.record.generation) return;
   if (holder_) {
-    if (holder_->group().generation() < known->generation) holder_->on_claim_given_up();
+    if (holder_->group().generation() < handover.released) holder_->on_claim_given_up();
     return;
   }
-  claim(*known, handover.record.generation, Reason::handover);
+  if (!won(*known)) return claim(*known, handover.released, Reason::handover);
+  if (context_.trouble.empty()) replica_.learn_commit(handover.released, handover.committed);
+  hold(*known, handover.released, Reason::handover);
 }
 
 }  // namespace keel

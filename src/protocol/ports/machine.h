@@ -84,7 +84,13 @@ struct MachineStart {
 
 class Machines {
  public:
+  // Keeps a prepared runner waiting.
+  using Standby = std::shared_ptr<const void>;
+
   virtual ~Machines() = default;
+
+  // Does ahead of `start` all that does not depend on what the images hold, so they may go on changing.
+  virtual Standby prepare(VmId vm, const std::string& name, ImageSizes sizes) = 0;
 
   // Resumes the guest from the local replica's images, which from now on take only this machine's own
   // epochs. It does not run before its first `lease_until`.

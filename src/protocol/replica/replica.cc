@@ -7,7 +7,7 @@ Replica::Replica(Context& context, RecoveredReplica recovered)
     : context_(context), meta_(std::move(recovered.meta)) {
   restart_log(recovered.applied);
   for (Checkpoint& checkpoint : recovered.log) log_.push(std::move(checkpoint), context_.now());
-  durable_ = log_.last().number;
+  durable_ = mixed_until_ = log_.last().number;
   // Grants are not stored, so assume the worst: one made just now, to any generation.
   grant();
   earlier_until_ = granted_until_;

@@ -30,6 +30,8 @@ class Replica {
   void on(const HostId& from, const CopyEnd& end);
   // Whether a request may go ahead. Refuses one from below the promise.
   bool admit(const HostId& from, const Route& route);
+  // The holder of this generation has committed its log up to here.
+  void learn_commit(Generation generation, CheckpointNumber committed);
   void mark_damaged(const std::string& why);
   // Frees applied checkpoints that have had time to reach every other replica.
   void forget_old();
@@ -49,12 +51,17 @@ class Replica {
   const Log& log() const { return log_; }
   CheckpointNumber committed() const { return committed_; }
   CheckpointNumber applied() const { return applied_; }
+  // The checkpoint that a read of the images would find, unless they may hold parts of later ones too.
+  std::optional<CheckpointNumber> images_will_hold() const;
   uint64_t work_done() const { return work_done_; }  // Rises whenever the disk finishes something.
   // How long the oldest unfinished write to the log has waited.
   Duration backlog(Time now) const { return writes_.empty() ? Duration{} : now - writes_.front().started; }
   ReplicaStatus status() const;
 
   void note(EventKind kind, Generation generation, std::string detail = {}) const;
+
+  // Sees each checkpoint as it is handed to the store for the images.
+  std::function<void(const Checkpoint&)> on_applying;
 
  private:
   struct Write {
@@ -88,6 +95,7 @@ class Replica {
   CheckpointNumber committed_ = 0;
   CheckpointNumber applying_ = 0;  // Handed to the store.
   CheckpointNumber applied_ = 0;
+  CheckpointNumber mixed_until_ = 0;  // A crash or a copy may have left parts of this much in the images.
   CheckpointNumber keep_after_ = 0;
   std::deque<Write> writes_;
   uint64_t cuts_ = 0;    // A write from before a cut says nothing of what has that number now.

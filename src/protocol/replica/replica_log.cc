@@ -20,10 +20,9 @@ void Replica::on(const HostId& from, const Append& append) {
   }
   note_accepted(append.route);
   take_stamp(append.adopted);
-  committed_ = std::max(committed_, std::min(append.committed, matched_));
   keep_after_ = append.keep_after;
   const CheckpointNumber was_applying = applying_;
-  apply_committed();
+  learn_commit(append.route.generation, append.committed);
   const bool stamped = whole() && meta_.stamp == meta_.promised;
   // The news of a last commit is answered once, when it has been applied.
   const bool answered = last_answer_ && last_answer_->first == from && last_answer_->second.stamped &&
@@ -60,6 +59,7 @@ void Replica::cut(CheckpointNumber last_kept) {
   note(EventKind::log_cut, meta_.promised, fmt::format("from {} to {}", log_.last().number, last_kept));
   log_.cut(last_kept);
   durable_ = std::min(durable_, last_kept);
+  mixed_until_ = std::min(mixed_until_, last_kept);
   ++cuts_;
   context_.ports.store.cut(meta_.vm, last_kept, track_write());
 }
@@ -70,6 +70,7 @@ void Replica::take_stamp(CheckpointNumber adopted) {
   // An older generation's tail was not adopted, and must not gain the weight of the new stamp.
   const CheckpointNumber known = std::max(matched_, committed_);
   if (log_.last().number > known && log_.position(known + 1).generation < meta_.promised) cut(known);
+  if (!whole()) mixed_until_ = log_.last().number;
   meta_.stamp = meta_.promised;
   meta_.copying_over.reset();
   whole_at_.reset();
@@ -77,9 +78,20 @@ void Replica::take_stamp(CheckpointNumber adopted) {
   note(EventKind::stamped, meta_.stamp);
 }
 
+void Replica::learn_commit(Generation generation, CheckpointNumber committed) {
+  if (generation != meta_.promised) return;
+  committed_ = std::max(committed_, std::min(committed, matched_));
+  apply_committed();
+}
+
+std::optional<CheckpointNumber> Replica::images_will_hold() const {
+  return whole() && applying_ >= mixed_until_ ? std::optional(applying_) : std::nullopt;
+}
+
 void Replica::apply_committed() {
   while (whole() && applying_ < std::min(committed_, durable_)) {
     const Checkpoint& checkpoint = log_.at(++applying_);
+    if (on_applying) on_applying(checkpoint);
     context_.ports.store.apply(meta_.vm, checkpoint,
                                applies_.guard([this, checkpoint] { on_applied(checkpoint); }));
   }
@@ -107,7 +119,7 @@ void Replica::forget_old() {
 
 void Replica::restart_log(Position base) {
   log_ = Log(base);
-  durable_ = committed_ = applying_ = applied_ = base.number;
+  durable_ = committed_ = applying_ = applied_ = mixed_until_ = base.number;
   matched_ = 0;
   last_answer_.reset();
   ++cuts_;

@@ -15,10 +15,13 @@ constexpr size_t kFewPages = 128;
 int64_t wall_clock() { return Duration(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 Guest::Guest(const Setup& setup)
-    : sizes(setup.sizes),
-      next_swap(setup.next_swap),
-      oldest_open_swap(setup.oldest_open_swap),
-      memory(memory_image_, setup.tracker, sizes.memory_pages) {
+    : sizes(setup.sizes), memory(memory_image_, setup.tracker, sizes.memory_pages) {}
+
+void Guest::resume() {
+  for (uint32_t seen = link.updates(); link.lease() == Time{} && !link.finishing(); seen = link.updates())
+    link.sleep(seen, kWakeLease | kWakeFinish, Time::max());
+  next_swap = channel().control.next_swap;
+  oldest_open_swap = channel().control.oldest_open_swap;
   memory_image_.read({0, kStatePages}, state_pages_.page(0));
   saved_state_ = state_pages_;
   if (state.format != kImageFormat) give_up(Errc::io, "the memory image has an unknown format");

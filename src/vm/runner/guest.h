@@ -10,6 +10,8 @@ namespace keel::vm {
 class Guest {
  public:
   explicit Guest(const Setup& setup);
+  // Waits for the first lease, and only then reads the images: until then another host's guest changes them.
+  void resume();
 
   // The guest's monotonic clock at a host's time, and the reverse.
   int64_t clock(Time now = host_now()) const { return (now - clock_zero_).count(); }
@@ -36,8 +38,8 @@ class Guest {
 
  public:
   const ImageSizes sizes;
-  uint64_t next_swap;
-  uint64_t oldest_open_swap;
+  uint64_t next_swap = 0;
+  uint64_t oldest_open_swap = 0;
   GuestState& state = state_pages_.state;
   Registers& registers = state.registers;
   DaemonLink link;

@@ -61,5 +61,6 @@ int main() {
   die_with(setup.daemon_pid);
   static Guest guest(setup);
   enter_sandbox(address_of(setup.sizes.memory_pages));
+  guest.resume();
   run(guest);
 }

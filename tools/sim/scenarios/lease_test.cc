@@ -225,7 +225,7 @@ TEST_F(LateClaim, MembersChangeBeforeTheOldLeaseEnds) {
 
 TEST_F(LateClaim, TheClaimantGivesUpBeforeTheOldLeaseEnds) {
   ASSERT_EQ(await(EventKind::fenced), &B);
-  C.receive(B.name, Handover{vm().record()});
+  C.receive(B.name, Handover{vm().record(), vm().record().generation});
   ASSERT_EQ(await(EventKind::fenced), &C);
   expect_one_guest_at_a_time();
 }

@@ -1,8 +1,111 @@
-// Either side of a move, the controller or the lease store's leader dies or freezes at each step.
+// Planned moves: what they do before the guest stops, and a fault at each of their steps.
+#include "protocol/timing.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
 namespace {
+
+class HandOver : public Scenario {
+ protected:
+  HandOver() : Scenario({.habits = {.stirs_every = 2ms, .swaps = 0.5}}) {}
+
+  // Holds up A's claim for B, and nothing else.
+  void hold_claim() {
+    world.leases.rule = [this](const HostId&, Entry proposed) {
+      proposed.revision = 1;
+      const auto record = decode_record(proposed);
+      return record && record->holder == B.name ? Fate::hold : Fate::pass;
+    };
+  }
+};
+
+TEST_F(HandOver, TheHeirReadsNothingOnceTheGuestHasStopped) {
+  operate.move("vm", B.name);
+  ASSERT_EQ(await(EventKind::settled), &B);
+  EXPECT_EQ(count(EventKind::resumed, &B), 1);
+  EXPECT_TRUE(answered_again(clients.requests().front()));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(HandOver, AnHeirThatHasJustDiedStopsNoGuest) {
+  B.lose_power();
+  operate.move("vm", B.name);
+  wait(kPromised);
+  EXPECT_EQ(count(EventKind::guest_stopped), 0);
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_F(HandOver, TheGuestRunsOnWhileTheClaimHangs) {
+  hold_claim();
+  operate.move("vm", B.name);
+  wait(5s);
+  EXPECT_EQ(count(EventKind::guest_stopped), 0);
+  EXPECT_TRUE(answered(settle({&C}), kPromptly));
+
+  world.leases.heal();
+  EXPECT_EQ(await(EventKind::resumed, kPromptly), &B);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(HandOver, ACancellationOvertakesTheClaim) {
+  hold_claim();
+  operate.move("vm", B.name);
+  wait(kPromptly);
+  operate.cancel_move("vm");
+  wait(kPromptly);
+  world.leases.heal();
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(count(EventKind::guest_stopped), 0);
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_F(HandOver, AnHeirThatDiesAfterTheClaimCostsLessThanALease) {
+  operate.move("vm", B.name);
+  ASSERT_EQ(await(EventKind::handing_over), &A);
+  B.lose_power();
+  wait(timing::kTick);
+  EXPECT_TRUE(answered(settle({&C}), timing::kLease / 2));
+  EXPECT_EQ(running_on(), &A);
+}
+
+TEST_F(HandOver, AnHeirThatNeverGetsTheOfferCostsLessThanALease) {
+  drop(a<Handover>());
+  operate.move("vm", B.name);
+  ASSERT_EQ(await(EventKind::guest_stopped), &A);
+  EXPECT_TRUE(answered(settle({&C}), timing::kLease / 2));
+  EXPECT_EQ(running_on(), &A);
+}
+
+TEST_F(HandOver, ARequestReachesTheHeirBeforeTheNewsThatItIsTheHeir) {
+  const auto news = hold(to(B) & (a<Announce>() | a<Handover>()));
+  operate.move("vm", B.name);
+  ASSERT_EQ(await(EventKind::guest_stopped), &A);
+  wait(timing::kTick);
+  const Request& request = settle({&C});
+  wait(timing::kTick);
+  lift(news);
+  EXPECT_TRUE(answered(request, kPromptly));
+}
+
+TEST_F(HandOver, ALateRepeatOfTheOfferIsNotTakenTwice) {
+  std::optional<Packet> offer;
+  world.network.add_rule([&](const Packet& packet) {
+    if (!offer && packet.as<Handover>() != nullptr) offer = packet;
+    return Fate::pass;
+  });
+  operate.move("vm", B.name);
+  ASSERT_EQ(await(EventKind::resumed), &B);
+  B.receive(A.name, offer->message);
+  EXPECT_TRUE(answered(settle(), kPromptly));
+  EXPECT_EQ(generation(), 2);
+
+  B.crash();
+  B.start();
+  wait(kPromptly);
+  B.receive(A.name, offer->message);
+  EXPECT_EQ(recover(), "");
+  EXPECT_GT(generation(), 2);
+}
 
 BOOST_DEFINE_ENUM_CLASS(Destination, backup, outsider)
 BOOST_DEFINE_ENUM_CLASS(Victim, source, destination, controller, lease_leader)

@@ -15,6 +15,7 @@ class FakeMachines final : public Machines {
                const Habits& habits)
       : sim_(sim), audit_(audit), bank_(bank), process_(process), store_(store), habits_(habits) {}
 
+  Standby prepare(VmId, const std::string&, ImageSizes) override { return nullptr; }
   std::unique_ptr<Machine> start(MachineStart start) override;
   // Kills one of the host's runners from outside, if it has any.
   bool kill_one();
