@@ -119,6 +119,14 @@ TEST_P(Pacing, ParkedGuestCutsNothingAndIsNotWokenByLeasesOrPace) {
   EXPECT_EQ(std::pair(switches(), vm->epochs), before);
 }
 
+TEST_P(Pacing, GuestThatMostlySleepsIsCutSeldomButIsCut) {
+  ask("background", 10);
+  const Time start = now();
+  const uint64_t before = vm->epochs;
+  ASSERT_TRUE(vm->run_until([&] { return vm->epochs >= before + 3; }));
+  EXPECT_GT(now() - start, 900ms);
+}
+
 TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   start({.memory = 128 * MiB});
   ask("nothing");

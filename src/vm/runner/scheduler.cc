@@ -6,6 +6,9 @@ namespace keel::vm {
 namespace {
 
 constexpr Duration kLongestEpoch = 25ms;
+// A checkpoint costs three hosts far more than a few pages do, and a sleeping guest has no work to lose.
+constexpr Duration kLongestQuietEpoch = 1s;
+constexpr size_t kQuietEpochPages = 16;
 // Outputs come in groups, such as a reply and the next swap, which are cheaper in one epoch.
 constexpr Duration kLinger = 100us;
 constexpr Duration kLongestTurn = 2ms;
@@ -26,6 +29,12 @@ bool Scheduler::epoch_full() const {
   const DaemonLink::Uncut& uncut = guest_.link.uncut();
   return epoch_size() >= epoch_pages_ || uncut.replies >= kMaxEpochReplies ||
          uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
+}
+
+bool Scheduler::epoch_quiet() const {
+  const DaemonLink::Uncut& uncut = guest_.link.uncut();
+  return has_run() && uncut.inputs + uncut.output_bytes + uncut.console_bytes == 0 &&
+         epoch_size() <= kQuietEpochPages;
 }
 
 void Scheduler::yield() {
@@ -74,7 +83,8 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
     }
 
     uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : kWakeNothing);
-    Time wake = cut_wanted ? Time::max() : cut_due_;
+    const bool dozing = parked && !cut_wanted && epoch_quiet();
+    Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : cut_due_;
     if (parked) {
       reasons |= for_input ? kWakeInput : kWakeNothing;
       wake = std::min({wake, until, chores_due()});
@@ -88,12 +98,16 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
     }
     guest_.cpu.no_interrupt_before(wake);
     link.sleep(seen, reasons, wake);
+    if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
     if (full) guest_.packer.guest_was_held(host_now() - now);
   }
 }
 
 void Scheduler::let_run(Time now, Time wake) {
-  if (!has_run()) wake = cut_due_ = now + kLongestEpoch;
+  if (!has_run()) {
+    wake = cut_due_ = now + kLongestEpoch;
+    quiet_ends_ = now + kLongestQuietEpoch;
+  }
   if (guest_.memory.scanning()) {
     const auto room = static_cast<int64_t>(epoch_pages_ - epoch_size());
     wake = std::min(wake, now + std::max(room * kFastestPage, kLinger));

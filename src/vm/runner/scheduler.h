@@ -4,7 +4,8 @@
 // An epoch is cut, as soon as the pace allows:
 //   - when it holds output and the guest has nothing more to do, or has gone on for a moment;
 //   - when it is full, and until then the guest is held, so that a burst becomes many small epochs;
-//   - 25 ms after the guest began to run in it.
+//   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
+//     not count, up to a second.
 #pragma once
 
 #include "vm/runner/guest.h"
@@ -33,6 +34,7 @@ class Scheduler {
   bool has_run() const { return cut_due_ != Time::max(); }
   size_t epoch_size() const;
   bool epoch_full() const;
+  bool epoch_quiet() const;
   Pace look_around(Time now);
   void cut(Time now);
   [[noreturn]] void cut_last();
@@ -43,6 +45,7 @@ class Scheduler {
   Guest& guest_;
   size_t epoch_pages_ = 0;      // When an epoch is full.
   Time cut_due_ = Time::max();  // Never, while the guest has not run.
+  Time quiet_ends_;
   Output output_ = Output::none;
   Time turn_ends_;  // A busy guest runs until then, so that cutting takes half its time at most.
   Time trim_due_ = Time::max();
