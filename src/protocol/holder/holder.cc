@@ -23,6 +23,16 @@ void Holder::tick() {
   advance();
 }
 
+bool Holder::at_rest() const {
+  const VmRecord& record = group_.record();
+  const auto wanted = [&](const Member& member) {
+    return std::ranges::count(record.goal.hosts, member.host) > 0;
+  };
+  return protected_ && !paused_ && group_.log().base() == group_.log().last() && !leaving_ &&
+         !context_.leaving && !record.goal.primary && !membership_.changing() &&
+         std::ranges::all_of(record.members, wanted);
+}
+
 void Holder::advance() {
   if (takeover_) {
     if (const auto going = finish_takeover(); !going) {

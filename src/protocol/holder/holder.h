@@ -23,6 +23,9 @@ class Holder {
   void tick();
   void advance();
 
+  // Protected, with all of its log applied everywhere, and no reason to change.
+  bool at_rest() const;
+
   void on_record(const VmRecord& record);
   void on(const HostId& from, const Prepared& prepared);
   // The later claim will not be followed up, so this host should claim again at once.

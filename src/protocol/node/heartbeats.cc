@@ -14,9 +14,9 @@ Vm* Heartbeats::find(VmId id) const {
   return found == vms_.end() ? nullptr : found->second.get();
 }
 
-void Heartbeats::tick() {
+bool Heartbeats::tick() {
   const Time now = context_.now();
-  if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return;
+  if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return false;
   sent_at_ = now;
   disk_prompt_ = true;
   std::map<HostId, Heartbeat> heartbeats;
@@ -33,6 +33,7 @@ void Heartbeats::tick() {
   for (const auto& [host, peer] : context_.peers) {
     if (peer.probed_since && !peer.silent(now)) context_.send(host, DataProbe{});
   }
+  return true;
 }
 
 void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {

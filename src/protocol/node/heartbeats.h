@@ -13,7 +13,7 @@ class Heartbeats {
   Heartbeats(Context& context, Vms& vms, DiskWitness& witness)
       : context_(context), vms_(vms), witness_(witness) {}
 
-  void tick();
+  bool tick();  // Whether it was time to send them.
   void on(const HostId& from, const Heartbeat& heartbeat);
   void on(const HostId& from, const HeartbeatAnswer& answer);
 

@@ -51,9 +51,12 @@ Primary* Node::Parts::primary(const std::string& name) const {
 void Node::Parts::tick() {
   excuse_stall(context.now());
   ticked_at_ = context.now();
-  heartbeats.tick();
+  // A VM at rest needs only to take up its renewed lease, so it ticks once after each heartbeat.
+  const bool all = std::exchange(just_beat_, heartbeats.tick());
   witness.tick();
-  for (const auto& [id, vm] : vms) vm->tick();
+  for (const auto& [id, vm] : vms) {
+    if (all || !vm->at_rest(ticked_at_)) vm->tick();
+  }
   remove_unwanted();
   router.tick();
   surveys.tick();

@@ -46,6 +46,7 @@ class Node::Parts {
   void remove_unwanted();
 
   Time ticked_at_;
+  bool just_beat_ = false;
   std::multimap<VmId, ReplicaStatus> removing_;  // A power cut could still bring these back.
 };
 

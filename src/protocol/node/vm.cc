@@ -43,6 +43,11 @@ void Vm::tick() {
   }
 }
 
+bool Vm::at_rest(Time now) const {
+  if (source_ || offer_) return false;
+  return holder_ ? holder_->at_rest() : watchdog_.at_ease(now);
+}
+
 void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted()) return refresh_record();

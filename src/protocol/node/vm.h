@@ -21,6 +21,8 @@ class Vm {
   void create(VmRecord record, Bytes image, Callback<VmRecord> done);
 
   void tick();
+  // Nothing is under way, so most ticks can be left out.
+  bool at_rest(Time now) const;
   void on_record();  // The directory has a newer one under this VM's name.
   void excuse(Duration stall) { watchdog_.excuse(stall); }
   void stop_holding();

@@ -10,6 +10,7 @@ class Watchdog {
   Watchdog(Context& context, const Replica& local) : context_(context), local_(local) {}
 
   bool holder_silent() const { return context_.now() >= std::max(local_.granted_until(), not_before_); }
+  bool at_ease(Time now) const { return !since_ && now < local_.granted_until(); }
   // Gives another host, or this one after a stall, until then to be heard.
   void hold_off(Time until) { not_before_ = std::max(not_before_, until); }
   void excuse(Duration stall);
