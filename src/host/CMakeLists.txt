@@ -22,7 +22,7 @@ target_include_directories(keel_host SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
 # Buffers are freed by other threads than made them, which cost glibc a fifth of the core thread.
 if(NOT KEEL_SANITIZE)
-  target_link_libraries(keeld PRIVATE mimalloc)
+  target_link_libraries(keeld PRIVATE jemalloc)
 endif()
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 

@@ -14,6 +14,10 @@
 #include "host/daemon.h"
 #include "vm/machines.h"
 
+// Read by jemalloc. The thread gives back what a burst left behind, even if the threads that used it now
+// sleep. NOLINTNEXTLINE(*-avoid-non-const-global-variables)
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
 namespace {
 
 constexpr int kBadConfiguration = 2;
