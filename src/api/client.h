@@ -27,6 +27,7 @@ struct Reply {
 class ApiClient {
  public:
   static Result<ApiClient> open(const Profile& profile);
+  ApiClient(const Profile& profile, Tls tls);  // The profile must list a host.
   ApiClient(ApiClient&&) noexcept;
   ~ApiClient();
 
@@ -52,7 +53,6 @@ class ApiClient {
 
  private:
   class Session;
-  ApiClient(const Profile& profile, Tls tls);
 
   Tls tls_;
   std::unique_ptr<Session> session_;

@@ -78,6 +78,7 @@ void HttpPool::dispatch() {
       stocking_ ? std::max(needed + options_.spare_connections, options_.least_connections) : needed;
   while (open + dials_.size() < std::min(wanted, options_.max_connections) &&
          dials_.size() < std::min(kMaxDials, open + 2)) {
+    if (open + dials_.size() > 0 && options_.may_grow && !options_.may_grow()) break;
     dial();
   }
 }

@@ -44,28 +44,28 @@ std::string InboxClient::other_host() {
   return connections_.name_in_turn(turn_++);
 }
 
-HttpClient::CallId InboxClient::call(uint64_t number, const Request& request, const std::string& host) {
-  auto id = std::make_shared<HttpClient::CallId>();
-  Connections::Host& to = connections_.to(host);
-  return *id = to.http.send(to.address,
-                            {.method = "PUT",
-                             .target = inbox_target(route_.name, client_, number),
-                             .body = request.body,
-                             .content_type = "application/octet-stream",
-                             .timeout = kCallTimeout},
-                            [this, number, id, host](Result<HttpResponse> response) {
-                              on_response(number, *id, host, std::move(response));
-                            });
+Connections::CallId InboxClient::call(uint64_t number, const Request& request, const std::string& host) {
+  auto id = std::make_shared<Connections::CallId>();
+  const auto way = host == route_.primary ? Connections::Way::direct : Connections::Way::detour;
+  return *id = connections_.send(host, way,
+                                 {.method = "PUT",
+                                  .target = inbox_target(route_.name, client_, number),
+                                  .body = request.body,
+                                  .content_type = "application/octet-stream",
+                                  .timeout = kCallTimeout},
+                                 [this, number, id, host](Result<HttpResponse> response) {
+                                   on_response(number, *id, host, std::move(response));
+                                 });
 }
 
 void InboxClient::send(uint64_t number, Request& request, std::string host) {
-  if (request.call) connections_.to(request.host).http.cancel(*request.call);
+  if (request.call) connections_.cancel(request.host, *request.call);
   request.call = call(number, request, host);
   request.host = std::move(host);
   request.sent = steady_now();
 }
 
-void InboxClient::on_response(uint64_t number, HttpClient::CallId call, const std::string& host,
+void InboxClient::on_response(uint64_t number, Connections::CallId call, const std::string& host,
                               Result<HttpResponse> response) {
   const bool replied = response && response->status == 200;
   const auto extra = std::ranges::find_if(
@@ -145,7 +145,7 @@ void InboxClient::on_tick() {
       extras_.push_back(extra);
       continue;
     }
-    connections_.to(extra.host).http.cancel(extra.call);
+    connections_.cancel(extra.host, extra.call);
     resend_if(
         [&](const Request& request) { return request.host == extra.host && request.sent < extra.overtaken; });
   }

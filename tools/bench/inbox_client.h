@@ -38,22 +38,22 @@ class InboxClient {
     Callback<std::string> done;
     std::string host;
     Time sent;
-    std::optional<HttpClient::CallId> call;  // Nothing while it waits for a retry.
+    std::optional<Connections::CallId> call;  // Nothing while it waits for a retry.
     unsigned failures = 0;
   };
 
   // A copy sent through another host, or a first attempt that its copy has overtaken.
   struct Extra {
-    HttpClient::CallId call = 0;
+    Connections::CallId call;
     uint64_t number = 0;
     std::string host;
     std::optional<std::string> reply;  // What the other attempt got, and
     Time overtaken;                    // when.
   };
 
-  HttpClient::CallId call(uint64_t number, const Request& request, const std::string& host);
+  Connections::CallId call(uint64_t number, const Request& request, const std::string& host);
   void send(uint64_t number, Request& request, std::string host);
-  void on_response(uint64_t number, HttpClient::CallId call, const std::string& host,
+  void on_response(uint64_t number, Connections::CallId call, const std::string& host,
                    Result<HttpResponse> response);
   void on_reply(uint64_t number, const std::string& host, HttpResponse response);
   void on_failure(uint64_t number, Request& request, const Result<HttpResponse>& response);

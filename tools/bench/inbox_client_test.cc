@@ -2,6 +2,9 @@
 #include "bench/inbox_client.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <fstream>
 
 #include "api/client.h"
 #include "net/http_server.h"
@@ -97,6 +100,18 @@ TEST_F(InboxClientTest, CountsItsSpanFromTheOldestUnanswered) {
   take("h1", "2").respond(reply("", "h1"));
   await_replies(1);
   EXPECT_EQ(client->span(), 3U);
+}
+
+TEST_F(InboxClientTest, LeavesDescriptorsForTheRestOfTheBenchHoweverManyRequestsWait) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{256, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+  for (int count = 0; count < 300; ++count) submit("held");
+  EXPECT_TRUE(test::run_until(context, [&] { return calls["h1"].size() > 50; }));
+  context.run_for(500ms);
+  EXPECT_TRUE(std::ifstream("/dev/null").is_open());
+  setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(InboxClientTest, ReportsTwoDifferentRepliesAndAFinalRefusal) {

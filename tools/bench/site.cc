@@ -91,9 +91,7 @@ ApiClient Site::api(size_t turn) const {
     few.hosts.insert(
         *std::next(profile.hosts.begin(), std::ptrdiff_t((turn * kHostsForEachClient + i) % count)));
   }
-  Result<ApiClient> client = ApiClient::open(few);
-  KEEL_ASSERT(client.has_value());  // The same files have been loaded already.
-  return std::move(*client);
+  return {few, tls};
 }
 
 Result<> Site::in_parallel(size_t count, const std::function<Result<>(ApiClient&, size_t)>& work) const {

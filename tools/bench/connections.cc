@@ -1,0 +1,52 @@
+#include "bench/connections.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+namespace keel::bench {
+namespace {
+
+// A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
+// to heal faults and to report, so the generator leaves it the last quarter.
+bool descriptors_to_spare() {
+  rlimit limit{};
+  const int lowest_free = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0);
+  if (lowest_free < 0) return errno != EMFILE;
+  close(lowest_free);
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(lowest_free, limit.rlim_cur / 4 * 3);
+}
+
+HttpClientOptions pool_options(size_t spare, size_t kept_open) {
+  return {.spare_connections = spare,
+          .least_connections = kept_open,
+          .max_connections = 4096,
+          .may_grow = descriptors_to_spare,
+          .max_waiting = 1 << 20};
+}
+
+}  // namespace
+
+Connections::Host::Host(const Executor& executor, const Tls& tls, Address address, size_t kept_open)
+    : address(std::move(address)),
+      direct(executor, tls, pool_options(1, kept_open)),
+      detour(executor, tls, pool_options(0, 0)) {}
+
+Connections::Connections(const Executor& executor, const Tls& tls, const Profile& profile,
+                         std::map<std::string, size_t> expected) {
+  for (const auto& [name, address] : profile.hosts) {
+    hosts_.try_emplace(name.value, executor, tls, address, 1 + expected[name.value]);
+  }
+}
+
+void Connections::warm() {
+  for (auto& [name, host] : hosts_) host.direct.warm(host.address);
+}
+
+Connections::CallId Connections::send(const std::string& host, Way way, HttpCall call,
+                                      Callback<HttpResponse> done) {
+  Host& to = hosts_.at(host);
+  return {way, to.by(way).send(to.address, std::move(call), std::move(done))};
+}
+
+}  // namespace keel::bench
