@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/ids.h"
 #include "base/result.h"
 
 namespace keel {
@@ -20,8 +21,5 @@ inline Result<Json> parse_json(std::string_view text) {
     return fail(Errc::invalid, "not JSON: {}", error.what());
   }
 }
-
-// Ids and digests are text because many readers of JSON round 64-bit numbers.
-inline std::string to_hex(uint64_t id) { return fmt::format("{:016x}", id); }
 
 }  // namespace keel

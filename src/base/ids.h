@@ -24,6 +24,9 @@ using DiskId = Id<struct DiskTag>;               // Random; changes when a disk 
 using BootId = Id<struct BootTag>;               // Random for each start of a daemon.
 using Generation = Id<struct GenerationTag>;     // Rises with each change of holder.
 
+// Ids and digests are written as text, because many readers of JSON round 64-bit numbers.
+inline std::string to_hex(uint64_t id) { return fmt::format("{:016x}", id); }
+
 // Checkpoints count from 1, without gaps.
 using CheckpointNumber = uint64_t;
 

@@ -10,8 +10,6 @@ using nlohmann::json;
 
 constexpr int kFormat = 1;
 
-// Ids are text because many readers of JSON round 64-bit numbers.
-std::string hex(uint64_t id) { return fmt::format("{:016x}", id); }
 uint64_t unhex(const json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
 
 VmRecord parse(const json& in) {
@@ -69,27 +67,27 @@ std::string host_list(const std::vector<Member>& members) {
 
 std::string vm_key(std::string_view name) { return std::string(kVmKeyPrefix).append(name); }
 
-std::string stream_name(VmId id) { return hex(id.value); }
+std::string stream_name(VmId id) { return to_hex(id.value); }
 
 std::string encode_record(const VmRecord& record) {
   json members = json::array();
   for (const Member& member : record.members) {
-    members.push_back({{"host", member.host.value}, {"replica", hex(member.replica.value)}});
+    members.push_back({{"host", member.host.value}, {"replica", to_hex(member.replica.value)}});
   }
   json goal{{"hosts", json::array()}, {"run", record.goal.run}, {"deleted", record.goal.deleted}};
   for (const HostId& host : record.goal.hosts) goal["hosts"].push_back(host.value);
   if (record.goal.primary) goal["primary"] = record.goal.primary->value;
   return json{{"format", kFormat},
               {"name", record.name},
-              {"id", hex(record.id.value)},
+              {"id", to_hex(record.id.value)},
               {"memory_pages", record.sizes.memory_pages},
               {"disk_pages", record.sizes.disk_pages},
               {"generation", record.generation.value},
               {"holder", record.holder.value},
-              {"holder_boot", hex(record.holder_boot.value)},
+              {"holder_boot", to_hex(record.holder_boot.value)},
               {"members", std::move(members)},
               {"goal", std::move(goal)},
-              {"fingerprint", hex(record.fingerprint)}}
+              {"fingerprint", to_hex(record.fingerprint)}}
       .dump();
 }
 

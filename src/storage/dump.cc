@@ -14,7 +14,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // As text, since JSON numbers cannot hold 64 bits.
-std::string hex(uint64_t id) { return fmt::format("{:016x}", id); }
 
 Json describe(Position position) {
   return {{"generation", position.generation.value}, {"number", position.number}};
@@ -30,7 +29,7 @@ Json describe(FileSystem& files, const CatalogReplica& replica) {
   const ReplicaMeta& meta = replica.meta;
   const auto sound = check(files, replica);
   return {{"name", meta.name},
-          {"vm", hex(meta.vm.value)},
+          {"vm", to_hex(meta.vm.value)},
           {"memory_pages", meta.sizes.memory_pages},
           {"disk_pages", meta.sizes.disk_pages},
           {"promised", meta.promised.value},
@@ -58,7 +57,7 @@ Result<std::string> dump_directory(const std::filesystem::path& path) {
   Json replicas = Json::array();
   for (const auto& [vm, replica] : catalog.replicas) replicas.push_back(describe(**files, replica));
   const Json all{{"format", kFormatVersion},
-                 {"disk", hex(catalog.identity.id.value)},
+                 {"disk", to_hex(catalog.identity.id.value)},
                  {"boots", catalog.identity.boots},
                  {"position", catalog.position},
                  {"damage", damage.empty() ? Json() : Json(damage)},

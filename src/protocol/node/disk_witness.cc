@@ -7,8 +7,6 @@ namespace {
 
 constexpr int kFormat = 1;
 
-std::string hex(DiskId disk) { return fmt::format("{:016x}", disk.value); }
-
 }  // namespace
 
 DiskWitness::DiskWitness(Context& context, DiskIdentity identity, std::string damage)
@@ -49,7 +47,8 @@ std::string DiskWitness::suspicion(const Entry& entry) const {
   if (entry.revision == 0) return {};
   try {
     const auto record = nlohmann::json::parse(entry.value);
-    if (record.at("disk") != hex(identity_.id)) return "the disk is not the one that this host last used";
+    if (record.at("disk") != to_hex(identity_.id.value))
+      return "the disk is not the one that this host last used";
     if (record.at("boots") > identity_.boots || record.at("position") > position_at_start_) {
       return "the disk is an old copy: the lease store has seen it further on";
     }
@@ -78,7 +77,7 @@ void DiskWitness::save(const std::string& suspicion) {
 void DiskWitness::write_record() {
   next_try_ = context_.now() + timing::kDiskRecord;
   const std::string value = nlohmann::json{{"format", kFormat},
-                                           {"disk", hex(identity_.id)},
+                                           {"disk", to_hex(identity_.id.value)},
                                            {"boots", identity_.boots},
                                            {"position", context_.ports.store.position()}}
                                 .dump();
@@ -94,7 +93,7 @@ void DiskWitness::write_record() {
           stage_ = Stage::voting;
           context_.trouble.clear();
           context_.note(EventKind::host_ready,
-                        fmt::format("disk {}, start {}", hex(identity_.id), identity_.boots));
+                        fmt::format("disk {}, start {}", to_hex(identity_.id.value), identity_.boots));
         }
         next_try_ = context_.now() + (stage_ == Stage::voting ? timing::kDiskRecord : timing::kRetry);
       }));

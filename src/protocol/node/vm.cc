@@ -51,24 +51,15 @@ bool Vm::at_rest(Time now) const {
 void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted()) return refresh_record();
-  if (!replica_.whole() && known->members == std::vector<Member>{{context_.self(), replica_.id()}})
-    return abort_creation(*known);
+  // The only copy of the program is damaged. The VM has not run, and its creator was never told that it
+  // would.
+  if (known->members == std::vector<Member>{{context_.self(), replica_.id()}} && !replica_.whole()) {
+    if (!swapping_ && context_.now() >= next_read_) bury(*known);
+    return;
+  }
   watchdog_.tick(*known);
   if (!swapping_ && watchdog_.should_claim(*known)) return claim(*known, released_, Reason::failover);
   if (!watchdog_.has_majority() && watchdog_.suspected_for() > kDoubtRecord) refresh_record();
-}
-
-// The only copy of the program is damaged, so the VM can never start. It has not run, and its creator was
-// never told that it would.
-void Vm::abort_creation(VmRecord record) {
-  if (swapping_ || context_.now() < next_read_) return;
-  swapping_ = true;
-  record.goal.deleted = true;
-  context_.directory.swap(record, life_.guard([this](const Result<VmRecord>& now) {
-    swapping_ = false;
-    next_read_ = context_.now() + timing::kRetry;
-    if (now) context_.directory.announce(*now, *now);
-  }));
 }
 
 // Only a read of the lease store itself may delete a replica: an announcement can be of any age.
@@ -82,7 +73,16 @@ void Vm::refresh_record() {
     if (holder_ || swapping_) return;
     removable_ = read && unwanted();
     const bool unpublished = record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
-    if (unpublished && !removable_ && (read ? read->goal.deleted : answered)) bury(read ? read->revision : 0);
+    if (!unpublished || removable_ || !(read ? read->goal.deleted : answered)) return;
+    // A program was stored for a record that has not appeared. It still may, so a tombstone must take its
+    // place before the program can go.
+    const ReplicaMeta& meta = replica_.meta();
+    bury({.name = meta.name,
+          .id = meta.vm,
+          .sizes = meta.sizes,
+          .generation = meta.promised,
+          .holder = context_.self(),
+          .revision = read ? read->revision : 0});
   }));
 }
 

@@ -90,8 +90,7 @@ class Vm {
   void watch();
   void tend_offer();
   void publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done);
-  void abort_creation(VmRecord record);
-  void bury(Revision revision);
+  void bury(VmRecord record);
   void claim(const VmRecord& seen, Generation released, Reason why);
   void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
                   Generation released, Reason why);

@@ -32,18 +32,15 @@ void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecor
   }));
 }
 
-// A program was stored for a record that has not appeared. It still may, so a tombstone must take its place
-// before the program can go.
-void Vm::bury(Revision revision) {
-  const ReplicaMeta& meta = replica_.meta();
-  const VmRecord tombstone{.name = meta.name,
-                           .id = meta.vm,
-                           .sizes = meta.sizes,
-                           .generation = meta.promised,
-                           .holder = context_.self(),
-                           .goal = {.deleted = true},
-                           .revision = revision};
-  context_.directory.swap(tombstone, [](const Result<VmRecord>&) {});
+// Ends a creation that cannot finish.
+void Vm::bury(VmRecord record) {
+  swapping_ = true;
+  record.goal.deleted = true;
+  context_.directory.swap(record, life_.guard([this](const Result<VmRecord>& now) {
+    swapping_ = false;
+    next_read_ = context_.now() + timing::kRetry;
+    if (now) context_.directory.announce(*now, *now);
+  }));
 }
 
 void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
