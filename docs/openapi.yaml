@@ -106,6 +106,105 @@ paths:
       parameters: [{name: to, in: query, schema: {$ref: "#/components/schemas/Name"}}]
       responses: *recorded
     delete: {operationId: cancelMove, summary: Cancel a move, responses: *recorded}
+  /v1/vms/{vm}/import:
+    parameters: *vm
+    put:
+      operationId: beginImport
+      summary: Create an empty, stopped VM for an export to be imported into
+      parameters:
+        - {name: memory_mib, in: query, required: true, schema: {type: integer, minimum: 8, maximum: 65536}}
+        - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144, default: 0}}
+        - {name: generation, in: query, required: true, description: The export's, schema: {type: integer, minimum: 0}}
+        - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - {name: request, in: query, description: Tells a repeat from a second import, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "201": {$ref: "#/components/responses/Recorded"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: endImport
+      summary: Give the VM the export's inbox and swaps, which makes it whole
+      parameters: &id [{name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [parts, state]
+              properties:
+                parts: {type: integer, description: How many were sent}
+                state: &base64 {type: string, contentEncoding: base64}
+                send_undecided: {type: boolean, default: false}
+                outcomes:
+                  type: array
+                  items:
+                    type: object
+                    required: [number, key, value, swapped]
+                    properties:
+                      {number: {type: integer}, key: *base64, value: *base64, swapped: {type: boolean}, found: *base64}
+      responses: *recorded
+  /v1/vms/{vm}/import/{number}:
+    parameters:
+      - $ref: "#/components/parameters/vm"
+      - {name: number, in: path, required: true, schema: {type: integer, minimum: 1}}
+    put:
+      operationId: importPart
+      summary: Commit the next part of an export's memory and disk
+      parameters: *id
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses: *recorded
+  /v1/vms/{vm}/recover:
+    parameters: *vm
+    get:
+      operationId: planRecovery
+      summary: What a forced recovery would keep and give up
+      responses:
+        "200":
+          description: The plan. Nothing was done
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  name: {$ref: "#/components/schemas/Name"}
+                  id: {$ref: "#/components/schemas/Id"}
+                  generation: {type: integer}
+                  survivor: {type: string}
+                  checkpoint: {type: integer}
+                  in_doubt: {type: boolean}
+                  given_up: {type: array, items: {type: object, properties: {host: {type: string}, why: {type: string}}}}
+        "409": {$ref: "#/components/responses/Error", description: "It needs no force, or has no whole replica"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recoverVm
+      summary: Go on from one replica, giving up what only the others have
+      parameters: [{name: generation, in: query, required: true, description: The plan's, schema: {type: integer}}]
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "409": {$ref: "#/components/responses/Error", description: The plan no longer holds}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lease-store/rebuild:
+    post:
+      operationId: rebuildLeaseStore
+      summary: After a restore from a snapshot, write the VMs' records anew from their replicas
+      parameters:
+        - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - {name: lost, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - {name: stopped, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: Names of VMs
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  restored: {$ref: "#/components/schemas/Names"}
+                  found: {$ref: "#/components/schemas/Names"}
+                  gone: {$ref: "#/components/schemas/Names"}
+                  no_majority: {$ref: "#/components/schemas/Names"}
+        "409": {$ref: "#/components/responses/Error", description: "The store is in service, or a host has not restarted"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/console:
     parameters: *vm
     get:
@@ -233,12 +332,13 @@ paths:
     parameters: *replica
     get:
       operationId: exportReplica
-      summary: Memory and disk as of one committed checkpoint
+      summary: Memory, disk and device state as of one committed checkpoint
       responses:
         "200":
           description: One patch for each page that is not zeros
           headers:
             Keel-Checkpoint: {schema: {type: integer}}
+            Keel-Generation: {schema: {type: integer}}
             Keel-Vm-Id: {schema: {$ref: "#/components/schemas/Id"}}
           content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Error"}
@@ -352,6 +452,7 @@ components:
         swaps_issued: {type: integer}
         swaps_answered: {type: integer}
         open_requests: {type: integer}
+        stream_checked: {type: boolean}
         replicas:
           type: array
           items:

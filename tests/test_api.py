@@ -130,19 +130,28 @@ def closed(schema):
     return strict | {key: closed(value) for key, value in schema.items()}
 
 
+OWN_CALLS = {
+    "beginImport": ("/v1/vms/copy/import?memory_mib=8&generation=1&hosts=h1,h2,h3", b""),
+    "importPart": ("/v1/vms/copy/import/1", b""),
+    "endImport": ("/v1/vms/copy/import", b'{"parts": 1, "state": ""}'),
+    "recoverVm": ("/v1/vms/teller/recover?generation=1", b""),
+}
+
+
 def test_every_route_answers_as_the_openapi_description_says(cluster):
     api = closed(yaml.safe_load((DOCS / "openapi.yaml").read_text()))
     operations = {(method.upper(), path): operation for path, item in api["paths"].items()
                   for method, operation in item.items() if method != "parameters"}
     assert set(operations) == set(documented_routes())
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    for last in (("DELETE", "/v1/vms/{vm}"), ("DELETE", "/v1/hosts/{host}")):
+    for last in (("POST", "/v1/vms/{vm}/import"), ("DELETE", "/v1/vms/{vm}"), ("DELETE", "/v1/hosts/{host}")):
         operations[last] = operations.pop(last)
     for (method, path), operation in operations.items():
         target = path.format(vm="teller", client="a", number=1, host="h1" if "replicas" in path else "h4")
         if operation["operationId"] == "createVm":
             target = "/v1/vms/new?memory_mib=8&hosts=h1,h2,h3"
         body = SETTLE if operation["operationId"] in ("createVm", "restartVm") else b""
+        target, body = OWN_CALLS.get(operation["operationId"], (target, body))
         response = cluster.call(method, target, body, via=["h1"], patience=30)
         described = operation["responses"][str(response.status)]
         if "$ref" in described:

@@ -70,6 +70,7 @@ inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
 inline constexpr const char* kCursorHeader = "keel-cursor";
 // On an export.
 inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
+inline constexpr const char* kGenerationHeader = "keel-generation";
 inline constexpr const char* kVmIdHeader = "keel-vm-id";
 
 }  // namespace keel

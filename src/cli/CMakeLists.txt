@@ -7,13 +7,16 @@ keel_program(keel
     dev.cc
     doctor.cc
     events.cc
+    export_folder.cc
     host.cc
     init.cc
     main.cc
+    recover.cc
     replica.cc
     status.cc
     text.cc
     vm_export.cc
+    vm_import.cc
     vm_inbox.cc
     vm_lifecycle.cc
     vm_move.cc

@@ -87,6 +87,13 @@ void read_numbers_strictly(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) read_numbers_strictly(*command);
 }
 
+void add_hosts_option(CLI::App& command, std::vector<std::string>& hosts) {
+  command.add_option("--hosts", hosts, "Three hosts, the primary first (default: the cluster chooses)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("A,B,C");
+}
+
 bool interrupted() {
   [[maybe_unused]] static const bool installed = [] {
     struct sigaction action {};

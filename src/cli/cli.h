@@ -56,6 +56,9 @@ class Cli {
 // "-1" around, and saturates what is too large.
 void read_numbers_strictly(CLI::App& app);
 
+// --hosts, for a command that creates a VM.
+void add_hosts_option(CLI::App& command, std::vector<std::string>& hosts);
+
 // From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
 bool interrupted();
 
@@ -67,6 +70,8 @@ void add_vm_show_commands(Cli& cli, CLI::App& vm);
 void add_vm_inbox_commands(Cli& cli, CLI::App& vm);
 void add_vm_move_command(Cli& cli, CLI::App& vm);
 void add_vm_export_command(Cli& cli, CLI::App& vm);
+void add_vm_import_command(Cli& cli, CLI::App& vm);
+void add_recovery_commands(Cli& cli, CLI::App& vm);
 void add_events_command(Cli& cli);
 void add_bench_commands(Cli& cli);
 void add_doctor_command(Cli& cli);

@@ -15,6 +15,10 @@ std::string lease_store_line(const Json& store) {
       std::ranges::count_if(members, [](const Json& m) { return m.at("answers") == true; });
   const std::string count = fmt::format("{} of {} members answer", answering, members.size());
   if (store.at("ok")) return "ok, " + count;
+  // It has a quorum and still cannot be used, as after a restore.
+  if (std::ranges::any_of(members, [](const Json& m) { return m.at("leader") == true; }) &&
+      2 * answering > std::ssize(members))
+    return fmt::format("NOT USABLE, {}: {}", count, word(store.at("error")));
   return fmt::format("NO QUORUM, {}. Running VMs go on; none can fail over, move or be created", count);
 }
 

@@ -1,14 +1,11 @@
 // keel vm export
-#include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <cstring>
 
-#include "base/changes.h"
-#include "cli/cli.h"
+#include "cli/export_folder.h"
 #include "cli/text.h"
-#include "config/files.h"
+#include "cli/wait.h"
 
 namespace keel::cli {
 namespace {
@@ -21,89 +18,81 @@ struct Options {
   std::string host;
 };
 
-// Turns the patches of an export, as they arrive, into two flat sparse files.
-class ImageWriter {
+// Writes the patches of an export as they arrive.
+class PatchStream {
  public:
-  ImageWriter(fs::path folder, ImageSizes sizes) : folder_(std::move(folder)), sizes_(sizes) {}
-  ImageWriter(const ImageWriter&) = delete;
-  ~ImageWriter() {
-    for (const int file : files_) close(file);
-  }
-
-  Result<> create() {
-    for (const Space space : {Space::memory, Space::disk}) {
-      const fs::path file = folder_ / (space == Space::memory ? "memory.img" : "disk.img");
-      files_.push_back(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-      if (files_.back() < 0 || ftruncate(files_.back(), offset_of(sizes_.pages(space))) != 0)
-        return io_error();
-    }
-    return {};
-  }
+  PatchStream(ExportFolder& folder, ImageSizes sizes) : folder_(folder), sizes_(sizes) {}
 
   Result<> take(std::string_view piece) {
     unread_ += piece;
     std::string_view rest = unread_;
     for (std::string_view next = rest; const std::optional<Patch> patch = take_patch(next); rest = next) {
-      if (!valid_changes(rest.substr(0, rest.size() - next.size()), sizes_, Author::guest)) return damaged();
+      if (!valid_changes(rest.substr(0, rest.size() - next.size()), sizes_, Author::daemon)) return damaged();
       std::array<char, kPageSize> page{};
       apply_patch(*patch, page.data());
       if (page_sum(page.data()) != patch->header.sum) return damaged();
-      const int file = files_[static_cast<size_t>(patch->header.space)];
-      if (pwrite(file, page.data(), kPageSize, offset_of(patch->header.page)) != kPageSize) return io_error();
+      if (Result<> written = folder_.write(patch->header.space, patch->header.page, page.data()); !written)
+        return written;
       ++pages_;
     }
     unread_.erase(0, unread_.size() - rest.size());
     return {};
   }
 
-  Result<> finish() {
-    if (!unread_.empty()) return damaged();
-    return std::ranges::all_of(files_, [](int file) { return fsync(file) == 0; }) ? Result<>() : io_error();
-  }
-
+  Result<> finish() const { return unread_.empty() ? Result<>() : damaged(); }
   uint64_t pages() const { return pages_; }
 
  private:
-  static off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
   static Result<> damaged() { return fail(Errc::corrupt, "the export arrived damaged"); }
-  Result<> io_error() const {
-    return fail(Errc::io, "cannot write in {}: {}", folder_.string(), std::strerror(errno));
-  }
 
-  fs::path folder_;
+  ExportFolder& folder_;
   ImageSizes sizes_;
-  std::vector<int> files_;  // By Space.
   std::string unread_;
   uint64_t pages_ = 0;
 };
 
-Result<Json> download(ApiClient& api, const Options& options, const Json& vm) {
-  const auto pages = [&](const char* mib) {
-    return static_cast<uint32_t>(vm.at(mib).get<size_t>() * MiB / kPageSize);
-  };
+// Images trail the commits, and an export must have everything that clients were told before it was asked
+// for. Without a primary nothing more is applied, and the replica's images are the best that there is.
+Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
+  if (vm.at("state") == "paused") return {};
+  return wait_for({}, [&]() -> Pending {
+    const Result<Json> report = api.get_from(host, "/report");
+    if (!report) return pass_on(report);
+    const auto behind = [&](const Json& replica) {
+      return replica.at("vm_id") == vm.at("id") && replica.at("applied") < vm.at("committed");
+    };
+    if (std::ranges::none_of(report->at("replicas"), behind)) return kDone;
+    return fmt::format("{} has yet to apply checkpoint {}", host, word(vm.at("committed")));
+  });
+}
+
+Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {
   const HostId host{options.host.empty() ? word(vm.at("primary")) : options.host};
-  ImageWriter writer(options.folder, {pages("memory_mib"), pages("disk_mib")});
-  Result<> written = writer.create();
+  Manifest manifest{.name = vm.at("name"),
+                    .id = vm.at("id"),
+                    .host = host.value,
+                    .memory_mib = vm.at("memory_mib"),
+                    .disk_mib = vm.at("disk_mib")};
+  ExportFolder folder(options.folder);
+  PatchStream patches(folder, manifest.sizes());
+  Result<> written = await_commits(api, vm, host).and_then([&] { return folder.create(manifest.sizes()); });
   if (!written) return pass_on(written);
   Progress progress;
   const auto take = [&](std::string_view piece) {
-    written = interrupted() ? fail(Errc::io, "interrupted") : writer.take(piece);
-    progress.show(fmt::format("{} MiB from {}", writer.pages() * kPageSize / MiB, host));
+    written = interrupted() ? fail(Errc::io, "interrupted") : patches.take(piece);
+    progress.show(fmt::format("{} MiB from {}", patches.pages() * kPageSize / MiB, host));
     return written.has_value();
   };
   Result<HttpResponse> response = api.call_host(host, "/replicas/" + url_escape(options.vm) + "/export",
                                                 {.timeout = 3600s, .on_body = take});
   if (!response) return pass_on(response);
-  if (written = written.and_then([&] { return writer.finish(); }); !written) return pass_on(written);
-  if (vm.at("id") != response->headers[kVmIdHeader])
+  if (written = written.and_then([&] { return patches.finish(); }); !written) return pass_on(written);
+  if (manifest.id != response->headers[kVmIdHeader])
     return fail(Errc::conflict, "{} has another VM of that name", host);
-
-  Json manifest{
-      {"format", 1}, {"host", host.value}, {"checkpoint", std::stoull(response->headers[kCheckpointHeader])}};
-  for (const char* field : {"name", "id", "memory_mib", "disk_mib"}) manifest[field] = vm.at(field);
-  return replace_file(fs::path(options.folder) / "vm.json", to_text(manifest, 2) + "\n").map([&] {
-    return manifest;
-  });
+  manifest.generation = std::stoull(response->headers[kGenerationHeader]);
+  manifest.checkpoint = std::stoull(response->headers[kCheckpointHeader]);
+  if (manifest.checkpoint == 0) return fail(Errc::conflict, "the replica on {} is still empty", host);
+  return folder.finish(manifest);
 }
 
 Result<> export_vm(const Cli& cli, ApiClient& api, const Options& options) {
@@ -113,13 +102,13 @@ Result<> export_vm(const Cli& cli, ApiClient& api, const Options& options) {
   if (mkdir(options.folder.c_str(), 0700) != 0) {
     return fail(Errc::invalid, "cannot make the folder {}: {}", options.folder, std::strerror(errno));
   }
-  const Result<Json> manifest = download(api, options, *vm);
+  const Result<Manifest> manifest = download(api, options, *vm);
   if (!manifest) {
     fs::remove_all(options.folder);  // It was made just above, and half an export looks like a whole one.
     return pass_on(manifest);
   }
-  cli.print(*manifest, fmt::format("checkpoint {} of {} is in {}\n", word(manifest->at("checkpoint")),
-                                   options.vm, options.folder));
+  cli.print(manifest->json(),
+            fmt::format("checkpoint {} of {} is in {}\n", manifest->checkpoint, options.vm, options.folder));
   return {};
 }
 
@@ -128,11 +117,10 @@ Result<> export_vm(const Cli& cli, ApiClient& api, const Options& options) {
 void add_vm_export_command(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      *cli.api_command(vm, "export", "Save a VM's committed memory and disk, while it runs",
+      *cli.api_command(vm, "export", "Save a VM's committed state, while it runs",
                        [&cli, options](ApiClient& api) { return export_vm(cli, api, *options); });
   command.add_option("VM", options->vm)->required();
-  command.add_option("FOLDER", options->folder, "A new folder, for memory.img, disk.img and vm.json")
-      ->required();
+  command.add_option("FOLDER", options->folder, "A new folder, for `vm import` to read")->required();
   command.add_option("--host", options->host, "The replica to read (default: the primary's)")
       ->type_name("HOST");
 }

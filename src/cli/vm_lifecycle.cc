@@ -113,10 +113,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   creating.add_option("--disk", spec.disk_mib, "In MiB, or such as 2G (default: none)")
       ->transform(mebibytes())
       ->type_name("SIZE");
-  creating.add_option("--hosts", spec.hosts, "Three hosts, the primary first (default: the cluster chooses)")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->type_name("A,B,C");
+  add_hosts_option(creating, spec.hosts);
 
   for (const bool run : {false, true}) {
     const std::string verb = run ? "start" : "stop";

@@ -82,6 +82,7 @@ class ServerWriter {
     fs::path data = state(member.name) / "data";
     KEEL_TRY(certify(authority_, folder, {member.name, Role::etcd}, addresses));
     KEEL_TRY(write_script(folder / "run", etcd_script(spec_, member, data)));
+    KEEL_TRY(write_script(folder / "restore", etcd_restore_script(spec_, member, data)));
     return write_script(folder / "rejoin", etcd_rejoin_script(spec_, member, data));
   }
 

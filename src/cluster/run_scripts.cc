@@ -32,6 +32,25 @@ exec etcd --name {name} --data-dir {data} \
   "$@"
 )sh";
 
+// The token makes a new cluster, which is how hosts know that its records are old. It must be the same for
+// every member, and differ for each restore, even from one snapshot.
+constexpr std::string_view kEtcdRestore = R"sh(if [ $# -ne 2 ] || [ -z "$2" ] || [ "${{1#/}}" = "$1" ]; then
+  echo "usage: restore /FULL/PATH/OF/SNAPSHOT LABEL, with a label that no restore has had before" >&2
+  exit 2
+fi
+data={data}
+if [ -e "$data.before-$2" ]; then
+  echo "{name} has been restored with the label $2 before" >&2
+  exit 1
+fi
+rm -rf "$data.restoring"
+ETCDCTL_API=3 etcdctl snapshot restore "$1" --name {name} --data-dir "$data.restoring" \
+  --initial-advertise-peer-urls https://{peer} --initial-cluster {members} --initial-cluster-token "{cluster}-$2"
+mkdir -p "$data"
+mv "$data" "$data.before-$2"
+mv "$data.restoring" "$data"
+)sh";
+
 constexpr std::string_view kEtcdRejoin = R"sh(if [ -e {data}/member ]; then
   echo "{name} still has its data: start it with ./run" >&2
   exit 1
@@ -42,7 +61,7 @@ member() {{
 }}
 replace() {{
   members=$(member list) || return
-  old=$(echo "$members" | grep -F ', https://{peer},' | cut -d, -f1)
+  old=$(echo "$members" | grep -F -e ', {name},' -e ', https://{peer},' | cut -d, -f1)
   {{ [ -z "$old" ] || member remove "$old"; }} && member add {name} --peer-urls https://{peer}
 }}
 until replace; do sleep 0.5; done
@@ -51,6 +70,15 @@ exec ./run --initial-cluster-state existing "$@"
 
 std::string quoted(const std::filesystem::path& path) {
   return "'" + boost::replace_all_copy(path.string(), "'", R"('\'')") + "'";
+}
+
+std::string peer_list(const ClusterSpec& spec) {
+  std::vector<std::string> members;
+  members.reserve(spec.lease_members.size());
+  for (const LeaseMemberSpec& each : spec.lease_members) {
+    members.push_back(fmt::format("{}=https://{}", each.name, each.peer));
+  }
+  return fmt::to_string(fmt::join(members, ","));
 }
 
 }  // namespace
@@ -66,17 +94,20 @@ std::string bank_script(const Address& address, const std::filesystem::path& dat
 
 std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
                         const std::filesystem::path& data) {
-  std::vector<std::string> members;
-  members.reserve(spec.lease_members.size());
-  for (const LeaseMemberSpec& each : spec.lease_members) {
-    members.push_back(fmt::format("{}=https://{}", each.name, each.peer));
-  }
   using namespace fmt::literals;
   return std::string(kPreamble) +
          fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data), "client"_a = member.client,
                      "listeners"_a = fmt::join(member.listeners, ",https://"), "peer"_a = member.peer,
-                     "members"_a = fmt::join(members, ","), "cluster"_a = spec.name,
-                     "user_name"_a = kEtcdUserName, "peer_name"_a = kEtcdPeerName);
+                     "members"_a = peer_list(spec), "cluster"_a = spec.name, "user_name"_a = kEtcdUserName,
+                     "peer_name"_a = kEtcdPeerName);
+}
+
+std::string etcd_restore_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
+                                const std::filesystem::path& data) {
+  using namespace fmt::literals;
+  return std::string(kPreamble) + fmt::format(kEtcdRestore, "name"_a = member.name, "data"_a = quoted(data),
+                                              "peer"_a = member.peer, "members"_a = peer_list(spec),
+                                              "cluster"_a = spec.name);
 }
 
 std::string etcd_rejoin_script(const ClusterSpec& spec, const LeaseMemberSpec& member,

@@ -83,7 +83,7 @@ class Daemon : Observer {
     await_signal();
     tick();
     core_.run();
-    return {};
+    return ended_;
   }
 
  private:
@@ -122,7 +122,11 @@ class Daemon : Observer {
     if (!peers) return pass_on(peers);
     peers_ = std::move(*peers);
     const std::string& source = config_.peer_address.host;
-    leases_ = EtcdLeaseStore::start(core, tls_, {config_.lease_store, source});
+    leases_ = EtcdLeaseStore::start(core, tls_, {config_.lease_store, source}, [this] {
+      ended_ = fail(Errc::conflict,
+                    "the lease store was rebuilt, and this host knows only the old one: start it again");
+      core_.stop();
+    });
     outlet_ = make_outlet(core, tls_, config_);
     machines_ =
         make_machines(core, {.runner = fs::read_symlink("/proc/self/exe").parent_path() / "keel-runner",
@@ -238,6 +242,7 @@ class Daemon : Observer {
   boost::asio::signal_set signals_{core_, SIGTERM, SIGINT, SIGHUP};
   Phase phase_ = Phase::serving;
   Time phase_ends_;
+  Result<> ended_;
 
   std::unique_ptr<EventLog> events_;
   std::unique_ptr<storage::DiskStore> store_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lease/etcd_client.h"
+#include "lease/seal.h"
 #include "protocol/record.h"
 
 namespace keel {
@@ -20,10 +21,11 @@ Entry entry_in(const etcd::RangeResponse& range, const std::string& key) {
   return range.kvs().empty() ? Entry{key} : entry_of(range.kvs(0));
 }
 
-class BatchingStore final : public EtcdLeaseStore {
+class BatchingStore final : public LeaseStore {
  public:
-  BatchingStore(const Executor& executor, const Tls& tls, const EtcdOptions& options)
-      : executor_(executor), client_(executor, tls, options) {
+  BatchingStore(const Executor& executor, const Tls& tls, const EtcdOptions& options,
+                std::function<void()> on_rebuilt)
+      : seal(*this, std::move(on_rebuilt)), executor_(executor), client_(executor, tls, options) {
     client_.connect();
   }
 
@@ -57,11 +59,11 @@ class BatchingStore final : public EtcdLeaseStore {
     list_from(std::move(first_page), {}, std::move(done));
   }
 
-  void members(std::function<void(std::vector<EtcdMember>)> done) override {
-    client_.members(std::move(done));
-  }
+  void members(std::function<void(std::vector<EtcdMember>)> done) { client_.members(std::move(done)); }
 
-  LeaseRequests requests() const override { return {vm_requests_, other_requests_}; }
+  LeaseRequests requests() const { return {vm_requests_, other_requests_}; }
+
+  Seal seal;
 
  private:
   struct Answer {
@@ -80,6 +82,14 @@ class BatchingStore final : public EtcdLeaseStore {
   std::atomic<uint64_t>* counter_for(const std::set<std::string>& keys) {
     const auto key = keys.lower_bound(std::string(kVmKeyPrefix));
     return key != keys.end() && key->starts_with(kVmKeyPrefix) ? &vm_requests_ : &other_requests_;
+  }
+
+  void run(etcd::TxnRequest txn, std::atomic<uint64_t>* counter, Callback<etcd::TxnResponse> done) {
+    client_.run(std::move(txn), counter,
+                [this, before = seal.revision(), done = std::move(done)](Result<etcd::TxnResponse> result) {
+                  if (result) seal.saw(result->header(), before);
+                  done(std::move(result));
+                });
   }
 
   void enqueue(const std::string& key, etcd::RequestOp operation, Take take) {
@@ -105,16 +115,16 @@ class BatchingStore final : public EtcdLeaseStore {
   void flush() {
     if (batch_.takers.empty()) return;
     Batch batch = std::exchange(batch_, {});
-    client_.run(std::move(batch.txn), counter_for(batch.keys),
-                [this, takers = std::move(batch.takers)](const Result<etcd::TxnResponse>& result) {
-                  open_calls_ -= takers.size();
-                  auto give = lifetime_.guard([&](int index) {
-                    takers[index](result.map([&](const etcd::TxnResponse& response) {
-                      return Answer{&response.responses(index), response.header().revision()};
-                    }));
-                  });
-                  for (int index = 0; index < std::ssize(takers); ++index) give(index);
-                });
+    run(std::move(batch.txn), counter_for(batch.keys),
+        [this, takers = std::move(batch.takers)](const Result<etcd::TxnResponse>& result) {
+          open_calls_ -= takers.size();
+          auto give = lifetime_.guard([&](int index) {
+            takers[index](result.map([&](const etcd::TxnResponse& response) {
+              return Answer{&response.responses(index), response.header().revision()};
+            }));
+          });
+          for (int index = 0; index < std::ssize(takers); ++index) give(index);
+        });
   }
 
   // Later pages are read at the first one's revision, so the list is of one instant.
@@ -122,18 +132,18 @@ class BatchingStore final : public EtcdLeaseStore {
     etcd::TxnRequest txn;
     *txn.add_success() = page;
     auto* counter = counter_for({page.request_range().key()});
-    client_.run(std::move(txn), counter,
-                [this, page = std::move(page), entries = std::move(entries),
-                 done = std::move(done)](const Result<etcd::TxnResponse>& result) mutable {
-                  if (!result) return done(pass_on(result));
-                  const etcd::RangeResponse& found = found_at(*result, 0);
-                  for (const mvccpb::KeyValue& pair : found.kvs()) entries.push_back(entry_of(pair));
-                  if (!found.more() || found.kvs().empty()) return done(std::move(entries));
-                  etcd::RangeRequest& range = *page.mutable_request_range();
-                  range.set_key(entries.back().key + '\0');
-                  if (range.revision() == 0) range.set_revision(result->header().revision());
-                  list_from(std::move(page), std::move(entries), std::move(done));
-                });
+    run(std::move(txn), counter,
+        [this, page = std::move(page), entries = std::move(entries),
+         done = std::move(done)](const Result<etcd::TxnResponse>& result) mutable {
+          if (!result) return done(pass_on(result));
+          const etcd::RangeResponse& found = found_at(*result, 0);
+          for (const mvccpb::KeyValue& pair : found.kvs()) entries.push_back(entry_of(pair));
+          if (!found.more() || found.kvs().empty()) return done(std::move(entries));
+          etcd::RangeRequest& range = *page.mutable_request_range();
+          range.set_key(entries.back().key + '\0');
+          if (range.revision() == 0) range.set_revision(result->header().revision());
+          list_from(std::move(page), std::move(entries), std::move(done));
+        });
   }
 
   const Executor executor_;
@@ -145,11 +155,57 @@ class BatchingStore final : public EtcdLeaseStore {
   Lifetime lifetime_;
 };
 
+class SealedStore final : public EtcdLeaseStore {
+ public:
+  SealedStore(const Executor& executor, const Tls& tls, const EtcdOptions& options,
+              std::function<void()> on_rebuilt)
+      : store_(executor, tls, options, std::move(on_rebuilt)) {}
+
+  void get(std::string key, Callback<Entry> done) override {
+    checked(key, std::move(done), [this, key](auto answer) { store_.get(key, std::move(answer)); });
+  }
+
+  void list(std::string prefix, Callback<std::vector<Entry>> done) override {
+    checked(prefix, std::move(done), [this, prefix](auto answer) { store_.list(prefix, std::move(answer)); });
+  }
+
+  void swap(std::string key, Revision expected, std::optional<std::string> value,
+            Callback<Swapped> done) override {
+    checked(key, std::move(done),
+            [=, this](auto answer) { store_.swap(key, expected, value, std::move(answer)); });
+  }
+
+  void members(std::function<void(std::vector<EtcdMember>)> done) override {
+    store_.members(std::move(done));
+  }
+  LeaseRequests requests() const override { return store_.requests(); }
+  Seal& seal() override { return store_.seal; }
+  LeaseStore& unchecked() override { return store_; }
+
+ private:
+  // A write may reach a restored store before this host knows of it. Nobody hears that it did, and the
+  // rebuild writes over it. Hosts' own records are safe at any age, and the rebuild needs them.
+  template <class T, class Call>
+  void checked(const std::string& key, Callback<T> done, Call call) {
+    if (!key.starts_with(kVmKeyPrefix)) return call(std::move(done));
+    seal().check([this, call = std::move(call), done = std::move(done)](const Result<>& usable) {
+      if (!usable) return done(pass_on(usable));
+      call([this, done](Result<T> result) {
+        const Result<> intact = seal().intact();
+        done(intact ? std::move(result) : pass_on(intact));
+      });
+    });
+  }
+
+  BatchingStore store_;
+};
+
 }  // namespace
 
 std::unique_ptr<EtcdLeaseStore> EtcdLeaseStore::start(const Executor& executor, const Tls& tls,
-                                                      const EtcdOptions& options) {
-  return std::make_unique<BatchingStore>(executor, tls, options);
+                                                      const EtcdOptions& options,
+                                                      std::function<void()> on_rebuilt) {
+  return std::make_unique<SealedStore>(executor, tls, options, std::move(on_rebuilt));
 }
 
 }  // namespace keel

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "lease/seal.h"
 #include "lease/test_etcd.h"
 #include "protocol/record.h"
 
@@ -78,6 +79,8 @@ TEST_F(OneEtcd, OneOfTwoClaimsInATurnWins) {
 TEST_F(OneEtcd, BatchesCallsAndListsInPages) {
   constexpr size_t kVms = 2500;
   size_t answered = 0;
+  ASSERT_TRUE(
+      get(vm_key("none")));  // The first such call waits for the seal, and would not mix with the others.
   for (size_t vm = 0; vm < kVms; ++vm) {
     const std::string name = fmt::format("{:04}", vm);
     store->swap(vm_key(name), 0, name,
@@ -93,6 +96,24 @@ TEST_F(OneEtcd, BatchesCallsAndListsInPages) {
       context, [&](auto done) { store->list(std::string(kVmKeyPrefix), done); });
   ASSERT_EQ(entries.value().size(), kVms);
   for (size_t vm = 0; vm < kVms; ++vm) EXPECT_EQ(entries->at(vm).value, fmt::format("{:04}", vm));
+}
+
+TEST_F(OneEtcd, GivesNoVmsRecordUnderAnotherClustersSealUntilThatIsRenewed) {
+  const auto seal = [&](auto step) {
+    return test::await<void>(context, [&](auto done) { (store->seal().*step)(done); });
+  };
+  ASSERT_TRUE(writes(vm_key("a")));
+  EXPECT_EQ(seal(&Seal::check_broken).error().code, Errc::conflict);
+  ASSERT_TRUE(swap("/keel/seal", get("/keel/seal").value().revision, R"({"format":1,"cluster":"another"})"));
+
+  store = open({"h1", Role::host}, etcd.options());
+  EXPECT_EQ(get(vm_key("a")).error().code, Errc::unavailable);
+  EXPECT_FALSE(writes(vm_key("b")));
+  EXPECT_TRUE(writes("/keel/hosts/h1"));
+  EXPECT_TRUE(seal(&Seal::check_broken));
+  EXPECT_TRUE(seal(&Seal::renew));
+  EXPECT_EQ(get(vm_key("a")).value().value, vm_key("a"));
+  EXPECT_EQ(get(vm_key("b")).value().revision, 0);
 }
 
 TEST_F(OneEtcd, AnOversizedValueFailsAlone) {

@@ -14,6 +14,7 @@ class Directory {
 
   // May be stale, and may be a tombstone. The pointer stays valid, and follows later changes.
   const VmRecord* find(const std::string& name) const;
+  bool empty() const { return records_.empty(); }
   // Keeps the record if it is newer. A name's generations go on rising when it is reused.
   void learn(const VmRecord& record);
 

@@ -16,7 +16,7 @@ BOOST_DEFINE_ENUM_CLASS(
     // A replica. `promised` follows the sync. `accepted` marks each change in the generation whose writes
     // it takes, and `refused` carries the generation that it turned away.
     replica_created, replica_removed, replica_damaged, promised, accepted, refused, stamped, log_cut,
-    // A takeover, in order. The detail of `claimed` is "create", "failover" or "handover".
+    // A takeover, in order. The detail of `claimed` is "create", "failover", "handover" or "forced".
     suspected, preparing, claimed, claim_lost, fenced, fetching, settled, resumed, takeover_abandoned,
     // A holder.
     paused, unpaused, deposed, handing_over, guest_stopped, guest_exited, runner_failed, halted,

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/config.h"
+#include "protocol/devices/state.h"
 #include "protocol/ports/ports.h"
 
 namespace keel {
@@ -15,6 +16,9 @@ struct NewVm {
   std::vector<HostId> hosts;  // Three, this host among them.
   Bytes image;                // Changes that turn images of zeros into the loaded program.
   uint64_t fingerprint = 0;
+  // For a VM that is to be imported, and has no `image`: the generation that cut the export. The inbox's
+  // tickets come from generations, so the copy's must be later.
+  std::optional<Generation> import_after;
 };
 
 struct Answer {
@@ -53,6 +57,8 @@ class Node {
   // Makes this host the first holder. `done` runs once the record exists; the VM runs when it has three
   // members, which needs nothing more from the caller.
   void create(NewVm vm, Callback<VmRecord> done);
+  // Goes on from this host's replica alone, giving up what only the others have. See salvage.h.
+  void force(const VmRecord& seen, Callback<VmRecord> done);
   // Hands each primary to a current backup, where there is one, and takes no more unless no other host can.
   void leave();
 
@@ -62,6 +68,9 @@ class Node {
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
   // Replaces the guest's memory with a newly loaded program. The disk, stream and inbox stay.
   void restart(const std::string& name, Bytes image, Callback<> done);
+  // Both are safe to repeat. Parts count from 1, and `events` come from `imported_events`.
+  void import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done);
+  void end_import(VmId vm, uint64_t parts, std::vector<DeviceEvent> events, Callback<> done);
 
  private:
   class Parts;

@@ -21,7 +21,9 @@ VmRecord parse(const json& in) {
                   .holder = {in.at("holder")},
                   .holder_boot = {unhex(in.at("holder_boot"))},
                   .goal = {.run = goal.at("run"), .deleted = goal.at("deleted")},
-                  .fingerprint = unhex(in.at("fingerprint"))};
+                  .fingerprint = unhex(in.at("fingerprint")),
+                  .forced = {in.at("forced")},
+                  .doubted = {in.at("doubted")}};
   for (const json& member : in.at("members")) {
     record.members.push_back({{member.at("host")}, {unhex(member.at("replica"))}});
   }
@@ -87,7 +89,9 @@ std::string encode_record(const VmRecord& record) {
               {"holder_boot", to_hex(record.holder_boot.value)},
               {"members", std::move(members)},
               {"goal", std::move(goal)},
-              {"fingerprint", to_hex(record.fingerprint)}}
+              {"fingerprint", to_hex(record.fingerprint)},
+              {"forced", record.forced.value},
+              {"doubted", record.doubted.value}}
       .dump();
 }
 

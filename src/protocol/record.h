@@ -41,10 +41,14 @@ struct VmRecord {
   Generation generation;
   HostId holder;
   BootId holder_boot;           // Tells a claimant its own claim from that of its earlier life.
-  std::vector<Member> members;  // One while the VM is being created, then three.
+  std::vector<Member> members;  // Three, or one until a creation or a forced recovery has made more.
   Goal goal;
   uint64_t fingerprint = 0;  // Of the request that created the VM, so that a retry can be recognised.
-  Revision revision = 0;     // The store's revision of this value; not itself stored.
+  // The generation of the latest forced recovery. A replica that has promised less, and is no member, holds
+  // a history that was given up.
+  Generation forced;
+  Generation doubted;     // Of the latest one whose survivor may have been on a fork (salvage.h).
+  Revision revision = 0;  // The store's revision of this value; not itself stored.
 
   const Member* member_on(const HostId& host) const;
   // Every host with a part in the VM: the members, the holder and the goal's hosts.

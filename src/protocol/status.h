@@ -56,6 +56,7 @@ struct VmStatus {
   uint64_t swaps_issued = 0;
   uint64_t swaps_answered = 0;
   uint64_t open_requests = 0;
+  bool stream_checked = false;  // The external service agrees with the checkpoint that this holder adopted.
 };
 
 // A replica, as its own host sees it.
@@ -68,7 +69,14 @@ struct ReplicaStatus {
   Position last;
   CheckpointNumber applied = 0;
   bool copying = false;
-  std::string waiting;  // When its holder is silent: why this host has not taken over.
+  std::string waiting;               // When its holder is silent: why this host has not taken over.
+  CheckpointNumber vouches_for = 0;  // `last`, or in mid-copy what that was before.
+  ImageSizes sizes;
+
+  bool fresher_than(const ReplicaStatus& other) const {
+    return std::tuple(stamp, vouches_for, !copying) >
+           std::tuple(other.stamp, other.vouches_for, !other.copying);
+  }
 };
 
 struct HostReport {
@@ -77,6 +85,7 @@ struct HostReport {
   uint64_t free_disk_bytes = 0;
   std::vector<VmStatus> vms;
   std::vector<ReplicaStatus> replicas;
+  bool knows_records = false;  // It has seen a VM's record since it started.
 };
 
 }  // namespace keel

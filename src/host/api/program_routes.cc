@@ -1,4 +1,4 @@
-// The routes whose body is a program: creating a VM, and restarting one.
+// Creating a VM, from a program or for an import, and restarting one.
 #include <algorithm>
 #include <set>
 
@@ -11,6 +11,8 @@
 
 namespace keel::host {
 namespace {
+
+constexpr uint64_t kLastImported = UINT32_MAX;  // Leaves the copy all the generations that it can use.
 
 Result<uint32_t> read_pages(const Exchange& exchange, std::string_view name, size_t least, size_t most) {
   const Result<uint64_t> mib = exchange.number(name, least == 0 ? std::optional<uint64_t>(0) : std::nullopt);
@@ -32,20 +34,25 @@ Result<Bytes> load(const Exchange& exchange, uint32_t memory_pages) {
 }
 
 // On the worker.
-Result<NewVm> read_new_vm(const Exchange& exchange) {
+Result<NewVm> read_new_vm(const Exchange& exchange, bool for_import) {
   const Result<uint32_t> memory = read_pages(exchange, "memory_mib", kMinMemory, limits::kMemory);
   if (!memory) return pass_on(memory);
   const Result<uint32_t> disk = read_pages(exchange, "disk_mib", 0, limits::kDisk);
   if (!disk) return pass_on(disk);
-  Result<Bytes> image = load(exchange, *memory);
+  const Result<uint64_t> generation = for_import ? exchange.number("generation") : 0;
+  if (!generation) return pass_on(generation);
+  if (*generation > kLastImported)
+    return fail(Errc::too_large, "generation must be at most {}", kLastImported);
+  Result<Bytes> image = for_import ? Bytes() : load(exchange, *memory);
   if (!image) return pass_on(image);
   const Json asked{*memory, *disk, exchange.parameter("args").value_or("[]"),
-                   exchange.parameter("request").value_or("")};
+                   exchange.parameter("request").value_or(""), *generation};
   return NewVm{.name = exchange.names().vm,
                .sizes = {*memory, *disk},
                .hosts = exchange.hosts("hosts"),
                .image = std::move(*image),
-               .fingerprint = hash64(exchange.request().body, hash64(to_text(asked)))};
+               .fingerprint = hash64(exchange.request().body, hash64(to_text(asked))),
+               .import_after = for_import ? std::optional(Generation{*generation}) : std::nullopt};
 }
 
 // Takes a loaded program to a VM's record: through the host that was asked, and then the chosen primary.
@@ -111,9 +118,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
   int tries_ = 3;
 };
 
+template <bool for_import>
 void create(const Services& services, const Exchange& exchange) {
   services.on_worker([&services, exchange] {
-    Result<NewVm> vm = read_new_vm(exchange);
+    Result<NewVm> vm = read_new_vm(exchange, for_import);
     if (!vm) return exchange.refuse(vm.error());
     services.on_core(
         [creation = std::make_shared<Creation>(services, exchange, std::move(*vm))] { creation->start(); });
@@ -144,9 +152,13 @@ void restart(const Services& services, const Exchange& exchange) {
 void add_program_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
-              .handler = on_core(services, create),
+              .handler = on_core(services, create<false>),
               .parameters = {"memory_mib", "disk_mib", "args", "hosts", "request"},
               .max_body = limits::kProgram});
+  router.add({.method = "PUT",
+              .pattern = "/v1/vms/{vm}/import",
+              .handler = on_core(services, create<true>),
+              .parameters = {"memory_mib", "disk_mib", "generation", "hosts", "request"}});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),

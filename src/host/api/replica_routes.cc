@@ -44,7 +44,6 @@ void export_images(const Services& services, const Exchange& exchange) {
   if (!replica) return exchange.refuse(replica.error());
   const auto spool = std::make_shared<Spool>(services.config.data_dir, services.files);
   const auto sink = [spool](Space space, uint32_t page, std::string_view bytes) -> Result<> {
-    if (space == Space::state) return {};
     std::array<char, kMaxPatchSize> patch;
     return spool->append({patch.data(), write_page_patch(patch.data(), space, page, bytes.data())});
   };
@@ -53,10 +52,11 @@ void export_images(const Services& services, const Exchange& exchange) {
   };
   services.store.export_images(
       replica->vm, sink, exchange.then([exchange, source, vm = replica->vm](Position at) {
-        exchange.respond(
-            {.content_type = "application/octet-stream",
-             .headers = {{kCheckpointHeader, std::to_string(at.number)}, {kVmIdHeader, to_hex(vm.value)}},
-             .stream = source});
+        exchange.respond({.content_type = "application/octet-stream",
+                          .headers = {{kCheckpointHeader, std::to_string(at.number)},
+                                      {kGenerationHeader, std::to_string(at.generation.value)},
+                                      {kVmIdHeader, to_hex(vm.value)}},
+                          .stream = source});
       }));
 }
 

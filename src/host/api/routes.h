@@ -16,6 +16,8 @@ std::function<void(const Exchange&)> on_named_host(const Services& services, Han
 void add_inbox_routes(Router& router, const Services& services);
 void add_program_routes(Router& router, const Services& services);
 void add_vm_routes(Router& router, const Services& services);
+void add_import_routes(Router& router, const Services& services);
+void add_recovery_routes(Router& router, const Services& services);
 void add_cluster_routes(Router& router, const Services& services);
 void add_replica_routes(Router& router, const Services& services);
 void add_monitoring_routes(Router& router, const Services& services);
@@ -25,6 +27,8 @@ inline void add_routes(Router& router, const Services& services) {
   add_inbox_routes(router, services);  // First, since routes are tried in order.
   add_program_routes(router, services);
   add_vm_routes(router, services);
+  add_import_routes(router, services);
+  add_recovery_routes(router, services);
   add_cluster_routes(router, services);
   add_replica_routes(router, services);
   add_monitoring_routes(router, services);

@@ -34,6 +34,7 @@ Json held_vm_json(const VmStatus& status) {
           {"swaps_issued", status.swaps_issued},
           {"swaps_answered", status.swaps_answered},
           {"open_requests", status.open_requests},
+          {"stream_checked", status.stream_checked},
           {"replicas", std::move(replicas)}};
 }
 

@@ -16,6 +16,10 @@ Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
       last_ticket_(generation.value << kTicketBits) {
+  recall_open();
+}
+
+void Inbox::recall_open() {
   for (const auto& [ticket, taken] : journal_.state().open) open_[taken.key] = {taken.digest, true};
 }
 

@@ -16,6 +16,7 @@ class Inbox {
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
   std::optional<GuestRequest> submit(Submission submission, Callback<std::string> done,
                                      const std::string& closed);
+  void recall_open();  // The requests that the journal shows as taken.
   void taken(const GuestRequest& request);
   bool is_open(uint64_t ticket) const { return journal_.state().open.contains(ticket); }
   void replied(uint64_t ticket, std::optional<std::string> reply);

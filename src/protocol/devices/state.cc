@@ -27,6 +27,8 @@ void DeviceState::apply(DeviceEvent event) {
                  [&](device::Ended& ended) { exit = ended.exit; },
                  [&](device::Halted& now) { halted = std::move(now.reason); },
                  [](device::SnapshotEnd&) {},
+                 [&](device::Import& now) { import = now; },
+                 [&](device::Inherited& now) { inherited = std::move(now); },
              },
              event);
 }
@@ -40,6 +42,8 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
   emit(device::Printed{console});
   emit(device::Ended{exit});
   emit(device::Halted{halted});
+  emit(import);
+  emit(inherited);
   emit(device::SnapshotEnd{});
 }
 

@@ -47,13 +47,26 @@ struct Halted {
   std::string reason;
 };
 
+// While it is open the images are incomplete, so the VM neither runs nor takes requests.
+struct Import {
+  uint64_t parts = 0;
+  bool open = false;
+};
+// The swaps up to `last` went on the stream of the VM that this one is a copy of. The guest's numbers go on
+// from there, and those of this VM's stream start at 1.
+struct Inherited {
+  uint64_t last = 0;
+  std::vector<Outcome> outcomes;  // Those that the guest had yet to take, ending at `last`.
+};
+
 struct SnapshotEnd {};
 
 }  // namespace device
 
-using DeviceEvent = std::variant<device::Taken, device::Replied, Replies::Saved, device::ClientRemoved,
-                                 device::Issued, device::Learned, device::Ceiling, device::Printed,
-                                 device::Ended, device::Halted, device::SnapshotEnd>;
+using DeviceEvent =
+    std::variant<device::Taken, device::Replied, Replies::Saved, device::ClientRemoved, device::Issued,
+                 device::Learned, device::Ceiling, device::Printed, device::Ended, device::Halted,
+                 device::SnapshotEnd, device::Import, device::Inherited>;
 
 struct DeviceState {
   void apply(DeviceEvent event);
@@ -61,6 +74,7 @@ struct DeviceState {
   void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
 
   uint64_t issued() const { return learned + swaps.size(); }
+  uint64_t answered() const { return std::max(learned, inherited.last); }  // Without asking the service.
   uint64_t sendable() const { return ceiling.value_or(issued()); }
 
   std::map<uint64_t, device::Taken> open;  // By ticket.
@@ -69,7 +83,9 @@ struct DeviceState {
   uint64_t learned = 0;
   std::deque<SwapRequest> swaps;  // Those after `learned`.
   std::optional<uint64_t> ceiling;
+  device::Inherited inherited;
 
+  device::Import import;
   std::string console;
   std::optional<GuestExit> exit;
   std::string halted;

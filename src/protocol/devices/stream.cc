@@ -11,9 +11,28 @@ Stream::Stream(Context& context, const Replica& local, Generation generation, co
       name_(stream_name(local.meta().vm)),
       token_{generation},
       released_(state.sendable()),
-      settled_(state.learned),
-      ever_sent_(state.sendable()),
-      answered_(state.learned) {}
+      settled_(state.learned) {
+  start_from_state();
+}
+
+void Stream::start_from_state() {
+  ever_sent_ = state_.sendable();
+  released_ = std::min(released_, ever_sent_);
+  answered_ = state_.learned;
+}
+
+std::vector<Outcome> Stream::for_guest(std::vector<Outcome> outcomes) const {
+  for (Outcome& outcome : outcomes) outcome.number += state_.inherited.last;
+  return outcomes;
+}
+
+Opened Stream::for_guest(Opened opened) const {
+  const auto& [last, inherited] = state_.inherited;
+  const bool none_settled = opened.outcomes.size() == opened.last_applied;
+  opened = {opened.last_applied + last, for_guest(std::move(opened.outcomes))};
+  if (none_settled) opened.outcomes.insert(opened.outcomes.begin(), inherited.begin(), inherited.end());
+  return opened;
+}
 
 void Stream::release(uint64_t sendable, uint64_t learned) {
   released_ = sendable;
@@ -22,7 +41,7 @@ void Stream::release(uint64_t sendable, uint64_t learned) {
 
 void Stream::pump(Time lease_deadline) {
   lease_deadline_ = lease_deadline;
-  if (!state_.halted.empty() || (stage_ == Stage::open && sent_ >= released_)) return;
+  if (!state_.halted.empty() || state_.import.open || (stage_ == Stage::open && sent_ >= released_)) return;
   const Time now = context_.now();
   if (now >= lease_deadline_) return;
   if (stage_ == Stage::closed && now >= reopen_at_) open();
@@ -33,28 +52,28 @@ void Stream::open() {
   stage_ = Stage::opening;
   ++token_.attempt;
   context_.ports.outlet.open(name_, token_, attempt_.guard([this](const Result<Opened>& opened) {
-    opened ? on_opened(*opened) : close(opened.error());
+    opened ? on_opened(for_guest(*opened)) : close(opened.error());
   }));
 }
 
 std::string Stream::contradiction(const Opened& opened) const {
   if (opened.last_applied > ever_sent_) {
     return fmt::format(
-        "the service has applied request {}, but the VM's checkpoint has sent only {}: its replicas "
+        "the service has applied request {}, but the VM's checkpoint accounts for only {}: its replicas "
         "have lost data",
-        opened.last_applied, ever_sent_);
+        for_service(opened.last_applied), for_service(ever_sent_));
   }
   const uint64_t known = early_.empty() ? answered_ : early_.rbegin()->first;
   if (opened.last_applied < known) {
     return fmt::format(
         "the service has applied only {} requests, but it had answered request {}: it has lost data",
-        opened.last_applied, known);
+        for_service(opened.last_applied), for_service(known));
   }
   if (opened.last_applied - answered_ > opened.outcomes.size()) {
     return fmt::format(
         "the service was told to drop the outcome of request {}, which the VM's checkpoint lacks: its "
         "replicas have lost data",
-        answered_ + 1);
+        for_service(answered_ + 1));
   }
   return {};
 }
@@ -63,7 +82,7 @@ void Stream::on_opened(const Opened& opened) {
   if (std::string reason = contradiction(opened); !reason.empty()) return hooks_.halt(std::move(reason));
   if (!verified_ || !trouble_.empty()) {
     local_.note(EventKind::stream_opened, token_.generation,
-                fmt::format("at request {}", opened.last_applied));
+                fmt::format("at request {}", for_service(opened.last_applied)));
   }
   stage_ = Stage::open;
   trouble_.clear();
@@ -80,10 +99,13 @@ void Stream::send_batch() {
   sent_ += count;
   ever_sent_ = std::max(ever_sent_, sent_);
   ++in_flight_;
-  context_.ports.outlet.send(name_, token_, {first, {begin, begin + static_cast<ptrdiff_t>(count)}, settled_},
-                             attempt_.guard([this, first, count](Result<std::vector<Outcome>> outcomes) {
-                               on_outcomes(first, count, std::move(outcomes));
-                             }));
+  context_.ports.outlet.send(
+      name_, token_,
+      {for_service(first), {begin, begin + static_cast<ptrdiff_t>(count)}, for_service(settled_)},
+      attempt_.guard([this, first, count](Result<std::vector<Outcome>> outcomes) {
+        if (outcomes) outcomes = for_guest(std::move(*outcomes));
+        on_outcomes(first, count, std::move(outcomes));
+      }));
 }
 
 void Stream::on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcome>> outcomes) {

@@ -21,6 +21,8 @@ class Stream {
   Stream(Context& context, const Replica& local, Generation generation, const DeviceState& state,
          Hooks hooks);
 
+  // Before the first open: takes up `state` as it now is, which need not be committed yet.
+  void start_from_state();
   // A checkpoint was committed.
   void release(uint64_t sendable, uint64_t learned);
   // Opens and sends, but only while the holder has its lease.
@@ -35,6 +37,10 @@ class Stream {
   enum class Stage : uint8_t { closed, opening, open };
 
   void open();
+  // The service counts from 1, and the guest of an imported VM from further on.
+  std::vector<Outcome> for_guest(std::vector<Outcome> outcomes) const;
+  Opened for_guest(Opened opened) const;
+  uint64_t for_service(uint64_t number) const { return number - std::min(number, state_.inherited.last); }
   void on_opened(const Opened& opened);
   std::string contradiction(const Opened& opened) const;
   void send_batch();
@@ -56,9 +62,9 @@ class Stream {
 
   uint64_t released_;
   uint64_t settled_;
-  uint64_t ever_sent_;  // By this holder or any before it, at the most.
-  uint64_t sent_ = 0;   // Under the present token.
-  uint64_t answered_;
+  uint64_t ever_sent_ = 0;  // By this holder or any before it, at the most.
+  uint64_t sent_ = 0;       // Under the present token.
+  uint64_t answered_ = 0;
   std::map<uint64_t, Outcome> early_;  // Answered ahead of their turn.
   size_t in_flight_ = 0;
   Lifetime attempt_;

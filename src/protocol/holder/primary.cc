@@ -28,7 +28,14 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                      cut({});
                    },
                .halt = [this](std::string reason) { halt(std::move(reason)); }}),
-      pacer_(context, local, group) {}
+      pacer_(context, local, group) {
+  // The first checkpoint after a doubtful recovery, so a log that has any later one has this too.
+  if (group.log().last().generation < group.record().doubted) {
+    journal_.record(device::Ceiling{journal_.state().answered()});
+    stream_.start_from_state();
+    cut({});
+  }
+}
 
 void Primary::advance(bool run) {
   release_committed();
@@ -45,7 +52,7 @@ void Primary::cut(Bytes changes, bool urgent) {
 void Primary::after_commit(std::function<void()> action) {
   // Events not yet in the log will be in its next checkpoint.
   const CheckpointNumber number = group_.log().last().number + (journal_.changed() ? 1 : 0);
-  if (number <= group_.committed()) return action();
+  if (number <= group_.committed() && replicated()) return action();
   held_.push_back({number, std::move(action)});
 }
 
@@ -56,6 +63,7 @@ void Primary::release_committed() {
     pacer_.committed(number, took);
     context_.ports.observer.committed(log.at(number).size(), took);
   });
+  if (!replicated()) return;
   while (!held_.empty() && held_.front().number <= group_.committed()) {
     const Held held = std::move(held_.front());
     held_.pop_front();
@@ -67,6 +75,7 @@ void Primary::release_committed() {
 std::string Primary::why_closed() const {
   const DeviceState& state = journal_.state();
   if (!state.halted.empty()) return "the VM is halted: " + state.halted;
+  if (state.import.open) return "the VM is being imported";
   if (state.exit && !restart_) return "the VM's guest has exited";
   return group_.record().goal.run ? "" : "the VM is stopped";
 }
@@ -92,12 +101,12 @@ void Primary::forget_client(const std::string& client, Callback<> done) {
 
 void Primary::restart(Bytes image, Callback<> done) {
   if (restart_) return done(fail(Errc::conflict, "the VM is already restarting"));
-  if (!journal_.state().halted.empty()) return done(fail(Errc::conflict, "{}", why_closed()));
+  if (!journal_.state().halted.empty() || journal_.state().import.open)
+    return done(fail(Errc::conflict, "{}", why_closed()));
   if (!valid_changes(image.view(), local_.meta().sizes, Author::guest)) {
     return done(fail(Errc::invalid, "the program does not fit the VM"));
   }
-  if (group_.record().members.size() < kReplicas)
-    return done(fail(Errc::conflict, "the VM is still being created"));
+  if (!replicated()) return done(fail(Errc::conflict, "the VM is still making its three replicas"));
   restart_ = {std::move(image), std::move(done)};
   wake();
 }
@@ -124,12 +133,14 @@ void Primary::describe(VmStatus& status) const {
   status.swaps_issued = state.issued();
   status.swaps_answered = stream_.answered();
   status.open_requests = inbox_.open_requests();
+  status.stream_checked = stream_.verified();
   status.exit = state.exit;
   const auto set = [&](VmState now, std::string reason) {
     status.state = now;
     status.reason = std::move(reason);
   };
   if (!state.halted.empty()) return set(VmState::halted, state.halted);
+  if (state.import.open) return set(VmState::starting, "its import is not finished");
   if (state.exit) {
     return set(VmState::exited, state.exit->signal != 0
                                     ? fmt::format("the guest crashed with signal {}", state.exit->signal)
@@ -137,7 +148,7 @@ void Primary::describe(VmStatus& status) const {
   }
   if (machine_) return set(VmState::running, stream_.trouble());
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
-  if (group_.record().members.size() < kReplicas) return set(VmState::starting, "making its three replicas");
+  if (!replicated()) return set(VmState::starting, "making its three replicas");
   set(VmState::starting, runner_trouble_.empty() ? "starting the guest" : runner_trouble_);
 }
 

@@ -23,6 +23,8 @@ class Primary {
   void read_console(Callback<std::string> done);
   void forget_client(const std::string& client, Callback<> done);
   void restart(Bytes image, Callback<> done);
+  void import_part(uint64_t number, Bytes changes, Callback<> done);
+  void end_import(uint64_t parts, std::vector<DeviceEvent> events, Callback<> done);
 
   Generation generation() const { return group_.generation(); }
   const Stream& stream() const { return stream_; }
@@ -39,6 +41,8 @@ class Primary {
     Callback<> done;
   };
 
+  // With fewer members, a commit would not include a backup.
+  bool replicated() const { return group_.record().members.size() == kReplicas; }
   void after_commit(std::function<void()> action);
   void cut(Bytes changes, bool urgent = true);
   void release_committed();

@@ -15,9 +15,7 @@ constexpr size_t kUrgentBytes = 64 * KiB;
 void Primary::drive_machine(bool run) {
   const DeviceState& state = journal_.state();
   if (restart_ && !machine_) load_program();
-  // With fewer members, a commit would not include a backup.
-  run =
-      run && !restart_ && !state.exit && state.halted.empty() && group_.record().members.size() == kReplicas;
+  run = run && !restart_ && !state.exit && state.halted.empty() && !state.import.open && replicated();
   if (!machine_) {
     if (!run || !local_.whole() || context_.now() < start_after_) return;
     // A machine starts from the image files, so they must hold everything.

@@ -55,6 +55,8 @@ tl::unexpected<Error> not_here(const std::string& name) {
   return fail(Errc::not_found, "this host is not the primary of {}", name);
 }
 
+tl::unexpected<Error> not_yet() { return fail(Errc::unavailable, "the VM has no primary here at present"); }
+
 }  // namespace
 
 Node::Node(NodeConfig config, Ports ports, Recovered recovered)
@@ -121,6 +123,12 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
       });
 }
 
+void Node::force(const VmRecord& seen, Callback<VmRecord> done) {
+  Vm* vm = parts_->find(seen.id);
+  if (vm == nullptr) return done(fail(Errc::conflict, "this host has no replica of {}", seen.name));
+  vm->force(seen, std::move(done));
+}
+
 void Node::leave() { parts_->context.leaving = true; }
 
 void Node::read_console(const std::string& name, Callback<std::string> done) {
@@ -136,6 +144,16 @@ void Node::forget_client(const std::string& name, const std::string& client, Cal
 void Node::restart(const std::string& name, Bytes image, Callback<> done) {
   Primary* primary = parts_->primary(name);
   primary != nullptr ? primary->restart(std::move(image), std::move(done)) : done(not_here(name));
+}
+
+void Node::import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done) {
+  Primary* primary = parts_->primary(vm);
+  primary != nullptr ? primary->import_part(number, std::move(changes), std::move(done)) : done(not_yet());
+}
+
+void Node::end_import(VmId vm, uint64_t parts, std::vector<DeviceEvent> events, Callback<> done) {
+  Primary* primary = parts_->primary(vm);
+  primary != nullptr ? primary->end_import(parts, std::move(events), std::move(done)) : done(not_yet());
 }
 
 }  // namespace keel

@@ -1,6 +1,7 @@
 #include "protocol/node/parts.h"
 
 #include "base/overloaded.h"
+#include "protocol/devices/import.h"
 
 namespace keel {
 namespace {
@@ -24,16 +25,17 @@ Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
 void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
   if (!context.trouble.empty())
     return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
-  const VmRecord record{.name = vm.name,
-                        .id = {context.ports.clock.random()},
-                        .sizes = vm.sizes,
-                        .generation = {old.generation.value + 1},
-                        .holder = context.self(),
-                        .holder_boot = context.boot,
-                        .goal = {vm.hosts},
-                        .fingerprint = vm.fingerprint,
-                        .revision = old.revision};
-  add_vm(record).create(record, vm.image, done);
+  const VmRecord record{
+      .name = vm.name,
+      .id = {context.ports.clock.random()},
+      .sizes = vm.sizes,
+      .generation = {std::max(old.generation, vm.import_after.value_or(Generation{})).value + 1},
+      .holder = context.self(),
+      .holder_boot = context.boot,
+      .goal = {.hosts = vm.hosts, .run = !vm.import_after},
+      .fingerprint = vm.fingerprint,
+      .revision = old.revision};
+  add_vm(record).create(record, vm.import_after ? awaiting_import() : vm.image, done);
 }
 
 Vm* Node::Parts::find(VmId id) const {
@@ -46,6 +48,11 @@ Primary* Node::Parts::primary(const std::string& name) const {
     if (Holder* holder = vm->second->holder()) return holder->primary();
   }
   return nullptr;
+}
+
+Primary* Node::Parts::primary(VmId id) const {
+  Vm* vm = find(id);
+  return vm != nullptr && vm->holder() != nullptr ? vm->holder()->primary() : nullptr;
 }
 
 void Node::Parts::tick() {
@@ -143,6 +150,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
 
 HostReport Node::Parts::report(const std::string& only_vm) const {
   HostReport report{context.trouble, context.leaving, context.ports.store.free_bytes()};
+  report.knows_records = !context.directory.empty();
   auto [vm, end] = only_vm.empty() ? std::pair(by_name.begin(), by_name.end()) : by_name.equal_range(only_vm);
   for (; vm != end; ++vm) {
     report.replicas.push_back(vm->second->replica_status());

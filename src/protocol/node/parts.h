@@ -29,6 +29,7 @@ class Node::Parts {
   void create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done);
   Vm* find(VmId id) const;
   Primary* primary(const std::string& name) const;
+  Primary* primary(VmId id) const;
 
   Context context;
   DiskWitness witness;

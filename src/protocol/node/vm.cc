@@ -20,11 +20,21 @@ const VmRecord* Vm::record() const {
   return known != nullptr && known->id == replica_.meta().vm ? known : nullptr;
 }
 
-// A record older than the promise proves nothing.
 bool Vm::unwanted() const {
   const VmRecord* known = context_.directory.find(replica_.meta().name);
-  return known != nullptr && known->generation >= replica_.meta().promised &&
-         (known != record() || known->goal.deleted || !known->involves(context_.self()));
+  return known != nullptr && unwanted_by(*known);
+}
+
+// A record older than the promise proves nothing.
+bool Vm::unwanted_by(const VmRecord& record) const {
+  return record.generation >= replica_.meta().promised &&
+         (record.id != replica_.meta().vm || record.goal.deleted || !record.involves(context_.self()));
+}
+
+// A holder goes on renewing at its own replica even when it has lost its majority.
+bool Vm::holder_silent() const {
+  return holder_ ? holder_->primary() != nullptr && holder_->lease_lost_for() > timing::kLease
+                 : watchdog_.holder_silent();
 }
 
 void Vm::tick() {
@@ -53,7 +63,8 @@ void Vm::watch() {
   if (known == nullptr || unwanted()) return refresh_record();
   // The only copy of the program is damaged. The VM has not run, and its creator was never told that it
   // would.
-  if (known->members == std::vector<Member>{{context_.self(), replica_.id()}} && !replica_.whole()) {
+  if (!replica_.whole() && !known->forced &&
+      known->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
     if (!swapping_ && context_.now() >= next_read_) bury(*known);
     return;
   }
@@ -71,7 +82,7 @@ void Vm::refresh_record() {
     next_read_ = context_.now() + (answered ? kReadAgain : timing::kRetry);
     store_trouble_ = read ? "" : read.error().message;
     if (holder_ || swapping_) return;
-    removable_ = read && unwanted();
+    removable_ = read && unwanted_by(*read) && unwanted();
     const bool unpublished = record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
     if (!unpublished || removable_ || !(read ? read->goal.deleted : answered)) return;
     // A program was stored for a record that has not appeared. It still may, so a tombstone must take its
@@ -97,16 +108,15 @@ void Vm::on_record() {
   if (!holder_) return;
   if (unwanted()) return depose("it was deleted, or has moved away");
   if (known == nullptr) return;
+  if (known->forced > holder_->group().generation()) return depose("it was recovered by force");
   holder_->on_record(*known);
   holder_->tick();
 }
 
 void Vm::on(const HostId& from, const Ask& ask) {
   if (!context_.trouble.empty()) return;
-  // A holder goes on renewing at its own replica even when it has lost its majority.
-  const bool silent = holder_ ? holder_->primary() != nullptr && holder_->lease_lost_for() > timing::kLease
-                              : watchdog_.holder_silent();
-  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), silent, able(), replica_.freshness()});
+  context_.send(
+      from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), holder_silent(), able(), replica_.freshness()});
 }
 
 // A host that lost the VM to its own hung data path has the freshest log, and must not be first to claim.

@@ -20,6 +20,9 @@ class Vm {
   // Stores the program, and only then the record, so that a record never lacks its VM.
   void create(VmRecord record, Bytes image, Callback<VmRecord> done);
 
+  // Makes this replica the only member. `seen` is the record that the operator's decision was about.
+  void force(const VmRecord& seen, Callback<VmRecord> done);
+
   void tick();
   // Nothing is under way, so most ticks can be left out.
   bool at_rest(Time now) const;
@@ -64,8 +67,8 @@ class Vm {
   ReplicaStatus replica_status() const;
 
  private:
-  enum class Reason : uint8_t { create, failover, handover };
-  BOOST_DESCRIBE_NESTED_ENUM(Reason, create, failover, handover)
+  enum class Reason : uint8_t { create, failover, handover, forced };
+  BOOST_DESCRIBE_NESTED_ENUM(Reason, create, failover, handover, forced)
 
   // This replica has the freshest log, and is feeding it to a claimant.
   struct Source {
@@ -85,6 +88,8 @@ class Vm {
 
   const VmRecord* record() const;
   bool unwanted() const;
+  bool unwanted_by(const VmRecord& record) const;
+  bool holder_silent() const;
   bool able() const;
   void refresh_record();
   void watch();

@@ -1,5 +1,6 @@
 // How a host comes to hold a VM, and how it ceases to.
 #include "protocol/node/vm.h"
+#include "protocol/salvage.h"
 
 namespace keel {
 namespace {
@@ -43,8 +44,40 @@ void Vm::bury(VmRecord record) {
   }));
 }
 
+// With one member the VM is as it is during its creation: an ordinary takeover adopts the log, and nothing
+// runs or leaves until two more replicas have joined.
+void Vm::force(const VmRecord& seen, Callback<VmRecord> done) {
+  if (swapping_ || !context_.trouble.empty() || !replica_.whole() || !seen.involves(context_.self())) {
+    return done(fail(Errc::unavailable, "the replica on {} cannot take over just now", context_.self()));
+  }
+  // A holder that is stuck in its takeover has no guest, and no lease to lose.
+  if (!holder_silent() && (!holder_ || holder_->primary() != nullptr)) {
+    return done(fail(Errc::conflict, "the primary of {} had a lease a moment ago", seen.name));
+  }
+  stop_holding();
+  offer_.reset();
+  VmRecord wanted = seen.claimed_by(context_.self(), context_.boot, replica_.meta().promised);
+  wanted.members = {{context_.self(), replica_.id()}};
+  wanted.forced = wanted.generation;
+  if (may_have_forked(seen, context_.self(), replica_.status())) wanted.doubted = wanted.generation;
+  // A move may have been taking this replica away.
+  if (std::ranges::count(seen.goal.hosts, context_.self()) == 0 && seen.members.size() == kReplicas)
+    std::ranges::transform(seen.members, wanted.goal.hosts.begin(), &Member::host);
+  swapping_ = true;
+  context_.directory.swap(
+      wanted, life_.guard([this, seen, wanted, done = std::move(done)](const Result<VmRecord>& now) {
+        swapping_ = false;
+        if (!now) return done(now);
+        if (now->id != wanted.id || now->forced != wanted.forced || now->holder != context_.self())
+          return done(fail(Errc::conflict, "the record of {} changed meanwhile", wanted.name));
+        context_.directory.announce(seen, *now);
+        if (won(*now) && !unwanted()) hold(*now, released_, Reason::forced);
+        done(now);
+      }));
+}
+
 void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
-  if (seen.goal.deleted || !context_.trouble.empty()) return;
+  if (seen.goal.deleted || !context_.trouble.empty() || replica_.given_up_by(seen)) return;
   const VmRecord wanted = seen.claimed_by(context_.self(), context_.boot, replica_.meta().promised);
   swapping_ = true;
   context_.directory.swap(wanted,
@@ -85,6 +118,8 @@ void Vm::hold(const VmRecord& record, Generation released, Reason why) {
   if (holder_ || !context_.trouble.empty()) return;
   replica_.note(EventKind::claimed, record.generation, boost::describe::enum_to_string(why, ""));
   offer_.reset();
+  // They were about the last holder. After a prompt hand-over they would have this host claim the VM back.
+  watchdog_.forget_answers();
   if (context_.now() - abandoned_at_ > 2 * kMostPatience) patience_ = timing::kTakeoverStep;
   const auto resumed = [this] {
     patience_ = timing::kTakeoverStep;

@@ -14,13 +14,14 @@ void Watchdog::excuse(Duration stall) {
   answers_.clear();
 }
 
+void Watchdog::forget_answers() {
+  since_ = majority_since_ = std::nullopt;
+  answers_.clear();
+}
+
 void Watchdog::tick(const VmRecord& record) {
   const Time now = context_.now();
-  if (!holder_silent()) {
-    since_ = majority_since_ = std::nullopt;
-    answers_.clear();
-    return;
-  }
+  if (!holder_silent()) return forget_answers();
   if (!since_) {
     since_ = now;
     local_.note(EventKind::suspected, record.generation, record.holder.value);

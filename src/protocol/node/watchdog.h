@@ -14,6 +14,7 @@ class Watchdog {
   // Gives another host, or this one after a stall, until then to be heard.
   void hold_off(Time until) { not_before_ = std::max(not_before_, until); }
   void excuse(Duration stall);
+  void forget_answers();
 
   // Asks the members whether they too have lost the holder.
   void tick(const VmRecord& record);

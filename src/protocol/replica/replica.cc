@@ -50,6 +50,11 @@ void Replica::on(const HostId& from, const Fence& fence) {
 
 void Replica::promise(const Fence& fence) {
   release(fence.released);
+  // Its committed checkpoints may not be the VM's any more, so only a copy can bring it into line.
+  if (given_up_by(fence.record)) {
+    meta_.stamp = {};
+    meta_.copying_over = 0;
+  }
   earlier_until_ = std::max(earlier_until_, granted_until_);
   meta_.promised = fence.record.generation;
   matched_ = 0;
@@ -59,6 +64,11 @@ void Replica::promise(const Fence& fence) {
   whole_at_.reset();
   save();
   when_durable([this, generation = meta_.promised] { note(EventKind::promised, generation); });
+}
+
+bool Replica::given_up_by(const VmRecord& record) const {
+  return meta_.promised && meta_.promised < record.forced &&
+         std::ranges::count(record.members, Member{context_.self(), id()}) == 0;
 }
 
 bool Replica::renew(const HostId& from, const Renewal& renewal) {
@@ -97,7 +107,8 @@ Freshness Replica::freshness() const {
 LogShape Replica::shape() const { return {committed_, log_.run_ends(), needs_copy()}; }
 
 ReplicaStatus Replica::status() const {
-  return {meta_.name, meta_.vm, id(), meta_.promised, meta_.stamp, log_.last(), applied_, !whole()};
+  return {meta_.name, meta_.vm, id(), meta_.promised,   meta_.stamp, log_.last(),
+          applied_,   !whole(), {},   freshness().last, meta_.sizes};
 }
 
 void Replica::note(EventKind kind, Generation generation, std::string detail) const {

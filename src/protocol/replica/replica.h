@@ -46,6 +46,7 @@ class Replica {
   Route route() const { return {meta_.vm, id(), context_.boot, meta_.promised}; }
   bool whole() const { return !meta_.copying_over; }
   bool has_accepted() const { return accepted_ == meta_.promised; }  // Anything from the promised generation.
+  bool given_up_by(const VmRecord& record) const;                    // A forced recovery went on without it.
   Freshness freshness() const;
   LogShape shape() const;
   const Log& log() const { return log_; }

@@ -1,5 +1,7 @@
 #include "sim/world/fake_lease_store.h"
 
+#include "protocol/record.h"
+
 namespace keel::sim {
 namespace {
 
@@ -34,6 +36,12 @@ Swapped FakeLeaseStore::swap(const std::string& key, Revision expected,
   return {true, now};
 }
 
+void FakeLeaseStore::restore(const FakeLeaseStore& snapshot) {
+  entries_ = snapshot.entries_;
+  revision_ = snapshot.revision_;
+  sealed = false;
+}
+
 void FakeLeaseStore::release() {
   for (const Action& write : std::exchange(held_, {})) write();
 }
@@ -48,18 +56,21 @@ void FakeLeaseStore::heal() {
 }
 
 void LeaseClient::get(std::string key, Callback<Entry> done) {
-  attempt<Entry>({[&store = store_, key = std::move(key)] { return store.get(key); }, std::move(done)});
+  attempt<Entry>({key.starts_with(kVmKeyPrefix),
+                  [&store = store_, key = std::move(key)] { return store.get(key); }, std::move(done)});
 }
 
 void LeaseClient::list(std::string prefix, Callback<std::vector<Entry>> done) {
-  attempt<std::vector<Entry>>(
-      {[&store = store_, prefix = std::move(prefix)] { return store.list(prefix); }, std::move(done)});
+  attempt<std::vector<Entry>>({prefix.starts_with(kVmKeyPrefix),
+                               [&store = store_, prefix = std::move(prefix)] { return store.list(prefix); },
+                               std::move(done)});
 }
 
 void LeaseClient::swap(std::string key, Revision expected, std::optional<std::string> value,
                        Callback<Swapped> done) {
   Entry write{key, value.value_or("")};
-  attempt<Swapped>({[&store = store_, key = std::move(key), expected, value = std::move(value)] {
+  attempt<Swapped>({key.starts_with(kVmKeyPrefix),
+                    [&store = store_, key = std::move(key), expected, value = std::move(value)] {
                       return store.swap(key, expected, value);
                     },
                     std::move(done), std::move(write)});
@@ -70,6 +81,11 @@ void LeaseClient::attempt(Call<T> call) {
   Simulation& sim = store_.sim_;
   if (call.attempts++ == 0) ++calls_;
   if (call.attempts > kMaxAttempts) return call.done(fail(Errc::unknown, "the lease store does not answer"));
+
+  if (call.of_vms && checks_seal_ && !store_.sealed) {
+    return process_.post(
+        1ms, [done = call.done] { done(fail(Errc::unavailable, "the lease store was restored")); });
+  }
 
   const Fate fate = call.write && store_.rule ? store_.rule(process_.host(), *call.write) : Fate::pass;
   const bool reached = !store_.down && !store_.cut_off.contains(process_.host());

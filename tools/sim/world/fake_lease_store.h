@@ -22,12 +22,17 @@ class FakeLeaseStore {
   std::vector<Entry> list(const std::string& prefix) const;
   Swapped swap(const std::string& key, Revision expected, const std::optional<std::string>& value);
 
+  // Goes back to a copy, revisions and all. As in src/lease/seal.h, hosts then get no VM's record until
+  // `sealed`.
+  void restore(const FakeLeaseStore& snapshot);
+
   // Lands the writes that `rule` has held.
   void release();
   void heal();
 
   Duration latency = kUsualLatency;  // The longest that a request takes to arrive, and an answer to return.
   bool down = false;
+  bool sealed = true;
   std::set<HostId> cut_off;
   double flakiness = 0;  // The share of attempts that get no answer. They may land at once, late or never.
   // Judges each attempt to write. One that is dropped or held gets no answer.
@@ -45,7 +50,8 @@ class FakeLeaseStore {
 
 class LeaseClient final : public LeaseStore {
  public:
-  LeaseClient(FakeLeaseStore& store, Process& process) : store_(store), process_(process) {}
+  LeaseClient(FakeLeaseStore& store, Process& process, bool checks_seal = true)
+      : store_(store), process_(process), checks_seal_(checks_seal) {}
 
   void get(std::string key, Callback<Entry> done) override;
   void list(std::string prefix, Callback<std::vector<Entry>> done) override;
@@ -57,6 +63,7 @@ class LeaseClient final : public LeaseStore {
  private:
   template <class T>
   struct Call {
+    bool of_vms;
     std::function<T()> perform;
     Callback<T> done;
     std::optional<Entry> write;
@@ -69,6 +76,7 @@ class LeaseClient final : public LeaseStore {
 
   FakeLeaseStore& store_;
   Process& process_;
+  bool checks_seal_;
   uint64_t calls_ = 0;
 };
 

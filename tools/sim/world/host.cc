@@ -11,6 +11,7 @@ Host::Life::Life(Host& host, Process& process, std::unique_ptr<storage::DiskStor
       store(std::move(opened)),
       audited(host.world_.audit, host.name, *store, disk),
       leases(host.world_.leases, process),
+      unchecked_leases(host.world_.leases, process, false),
       outlet(host.world_.bank, process),
       machines(host.sim_, host.world_.audit, host.world_.bank, process, *store, host.world_.habits) {}
 

@@ -43,6 +43,7 @@ class Host final : public Network, public Observer {
   Control& control() { return *life_->control; }
   storage::DiskStore& store() { return *life_->store; }
   FakeMachines& machines() { return life_->machines; }
+  LeaseStore& unchecked_leases() { return life_->unchecked_leases; }
   uint64_t lease_calls() const { return life_->leases.calls(); }
 
   void send(const HostId& to, Message message) override;
@@ -63,6 +64,7 @@ class Host final : public Network, public Observer {
     std::unique_ptr<storage::DiskStore> store;
     AuditedStore audited;
     LeaseClient leases;
+    LeaseClient unchecked_leases;
     BankOutlet outlet;
     FakeMachines machines;
     std::unique_ptr<Node> node;

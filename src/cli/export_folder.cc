@@ -1,0 +1,152 @@
+#include "cli/export_folder.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/hash.h"
+#include "config/files.h"
+
+namespace keel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFormat = 2;
+constexpr const char* kManifestName = "vm.json";
+constexpr std::array kSpaceNames{"memory", "disk", "state"};
+constexpr size_t kReadBytes = 1 * MiB;
+
+size_t index_of(Space space) { return static_cast<size_t>(space); }
+off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
+uint64_t digest_share(uint32_t page, const char* bytes) { return hash64({bytes, kPageSize}, page); }
+
+bool sync(const fs::path& path) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool synced = file >= 0 && fsync(file) == 0;
+  if (file >= 0) close(file);
+  return synced;
+}
+
+Result<Manifest> parse_manifest(const Json& in) {
+  try {
+    if (in.at("format") != kFormat)
+      return fail(Errc::invalid, "this version cannot read format {}", to_text(in.at("format")));
+    Manifest manifest{in.at("name"),       in.at("id"),         in.at("host"),    in.at("generation"),
+                      in.at("checkpoint"), in.at("memory_mib"), in.at("disk_mib")};
+    for (size_t i = 0; i < kSpaces.size(); ++i) manifest.digests[i] = in.at("digests").at(kSpaceNames[i]);
+    if (manifest.json().at("checksum") != in.at("checksum"))
+      return fail(Errc::invalid, "it fails its checksum");
+    return manifest;
+  } catch (const Json::exception& error) {
+    return fail(Errc::invalid, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+ImageSizes Manifest::sizes() const {
+  return {static_cast<uint32_t>(memory_mib * MiB / kPageSize),
+          static_cast<uint32_t>(disk_mib * MiB / kPageSize)};
+}
+
+Json Manifest::json() const {
+  Json out{{"format", kFormat},
+           {"name", name},
+           {"id", id},
+           {"host", host},
+           {"generation", generation},
+           {"checkpoint", checkpoint},
+           {"memory_mib", memory_mib},
+           {"disk_mib", disk_mib}};
+  for (size_t i = 0; i < kSpaces.size(); ++i) out["digests"][kSpaceNames[i]] = digests[i];
+  const std::string checksum = to_hex(hash64(to_text(out)));
+  out["checksum"] = checksum;
+  return out;
+}
+
+ExportFolder::~ExportFolder() {
+  for (const int file : files_) close(file);
+}
+
+fs::path ExportFolder::image(Space space) const {
+  return path_ / fmt::format("{}.img", kSpaceNames[index_of(space)]);
+}
+
+tl::unexpected<Error> ExportFolder::io_error() const {
+  return fail(Errc::io, "cannot use the files in {}: {}", path_.string(), std::strerror(errno));
+}
+
+Result<> ExportFolder::create(const ImageSizes& sizes) {
+  for (const Space space : kSpaces) {
+    const int file = ::open(image(space).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (file < 0 || ftruncate(files_.emplace_back(file), offset_of(sizes.pages(space))) != 0)
+      return io_error();
+  }
+  return {};
+}
+
+Result<> ExportFolder::write(Space space, uint32_t page, const char* bytes) {
+  if (pwrite(files_[index_of(space)], bytes, kPageSize, offset_of(page)) != kPageSize) return io_error();
+  digests_[index_of(space)] += digest_share(page, bytes);
+  return {};
+}
+
+Result<Manifest> ExportFolder::finish(Manifest manifest) {
+  std::ranges::transform(digests_, manifest.digests.begin(), to_hex);
+  if (!std::ranges::all_of(files_, [](int file) { return fsync(file) == 0; })) return io_error();
+  const Result<> written = replace_file(path_ / kManifestName, to_text(manifest.json(), 2) + "\n");
+  if (!written) return pass_on(written);
+  if (!sync(path_ / kManifestName) || !sync(path_) || !sync(path_ / "..")) return io_error();
+  return manifest;
+}
+
+Result<Manifest> ExportFolder::open() {
+  const fs::path file = path_ / kManifestName;
+  const Result<Manifest> manifest = read_file(file, 64 * KiB).and_then(parse_json).and_then(parse_manifest);
+  if (!manifest)
+    return fail(Errc::invalid, "{} is not the manifest of an export: {}", file.string(),
+                manifest.error().message);
+  for (const Space space : kSpaces) {
+    const int opened = ::open(image(space).c_str(), O_RDONLY | O_CLOEXEC);
+    if (opened < 0)
+      return fail(Errc::invalid, "cannot read {}: {}", image(space).string(), std::strerror(errno));
+    const off_t size = lseek(files_.emplace_back(opened), 0, SEEK_END);
+    if (const off_t due = offset_of(manifest->sizes().pages(space)); size != due) {
+      return fail(Errc::invalid, "{} is {}: it has {} bytes, and was written with {}", image(space).string(),
+                  size < due ? "cut short" : "damaged", size, due);
+    }
+  }
+  return manifest_ = *manifest;
+}
+
+Result<> ExportFolder::read(Space space, const PageVisitor& visit) const {
+  const int file = files_[index_of(space)];
+  const off_t end = offset_of(manifest_.sizes().pages(space));
+  std::string buffer(kReadBytes, '\0');
+  uint64_t digest = 0;
+  for (off_t at = 0; at < end;) {
+    at = lseek(file, at, SEEK_DATA);
+    if (at < 0 && errno == ENXIO) break;
+    if (at < 0) return io_error();
+    auto page = static_cast<uint32_t>(at / kPageSize);
+    const ssize_t count =
+        pread(file, buffer.data(), std::min<off_t>(kReadBytes, end - offset_of(page)), offset_of(page));
+    if (count < 0) return io_error();
+    if (count < offset_of(1)) break;  // It has shrunk since it was opened, which the digest will show.
+    for (const char* bytes = buffer.data(); bytes + kPageSize <= buffer.data() + count;
+         bytes += kPageSize, ++page) {
+      if (all_zeros(bytes)) continue;
+      digest += digest_share(page, bytes);
+      if (Result<> taken = visit(page, bytes); !taken) return taken;
+    }
+    at = offset_of(page);
+  }
+  if (to_hex(digest) == manifest_.digests[index_of(space)]) return {};
+  return fail(Errc::invalid, "{} is damaged: it does not match its digest in {}", image(space).string(),
+              kManifestName);
+}
+
+}  // namespace keel::cli

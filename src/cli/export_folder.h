@@ -1,0 +1,53 @@
+// The folder that `vm export` writes and `vm import` reads: three flat sparse images, and vm.json.
+#pragma once
+
+#include <filesystem>
+
+#include "api/json.h"
+#include "base/changes.h"
+
+namespace keel::cli {
+
+struct Manifest {
+  std::string name;
+  std::string id;  // Also the name of the original's stream.
+  std::string host;
+  uint64_t generation = 0;
+  uint64_t checkpoint = 0;
+  uint64_t memory_mib = 0;
+  uint64_t disk_mib = 0;
+  std::array<std::string, kSpaces.size()> digests;  // As `keel replica show` gives them.
+
+  ImageSizes sizes() const;
+  Json json() const;  // With a checksum of the rest.
+};
+
+class ExportFolder {
+ public:
+  using PageVisitor = std::function<Result<>(uint32_t page, const char* bytes)>;
+
+  explicit ExportFolder(std::filesystem::path path) : path_(std::move(path)) {}
+  ExportFolder(const ExportFolder&) = delete;
+  ~ExportFolder();
+
+  // Writing. The manifest comes last, once all else is durable, so a folder that has one is whole.
+  Result<> create(const ImageSizes& sizes);
+  Result<> write(Space space, uint32_t page, const char* bytes);
+  Result<Manifest> finish(Manifest manifest);
+
+  // Reading. A folder that is not as it was written gives Errc::invalid.
+  Result<Manifest> open();
+  // Each page that is not zeros, in order. The image's digest is checked after the last.
+  Result<> read(Space space, const PageVisitor& visit) const;
+
+ private:
+  std::filesystem::path image(Space space) const;
+  tl::unexpected<Error> io_error() const;
+
+  std::filesystem::path path_;
+  std::vector<int> files_;  // By Space.
+  std::array<uint64_t, kSpaces.size()> digests_{};
+  Manifest manifest_;
+};
+
+}  // namespace keel::cli

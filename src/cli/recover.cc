@@ -1,0 +1,104 @@
+// keel vm recover, and keel lease-store rebuild
+#include "cli/text.h"
+#include "cli/wait.h"
+
+namespace keel::cli {
+namespace {
+
+struct Options {
+  std::string vm;
+  bool accept_loss = false;
+  WaitOptions wait{.timeout_s = 0};
+  std::vector<std::string> lost;
+  bool stopped = false;
+};
+
+std::string describe_loss(const Json& plan) {
+  std::string text = fmt::format("{} can go on from checkpoint {} on {}, giving up:\n", word(plan.at("name")),
+                                 word(plan.at("checkpoint")), word(plan.at("survivor")));
+  for (const Json& member : plan.at("given_up"))
+    text += fmt::format("  {}: {}\n", word(member.at("host")), word(member.at("why")));
+  text +=
+      "Any later checkpoint is lost for good, with its disk writes and the replies that clients got from "
+      "it.\n"
+      "If the external service has applied a swap from one, the VM halts instead of running.\n";
+  if (plan.at("in_doubt")) {
+    text +=
+        "This replica missed the VM's latest generation, so much may be lost. The VM also halts if the\n"
+        "service has applied any swap whose outcome the guest had not taken.\n";
+  }
+  return text;
+}
+
+Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
+  const std::string target = vm_target(options.vm) + "/recover";
+  const Result<Json> plan = api.get(target);
+  if (!plan) return pass_on(plan);
+  if (!options.accept_loss) {
+    cli.print(*plan, describe_loss(*plan) +
+                         "Nothing was done. If those replicas are gone for good, add --accept-loss.\n");
+    cli.set_exit(Exit::refused);
+    return {};
+  }
+  fmt::print(stderr, "{}", describe_loss(*plan));
+  const Result<Json> recorded = api.json("POST", target + "?generation=" + word(plan->at("generation")));
+  if (!recorded) return pass_on(recorded);
+  const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [](const Json& now) -> Pending {
+    if (now.at("state") == "halted") return fail(Errc::conflict, "{}", describe_state(now));
+    if (now.at("state") == "starting" || !now.at("protected")) return describe_state(now);
+    return now.at("stream_checked") ? Pending(kDone)
+                                    : "waiting for the external service to confirm the checkpoint";
+  });
+  if (!vm) return pass_on(vm);
+  cli.print(*vm, options.wait.no_wait ? options.vm + ": recorded\n" : describe_state(*vm) + "\n");
+  return {};
+}
+
+Result<> rebuild(const Cli& cli, ApiClient& api, const Options& options) {
+  // The snapshot does not know hosts that were added after it.
+  const Result<Profile> profile = load_profile(cli.profile_option());
+  if (!profile) return pass_on(profile);
+  std::vector<HostId> hosts;
+  for (const auto& [host, address] : profile->hosts) hosts.push_back(host);
+  const auto list = [](const auto& names) { return url_escape(fmt::format("{}", fmt::join(names, ","))); };
+  const Result<Json> rebuilt =
+      api.call({.method = "POST",
+                .target = fmt::format("/v1/lease-store/rebuild?stopped={}&hosts={}&lost={}", options.stopped,
+                                      list(hosts), list(options.lost)),
+                .timeout = 60s})
+          .and_then(body_json);
+  if (!rebuilt) return pass_on(rebuilt);
+  std::string text =
+      fmt::format("The lease store is in service. VMs restored: {}\n", rebuilt->at("restored").size());
+  for (const auto& [field, meaning] : {std::pair("found", "Created since the snapshot, and left stopped"),
+                                       std::pair("gone", "On no host, so dropped"),
+                                       std::pair("no_majority", "Paused until `keel vm recover`")}) {
+    if (!rebuilt->at(field).empty())
+      text += fmt::format("{}: {}\n", meaning,
+                          fmt::join(rebuilt->at(field).get<std::vector<std::string>>(), " "));
+  }
+  cli.print(*rebuilt, text);
+  return {};
+}
+
+}  // namespace
+
+void add_recovery_commands(Cli& cli, CLI::App& vm) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& recovering =
+      *cli.api_command(vm, "recover", "Go on from one replica, when the other two are destroyed",
+                       [&cli, options](ApiClient& api) { return recover(cli, api, *options); });
+  recovering.add_option("VM", options->vm)->required();
+  recovering.add_flag("--accept-loss", options->accept_loss,
+                      "Do it. Without this, it only says what may be lost");
+  options->wait.add_to(recovering);
+
+  CLI::App& rebuilding =
+      *cli.api_command(cli.group("lease-store", "Repair the lease store"), "rebuild",
+                       "After a restore from a snapshot, write the VMs' records anew from their replicas",
+                       [&cli, options](ApiClient& api) { return rebuild(cli, api, *options); });
+  rebuilding.add_option("--lost", options->lost, "Hosts to go on without")->delimiter(',')->type_name("A,B");
+  rebuilding.add_flag("--stopped", options->stopped, "Leave every VM stopped");
+}
+
+}  // namespace keel::cli

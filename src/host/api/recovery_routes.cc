@@ -1,0 +1,87 @@
+// The two recoveries that only an operator may start. docs/runbook.md says when.
+#include "control/rebuild.h"
+#include "host/api/forward.h"
+#include "host/api/routes.h"
+#include "host/api/views.h"
+#include "lease/seal.h"
+#include "protocol/salvage.h"
+
+namespace keel::host {
+namespace {
+
+constexpr Duration kSurveyWait = 1s;
+
+void with_plan(const Services& services, const Exchange& exchange, const VmRecord& record,
+               const std::function<void(const Salvage&)>& use) {
+  services.node.survey(
+      record.hosts(), record.name, kSurveyWait,
+      [exchange, record, use](const auto& reports) { exchange.then(use)(plan_salvage(record, reports)); });
+}
+
+Json plan_json(const VmRecord& record, const Salvage& plan) {
+  Json given_up = Json::array();
+  for (const auto& [host, why] : plan.given_up) given_up.push_back({{"host", host.value}, {"why", why}});
+  return {{"name", record.name},
+          {"id", to_hex(record.id.value)},
+          {"generation", record.generation.value},
+          {"survivor", plan.survivor.value},
+          {"checkpoint", plan.replica.last.number},
+          {"in_doubt", plan.in_doubt},
+          {"given_up", std::move(given_up)}};
+}
+
+void show_plan(const Services& services, const Exchange& exchange) {
+  services.node.read_record(exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
+    with_plan(services, exchange, record,
+              [=](const Salvage& plan) { exchange.reply(plan_json(record, plan)); });
+  }));
+}
+
+// The generation ties the operator's consent to one loss, so a late repeat cannot force a later recovery.
+void recover(const Services& services, const Exchange& exchange) {
+  const Result<uint64_t> generation = exchange.number("generation");
+  if (!generation) return exchange.refuse(generation.error());
+  const auto reply = [exchange](const VmRecord& record) { exchange.reply(record_json(record)); };
+  const auto force = [&services, exchange, reply, seen = Generation{*generation}](const VmRecord& record) {
+    if (record.forced > seen) return reply(record);
+    if (record.generation != seen) {
+      return exchange.refuse(
+          fail(Errc::conflict, "{} is at generation {}; look again", record.name, record.generation));
+    }
+    with_plan(services, exchange, record, [&services, exchange, record, reply](const Salvage& plan) {
+      if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
+      services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)));
+    });
+  };
+  services.node.read_record(exchange.names().vm, exchange.then(force));
+}
+
+void rebuild(const Services& services, const Exchange& exchange) {
+  const Result<bool> stopped = exchange.flag("stopped");
+  if (!stopped) return exchange.refuse(stopped.error());
+  RebuildOptions options{.stopped = *stopped};
+  for (const HostId& host : exchange.hosts("hosts")) options.expected.insert(host);
+  for (const HostId& host : exchange.hosts("lost")) options.lost.insert(host);
+  Seal& seal = services.leases.seal();
+  const auto finish = [&seal, exchange](const Rebuilt& vms) {
+    seal.renew(exchange.then([exchange, vms] {
+      exchange.reply({{"restored", vms.restored},
+                      {"found", vms.found},
+                      {"gone", vms.gone},
+                      {"no_majority", vms.no_majority}});
+    }));
+  };
+  seal.check_broken(exchange.then([&services, exchange, options, finish] {
+    rebuild_records(services.node, services.leases.unchecked(), options, exchange.then(finish));
+  }));
+}
+
+}  // namespace
+
+void add_recovery_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/vms/{vm}/recover", on_core(services, show_plan)});
+  router.add({"POST", "/v1/vms/{vm}/recover", on_core(services, recover), {"generation"}});
+  router.add({"POST", "/v1/lease-store/rebuild", on_core(services, rebuild), {"hosts", "lost", "stopped"}});
+}
+
+}  // namespace keel::host

@@ -1,0 +1,37 @@
+// An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
+#include "protocol/holder/primary.h"
+
+namespace keel {
+
+void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
+  const device::Import so_far = journal_.state().import;
+  if (!valid_changes(changes.view(), local_.meta().sizes, Author::guest)) {
+    return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
+  }
+  // A repeat writes nothing, so one that comes late cannot undo what the guest has done since.
+  if (number > so_far.parts) {
+    if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));
+    if (number != so_far.parts + 1) return done(fail(Errc::conflict, "part {} is next", so_far.parts + 1));
+    if (pacer_.room().bytes <= 0)
+      return done(fail(Errc::busy, "the replicas are still storing earlier parts"));
+    journal_.record(device::Import{number, true});
+    cut(std::move(changes));
+  }
+  after_commit([done = std::move(done)] { done({}); });
+}
+
+void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callback<> done) {
+  const device::Import so_far = journal_.state().import;
+  if (so_far.parts != parts) {
+    return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
+  }
+  if (so_far.open) {
+    for (DeviceEvent& event : events) journal_.record(std::move(event));
+    inbox_.recall_open();
+    stream_.start_from_state();
+    cut({});
+  }
+  after_commit([done = std::move(done)] { done({}); });
+}
+
+}  // namespace keel

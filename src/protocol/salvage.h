@@ -1,0 +1,26 @@
+// Forced recovery: which replica a VM can go on from, once it has lost its majority for good.
+#pragma once
+
+#include <map>
+
+#include "protocol/record.h"
+#include "protocol/status.h"
+
+namespace keel {
+
+struct Salvage {
+  HostId survivor;
+  ReplicaStatus replica;
+  bool in_doubt = false;                   // See `may_have_forked`.
+  std::map<HostId, std::string> given_up;  // The other members, and what is wrong with each.
+};
+
+// Whether the VM may have gone on without this replica, and from an earlier checkpoint than its last. The
+// service may then know other swaps under the numbers of those that the replica has open.
+bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaStatus& replica);
+
+// `reports` are from those of the record's hosts that answer. Errc::conflict if the VM needs no force, or
+// has no whole replica.
+Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports);
+
+}  // namespace keel

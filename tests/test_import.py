@@ -1,0 +1,188 @@
+"""`keel vm export` and `keel vm import`."""
+
+import json
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import BUILD, CommandFailed, Teller, tally, wait_for
+
+USAGE, REFUSED = 2, 3
+
+
+def refusal(cluster, *arguments, **options):
+    with pytest.raises(CommandFailed) as failure:
+        cluster.keel("vm", "import", *arguments, **options)
+    assert cluster.call("GET", f"/v1/vms/{arguments[0]}").status == 404
+    return failure.value.code, failure.value.message
+
+
+def put(cluster, vm, number, text):
+    response = cluster.call("PUT", f"/v1/vms/{vm}/inbox/clerk/{number}", text.encode(), patience=30)
+    return response.body.decode()
+
+
+def applied(cluster, vm):
+    stream = cluster.vm(vm)["id"]
+    return [one["number"] for one in cluster.audit() if one["kind"] == "applied" and one["stream"] == stream]
+
+
+def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, tmp_path):
+    c = shared_cluster
+    c.create_vm("original")
+    assert put(c, "original", 1, "settle a paid") == "settled 1"
+    c.keel("vm", "stop", "original")
+    c.keel("vm", "export", "original", tmp_path / "export")
+    c.keel("vm", "start", "original")
+    with Teller(c, "original") as teller:
+        assert c.keel("vm", "import", "copy", tmp_path / "export")["state"] == "stopped"
+        c.keel("vm", "start", "copy")
+        assert put(c, "copy", 1, "settle a paid") == "settled 1"
+        assert put(c, "copy", 2, "settle b paid") == "settled 2"
+        c.keel("vm", "move", "copy")
+        assert put(c, "copy", 3, "settle a paid") == "refused 3: the key holds paid"
+        c.keel("vm", "import", "copy", tmp_path / "export")  # A repeat undoes nothing.
+        assert put(c, "copy", 4, "count") == "settled 2 refused 1"
+        teller.wait_for_progress()
+    assert applied(c, "copy") == [1, 2]
+    assert not c.events(kind="stream_fenced")
+    assert "ready to settle" in c.call("GET", "/v1/vms/copy/console").body.decode()
+    assert tally(c, teller).lost == tally(c, teller).wrong_replies == 0
+
+
+def test_open_swaps_are_never_sent_on_a_guess(cluster, tmp_path):
+    c, export, audit = cluster, tmp_path / "export", tmp_path / "audit"
+    c.create_vm("original")
+    assert put(c, "original", 1, "settle taken paid") == "settled 1"
+    requests = {2: "settle taken again", 3: "settle free paid"}
+    replies = {2: "refused 2: the key holds paid", 3: "settled 3"}
+    c.dev("kill", "bank")
+    with ThreadPoolExecutor() as pool:
+        for number, text in requests.items():
+            pool.submit(put, c, "original", number, text)
+            c.wait_for_vm("original", lambda vm: vm["swaps_issued"] == number)
+        c.wait_for_vm("original", lambda vm: vm["committed"] == vm["checkpoint"])
+        c.keel("vm", "export", "original", export)
+        c.dev("restart", "bank")
+    code, message = refusal(c, "copy", export)
+    assert code == REFUSED and "swaps 2 to 3 were open" in message
+
+    lines = [json.dumps(one) for one in c.audit()]
+    _, second, third = (line for line in lines if '"applied"' in line)
+    for text, why in ((second, "swaps 3 to 3"), (third, "also decided 2"),
+                      (second.replace('"key": "dGFrZW4="', '"key": "eA=="'), "not the export's swap")):
+        audit.write_text(text)
+        assert why in refusal(c, "copy", export, outcomes=audit)[1]
+    audit.write_text(second + "\nnonsense")
+    assert refusal(c, "copy", export, outcomes=audit)[0] == USAGE
+
+    audit.write_text("\ufeff" + "\r\n".join(lines))
+    c.keel("vm", "import", "copy", export, outcomes=audit)
+    # It has not run, so its own export passes on the outcomes that it was given.
+    c.keel("vm", "export", "copy", tmp_path / "again")
+    c.keel("vm", "import", "grandchild", tmp_path / "again")
+    for name in ("copy", "grandchild"):
+        c.keel("vm", "start", name)
+        assert {number: put(c, name, number, text) for number, text in requests.items()} == replies
+        assert put(c, name, 4, f"settle {name} paid") == "settled 4"
+        assert applied(c, name) == [1]
+
+    audit.write_text(second)
+    c.keel("vm", "import", "sender", export, outcomes=audit, send_undecided=True)
+    c.keel("vm", "start", "sender")
+    assert put(c, "sender", 2, requests[2]) == replies[2]
+    assert put(c, "sender", 3, requests[3]) == "refused 3: the key holds paid"
+    assert applied(c, "sender") == [1]
+
+
+@pytest.fixture(scope="module")
+def export(shared_cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("export") / "sound"
+    shared_cluster.create_vm("small", disk_mib=1)
+    shared_cluster.send("small", "count")
+    shared_cluster.keel("vm", "stop", "small")
+    shared_cluster.keel("vm", "export", "small", folder)
+    return folder
+
+
+def flip(file, offset=0):
+    with open(file, "r+b") as image:
+        byte = os.pread(image.fileno(), 1, offset)[0]
+        os.pwrite(image.fileno(), bytes([byte ^ 1]), offset)
+
+
+def edit(file, old, new):
+    file.write_text(file.read_text().replace(old, new))
+
+
+@pytest.mark.parametrize("name, damage, message", [
+    ("memory.img", flip, "damaged"),
+    ("disk.img", lambda file: flip(file, 2**20 - 1), "damaged"),
+    ("state.img", flip, "damaged"),
+    ("memory.img", lambda file: os.truncate(file, 2**20), "cut short"),
+    ("disk.img", lambda file: os.truncate(file, 2**21), "damaged"),
+    ("state.img", os.remove, "cannot read"),
+    ("vm.json", os.remove, "not the manifest"),
+    ("vm.json", lambda file: os.truncate(file, 100), "not JSON"),
+    ("vm.json", lambda file: edit(file, '"generation": 1', '"generation": 0'), "checksum"),
+    ("vm.json", lambda file: edit(file, '"format": 2', '"format": 3'), "format 3"),
+])
+def test_a_damaged_export_is_refused_by_name(shared_cluster, export, tmp_path, name, damage, message):
+    subprocess.run(["cp", "-r", "--sparse=always", export, tmp_path / "damaged"], check=True)
+    damage(tmp_path / "damaged" / name)
+    code, said = refusal(shared_cluster, "damaged", tmp_path / "damaged")
+    assert code == USAGE and name in said and message in said
+
+
+def test_an_import_takes_no_other_vms_name_and_no_unsound_page(shared_cluster, export):
+    with pytest.raises(CommandFailed, match="already a VM"):
+        shared_cluster.keel("vm", "import", "small", export)
+    assert shared_cluster.call("PUT", "/v1/vms/small/import/1", patience=10).status == 409
+    begin = "/v1/vms/half/import?memory_mib=8&generation=1"
+    assert shared_cluster.call("PUT", begin, patience=10).status == 201
+    page_with_a_wrong_sum = b"\0\0\0\x10" + bytes(12) + b"x" * 4096
+    for body in (page_with_a_wrong_sum, b"short"):
+        assert shared_cluster.call("PUT", "/v1/vms/half/import/1", body, patience=10).status == 400
+    shared_cluster.keel("vm", "start", "half", no_wait=True)
+    vm = shared_cluster.wait_for_vm("half", lambda vm: vm["protected"] and vm["goal"]["run"])
+    assert (vm["state"], vm["reason"]) == ("starting", "its import is not finished")
+
+
+def test_an_import_outlives_its_primary_and_its_command(cluster, tmp_path):
+    c, export = cluster, tmp_path / "export"
+    c.create_vm("big", guest="probe", memory_mib=128, disk_mib=8)
+    for request in ("scribble 0 25000 1 4096 1", "write 3 0 200"):
+        c.send("big", request, patience=30)
+    c.keel("vm", "stop", "big")
+    digests = c.keel("vm", "export", "big", export)["digests"]
+    for host in ("h2", "h3"):
+        c.dev("slow-disk", host, mib_per_s=30)
+
+    def reaches(checkpoint):
+        answer = c.call("GET", "/v1/vms/copy", via=["h4"])
+        return answer.status == 200 and json.loads(answer.body)["committed"] >= checkpoint
+
+    command = [BUILD / "bin/keel", "--profile", c.profile, "vm", "import", "copy", export,
+               "--hosts", "h1,h2,h3"]
+    with subprocess.Popen(command) as first:
+        wait_for(lambda: reaches(4), "some parts")
+        first.kill()
+    with subprocess.Popen(command) as second:
+        wait_for(lambda: reaches(8), "more parts")
+        assert c.vm("copy")["state"] == "starting"
+        c.dev("restart", "h1")
+        c.dev("heal")
+        assert second.wait(120) == 0
+
+    def images():
+        replicas = c.keel("replica", "show", "copy")["replicas"]
+        return all(one["stable"] for one in replicas) and {
+            (one["digests"]["memory"], one["digests"]["disk"]) for one in replicas}
+
+    assert wait_for(images, "stable replicas") == {(digests["memory"], digests["disk"])}
+    for vm in ("big", "copy"):
+        c.keel("vm", "start", vm)
+    address = c.send("big", "address 24999")
+    assert c.send("copy", f"peek {address}") == c.send("big", f"peek {address}") != "0"

@@ -1,0 +1,284 @@
+"""docs/runbook.md, followed word for word on the folders that `keel init` writes."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from contextlib import nullcontext, suppress
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, Cluster, CommandFailed, Teller, keel, network, tally, wait_for
+from harness.api import tls_context
+
+HERE = Path(__file__).parent
+HOSTS = [f"h{n}" for n in range(1, 6)]
+MEMBERS = [f"lease{n}" for n in range(1, 4)]
+SECTIONS = {text.split("\n")[0]: re.findall(r"```sh\n(.*?)```", text, re.S)
+            for text in (HERE.parent / "docs/runbook.md").read_text().split("\n## ")[1:]}
+
+
+class Site:
+    def __init__(self, folder):
+        self.folder = folder
+        for name in ("bin", "etc", "lib", "tmp", "units"):
+            (folder / name).mkdir()
+        for program in ("keel", "keeld", "keel-runner", "keel-bank"):
+            (folder / "bin" / program).symlink_to(BUILD / "bin" / program)
+        servers = [f'[[host]]\nname = "h{n}"\nrack = "r{n}"\naddress = "127.0.8.{n}"\n' for n in range(1, 6)]
+        servers += [f'[[lease_member]]\nname = "lease{n}"\nrack = "r{n}"\naddress = "127.0.8.1{n}"\n'
+                    for n in range(1, 4)]
+        (folder / "cluster.toml").write_text(
+            f'name = "prod"\nstate_dir = "{folder}/lib"\n{"".join(servers)}[bank]\naddress = "127.0.8.20"\n')
+
+    def start(self):
+        self.shell("keel init cluster.toml --dir prod\n"
+                   "for s in $members bank $hosts; do install_folder $s; systemctl start keel@$s; done")
+        servers = [{"name": host, "kind": "host", "address": f"127.0.8.{host[1:]}:7401",
+                    "events": self.folder / "lib" / host / "log/events.jsonl"} for host in HOSTS]
+        servers.append({"name": "bank", "kind": "bank", "address": "127.0.8.20:7500"})
+        self.cluster = Cluster(self.folder / "prod",
+                               {"profile": self.folder / "prod/profile.toml", "servers": servers})
+        self.await_hosts(len(HOSTS))
+
+    def await_hosts(self, count):
+        def up():
+            with suppress(CommandFailed):
+                return self.cluster.keel("status")["hosts"]["up"] == count
+        wait_for(up, f"{count} hosts")
+
+    def shell(self, commands):
+        script = SECTIONS["Setting up the shell"][0] + commands
+        for real, stand_in in (("/etc/keel", "etc"), ("/var/lib/keel", "lib"), ("/var/tmp", "tmp")):
+            script = script.replace(real, str(self.folder / stand_in))
+        done = subprocess.run(
+            ["timeout", "300", "bash", "-ec", f"source {HERE}/runbook/machines.sh\n{script}"],
+            cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            env=os.environ | {"SITE": str(self.folder), "PATH": f"{self.folder}/bin:{os.environ['PATH']}",
+                              "bank": "127.0.8.20:7500"})
+        if done.returncode != 0:
+            raise CommandFailed(done.returncode, done.stdout[-4000:])
+        return done.stdout
+
+    def follow(self, section, block=0):
+        return self.shell(SECTIONS[section][block])
+
+    def pid(self, server):
+        return int((self.folder / f"units/keel@{server}.pid").read_text())
+
+    def signal(self, number, *servers):
+        for server in servers:
+            os.kill(self.pid(server), number)
+
+    def destroy(self, *servers):
+        self.signal(signal.SIGKILL, *servers)
+        for server in servers:
+            self.shell(f"systemctl stop keel@{server}")
+            shutil.rmtree(self.folder / "lib" / server / "data")
+
+    def close(self):
+        for unit in (self.folder / "units").glob("*.pid"):
+            with suppress(OSError):
+                os.kill(int(unit.read_text()), signal.SIGKILL)
+        for data in (self.folder / "lib").glob("*/data*"):
+            shutil.rmtree(data, ignore_errors=True)
+
+
+@pytest.fixture
+def site(tmp_path):
+    with network.fresh_network() if network.permitted() else nullcontext():
+        site = Site(tmp_path)
+        try:
+            site.start()
+            site.cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+            yield site
+        finally:
+            site.close()
+
+
+def undisturbed(cluster, teller):
+    return tally(cluster, teller).exactly_once() and not cluster.events(kind="claimed", detail="failover")
+
+
+def certificate_of(address, context):
+    host, port = address.split(":")
+    with context.wrap_socket(socket.create_connection((host, port), 10), server_hostname=host) as connection:
+        return connection.getpeercert()["serialNumber"]
+
+
+def test_a_rolling_upgrade(site):
+    site.shell(f"tar -C {BUILD}/bin -cf keel.deb keeld keel-runner")
+    before = {site.pid(host) for host in HOSTS}
+    with Teller(site.cluster, "teller") as teller:
+        site.follow("A rolling upgrade")
+        teller.wait_for_progress()
+    assert not before & {site.pid(host) for host in HOSTS}
+    assert all(str(site.folder) in os.readlink(f"/proc/{site.pid(host)}/exe") for host in HOSTS)
+    assert site.cluster.keel("status")["hosts"]["inactive"] == []
+    assert undisturbed(site.cluster, teller)
+
+
+def test_renewing_certificates_and_replacing_the_authority(site):
+    cluster = site.cluster
+    addresses = [server["address"] for server in cluster.servers.values()] + ["127.0.8.11:2379"]
+    before = {certificate_of(address, cluster.tls) for address in addresses}
+    with Teller(cluster, "teller") as teller:
+        site.follow("Renewing certificates")
+        teller.wait_for_progress()
+        assert not before & {certificate_of(address, cluster.tls) for address in addresses}
+    assert undisturbed(cluster, teller)
+
+    # The client gets what the runbook says that it needs, ahead of each round.
+    first, rest = SECTIONS["Replacing the authority"][0].split("mv prod previous")
+    functions = first.split("keel init")[0]
+    with Teller(cluster, "teller", name="first") as first_round:
+        site.shell(first)
+    cluster.tls = tls_context(site.folder / "next")
+    cluster.tls.load_verify_locations(site.folder / "both.pem")
+    with Teller(cluster, "teller", name="later") as later_rounds:
+        site.shell(functions + "mv prod previous" + rest)
+        later_rounds.wait_for_progress()
+    assert tally(cluster, teller, first_round, later_rounds).exactly_once()
+    assert not cluster.events(kind="claimed", detail="failover")
+    with pytest.raises(CommandFailed):
+        keel("--profile", site.folder / "previous/profile.toml", "status")
+    with pytest.raises(CommandFailed):
+        site.shell("cp previous/{ca,certificate,key}.pem prod\n"
+                   "etcd_at lease1 --command-timeout 1s endpoint health")
+    only_the_old = ssl.create_default_context(cafile=site.folder / "previous/authority/certificate.pem")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        certificate_of(addresses[0], only_the_old)
+
+
+def test_replacing_a_lease_store_member(site):
+    site.destroy("lease3")
+    description = site.folder / "cluster.toml"
+    description.write_text(description.read_text().replace("127.0.8.13", "127.0.8.14"))
+    with Teller(site.cluster, "teller") as teller:
+        site.follow("Replacing a lease store member")
+        site.follow("Replacing a lease store member", 1)
+        assert len(site.shell("etcd_at lease3 member list").splitlines()) == 3
+        site.destroy("lease1")  # Now there is no majority without the new one.
+        site.shell("until etcd_at lease3 endpoint health; do sleep 0.2; done")
+        site.cluster.keel("vm", "move", "teller")
+        teller.wait_for_progress()
+    assert undisturbed(site.cluster, teller)
+
+
+def test_restoring_the_lease_store(site):
+    cluster = site.cluster
+    cluster.create_vm("deleted")
+    with Teller(cluster, "teller") as teller:
+        site.follow("Restoring the lease store")
+        cluster.create_vm("created")
+        assert cluster.send("created", "settle created-1 paid") == "settled 1"
+        cluster.keel("vm", "delete", "deleted")
+        for host in ("h4", "h5"):
+            used = cluster.keel("vm", "move", "teller", to=host)["generation"]
+        wait_for(lambda: "deleted" not in str([cluster.get(f"/v1/hosts/{host}/report") for host in HOSTS]),
+                 "the replicas to go")
+        with pytest.raises(CommandFailed, match="in service"):
+            cluster.keel("lease-store", "rebuild")
+        site.destroy(*MEMBERS)
+        teller.wait_for_progress()
+
+        said = site.follow("Restoring the lease store", 1)
+        assert "left stopped: created\n" in said and "dropped: deleted\n" in said
+        teller.wait_for_progress()
+        assert cluster.wait_until_protected("teller")["generation"] > used
+        cluster.keel("vm", "move", "teller")
+    assert [vm["name"] for vm in cluster.keel("vm", "list")["vms"]] == ["created", "teller"]
+    cluster.keel("vm", "start", "created")
+    assert cluster.send("created", "count") == "settled 1 refused 0"
+    claims = [(event["vm"], event["generation"]) for event in cluster.events(kind="claimed")]
+    assert len(claims) == len(set(claims))
+    assert tally(cluster, teller).exactly_once()
+
+
+@pytest.mark.parametrize("restore", [
+    "for m in $members; do /etc/keel/$m/restore $PWD/lease.db again; done",
+    "for m in $members; do rm -r /var/lib/keel/$m/data; cp -a $m.copy /var/lib/keel/$m/data; done",
+], ids=["by_the_script", "from_copies_of_the_files"])
+def test_hosts_that_run_through_a_restore_do_not_believe_it(site, restore):
+    cluster = site.cluster
+    stop, start = (f"for m in $members; do systemctl {verb} keel@$m & done; wait\n"
+                   for verb in ("stop", "start"))
+    site.follow("Restoring the lease store")
+    site.signal(signal.SIGKILL, *MEMBERS)
+    site.shell(f"{stop}for m in $members; do cp -a /var/lib/keel/$m/data $m.copy; done\n{start}await_members")
+    with Teller(cluster, "teller", via=["h3"]) as teller:
+        for host in ("h2", "h1") * 10:
+            cluster.keel("vm", "move", "teller", to=host)
+        cluster.keel("vm", "list")
+        site.signal(signal.SIGSTOP, "h5")
+        site.signal(signal.SIGKILL, *MEMBERS)
+        site.shell(f"{stop}{restore}\n{start}await_members")
+        wait_for(lambda: "restored" in str(cluster.get("/v1/vms", via=["h1"])), "h1 to see it")
+        assert cluster.call("POST", "/v1/lease-store/rebuild?lost=h5", via=["h1"], patience=10).status == 409
+        teller.wait_for_progress()
+
+        site.shell("for h in h1 h2 h3 h4; do systemctl stop keel@$h & done; wait\n"
+                   "for h in h1 h2 h3 h4; do systemctl start keel@$h; done")
+        with pytest.raises(CommandFailed, match="NOT USABLE.*rebuild"):
+            site.shell("until keel status | grep 'NOT USABLE'; do sleep 0.2; done; keel status")
+        site.shell("until keel lease-store rebuild --lost h5; do sleep 0.2; done")
+        teller.wait_for_progress()
+        if "/restore" in restore:  # Otherwise the revision may have caught up while it slept.
+            site.signal(signal.SIGCONT, "h5")
+            wait_for(lambda: "start it again" in (site.folder / "units/keel@h5.log").read_text(), "an exit")
+    assert tally(cluster, teller).exactly_once()
+
+
+def test_forced_recovery(site):
+    cluster = site.cluster
+    with pytest.raises(CommandFailed, match="needs no force"):
+        site.follow("Forced recovery", 1)
+    with Teller(cluster, "teller", via=["h4"]) as teller:
+        site.destroy("h2", "h3")
+        time.sleep(4)
+        assert "on h1, giving up" in site.follow("Forced recovery")
+        assert cluster.vm("teller", via=["h1"])["state"] == "paused"
+        site.follow("Forced recovery", 1)
+        teller.wait_for_progress()
+    assert {one["host"] for one in cluster.wait_until_protected("teller")["replicas"]} == {"h1", "h4", "h5"}
+    assert tally(cluster, teller).exactly_once()
+    for host in ("h2", "h3"):
+        cluster.keel("host", "remove", host)
+
+
+def test_a_recovery_that_is_behind_the_bank_halts_and_is_restored_from_an_export(site):
+    cluster = site.cluster
+    assert cluster.send("teller", "settle first paid") == "settled 1"
+    time.sleep(0.5)
+    site.signal(signal.SIGKILL, "h3")
+    assert cluster.send("teller", "settle second paid") == "settled 2"
+    site.signal(signal.SIGSTOP, "h1", "h2")
+    site.shell("systemctl start keel@h3")
+    site.await_hosts(3)
+    time.sleep(1.5)
+    with pytest.raises(CommandFailed, match="halted") as halted:
+        site.follow("Forced recovery", 1)
+    assert halted.value.code == 3
+
+    site.signal(signal.SIGCONT, "h1", "h2")
+    wait_for(lambda: not cluster.get("/v1/hosts/h1/report")["vms"], "the old primary to give up")
+    assert cluster.vm("teller", via=["h1"])["state"] == "halted"
+    site.follow("Restoring a VM from an export")
+    site.follow("Restoring a VM from an export", 1)
+    assert cluster.send("teller-2", "count") == "settled 1 refused 0"
+    assert [entry["number"] for entry in cluster.audit() if entry["kind"] == "applied"] == [1, 2]
+    assert json.loads((site.folder / "backup/vm.json").read_text())["id"] != cluster.vm("teller-2")["id"]
+
+
+def test_no_block_of_the_runbook_is_left_out():
+    source = Path(__file__).read_text()
+    for section, blocks in SECTIONS.items():
+        for number in range(len(blocks)):
+            assert any(use in source for use in (f'"{section}"' + (f", {number})" if number else ")"),
+                                                 f'"{section}"][{number}]')), (section, number)

@@ -1,0 +1,333 @@
+// What an operator does when more is lost than Keel survives by itself: docs/runbook.md.
+#include "control/rebuild.h"
+#include "protocol/devices/import.h"
+#include "protocol/salvage.h"
+#include "sim/scenarios/scenario.h"
+
+namespace keel::sim {
+namespace {
+
+class Disaster : public Scenario {
+ protected:
+  explicit Disaster(uint64_t seed = 1) : Scenario({.seed = seed, .controller = true, .repair_after = 5s}) {}
+
+  template <class T>
+  Result<T> call(const std::function<void(Callback<T>)>& start) {
+    const auto result = std::make_shared<std::optional<Result<T>>>();
+    start([result](Result<T> got) { *result = std::move(got); });
+    within(10s, [&] { return result->has_value(); });
+    return result->value_or(fail(Errc::unknown, "no answer"));
+  }
+
+  Result<Salvage> plan() {
+    const VmRecord record = vm().record();
+    return call<Salvage>([&](const auto& done) {
+      E.node().survey(record.hosts(), "vm", 1s,
+                      [=](const auto& reports) { done(plan_salvage(record, reports)); });
+    });
+  }
+
+  Result<VmRecord> force(Host& survivor) {
+    vm().doomed = true;
+    return call<VmRecord>([&](const auto& done) { survivor.node().force(vm().record(), done); });
+  }
+
+  void destroy(Host& first, Host& second) {
+    for (Host* host : {&first, &second}) host->wipe();
+    wait(2500ms);
+  }
+
+  bool becomes(VmState state) {
+    return world.poll_until([&] { return status().state == state; }, 30s);
+  }
+};
+
+TEST_F(Disaster, AMoveJustAfterAFailoverIsNotTakenForAnother) {
+  A.crash();
+  Host* successor = await(EventKind::resumed);
+  Host& heir = successor == &B ? C : B;
+  wait(50ms);
+  const auto slow = hold(a<Handover>());
+  successor->node().change_goal(
+      "vm", [&](VmRecord record) { return record.goal.primary = heir.name, record.goal; },
+      [](const auto&) {});
+  ASSERT_NE(await(EventKind::guest_stopped), nullptr);
+  wait(100ms);
+  lift(slow);
+  EXPECT_EQ(await(EventKind::resumed), &heir);
+}
+
+using Forced = Disaster;
+
+TEST_F(Forced, ABackupGoesOnOnlyWhenTold) {
+  const Request& before = settle();
+  ASSERT_TRUE(answered(before, kPromptly));
+  wait(kPromptly);
+  destroy(A, B);
+  const Request& during = settle({&C});
+  EXPECT_FALSE(answered(during, 60s));
+  const Salvage salvage = plan().value();
+  EXPECT_EQ(salvage.survivor, C.name);
+  EXPECT_FALSE(salvage.in_doubt);
+  EXPECT_EQ(salvage.given_up.size(), 2);
+
+  ASSERT_TRUE(force(C));
+  EXPECT_TRUE(answered(during, 30s));
+  EXPECT_TRUE(answered_again(before));
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(applied_at_bank(), 3);
+}
+
+TEST_F(Forced, IsRefusedWhileAMajorityLives) {
+  EXPECT_EQ(plan().error().code, Errc::conflict);
+  B.wipe();
+  wait(2500ms);
+  EXPECT_EQ(plan().error().code, Errc::conflict);
+  for (Host* host : {&A, &C}) EXPECT_EQ(force(*host).error().code, Errc::conflict);
+  EXPECT_EQ(generation(), 1);
+}
+
+// The audit fails if the swap leaves while one disk has it.
+TEST_F(Forced, APrimaryKeepsItsUncommittedWorkAndSendsItOnceReplicated) {
+  for (Host* host : {&B, &C, &D}) host->wipe();
+  const Request& request = settle({&A});
+  wait(2500ms);
+  ASSERT_TRUE(force(A));
+  EXPECT_FALSE(answered(request, 30s));
+  EXPECT_EQ(applied_at_bank(), 1);
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
+TEST_F(Forced, ASurvivorThatIsBehindTheBankHalts) {
+  const auto cut = drop(touching(C));
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  destroy(A, B);
+  lift(cut);
+  ASSERT_TRUE(force(C));
+  clients.excuse("vm");
+  settle();
+  EXPECT_TRUE(becomes(VmState::halted));
+  wait(5s);
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
+// A cut swap 2 and lost the VM before it was committed. The bank has another swap 2, so the counts agree, and
+// the guest would be given the other's outcome. That must not happen after a crash in the recovery either.
+class ForcedFromAFork : public Disaster, public testing::WithParamInterface<EventKind> {};
+
+TEST_P(ForcedFromAFork, HaltsThoughTheCountsAgree) {
+  clients.excuse("vm");
+  const auto cut = drop(touching(A) & on_data_lane());
+  settle({&A});
+  wait(kPromptly);
+  clients.abandon("vm");
+  A.crash();
+  lift(cut);
+  ASSERT_TRUE(answered(settle({&B, &C}), kPromised));
+  ASSERT_EQ(applied_at_bank(), 2);
+  destroy(B, C);
+  A.start();
+  wait(2s);
+  EXPECT_TRUE(plan().value().in_doubt);
+
+  vm().doomed = true;
+  A.node().force(vm().record(), [](const auto&) {});
+  ASSERT_NE(await(GetParam(), 30s), nullptr);
+  A.lose_power();
+  A.start();
+  EXPECT_TRUE(becomes(VmState::halted));
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(CrashAfter, ForcedFromAFork,
+                         testing::Values(EventKind::claimed, EventKind::stamped, EventKind::resumed,
+                                         EventKind::members_changing, EventKind::members_changed,
+                                         EventKind::halted));
+
+class ForcedBySeed : public Disaster, public testing::WithParamInterface<int> {
+ protected:
+  ForcedBySeed() : Disaster(GetParam()) {}
+};
+
+// They have committed far more than C, and with no spare host they must be taken back.
+TEST_P(ForcedBySeed, TheDestroyedComeBackWithTheirLongerHistory) {
+  D.crash();
+  E.crash();
+  const auto cut = drop(touching(C) & (touching(A) | touching(B)));
+  for (int i = 0; i < 20; ++i) ASSERT_TRUE(answered(clients.send("vm", {.pages = 3}, {&A}), kPromised));
+  const bool restart = GetParam() % 2 == 0;
+  for (Host* host : {&A, &B}) restart ? host->lose_power() : host->freeze();
+  wait(2500ms);
+  ASSERT_TRUE(force(C));
+  wait(world.sim.random.spread(1ms, 3s));
+  lift(cut);
+  world.heal();
+  EXPECT_TRUE(answered(settle({&C}), 30s));
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ForcedBySeed, testing::Range(1, 21));
+
+class Restored : public Disaster {
+ protected:
+  using Disaster::Disaster;
+
+  void restore(const FakeLeaseStore& snapshot, const std::set<HostId>& lost = {}) {
+    for (Host& host : world.hosts) host.lose_power();
+    wait(7s);  // For writes to the old store that are still on their way.
+    world.leases.restore(snapshot);
+    for (Host& host : world.hosts) {
+      if (!lost.contains(host.name)) host.start();
+    }
+    wait(3s);
+  }
+
+  Result<Rebuilt> rebuild(const std::set<HostId>& lost = {}) {
+    Host& asked = world.any_host();
+    Result<Rebuilt> rebuilt = call<Rebuilt>([&](const auto& done) {
+      rebuild_records(asked.node(), asked.unchecked_leases(), {.lost = lost}, done);
+    });
+    world.leases.sealed = rebuilt.has_value();
+    return rebuilt;
+  }
+};
+
+using Names = std::vector<std::string>;
+
+TEST_F(Restored, VmsThatWereCreatedMovedOrDeletedSinceAreAsTheyWereLeft) {
+  for (const char* name : {"deleted", "replaced"}) launch(name, {B.name, C.name, D.name});
+  wait(1s);  // The operator would repeat a recent create.
+  const FakeLeaseStore snapshot = world.leases;
+  launch("created", {C.name, D.name, E.name});
+  const VmId replaced = vm("replaced").record().id;
+  operate.recreate("replaced");
+  E.node().change_goal(
+      "deleted", [](VmRecord record) { return record.goal.deleted = true, record.goal; }, [](const auto&) {});
+  for (Host* host : {&D, &E}) {
+    operate.move("vm", host->name);
+    ASSERT_TRUE(world.poll_until([&] { return &holder() == host && world.unsettled(vm()).empty(); }, 20s));
+    ASSERT_TRUE(answered(settle(), kPromised));
+  }
+  wait(5s);
+  const uint64_t used = generation();
+
+  restore(snapshot);
+  const Request& waiting = settle();
+  EXPECT_FALSE(answered(waiting, 10s));
+  const Rebuilt rebuilt = rebuild().value();
+  EXPECT_EQ(rebuilt.restored, Names{"vm"});
+  EXPECT_EQ(rebuilt.found, (Names{"created", "replaced"}));
+  EXPECT_EQ(rebuilt.gone, Names{"deleted"});
+  EXPECT_TRUE(answered(waiting, kPromised));
+  EXPECT_GT(generation(), used);
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(vm("deleted").record().goal.deleted);
+  EXPECT_NE(vm("replaced").record().id, replaced);
+  ASSERT_TRUE(world.poll_until([&] { return world.fully_protected(vm("created")); }, 10s));
+  EXPECT_EQ(world.status(vm("created").record())->state, VmState::stopped);
+}
+
+TEST_F(Restored, WaitsForEveryHostToRestartOrBeGivenUp) {
+  const FakeLeaseStore snapshot = world.leases;
+  world.leases.restore(snapshot);
+  EXPECT_EQ(rebuild().error().code, Errc::conflict);
+  EXPECT_TRUE(answered(settle({&A}), kPromptly));
+
+  restore(snapshot, {A.name});
+  EXPECT_EQ(rebuild().error().code, Errc::unavailable);
+  EXPECT_EQ(rebuild({A.name, B.name}).error().code, Errc::conflict);
+  ASSERT_TRUE(rebuild({A.name}));
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
+TEST_F(Restored, OneReplicaAloneStillNeedsForce) {
+  restore(FakeLeaseStore(world.leases), {A.name, B.name});
+  EXPECT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
+  const Request& request = settle();
+  EXPECT_FALSE(answered(request, 30s));
+  ASSERT_TRUE(force(C));
+  EXPECT_TRUE(answered(request, 30s));
+}
+
+class RestoredBySeed : public Restored, public testing::WithParamInterface<int> {
+ protected:
+  RestoredBySeed() : Restored(GetParam()) {}
+};
+
+// The audit fails if a commit is lost, or if a generation falls or has two holders.
+TEST_P(RestoredBySeed, TheStoreIsLostAmidMovesAndAHostWithIt) {
+  Random& random = world.sim.random;
+  const FakeLeaseStore snapshot = world.leases;
+  world.habits = {.stirs_every = 20ms, .swaps = 0.5};
+  for (int step = 0; step < 8; ++step) {
+    const auto cut = drop(touching(world.any_host()));
+    operate.move("vm", world.any_host().name);
+    settle();
+    wait(random.spread(5ms, 2s));
+    lift(cut);
+  }
+  std::set<HostId> lost;
+  if (GetParam() % 2 == 0) lost.insert(random.pick(vm().record().members).host);
+  restore(snapshot, lost);
+  EXPECT_EQ(rebuild(lost).value().no_majority, Names{});
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, RestoredBySeed, testing::Range(1, 41));
+
+using Imported = Disaster;
+
+TEST_F(Imported, PartsCountOnceThroughAFailoverAndNothingRunsBeforeTheEnd) {
+  const NewVm wanted{
+      .name = "copy", .sizes = {32, 32}, .hosts = {A.name, B.name, C.name}, .import_after = Generation{7}};
+  const VmRecord created = call<VmRecord>([&](const auto& done) { A.node().create(wanted, done); }).value();
+  EXPECT_EQ(created.generation.value, 8);
+  const auto ready = [&] {
+    const VmStatus now = *world.status(vm("copy").record());
+    return now.state == VmState::stopped || now.reason == "its import is not finished";
+  };
+  const auto on_holder = [&](const std::function<void(Node&, Callback<>)>& step) {
+    EXPECT_TRUE(world.poll_until(
+        [&] { return world.status(vm("copy").record()).value_or(VmStatus{}).committed > 0 && ready(); }, 5s));
+    return call<void>([&](const auto& done) { step(world.host(vm("copy").record().holder).node(), done); });
+  };
+  const auto give = [&](uint64_t number, char fill) {
+    std::string patch(kMaxPatchSize, '\0');
+    write_page_patch(patch.data(), Space::disk, number, std::string(kPageSize, fill).data());
+    return on_holder(
+        [&](Node& node, auto done) { node.import_part(created.id, number, Bytes(patch), done); });
+  };
+  const auto end = [&](uint64_t parts) {
+    return on_holder(
+        [&](Node& node, auto done) { node.end_import(created.id, parts, *imported_events({parts}), done); });
+  };
+
+  operate.set_running("copy", true);
+  ASSERT_TRUE(give(1, 'a'));
+  A.lose_power();
+  EXPECT_EQ(give(3, 'x').error().code, Errc::conflict);
+  EXPECT_TRUE(give(1, 'x'));
+  EXPECT_TRUE(give(2, 'b'));
+  EXPECT_EQ(end(3).error().code, Errc::conflict);
+  wait(1s);
+  EXPECT_EQ(vm("copy").running_guest(), nullptr);
+  operate.set_running("copy", false);
+  wait(1s);
+  A.start();
+  EXPECT_TRUE(end(2));
+  EXPECT_TRUE(end(2));
+  EXPECT_TRUE(give(2, 'x'));
+  EXPECT_EQ(give(3, 'x').error().code, Errc::conflict);
+
+  ASSERT_TRUE(world.poll_until([&] { return world.unsettled(vm("copy")).empty(); }, 10s));
+  std::string written;
+  ASSERT_TRUE(
+      read_image(A.store(), created.id, Space::disk, [&](uint32_t, auto bytes) { written += bytes[0]; }));
+  EXPECT_EQ(written, "ab");
+}
+
+}  // namespace
+}  // namespace keel::sim
