@@ -47,6 +47,7 @@ void BulkWriter::write(const Checkpoint& checkpoint, std::function<void(BulkPlac
 void BulkWriter::start_waiting() {
   while (!waiting_.empty() && live_bytes_ < sizes_.bulk && groups_under_way_ < kGroupsUnderWay) {
     ++groups_under_way_;
+    wrote_at_ = disk_.now();
     const auto group = std::make_shared<const std::vector<Body>>(take_group());
     disk_.run(
         Crew::bulk,

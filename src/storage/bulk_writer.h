@@ -33,6 +33,7 @@ class BulkWriter {
   void release(const Release& release);
   void erase_spares();
 
+  Time wrote_at() const { return wrote_at_; }
   uint64_t live_bytes() const { return live_bytes_; }  // Written since the snapshot was taken.
   uint64_t bytes_written() const { return bytes_written_; }
 
@@ -63,6 +64,7 @@ class BulkWriter {
   size_t groups_under_way_ = 0;
   uint64_t current_ = 0;  // 0 for none.
   uint64_t highest_ = 0;
+  Time wrote_at_ = kLongAgo;
   uint64_t live_bytes_ = 0;
   uint64_t bytes_written_ = 0;
 };

@@ -8,14 +8,14 @@ namespace {
 // A long log lets many writes to a page share one write-back, and a short one is quick to recover.
 constexpr double kCleanLogAt = 0.375;
 constexpr double kCleanBulkAt = 0.125;
-// Most bursts are over by then. They have the disk to themselves, and one round takes in all their pages.
-constexpr Duration kBurst = 1500ms;
-constexpr double kCleanBulkNowAt = 0.5;
-// A flush must get from its start to its end before the log has filled to this share.
-constexpr double kFlushDueBy = 0.85;
-constexpr double kLatestStart = 0.5;  // One that starts with a fuller log is late already.
-// The next burst should find the bulk files free again.
-constexpr Duration kFlushAfterBurst = 8s;
+// A round takes in all of a burst's pages if it starts after the burst.
+constexpr double kCleanBulkInBurstAt = 0.5;
+constexpr Duration kBurstOver = 30ms;
+// A flush aims to be done when the log has grown by this share, so that it ends before the next is due.
+constexpr double kGrowthInFlush = 0.25;
+// Between these shares a flush stops giving way to commits, which would otherwise soon find the log full.
+constexpr double kPressingFrom = 0.65;
+constexpr double kFlushDueBy = 0.92;
 
 }  // namespace
 
@@ -31,6 +31,8 @@ double Cleaner::bulk_share() const {
 
 bool Cleaner::anything_to_free() const { return log_share() > 0 || bulk_share() > 0; }
 
+bool Cleaner::in_burst() const { return parts_.disk.now() - parts_.bulk.wrote_at() < kBurstOver; }
+
 void Cleaner::log_grew() {
   if (age_ == Age::new_log) {
     age_ = Age::ageing;
@@ -40,11 +42,14 @@ void Cleaner::log_grew() {
     after_unless_round(third + Duration(parts_.log.salt() % third.count()), [this] { age_ = Age::old; });
   }
   if (cleaning_) return;
-  if (log_share() >= kCleanLogAt || bulk_share() >= kCleanBulkNowAt ||
+  if (log_share() >= kCleanLogAt || bulk_share() >= (in_burst() ? kCleanBulkInBurstAt : kCleanBulkAt) ||
       (age_ == Age::old && anything_to_free())) {
     start_round();
   } else if (bulk_share() >= kCleanBulkAt && !std::exchange(awaiting_burst_end_, true)) {
-    after_unless_round(kBurst, [this] { start_round(); });
+    after_unless_round(kBurstOver, [this] {
+      awaiting_burst_end_ = false;
+      log_grew();
+    });
   }
 }
 
@@ -59,12 +64,15 @@ void Cleaner::disk_is_full() {
   if (anything_to_free()) start_round();
 }
 
-Flusher::Due Cleaner::flush_schedule() const {
-  return [this, log_start = std::min(log_share(), kLatestStart),
-          bulk_start = std::min(bulk_share(), kLatestStart)] {
+Flusher::Schedule Cleaner::flush_schedule() const {
+  return [this, began = parts_.disk.now(), log_start = log_share()]() -> Flusher::Due {
     if (parts_.disk.full()) return Flusher::hurry();
-    return std::max((log_share() - log_start) / (kFlushDueBy - log_start),
-                    (bulk_share() - bulk_start) / (kFlushDueBy - bulk_start));
+    const double required =
+        (std::max(log_share(), bulk_share()) - kPressingFrom) / (kFlushDueBy - kPressingFrom);
+    // A burst gets the whole disk, and the next one should find the bulk files free again.
+    if (bulk_share() >= kCleanBulkAt) return {in_burst() ? 0.0 : 1.0, required};
+    const double by_age = to_ms(parts_.disk.now() - began) / to_ms(dirty_for_ / 3);
+    return {std::max(by_age, (log_share() - log_start) / kGrowthInFlush), required};
   };
 }
 
@@ -81,8 +89,7 @@ void Cleaner::start_round() {
     log_grew();
   };
   const auto write = [this, snapshot] { return write_snapshot(parts_.disk.files(), *snapshot); };
-  parts_.flusher.flush(parts_.images(), bulk_share() >= kCleanBulkAt ? kFlushAfterBurst : dirty_for_ / 3,
-                       flush_schedule(),
+  parts_.flusher.flush(parts_.images(), flush_schedule(),
                        [this, write, finish] { parts_.disk.run(Crew::background, write, finish); });
 }
 

@@ -32,7 +32,8 @@ class Cleaner {
   double log_share() const;
   double bulk_share() const;
   bool anything_to_free() const;
-  Flusher::Due flush_schedule() const;
+  bool in_burst() const;
+  Flusher::Schedule flush_schedule() const;
   void after_unless_round(Duration delay, std::function<void()> then);
   void start_round();
 

@@ -18,6 +18,7 @@ class Disk {
       : files_(files), workers_(workers), on_failure_(std::move(on_failure)) {}
 
   FileSystem& files() const { return files_; }
+  Time now() const { return workers_.now(); }
   bool full() const { return waiting_for_room_ > 0; }
   void when_full(std::function<void()> make_room) { make_room_ = std::move(make_room); }
 

@@ -39,6 +39,8 @@ class File {
   // Sends a range to the device and waits, so that `sync` finds little left to do. Promises nothing.
   virtual Result<> write_back(uint64_t offset, uint64_t size) = 0;
   virtual Result<> sync() = 0;
+  // The same for the file's size and the bytes from `offset`, which starts a block, up to `end`.
+  virtual Result<> sync_range(uint64_t offset, uint64_t end) = 0;
 
   // For handing the file to another process. It stays this object's; a fake file has none (-1).
   virtual int descriptor() const = 0;

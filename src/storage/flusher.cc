@@ -8,46 +8,45 @@ namespace keel::storage {
 namespace {
 
 // A commit that arrives during a write waits for all its pages, so only a late flush makes long ones.
-constexpr size_t kGentlePages = 8;
-constexpr size_t kMostPages = 256;
-constexpr double kPagesForEachShareLate = 1024;
-constexpr size_t kWritesWhenLate = 4;
+constexpr size_t kGentleEffort = 12;
+constexpr size_t kMostEffort = 256;
+constexpr double kEffortForEachShareLate = 1024;
 
-constexpr Duration kShortestPause = 1ms;
-constexpr size_t kFewestSteps = 1000;  // For reckoning the pause: a flush with fewer ends early.
+constexpr Duration kLookAgain = 10ms;
+constexpr Duration kLongestRest = 200ms;
 
 }  // namespace
 
 struct Flusher::Job {
   std::vector<std::shared_ptr<Images>> owners;
-  Duration spread;
-  Due due;
+  Schedule schedule;
   std::function<void()> done;
   std::vector<LazyFile*> files;  // Those not yet synced.
+  LazyFile::Pass pass;           // Over the last of them.
   size_t written = 0;
 
-  size_t pages_left() const {
-    size_t pages = files.size();  // A sync counts as one.
-    for (const LazyFile* file : files) pages += file->dirty_pages();
-    return pages;
+  double share_done() const {
+    size_t left = files.size();  // A sync counts as a page.
+    for (const LazyFile* file : files) left += file->dirty_pages();
+    return static_cast<double>(written) / static_cast<double>(written + left);
   }
 
-  Result<size_t> write(size_t writes, size_t pages_in_each) {
-    size_t pages = 0;
-    while (writes > 0 && !files.empty()) {
-      const auto progress = files.back()->flush_step(pages_in_each);
-      KEEL_TRY(progress);
-      if (progress->synced) files.pop_back();
-      if (progress->pages > 0) --writes;
-      pages += progress->pages;
+  Result<size_t> write(size_t effort) {
+    while (!files.empty()) {
+      auto pages = files.back()->advance(pass, effort);
+      if (pass.finished) {
+        files.pop_back();
+        pass = {};
+      }
+      if (pages != size_t{0}) return pages;
     }
-    return pages;
+    return 0;
   }
 };
 
-void Flusher::flush(std::vector<std::shared_ptr<Images>> images, Duration spread, Due due,
+void Flusher::flush(std::vector<std::shared_ptr<Images>> images, Schedule schedule,
                     std::function<void()> done) {
-  const auto job = std::make_shared<Job>(Job{std::move(images), spread, std::move(due), std::move(done)});
+  const auto job = std::make_shared<Job>(Job{std::move(images), std::move(schedule), std::move(done)});
   for (const auto& owner : job->owners) std::ranges::copy(owner->files(), std::back_inserter(job->files));
   step(job);
 }
@@ -58,27 +57,38 @@ void Flusher::step(const std::shared_ptr<Job>& job) {
         Crew::background, [this] { return disk_.files().sync(); }, [job] { job->done(); });
     return;
   }
-  const size_t total = job->written + job->pages_left();
-  const double lateness = job->due() - static_cast<double>(job->written) / static_cast<double>(total);
-  const bool late = lateness > 0;
-  const size_t pages =
-      late ? std::min(kGentlePages + static_cast<size_t>(lateness * kPagesForEachShareLate), kMostPages)
-           : kGentlePages;
-  const Duration pause =
-      std::max<Duration>(job->spread / std::max(total / kGentlePages, kFewestSteps), kShortestPause);
+  const Due due = job->schedule();
+  const double done = job->share_done();
+  const double lateness = std::max(due.required - done, 0.0);
+  if (lateness == 0 && done >= due.wanted) return disk_.after(kLookAgain, [this, job] { step(job); });
+  const size_t effort =
+      std::min(kGentleEffort + static_cast<size_t>(lateness * kEffortForEachShareLate), kMostEffort);
   disk_.run(
-      Crew::background, [=] { return job->write(late ? kWritesWhenLate : 1, pages); },
-      [=, this](size_t written) {
+      Crew::background, [=] { return job->write(effort); },
+      [=, this, began = disk_.now()](size_t written) {
         job->written += written;
         pages_written_ += written;
-        if (late) return step(job);
-        disk_.after(pause, [this, job] { step(job); });
+        if (lateness > 0) return step(job);
+        disk_.after(rest_after(disk_.now() - began), [this, job] { step(job); });
       });
 }
 
+// A step that takes longer than usual shows that the disk, or this host, is busy. So the rest grows with
+// the square of its time.
+Duration Flusher::rest_after(Duration took) {
+  took = std::max(took, Duration(1us));
+  // It falls fast and rises slowly, so that it stays near what an idle disk takes.
+  usual_step_ = usual_step_ == Duration{} ? took
+                : took < usual_step_      ? (7 * usual_step_ + took) / 8
+                                          : usual_step_ + usual_step_ / 128;
+  return std::min(std::max(took, took * (took / usual_step_)), kLongestRest);
+}
+
 Result<> flush_now(Images& images) {
-  // With no limit on its pages, the first step syncs.
-  for (LazyFile* file : images.files()) KEEL_TRY(file->flush_step(SIZE_MAX));
+  for (LazyFile* file : images.files()) {
+    LazyFile::Pass pass;
+    KEEL_TRY(file->advance(pass, SIZE_MAX));  // With no limit on its effort, the first step syncs it all.
+  }
   return {};
 }
 

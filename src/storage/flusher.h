@@ -1,4 +1,4 @@
-// Makes images durable in the background, spread out so that commits hardly notice.
+// Makes images durable in the background, with the time that commits leave the disk.
 #pragma once
 
 #include "storage/disk.h"
@@ -9,26 +9,30 @@ namespace keel::storage {
 // For the core thread.
 class Flusher {
  public:
-  // The share of a flush that should be done by now. The further it is behind, the faster it goes.
-  using Due = std::function<double()>;
+  // Shares of a flush.
+  struct Due {
+    double wanted = 0;    // It works towards this, but gives way to commits.
+    double required = 0;  // The further it is behind this, the more of the disk it takes.
+  };
+  using Schedule = std::function<Due()>;
 
   // For a flush that someone waits for.
-  static double hurry() { return 1; }
+  static Due hurry() { return {1, 1}; }
 
   explicit Flusher(Disk& disk) : disk_(disk) {}
 
   // `done` runs when the images' files, and all that was written to them before this call, are durable.
-  // While it is not behind, it takes about `spread`.
-  void flush(std::vector<std::shared_ptr<Images>> images, Duration spread, Due due,
-             std::function<void()> done);
+  void flush(std::vector<std::shared_ptr<Images>> images, Schedule schedule, std::function<void()> done);
 
   uint64_t pages_written() const { return pages_written_; }
 
  private:
   struct Job;
   void step(const std::shared_ptr<Job>& job);
+  Duration rest_after(Duration took);
 
   Disk& disk_;
+  Duration usual_step_{};
   uint64_t pages_written_ = 0;
 };
 

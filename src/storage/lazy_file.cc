@@ -5,12 +5,24 @@
 #include "storage/try.h"
 
 namespace keel::storage {
+namespace {
+
+constexpr size_t kPagesPerSync = 1024;
+// A request costs a device as much as this many more pages in one.
+constexpr size_t kPagesPerRequest = 8;
+
+size_t effort_of(uint64_t pages) {
+  const size_t runs = std::popcount(pages & ~(pages << 1));
+  return runs + (std::popcount(pages) - runs) / kPagesPerRequest;
+}
+
+}  // namespace
 
 Result<> LazyFile::write(uint64_t offset, std::string_view bytes) {
   auto written = file_->write(offset, bytes);
-  // Marked after the write, so that a sync which clears the mark covers it.
+  // Counted after the write, so that a pass which has seen the count covers it.
   const std::lock_guard lock(mutex_);
-  unsynced_ = true;
+  ++changes_;
   for (uint64_t page = offset / kBlockSize; page * kBlockSize < offset + bytes.size(); ++page) {
     uint64_t& bits = dirty_[page / kGroup];
     const uint64_t bit = uint64_t{1} << page % kGroup;
@@ -22,27 +34,18 @@ Result<> LazyFile::write(uint64_t offset, std::string_view bytes) {
 
 Result<> LazyFile::clear() {
   auto cleared = file_->clear();
-  const std::lock_guard lock(mutex_);
-  unsynced_ = true;
+  ++changes_;
   return cleared;
 }
 
-// Sweeps the file again and again, as long as each sweep leaves clearly less behind it than the last.
-LazyFile::Window LazyFile::next_in_sweep(size_t pages) {
-  auto group = dirty_.lower_bound(cursor_);
-  if (cursor_ == 0 || group == dirty_.end()) {
-    if (dirty_pages_ <= pages || dirty_pages_ > dirty_before_sweep_ / 4 * 3) return {};
-    dirty_before_sweep_ = dirty_pages_;
-    group = dirty_.begin();
-  }
-  const Window window = take_window(group, pages);
-  cursor_ = window.end / kGroup;
-  return window;
-}
-
-LazyFile::Window LazyFile::take_window(Groups::iterator group, size_t pages) {
-  Window window{.first = group->first * kGroup};
-  for (; group != dirty_.end() && window.pages < pages; group = dirty_.erase(group)) {
+LazyFile::Window LazyFile::take_window(uint64_t from, uint64_t end, size_t effort) {
+  const std::lock_guard lock(mutex_);
+  Window window;
+  auto group = dirty_.lower_bound(from / kGroup);
+  for (size_t spent = 0; group != dirty_.end() && group->first * kGroup < end && spent < effort;
+       group = dirty_.erase(group)) {
+    if (window.pages == 0) window.first = group->first * kGroup;
+    spent += effort_of(group->second);
     window.pages += std::popcount(group->second);
     window.end = (group->first + 1) * kGroup;
   }
@@ -55,31 +58,35 @@ Result<> LazyFile::write_back(const Window& window) {
 }
 
 Result<> LazyFile::write_back_to(size_t pages) {
-  while (true) {
-    std::unique_lock lock(mutex_);
-    if (dirty_pages_ <= pages) return {};
-    const Window window = take_window(dirty_.begin(), kGroup);
-    lock.unlock();
-    KEEL_TRY(write_back(window));
+  while (dirty_pages_ > pages) {
+    const Window window = take_window(0, UINT64_MAX, 2 * kPagesPerRequest);
+    if (window.pages > 0) KEEL_TRY(write_back(window));
   }
+  return {};
 }
 
-Result<LazyFile::Progress> LazyFile::flush_step(size_t pages) {
-  std::unique_lock lock(mutex_);
-  if (!unsynced_) return Progress{0, true};
-  if (const Window window = next_in_sweep(pages); window.pages > 0) {
-    lock.unlock();
-    KEEL_TRY(write_back(window));
-    return Progress{window.pages, false};
-  }
-  const size_t left = dirty_pages_.exchange(0);
-  dirty_.clear();
-  unsynced_ = false;
-  cursor_ = 0;
-  dirty_before_sweep_ = SIZE_MAX;
-  lock.unlock();
-  KEEL_TRY(file_->sync());
-  return Progress{std::max<size_t>(left, 1), true};
+Result<size_t> LazyFile::advance(Pass& pass, size_t effort) {
+  if (pass.covers == 0) pass.covers = changes_;
+  pass.finished = pass.covers <= durable_changes_;
+  if (pass.finished) return 0;
+  if (pass.unsynced_pages >= kPagesPerSync) return sync_stretch(pass, false);
+  const Window window = dirty_pages_ > effort ? take_window(pass.written_to, UINT64_MAX, effort) : Window{};
+  if (window.pages == 0) return sync_stretch(pass, true);
+  KEEL_TRY(write_back(window));
+  pass.written_to = window.end;
+  pass.unsynced_pages += window.pages;
+  return window.pages;
+}
+
+Result<size_t> LazyFile::sync_stretch(Pass& pass, bool to_end) {
+  const size_t pages = take_window(pass.synced_to, to_end ? UINT64_MAX : pass.written_to, SIZE_MAX).pages;
+  const uint64_t offset = pass.synced_to * kBlockSize;
+  KEEL_TRY(file_->sync_range(offset, to_end ? UINT64_MAX : pass.written_to * kBlockSize));
+  pass.synced_to = pass.written_to;
+  pass.unsynced_pages = 0;
+  pass.finished = to_end;
+  if (to_end) durable_changes_ = std::max(durable_changes_, pass.covers);
+  return pages + 1;
 }
 
 }  // namespace keel::storage

@@ -13,12 +13,16 @@ namespace keel::storage {
 // One worker may write while another flushes.
 class LazyFile {
  public:
-  struct Progress {
-    size_t pages = 0;     // Written back by this step.
-    bool synced = false;  // All that was written before the first step is durable.
+  // One trip from the file's start to its end, which makes durable all that was written before it began.
+  // It syncs only the stretch that it has just written back, so what writers dirty behind it costs nothing.
+  struct Pass {
+    bool finished = false;
+    uint64_t covers = 0;  // The count of changes when it began; 0 before then.
+    uint64_t synced_to = 0;
+    uint64_t written_to = 0;  // Both in pages.
+    size_t unsynced_pages = 0;
   };
 
-  // It counts as unsynced from the start: an earlier process may have left it so.
   explicit LazyFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
 
   Result<> read(uint64_t offset, std::span<char> out) const { return file_->read(offset, out); }
@@ -29,8 +33,9 @@ class LazyFile {
   // Waits for the device until no more than this many pages are dirty.
   Result<> write_back_to(size_t pages);
   size_t dirty_pages() const { return dirty_pages_; }
-  // Writes back about this many pages; or syncs, once few are left or writers keep up with it.
-  Result<Progress> flush_step(size_t pages);
+  // Gives the device about as much work as this many scattered pages. Returns the pages written, with one
+  // for a sync.
+  Result<size_t> advance(Pass& pass, size_t effort);
 
  private:
   static constexpr size_t kGroup = 64;  // Pages.
@@ -41,21 +46,18 @@ class LazyFile {
     size_t pages = 0;
   };
 
-  using Groups = std::map<uint64_t, uint64_t>;  // A bit for each page, by group.
-
-  Window next_in_sweep(size_t pages);
-  Window take_window(Groups::iterator group, size_t pages);
+  Window take_window(uint64_t from, uint64_t end, size_t effort);
   Result<> write_back(const Window& window);
+  Result<size_t> sync_stretch(Pass& pass, bool to_end);
 
   const std::unique_ptr<File> file_;
 
   std::mutex mutex_;
-  Groups dirty_;
+  std::map<uint64_t, uint64_t> dirty_;  // A bit for each page, by group.
   std::atomic<size_t> dirty_pages_ = 0;
-  bool unsynced_ = true;
-
-  uint64_t cursor_ = 0;  // The group that the present sweep has reached; 0 between sweeps.
-  size_t dirty_before_sweep_ = SIZE_MAX;
+  // It counts as changed from the start: an earlier process may have left it unsynced.
+  std::atomic<uint64_t> changes_ = 1;
+  uint64_t durable_changes_ = 0;  // The flushing worker's.
 };
 
 }  // namespace keel::storage

@@ -12,7 +12,7 @@ namespace keel::storage {
 // How much disk the log may take. Files are made as the load calls for them, so a quiet host has few.
 struct LogSizes {
   size_t segment = 4 * MiB;      // A multiple of the block size, and at least twice `bulk_from`.
-  size_t log = 1 * GiB;          // All segments: at least three.
+  size_t log = 4 * GiB;          // All segments: at least three.
   size_t bulk_from = 256 * KiB;  // A checkpoint this large goes to a bulk file, out of the log's way.
   size_t bulk_file = 64 * MiB;   // A bulk file takes no more checkpoints once it is this large.
   size_t bulk = 2 * GiB;         // All bulk files, but for checkpoints that are not yet applied.

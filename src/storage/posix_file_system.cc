@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -106,6 +107,20 @@ class PosixFile final : public File {
   }
 
   Result<> sync() override { return synced(fdatasync(fd_.get())); }
+
+  // msync is the only call that syncs part of a file. The mapping is never touched.
+  Result<> sync_range(uint64_t offset, uint64_t end) override {
+    const auto whole = size();
+    KEEL_TRY(whole);
+    end = std::min(end, *whole);
+    if (offset == 0 && end == *whole) return sync();
+    if (offset >= end) return {};
+    void* range = mmap(nullptr, end - offset, PROT_NONE, MAP_SHARED, fd_.get(), static_cast<off_t>(offset));
+    if (range == MAP_FAILED) return os_error(Errc::io, "map", path_);
+    auto result = synced(msync(range, end - offset, MS_SYNC));
+    munmap(range, end - offset);
+    return result;
+  }
 
   int descriptor() const override { return fd_.get(); }
 

@@ -191,7 +191,7 @@ void StoredReplica::write_pages(Bytes changes, Done done) {
 void StoredReplica::end_copy(Position applied, Done done) {
   copying_ = false;
   add(Kind::alone, [this, applied, done = std::move(done)] {
-    parts_.flusher.flush({images_}, {}, Flusher::hurry, [=, this] {
+    parts_.flusher.flush({images_}, Flusher::hurry, [=, this] {
       log(Kind::alone, ResetRecord{vm_, applied, true}, done);
     });
   });

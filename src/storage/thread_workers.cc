@@ -91,6 +91,8 @@ class ThreadWorkers final : public Workers {
     pools_[static_cast<size_t>(crew)].run(std::move(task), lifetime_.guard(std::move(then)));
   }
 
+  Time now() override { return Time::clock::now(); }
+
   void after(Duration delay, Task then) override {
     const auto timer = timers_.emplace(timers_.end(), core_, delay);
     timer->async_wait(lifetime_.guard([this, timer, then = std::move(then)](boost::system::error_code) {

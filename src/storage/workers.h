@@ -28,6 +28,7 @@ class Workers {
   // Runs `task` on a worker, and later `then` on the core; neither from inside this call. A crew's tasks
   // run one at a time in the order given, and so do their callbacks. Crew::images alone keeps no order.
   virtual void run(Crew crew, Task task, Task then) = 0;
+  virtual Time now() = 0;
   // Runs `then` on the core after `delay`.
   virtual void after(Duration delay, Task then) = 0;
   // Runs the tasks, perhaps side by side, and returns when all have ended. It is used only while opening,

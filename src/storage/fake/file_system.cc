@@ -47,8 +47,8 @@ struct FakeFileSystem::Inode {
     set(kept - 1, std::move(cut));
   }
 
-  void make_durable() {
-    earlier.clear();
+  void make_durable(uint64_t offset = 0, uint64_t end = UINT64_MAX) {
+    earlier.erase(earlier.lower_bound(offset / kBlockSize), earlier.lower_bound(end / kBlockSize));
     durable_size = size;
   }
 };
@@ -108,13 +108,15 @@ class FakeFileSystem::OpenFile final : public File {
 
   Result<> write_back(uint64_t /*offset*/, uint64_t /*size*/) override { return disk_.begin_change(); }
 
-  Result<> sync() override {
+  Result<> sync() override { return sync_range(0, UINT64_MAX); }
+
+  Result<> sync_range(uint64_t offset, uint64_t end) override {
     if (auto allowed = disk_.begin_change(); !allowed) return allowed;
     if (std::exchange(disk_.fail_sync_, false)) {
       disk_.lose_unsynced(*inode_);
       return fail(Errc::io, "sync: Input/output error");
     }
-    inode_->make_durable();
+    inode_->make_durable(offset, end);
     return {};
   }
 

@@ -1,4 +1,4 @@
-// Workers with no threads and no clock, for the store's own tests.
+// Workers with no threads and a clock of their own, for the store's own tests.
 #pragma once
 
 #include <algorithm>
@@ -24,6 +24,7 @@ class FakeWorkers final : public Workers {
     });
   }
 
+  Time now() override { return Time(now_); }
   void after(Duration delay, Task then) override { timers_.emplace(now_ + delay, std::move(then)); }
 
   // Runs one task or callback, or else a timer that is due within `patience`. False if there is none.

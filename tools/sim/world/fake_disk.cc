@@ -27,6 +27,7 @@ class FakeWorkers final : public storage::Workers {
     if (then) after(queue.told_at - sim_.now(), std::move(then));
   }
 
+  Time now() override { return Time(sim_.now()); }
   void after(Duration delay, Task then) override { process_.post(delay, lifetime_.guard(std::move(then))); }
 
  private:
