@@ -12,12 +12,18 @@ namespace keel {
 class CommitWindow {
  public:
   // A checkpoint was committed, with `behind` more bytes still in flight.
-  void committed(uint64_t size, uint64_t behind, Duration took) {
+  void committed(uint64_t size, uint64_t behind, Duration took, Time now) {
     // The creep lets the floor follow a path that has become slower for good.
     fastest_ = std::min(fastest_ + fastest_ / 1024, took);
     if (2 * (size + behind) < bytes_) return;
+    tried_at_ = now;
     const uint64_t step = std::min(size, bytes_) / 4;
     bytes_ = std::clamp(took < fastest_ + kAddedDelay ? bytes_ + step : bytes_ - step, kLeast, kMost);
+  }
+
+  // What the path could take in the last burst says nothing about the next.
+  void tick(Time now) {
+    if (now - tried_at_ > kRemembered) bytes_ = std::min(bytes_, kFirst);
   }
 
   uint64_t bytes() const { return bytes_; }
@@ -26,11 +32,14 @@ class CommitWindow {
 
  private:
   static constexpr uint64_t kLeast = 512 * KiB;
-  static constexpr uint64_t kMost = 8 * MiB;
-  static constexpr Duration kAddedDelay = 6ms;
+  static constexpr uint64_t kFirst = 2 * MiB;
+  static constexpr uint64_t kMost = 10 * MiB;
+  static constexpr Duration kAddedDelay = 7ms;
+  static constexpr Duration kRemembered = 1s;
 
-  uint64_t bytes_ = 1 * MiB;
+  uint64_t bytes_ = kFirst;
   Duration fastest_ = 1s;
+  Time tried_at_ = kLongAgo;
 };
 
 }  // namespace keel

@@ -22,6 +22,7 @@ void Pacer::tick() {
   const Time now = context_.now();
   if (now - sampled_at_ < kSample) return;
   sampled_at_ = now;
+  window_.tick(now);
   std::erase_if(speeds_, [&](const auto& speed) { return !group_.followers().contains(speed.first); });
   double best = 0;
   for (const auto& [host, follower] : group_.followers()) {
@@ -66,7 +67,7 @@ int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
 }
 
 void Pacer::committed(CheckpointNumber number, Duration took) {
-  window_.committed(group_.log().at(number).size(), group_.log().bytes_after(number), took);
+  window_.committed(group_.log().at(number).size(), group_.log().bytes_after(number), took, context_.now());
 }
 
 Room Pacer::room() {

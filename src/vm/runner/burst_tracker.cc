@@ -5,9 +5,11 @@
 namespace keel::vm {
 namespace {
 
+// Memory changes trackers in steps of about 0.6 ms, or of 4 ms when a burst is paying for each delay.
 constexpr uint32_t kStep = 32 * MiB / kPageSize;
+constexpr uint32_t kStepInBurst = 8 * kStep;
 // A burst is this many whole pages, each within this time of the last on average.
-constexpr size_t kEvidence = 1024;
+constexpr size_t kEvidence = 512;
 constexpr Duration kSlowestPage = 25us;
 constexpr Duration kLull = 50ms;
 // Scanning cannot see that a guest has gone over to small changes, so it stops now and then to find out.
@@ -43,7 +45,7 @@ void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
   const bool pays = scanning_ != nullptr && memory_pages_ <= epoch_pages * kScannedPerSignal;
   if (pays && evidence_ >= kEvidence && now - began_ < kLongestScanning) {
     burst_until_ = now + kLull;
-    if (end_ < memory_pages_) move_end(std::min((end_ / kStep + 1) * kStep, memory_pages_));
+    if (end_ < memory_pages_) move_end(std::min(end_ / kStep * kStep + kStepInBurst, memory_pages_));
   } else if (now >= step_back_due()) {
     step_back();
   }
