@@ -29,6 +29,13 @@ function(keel_program name)
   keel_configure(${name})
 endfunction()
 
+# For servers: their buffers are freed by other threads than made them, which costs glibc a fifth of a busy thread.
+function(keel_use_jemalloc target)
+  if(NOT KEEL_SANITIZE)
+    target_link_libraries(${target} PRIVATE jemalloc)
+  endif()
+endfunction()
+
 # keel_test(NAME SOURCES ... DEPS ...): a GoogleTest program, with each case known to CTest.
 function(keel_test name)
   keel_program(${name} ${ARGN} GTest::gtest_main GTest::gmock)

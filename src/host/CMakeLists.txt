@@ -21,10 +21,7 @@ configure_file(page/page_files.h.in page_files.h @ONLY)
 target_include_directories(keel_host SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
-# Buffers are freed by other threads than made them, which cost glibc a fifth of the core thread.
-if(NOT KEEL_SANITIZE)
-  target_link_libraries(keeld PRIVATE jemalloc)
-endif()
+keel_use_jemalloc(keeld)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 
 keel_test(host_test SOURCES api/views_test.cc event_log_test.cc DEPS keel_host keel_net_testing)

@@ -7,6 +7,7 @@ keel_library(keel_bank_service
   SOURCES imitation.cc service.cc
   DEPS keel_bank_client keel_bank_log keel_ledger)
 keel_program(keel-bank SOURCES load.cc main.cc DEPS keel_bank_service keel_conformance)
+keel_use_jemalloc(keel-bank)
 install(TARGETS keel-bank)
 
 keel_test(bank_test

@@ -57,7 +57,7 @@ class Ledger {
   void wake_early(const std::string& name, Stream& stream);
 
   std::function<void(AuditEntry)> record_;
-  std::unordered_map<std::string, std::string> values_;
+  std::map<std::string, std::string> values_;  // A hash table would stop for tens of milliseconds to grow.
   std::unordered_map<std::string, Stream> streams_;
   std::map<std::string, std::multimap<uint64_t, Early>> early_;  // By stream, then by first number.
 };
