@@ -36,6 +36,6 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 # A host needs none of these: they are for the lease store, local clusters and the demo.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client, iproute2, nftables, python3, strace")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_STRIP_FILES ON)
 include(CPack)

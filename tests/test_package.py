@@ -63,6 +63,18 @@ def test_a_users_guest_builds_and_runs(shell, build):
     assert shell(script, **{"echo.c": ECHO_GUEST, "CMakeLists.txt": ECHO_PROJECT}).strip() == "hello"
 
 
+def test_a_running_daemon_keeps_its_runner_through_an_upgrade(shell):
+    script = """
+        cp -r $USR/lib/keel old && PATH=$PWD/old/bin:$PATH
+        trap 'keel dev down --delete' EXIT
+        keel dev up --hosts 3 >&2
+        rm old/bin/keel-runner && cp /bin/false old/bin/keel-runner
+        keel vm create teller --program old/guests/settle >&2
+        keel vm send teller count
+    """
+    assert shell(script).strip() == "settled 0 refused 0"
+
+
 def test_the_examples_of_the_python_page_run_while_a_host_is_frozen(shell):
     plain, journaled, curl = re.findall(r"```\w+\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.S)
     script = """

@@ -71,6 +71,20 @@ def test_a_primary_that_is_cut_off_but_still_takes_connections_is_left(cluster):
         assert inbox.send("settle a paid", timeout=10) == b"settled 1"
 
 
+@pytest.mark.network_faults
+def test_a_primary_that_only_the_client_cannot_reach_is_reached_through_another_host(cluster):
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    with Client(cluster.profile) as client:
+        inbox = client.inbox("teller", "branch")
+        inbox.send("count")
+        ip, port = cluster.servers["h1"]["address"].split(":")
+        wall = f"chain out {{ type filter hook output priority 0; ip daddr {ip} tcp dport {port} drop; }}"
+        subprocess.run(["/usr/sbin/nft", f"table ip wall {{ {wall}; }}"], check=True)
+        # If each had to find the way for itself, they would take 50 s.
+        futures = [inbox.submit(f"settle {key} paid", timeout=10) for key in range(200)]
+        assert {str(key): future.result() for key, future in enumerate(futures)} == settled_at_bank(cluster)
+
+
 PAYER = """
 import sys
 from keel_client import Client
@@ -266,6 +280,14 @@ def test_a_request_from_the_journal_is_in_doubt_and_its_end_is_remembered(script
             with pytest.raises(error):
                 inbox.resend(request)
     assert set(asked) == {f"/v1/vms/vm/inbox/a/{request.number}"}
+
+
+def test_many_requests_that_meet_silence_do_not_all_ask_again(scripted):
+    client, asked = scripted(SILENCE)
+    inbox = client.inbox("vm", "a", patience=0.25)
+    for future in [inbox.submit("x", timeout=2) for _ in range(20)]:
+        assert isinstance(future.exception(), OutcomeUnknown | Unavailable)
+    assert len(set(asked)) < len(asked) <= 20 + 2 / 0.25
 
 
 def test_a_restart_is_never_repeated(scripted):

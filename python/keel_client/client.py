@@ -1,5 +1,6 @@
 """The way in: a cluster, as one certificate sees it."""
 
+import math
 import random
 import re
 import time
@@ -7,8 +8,9 @@ from typing import Self
 from urllib.parse import unquote
 
 from keel_client.connections import Message
-from keel_client.courier import Courier, Delivery
+from keel_client.delivery import Delivery
 from keel_client.errors import Invalid
+from keel_client.hosts import Hosts, Trail
 from keel_client.inbox import TIMEOUT_S, Inbox, as_bytes
 from keel_client.journal import Journal
 from keel_client.profile import FilePath, Profile
@@ -28,7 +30,7 @@ class Client:
             random.shuffle(profile.addresses)
         if not profile.addresses:
             raise Invalid("the profile lists no host")
-        self._courier = Courier(profile)
+        self._hosts = Hosts(profile)
         self._journals: list[Journal] = []
         self._worker = Worker()
 
@@ -44,7 +46,7 @@ class Client:
         async def make() -> Inbox:
             opened = None if journal is None else Journal(journal, vm, client)
             self._journals += [opened] if opened else []
-            return Inbox(self._worker, self._courier, vm, client, opened, in_flight, patience, follow_primary)
+            return Inbox(self._worker, self._hosts, vm, client, opened, in_flight, patience, follow_primary)
         return self._worker.run(make)
 
     def call(self, method: str, target: str, body: bytes | str = b"", *, timeout: float = TIMEOUT_S,
@@ -57,13 +59,13 @@ class Client:
             raise Invalid(f"{method!r} {target!r} is no request: percent-encode the target")
         repeat = repeat and not re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(target.partition("?")[0]))
         message, deadline = Message(method, target, as_bytes(body)), time.monotonic() + timeout
-        return self._worker.run(lambda: Delivery(self._courier, message).run(
-            deadline, patience if repeat else timeout, repeat))
+        return self._worker.run(lambda: Delivery(
+            self._hosts, Trail(), message, patience if repeat else math.inf).run(deadline, repeat))
 
     def close(self) -> None:
         """Requests still in flight end with `OutcomeUnknown`."""
         def clean_up() -> None:
-            self._courier.connections.close()
+            self._hosts.connections.close()
             for journal in self._journals:
                 journal.close()
         self._worker.close(clean_up)

@@ -10,9 +10,10 @@ from typing import Any
 from urllib.parse import quote
 
 from keel_client.connections import Message
-from keel_client.courier import BUSY, LONGEST_BACKOFF_S, Courier, Delivery, Trail, backoff
+from keel_client.delivery import BUSY, LONGEST_BACKOFF_S, Delivery, backoff
 from keel_client.errors import (Conflict, Invalid, KeelError, OutcomeUnknown, Refused, Request, TooOld,
                                 Unavailable)
+from keel_client.hosts import Hosts, Trail
 from keel_client.journal import Journal
 from keel_client.response import considering
 from keel_client.worker import Worker
@@ -28,10 +29,10 @@ def as_bytes(body: bytes | str) -> bytes:
 class Inbox:
     """Made by `Client.inbox`. Safe from any thread."""
 
-    def __init__(self, worker: Worker, courier: Courier, vm: str, client: str, journal: Journal | None,
+    def __init__(self, worker: Worker, hosts: Hosts, vm: str, client: str, journal: Journal | None,
                  in_flight: int, patience: float, follow_primary: bool) -> None:
         self._worker = worker
-        self._courier = courier
+        self._hosts = hosts
         self._prefix = f"/v1/vms/{quote(vm, safe='')}/inbox/{quote(client, safe='')}/"
         self._journal = journal
         self._patience = patience
@@ -108,8 +109,8 @@ class Inbox:
                 for refusals in itertools.count(1):
                     request = request if sent_before else await self._number(request)
                     message = Message("PUT", f"{self._prefix}{request.number}", request.body)
-                    delivery = Delivery(self._courier, message, self._trail, in_doubt=sent_before)
-                    response = await delivery.run(deadline, self._patience, until_busy=True)
+                    delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before)
+                    response = await delivery.run(deadline, until_busy=True)
                     # A full inbox has not seen this number, and later ones could raise the floor past it
                     # while it waits. So it comes back with a new one.
                     if response.status != BUSY or time.monotonic() + 2 * LONGEST_BACKOFF_S > deadline:

@@ -7,6 +7,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <cstring>
 #include <future>
 
 #include "config/files.h"
@@ -63,6 +64,15 @@ storage::LogSizes log_sizes(const HostConfig& config) {
   storage::LogSizes sizes{.log = config.log_mib * MiB, .bulk = config.bulk_mib * MiB};
   sizes.bulk_file = std::min(sizes.bulk_file, sizes.bulk / 4);  // Room is freed a file at a time.
   return sizes;
+}
+
+// An upgrade replaces the file while this daemon runs, and the new runner may not work with it. So the old
+// one stays open for good.
+Result<fs::path> pin_runner() {
+  const fs::path file = fs::read_symlink("/proc/self/exe").parent_path() / "keel-runner";
+  const int descriptor = ::open(file.c_str(), O_PATH | O_CLOEXEC);
+  if (descriptor < 0) return fail(Errc::io, "cannot open {}: {}", file.string(), std::strerror(errno));
+  return fs::canonical("/proc/self") / "fd" / std::to_string(descriptor);
 }
 
 class Daemon : Observer {
@@ -128,8 +138,10 @@ class Daemon : Observer {
       core_.stop();
     });
     outlet_ = make_outlet(core, tls_, config_);
+    const Result<fs::path> runner = pin_runner();
+    if (!runner) return pass_on(runner);
     machines_ =
-        make_machines(core, {.runner = fs::read_symlink("/proc/self/exe").parent_path() / "keel-runner",
+        make_machines(core, {.runner = *runner,
                              .open_image = [this](VmId vm, Space space) { return open_image(vm, space); }});
     http_.emplace(worker_.executor(), tls_, HttpClientOptions{.source = source, .spare_connections = 0});
 

@@ -24,6 +24,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
               KEEL_MAX_OPEN_SWAPS == limits::kOpenSwaps);
 
 inline constexpr uint64_t kChannelFormat = 2;
+inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
 // An epoch has at most this many new pages and blocks, whatever the pace, and as many hot pages again. A

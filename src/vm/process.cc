@@ -37,7 +37,7 @@ int spawn_with(pid_t& pid, const char* program, const char* name, Inheritance& i
   posix_spawnattr_setsigmask(&attributes, &blocked);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
 
-  const std::array<const char*, 3> arguments{program, name, nullptr};
+  const std::array<const char*, 3> arguments{kRunnerName, name, nullptr};
   const std::array<const char*, 2> environment{kBaselineCpu, nullptr};
   const int error = posix_spawn(&pid, program, &actions, &attributes, const_cast<char**>(arguments.data()),
                                 const_cast<char**>(environment.data()));

@@ -1,4 +1,6 @@
 // keel-runner: runs one guest for keeld. Its only argument is the VM's name, for the process list.
+#include <sys/prctl.h>
+
 #include <cstring>
 
 #include "vm/runner/devices.h"
@@ -58,6 +60,7 @@ int main() {
   const Setup setup = channel().control.setup;
   if (setup.format != kChannelFormat)
     give_up(keel::Errc::io, "keel-runner and keeld are of different versions");
+  prctl(PR_SET_NAME, kRunnerName);  // The daemon may have started it through a descriptor.
   die_with(setup.daemon_pid);
   static Guest guest(setup);
   enter_sandbox(address_of(setup.sizes.memory_pages));

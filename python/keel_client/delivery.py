@@ -1,0 +1,155 @@
+"""Gets one message answered by some host.
+
+A host that is frozen, cut off or without power says nothing, and neither does one whose guest is slow. So
+a silent host is not given up: the next one is asked as well. That one holds the message until the VM has a
+primary, and the first answer wins. Each attempt takes a connection, so of a VM's many waiting requests only
+one at a time scouts like this. The rest follow once a host is heard from.
+"""
+
+import asyncio
+import math
+import random
+import re
+import ssl
+import time
+from collections.abc import Iterator
+
+from keel_client.connections import Attempt, Message
+from keel_client.errors import Forbidden, KeelError, Unavailable
+from keel_client.hosts import Hosts, Trail
+from keel_client.response import Response, considering
+
+MOST_OPEN = 3  # Attempts at one message. A further one replaces the oldest.
+QUICK_SCOUTS = 5  # Once this many have met silence, it is probably the guest that is slow.
+SLOW_FACTOR = 4
+LONGEST_BACKOFF_S = 0.2
+LINGER_S = 1  # An attempt that lost the race may still end in time to save its connection.
+BUSY, UNAVAILABLE, UNKNOWN = 429, 503, 504
+
+
+def backoff(failures: int) -> float:
+    return min(LONGEST_BACKOFF_S, 0.005 * failures) * random.uniform(0.5, 1)
+
+
+def is_distrust(failure: Exception) -> bool:
+    """Either side refused the other's certificate, so no request was read."""
+    return isinstance(failure, ssl.SSLError) and bool(re.search("CERTIFICATE|UNKNOWN_CA", str(failure)))
+
+
+class Delivery:
+    """`in_doubt` is whether an attempt that is no longer open may have taken effect."""
+
+    def __init__(self, hosts: Hosts, trail: Trail, message: Message, patience: float,
+                 in_doubt: bool = False) -> None:
+        self.hosts = hosts
+        self.trail = trail
+        self.message = message
+        self.patience = patience
+        self.in_doubt = in_doubt
+        self.open: dict[asyncio.Future[Response | Exception], Attempt] = {}
+        self.asked_at = 0.0
+        self.retry_at = 0.0
+        self.scouts = 0
+        self.failures = 0
+        self.distrusted: set[str] = set()
+        self.problem: KeelError | None = None
+
+    async def run(self, deadline: float, repeat: bool = True, until_busy: bool = False) -> Response:
+        """The first answer that is final. With `until_busy`, so is a 429 that leaves no doubt."""
+        try:
+            while (now := time.monotonic()) < deadline:
+                for attempt, result in await self.results(min(self.ask_if_due(now), deadline) - now):
+                    if isinstance(result, Response) and (
+                            not repeat or result.status not in (BUSY, UNAVAILABLE, UNKNOWN)
+                            or (until_busy and result.status == BUSY and not self.doubt())):
+                        return self.accept(attempt, result)
+                    self.retry_at = time.monotonic() + self.note_failure(attempt, result)
+                    if not repeat or self.distrusted.issuperset(self.hosts.addresses):
+                        deadline = 0
+            for address in self.asked():
+                self.hosts.suspect(address)
+            raise considering(self.doubt(), self.problem or Unavailable("no host answered in time"))
+        finally:
+            for asking in self.open:
+                asking.cancel()
+
+    def asked(self) -> list[str]:
+        return [attempt.address for attempt in self.open.values()]
+
+    def doubt(self) -> bool:
+        return self.message.method != "GET" and (self.in_doubt or any(a.sent for a in self.open.values()))
+
+    def ask_if_due(self, now: float) -> float:
+        """Returns when to look again."""
+        trail, asked = self.trail, self.asked()
+        primary = self.hosts.if_trusted(trail.primary)
+        if now >= self.retry_at:
+            self.ask(self.hosts.best(primary, asked), now)
+        elif not asked:
+            return self.retry_at
+        elif now < self.asked_at + self.patience:
+            pass
+        elif trail.heard_at > self.asked_at and trail.heard_from not in asked and primary not in asked:
+            self.ask(primary or trail.heard_from, now)
+        elif now < (due := self.scout_at(asked)):
+            return min(due, now + self.patience, self.retry_at)
+        else:
+            self.scouts += 1
+            trail.scouted_at = now
+            address = self.hosts.best(None, asked)
+            for silent in (*asked, address):  # So that the next scout goes elsewhere.
+                self.hosts.suspect(silent)
+            self.ask(address, now)
+        return min(self.asked_at + self.patience, self.retry_at)
+
+    def scout_at(self, asked: list[str]) -> float:
+        slow = self.asked_at + SLOW_FACTOR * self.patience
+        # A host that replies to the VM's other requests is only loaded, and repeats would add to that.
+        quiet = self.trail.heard_at + self.patience if self.trail.heard_from in asked else 0
+        return max(self.trail.scouted_at + self.patience,
+                   min(quiet, slow) if self.scouts < QUICK_SCOUTS else slow)
+
+    def ask(self, address: str, now: float) -> None:
+        if len(self.open) == MOST_OPEN:
+            oldest = next(iter(self.open))
+            self.in_doubt |= self.open.pop(oldest).sent
+            oldest.cancel()
+        attempt = Attempt(address)
+        self.open[asyncio.create_task(self.hosts.connections.ask(attempt, self.message))] = attempt
+        self.asked_at, self.retry_at = now, math.inf
+
+    async def results(self, timeout: float) -> Iterator[tuple[Attempt, Response | Exception]]:
+        """Lazily, so that one which the caller does not reach still counts as open."""
+        impatient = time.monotonic() >= self.asked_at + self.patience
+        awaited = [*self.open, self.trail.news] if impatient or not self.open else self.open
+        done, _ = await asyncio.wait(awaited, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        return ((self.open.pop(asking), asking.result()) for asking in done if asking in self.open)
+
+    def accept(self, attempt: Attempt, response: Response) -> Response:
+        self.hosts.trust(attempt.address)
+        if response.status == 200:
+            self.trail.hear(attempt.address)
+        response.in_doubt = self.doubt()
+        for asking, other in self.open.items():
+            # One that has not been sent must not start now, after its caller has moved on.
+            asyncio.get_running_loop().call_later(LINGER_S, asking.cancel) if other.sent else asking.cancel()
+        self.open = {}
+        return response
+
+    def note_failure(self, attempt: Attempt, result: Response | Exception) -> float:
+        """Returns how long to wait before the next attempt."""
+        self.failures += 1
+        if isinstance(result, Response):
+            self.in_doubt |= result.status == UNKNOWN
+            self.problem = result.error()
+            if result.status == BUSY:
+                return backoff(self.failures)
+        elif is_distrust(result):
+            self.distrusted.add(attempt.address)
+            self.problem = Forbidden(f"{attempt.address}: {result}")
+        else:
+            self.in_doubt |= attempt.sent
+            self.problem = Unavailable(f"{attempt.address}: {result!r}")
+            self.hosts.connections.drop(attempt.address)  # A host that restarted has lost the others too.
+        self.hosts.suspect(attempt.address)
+        return 0 if self.failures < len(self.hosts.addresses) else backoff(self.failures)
