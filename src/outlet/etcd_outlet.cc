@@ -17,8 +17,13 @@ constexpr Duration kBatchDeadline = 2s;  // The transaction that is then under w
 class BatchQueue {
  public:
   // `drained` destroys it.
-  BatchQueue(const Executor& executor, EtcdClient& client, EtcdStream stream, std::function<void()> drained)
-      : client_(client), stream_(std::move(stream)), drained_(std::move(drained)), timer_(executor) {}
+  BatchQueue(const Executor& executor, EtcdClient& client, EtcdStream stream, uint64_t& dropped,
+             std::function<void()> drained)
+      : client_(client),
+        stream_(std::move(stream)),
+        dropped_(dropped),
+        drained_(std::move(drained)),
+        timer_(executor) {}
 
   void add(Batch batch, Callback<std::vector<Outcome>> done) {
     const auto place =
@@ -41,7 +46,7 @@ class BatchQueue {
 
   // An etcd transaction cannot write a key twice, so a run ends before a repeated one.
   Run next_run() {
-    Run run{.first = waiting_.front().next()};
+    Run run{.first = waiting_.front().next(), .dropped = dropped_};
     for (Waiting& waiting : waiting_) {
       if (waiting.next() != run.first + run.requests.size()) break;
       waiting.sent = true;
@@ -77,6 +82,7 @@ class BatchQueue {
     const bool contested = !result->values.empty() && !values_.empty();
     width_ = contested ? (run.requests.size() + 1) / 2 : std::min(width_ + 1, Run::kMost);
     values_ = std::move(result->values);
+    dropped_ = std::max(dropped_, result->dropped);
     for (Waiting& waiting : waiting_) {
       for (const Outcome& outcome : result->outcomes) {
         if (!waiting.decided() && outcome.number == waiting.next()) waiting.outcomes.push_back(outcome);
@@ -110,6 +116,7 @@ class BatchQueue {
 
   EtcdClient& client_;
   const EtcdStream stream_;
+  uint64_t& dropped_;
   const std::function<void()> drained_;
   std::list<Waiting> waiting_;  // In the order of their numbers.
   std::map<std::string, std::optional<std::string>> values_;
@@ -128,14 +135,18 @@ class EtcdOutlet final : public Outlet {
 
   void open(const std::string& name, Token token, Callback<Opened> done) override {
     const EtcdStream stream(name, token);
-    client_.run(stream.open(), nullptr, [stream, done = std::move(done)](const auto& response) {
-      done(response.and_then([&](const auto& got) { return stream.opened(got); }));
+    client_.run(stream.open(), nullptr, [this, name, stream, done = std::move(done)](const auto& response) {
+      Result<Opened> opened = response.and_then([&](const auto& got) { return stream.opened(got); });
+      if (opened) dropped_[name] = opened->last_applied - opened->outcomes.size();
+      done(std::move(opened));
     });
   }
 
   void send(const std::string& name, Token token, Batch batch, Callback<std::vector<Outcome>> done) override {
     const std::pair key{name, token};
-    queues_.try_emplace(key, executor_, client_, EtcdStream(name, token), [this, key] { queues_.erase(key); })
+    queues_
+        .try_emplace(key, executor_, client_, EtcdStream(name, token), dropped_[name],
+                     [this, key] { queues_.erase(key); })
         .first->second.add(std::move(batch), std::move(done));
   }
 
@@ -147,6 +158,7 @@ class EtcdOutlet final : public Outlet {
  private:
   const Executor executor_;
   EtcdClient client_;
+  std::map<std::string, uint64_t> dropped_;  // By stream: see Run.
   std::map<std::pair<std::string, Token>, BatchQueue> queues_;
 };
 

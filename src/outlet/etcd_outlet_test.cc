@@ -110,6 +110,25 @@ TEST_F(OutletToOneEtcd, Conforms) {
     EXPECT_EQ(verdict.failure, "") << verdict.rule;
 }
 
+// A key that is put among those already deleted shows whether a later deletion goes over them again.
+TEST_F(OutletToOneEtcd, DeletesOnlyTheOutcomesThatAreNewlySettled) {
+  ASSERT_TRUE(test::await<Opened>(context, [&](auto done) { outlet->open("a", {}, done); }));
+  const auto send = [&](uint64_t number) {
+    const Batch batch{.first = number, .requests = {{"k", std::nullopt, "v"}}, .settled = number - 1};
+    ASSERT_TRUE(
+        test::await<std::vector<Outcome>>(context, [&](auto done) { outlet->send("a", {}, batch, done); }));
+  };
+  const auto outcome = [](uint64_t number) { return fmt::format("streams/a/outcomes/{:020}", number); };
+  for (const uint64_t number : {1, 2}) send(number);
+  etcd::TxnRequest plant;
+  set_put(plant.add_success(), "/keel-outlet/v1/" + outcome(1), "planted");
+  ASSERT_TRUE(test::await<etcd::TxnResponse>(context, [&](auto done) { reader.run(plant, nullptr, done); }));
+  send(3);
+  const auto keys = keys_at(0).first;
+  EXPECT_TRUE(keys.contains(outcome(1)) && keys.contains(outcome(3)));
+  EXPECT_FALSE(keys.contains(outcome(2)));
+}
+
 // Values toggle, so a request that was applied twice would often succeed twice.
 TEST_F(OutletToThreeEtcds, ItsHistoryShowsEachContestedRequestOnceThroughFaults) {
   std::mt19937 random(7);

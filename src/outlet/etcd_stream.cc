@@ -26,6 +26,8 @@ Outcome outcome_of(const Run& run, size_t index) {
   return {run.first + index, swapped, swapped ? std::nullopt : run.guesses[index]};
 }
 
+uint64_t last_dropped(const Run& run) { return std::min(run.settled, run.first - 1); }
+
 std::string text_of(const Outcome& outcome) {
   if (outcome.found) return std::string(kFound) + *outcome.found;
   return std::string(outcome.swapped ? kSwapped : kAbsent);
@@ -84,8 +86,9 @@ etcd::TxnRequest EtcdStream::decide(const Run& run) const {
   set_get(txn.add_failure(), token_key_);
   set_get(txn.add_failure(), last_key_);
   set_get(txn.add_failure(), outcome_key(run.first), outcome_key(end));
-  const uint64_t kept = std::min(run.settled + 1, run.first);
-  if (kept > 1) set_delete(txn.add_success(), outcome_key(0), outcome_key(kept));
+  if (last_dropped(run) > run.dropped) {
+    set_delete(txn.add_success(), outcome_key(run.dropped + 1), outcome_key(last_dropped(run) + 1));
+  }
   if (run.requests.empty()) return txn;
 
   require_value(txn, last_key_, run.first == 1 ? std::nullopt : std::optional(sortable(run.first - 1)));
@@ -105,6 +108,8 @@ Result<RunResult> EtcdStream::decided(const Run& run, const etcd::TxnResponse& r
   RunResult result;
   if (response.succeeded()) {
     for (size_t i = 0; i < run.requests.size(); ++i) result.outcomes.push_back(outcome_of(run, i));
+    // A run with no request does not compare `last`, and may be ahead of outcomes that are yet to be written.
+    if (!run.requests.empty()) result.dropped = last_dropped(run);
     return result;
   }
   if (value_in(found_at(response, 0)) != token_) return wrong_token(found_at(response, 0));

@@ -19,10 +19,14 @@ struct Run {
   std::vector<SwapRequest> requests;
   std::vector<std::optional<std::string>> guesses;
   uint64_t settled = 0;
+  // The outcomes up to this one are known to be gone. Until it is compacted, etcd visits every deleted key in
+  // a range, so deleting from the start each time would grow ever slower.
+  uint64_t dropped = 0;
 };
 
 struct RunResult {
   std::vector<Outcome> outcomes;  // From the run's first request on, decided now or earlier.
+  uint64_t dropped = 0;           // By this transaction, the outcomes up to this one.
   bool early = false;             // The stream has not reached the run.
   std::map<std::string, std::optional<std::string>> values;  // If a guess was wrong: what the keys hold.
 };
