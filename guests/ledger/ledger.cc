@@ -4,12 +4,15 @@
 
 Ledger::Ledger(const std::string& file) {
   // The log needs no shared memory when one process has the database to itself, and going by way of a
-  // journal in memory saves a third file.
+  // journal in memory saves a third file. A payment changes a few bytes in each of four pages, and the log
+  // takes pages whole, so they are small. A longer log lets more payments share one write-back of a page.
   constexpr const char* kSetUp = R"(
+    PRAGMA page_size = 1024;
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA temp_store = MEMORY;
     PRAGMA journal_mode = MEMORY;
     PRAGMA journal_mode = WAL;
+    PRAGMA wal_autocheckpoint = 4000;
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS payments (
       id TEXT PRIMARY KEY, payer TEXT, payee TEXT, amount INTEGER, state TEXT) WITHOUT ROWID;

@@ -47,6 +47,8 @@ class Teller {
   // Failovers need no recovery. But a restart with a new program keeps only the disk, so payments that
   // were pending then are sent again; the bank's answer shows whether it already has them.
   Teller() {
+    // Every checkpoint compares the pages that were written lately, which costs more than reading the disk.
+    ledger_.query("PRAGMA cache_size = -128");
     for (const Payment& payment : ledger_.pending()) backlog_.push_back({kNoTicket, payment});
   }
 
