@@ -6,9 +6,6 @@
 namespace keel {
 namespace {
 
-// Images are sparse and counted at their full size, so this guards only against other users of the disk.
-constexpr uint64_t kLeastFreeDisk = 64 * MiB;
-
 int64_t memory_of(ImageSizes sizes) { return int64_t{sizes.memory_pages} * int64_t{kPageSize}; }
 int64_t footprint_of(ImageSizes sizes) {
   return memory_of(sizes) + int64_t{sizes.disk_pages} * int64_t{kPageSize};
@@ -21,9 +18,11 @@ Layout layout_of(const VmRecord& vm, const Goal& goal) {
   return {vm.sizes, goal.primary.value_or(vm.holder), goal.hosts};
 }
 
+// Images are sparse and counted at their full size, so the report guards only against other users of the
+// disk.
 bool Placer::Host::has_disk(ImageSizes sizes) const {
   return std::cmp_less_equal(disk + footprint_of(sizes), info->record.disk_bytes) && info->report &&
-         info->report->free_disk_bytes >= kLeastFreeDisk;
+         !info->report->disk_is_full();
 }
 
 bool Placer::Host::has_memory_to_run(ImageSizes sizes) const {

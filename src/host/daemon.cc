@@ -140,9 +140,9 @@ class Daemon : Observer {
     outlet_ = make_outlet(core, tls_, config_);
     const Result<fs::path> runner = pin_runner();
     if (!runner) return pass_on(runner);
-    machines_ =
-        make_machines(core, {.runner = *runner,
-                             .open_image = [this](VmId vm, Space space) { return open_image(vm, space); }});
+    machines_ = make_machines(core, {.runner = *runner, .open_image = [this](VmId vm, Space space) {
+                                       return open_image(vm, space);
+                                     }});
     http_.emplace(worker_.executor(), tls_, HttpClientOptions{.source = source, .spare_connections = 0});
 
     const HostRecord self = describe_host(config_);

@@ -28,7 +28,7 @@ inline constexpr size_t kConsole = 64 * KiB;  // Kept for each VM, and the most 
 
 // Names appear in paths, URLs, labels and certificates, so they need no escaping anywhere.
 inline constexpr std::string_view kNameRule =
-    "1 to 63 letters, digits, dots, dashes or underscores, starting with a letter or digit";
+    "1 to 63 ASCII letters, digits, dots, dashes or underscores, starting with a letter or digit";
 
 constexpr bool valid_name(std::string_view name) {
   constexpr std::string_view kAllowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";

@@ -86,6 +86,8 @@ struct HostReport {
   std::vector<VmStatus> vms;
   std::vector<ReplicaStatus> replicas;
   bool knows_records = false;  // It has seen a VM's record since it started.
+
+  bool disk_is_full() const { return free_disk_bytes < 64 * MiB; }
 };
 
 }  // namespace keel

@@ -136,6 +136,11 @@ Json lease_store_json(const Overview& overview) {
           {"members", std::move(members)}};
 }
 
+// A host with a full disk still votes, but it is why its replicas are behind.
+std::string trouble_of(const HostReport& report) {
+  return report.trouble.empty() && report.disk_is_full() ? "its disk is full" : report.trouble;
+}
+
 Json host_summary_json(const Overview& overview) {
   Json down = Json::array();
   Json troubled = Json::array();
@@ -144,8 +149,8 @@ Json host_summary_json(const Overview& overview) {
     const auto report = overview.reports.find(name);
     if (report == overview.reports.end()) {
       down.push_back(name.value);
-    } else if (!report->second.trouble.empty()) {
-      troubled.push_back({{"host", name.value}, {"trouble", report->second.trouble}});
+    } else if (!trouble_of(report->second).empty()) {
+      troubled.push_back({{"host", name.value}, {"trouble", trouble_of(report->second)}});
     }
     if (record.mode != HostMode::active)
       inactive.push_back({{"host", name.value}, {"mode", to_string(record.mode)}});
@@ -217,7 +222,7 @@ Json hosts_json(const Overview& overview) {
     const Load& load = loads[name];
     all.push_back(host_record_json(record));
     all.back().update({{"up", up},
-                       {"trouble", up ? report->second.trouble : ""},
+                       {"trouble", up ? trouble_of(report->second) : ""},
                        {"leaving", up && report->second.leaving},
                        {"primaries", load.primaries},
                        {"replicas", load.replicas},

@@ -1,0 +1,92 @@
+"""Real disks that rot or fill up."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, CommandFailed, Teller, tally, wait_for
+
+MEMBERS = ["h1", "h2", "h3"]
+
+
+def replicas_are_equal(cluster, vm):
+    replicas = [cluster.get(f"/v1/hosts/{host}/replicas/{vm}", patience=30) for host in MEMBERS]
+    return all(one["stable"] and one["digests"] == replicas[0]["digests"] for one in replicas)
+
+
+@pytest.mark.parametrize("host, space", [("h1", "disk"), ("h2", "memory")])
+def test_the_scrub_finds_rot_and_a_peer_repairs_it(start_cluster, host, space):
+    cluster = start_cluster(hosts=3, racks=3)
+    cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
+    for request in ("scribble 0 100 1 4096 1", "write 0 0 100"):
+        cluster.send("vm", request)
+    digest, address = (int(cluster.send("vm", request)) for request in ("digest 0 100", "address 7"))
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+
+    [image] = Path(cluster.servers[host]["data"]).glob(f"image-*.{space}")
+    with image.open("r+b") as file:
+        file.seek(address if space == "memory" else 7 * 4096)
+        file.write(b"rot")
+    wait_for(lambda: cluster.events(kind="replica_damaged", host=host), "the scrub", timeout=90)
+    cluster.wait_until_protected("vm")
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the repair")
+
+    cluster.keel("vm", "move", "vm", to=host)
+    assert cluster.send("vm", "read 0 100 100") == "0"
+    assert [int(cluster.send("vm", f"digest {first} 100")) for first in (0, 100)] == [digest, digest]
+
+
+class OwnDisk:
+    """Restarts a host on a tmpfs that only it has."""
+
+    def __init__(self, cluster, host):
+        script = Path(cluster.servers[host]["data"]).parent / "run"
+        mounting = "exec unshare --mount sh -ec 'mount -t tmpfs -o size=4g keel data; exec \"$@\"' - keeld"
+        script.write_text(script.read_text().replace("exec keeld", mounting))
+        cluster.dev("restart", host)
+        cluster.get("/readyz", via=[host])
+        self.pid = cluster.server(host)["pid"]
+        self.folder = Path(f"/proc/{self.pid}/cwd/data")
+
+    def resize(self, size):
+        subprocess.run(["nsenter", f"--target={self.pid}", "--mount", "--wd", "mount", "--no-canonicalize",
+                        "--options-source=disable", "-o", f"remount,size={size}", "keel", "data"], check=True)
+
+    def fill(self):
+        self.resize(shutil.disk_usage(self.folder).used + (128 << 20))
+        with pytest.raises(OSError, match="No space"), open(self.folder / "ballast", "wb") as ballast:
+            while True:
+                ballast.write(bytes(1 << 20))
+
+
+@pytest.mark.network_faults  # For its user namespace.
+@pytest.mark.parametrize("full", [["h1"], MEMBERS], ids=["the primary's", "all"])
+def test_a_full_disk_refuses_new_vms_loses_nothing_and_recovers(start_cluster, full):
+    cluster = start_cluster(hosts=3, racks=3)
+    disks = [OwnDisk(cluster, host) for host in full]
+    cluster.create_vm("teller", hosts=MEMBERS)
+    cluster.create_vm("writer", guest="probe", memory_mib=64, hosts=MEMBERS)
+    with Teller(cluster, "teller") as teller, ThreadPoolExecutor() as pool:
+        for disk in disks:
+            disk.fill()
+        writing = pool.submit(cluster.send, "writer", "scribble 0 12000 1 4096 1", timeout=90)
+        cluster.wait_for_vm("writer", lambda vm: not vm["protected"])
+        troubled = [{"host": host, "trouble": "its disk is full"} for host in full]
+        wait_for(lambda: cluster.keel("status")["hosts"]["troubled"] == troubled, "status to say why")
+        with pytest.raises(CommandFailed, match="full") as refusal:
+            cluster.keel("vm", "create", "new", program=BUILD / "guests/settle")
+        assert refusal.value.code == 3
+        if full != MEMBERS:
+            assert writing.result() == "0"
+            teller.wait_for_progress()
+
+        for disk in disks:
+            disk.resize("4g")
+        assert writing.result() == "0"
+        teller.wait_for_progress()
+    assert tally(cluster, teller).exactly_once()
+    wait_for(lambda: replicas_are_equal(cluster, "writer"), "the replicas to catch up")
+    cluster.create_vm("new")
