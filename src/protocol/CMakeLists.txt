@@ -1,5 +1,5 @@
 keel_library(keel_protocol
-  SOURCES checkpoint.cc directory.cc record.cc salvage.cc status.cc wire.cc
+  SOURCES checkpoint.cc copy_budget.cc directory.cc record.cc salvage.cc status.cc wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/replica_log.cc
           devices/import.cc devices/inbox.cc devices/journal.cc devices/replies.cc devices/state.cc devices/stream.cc
@@ -11,6 +11,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES checkpoint_test.cc convoy_test.cc devices/inbox_test.cc devices/journal_test.cc devices/replies_test.cc
+  SOURCES checkpoint_test.cc convoy_test.cc copy_budget_test.cc devices/inbox_test.cc devices/journal_test.cc
+          devices/replies_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

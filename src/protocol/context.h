@@ -1,6 +1,8 @@
 // What the parts of one Node share.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/config.h"
 #include "protocol/convoy.h"
 #include "protocol/copy_budget.h"

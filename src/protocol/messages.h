@@ -208,6 +208,7 @@ struct CopyDone {
   Route route;
   uint64_t pass = 0;
   uint64_t step = 0;
+  bool strained = false;  // Commits on the replica's host are slower than usual.
 };
 
 // Finding a VM, and reaching it through another host.

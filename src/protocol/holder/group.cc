@@ -127,6 +127,7 @@ void Group::pump() {
 void Group::commit(const std::function<void(CheckpointNumber)>& each) {
   const auto held = quorum_vote();
   if (held <= feed_.committed) return;
+  if (*held > feed_.adopted) context_.copies.observe(context_.now() - log_.pushed_at(*held));
   while (feed_.committed < *held) each(++feed_.committed);
   pump();
 }

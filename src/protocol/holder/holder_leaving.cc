@@ -70,10 +70,12 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
     return Leaving{context_.self(), "a claim that no host followed up has passed its generation"};
   }
   if (outbid_since_) return std::nullopt;  // No swap of the record that it holds can succeed.
-  if (const auto& to = record.goal.primary; to && *to != context_.self() &&
-                                            group_.state_of(*to) == ReplicaState::current &&
-                                            !membership_.changing()) {
-    return Leaving{*to, "planned move"};
+  if (const auto& to = record.goal.primary; to && *to != context_.self() && !membership_.changing()) {
+    // Behind a full link an heir is current only now and then, and must not start over each time.
+    const ReplicaState state = group_.state_of(*to);
+    if (state == ReplicaState::current ||
+        (state == ReplicaState::behind && leaving_ && leaving_->heir == *to))
+      return Leaving{*to, "planned move"};
   }
   if (!context_.trouble.empty() || !local_.whole()) {
     if (const auto heir = best_backup(kAny)) return Leaving{*heir, "this host's replica is out of service"};
@@ -134,7 +136,9 @@ void Holder::keep_heir_close() {
   const auto heir = group_.followers().find(leaving_->heir);
   if (leaving_->claim || !leaving_->warm_since || heir == group_.followers().end()) return;
   const bool close = group_.log().bytes_after(heir->second.feeder->applied()) <= kHeirBehind;
-  if (!close && context_.now() - *leaving_->warm_since < kCatchUp) return;
+  const Duration patience = group_.record().goal.primary ? kCatchUp : timing::kRetry;
+  const bool late = context_.now() - *leaving_->warm_since > patience;
+  if (!(close || late) || group_.state_of(heir->first) != ReplicaState::current) return;
   leaving_->claim =
       group_.record().claimed_by(heir->first, heir->second.promise->route.boot, group_.generation());
   send_claim();

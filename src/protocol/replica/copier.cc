@@ -138,7 +138,7 @@ void Copier::ship(Shipment shipment) {
   const uint64_t step = ++last_step_;
   shipping_[step] = shipment.covers;
   ++reading_pages_;
-  feed_.context.copies.spend(shipment.pages.size() * kPageSize, feed_.context.now());
+  feed_.context.copies.spend(shipment.pages.size() * kPageSize, feed_.context.now(), !stuck_);
   feed_.context.ports.store.read_pages(
       route_.vm, shipment.space, std::move(shipment.pages), life_.guard([this, step](Result<Bytes> changes) {
         --reading_pages_;
@@ -151,6 +151,7 @@ void Copier::ship(Shipment shipment) {
 
 void Copier::on(const CopyDone& done) {
   if (done.pass != pass_) return note_slow();
+  if (done.strained) feed_.context.copies.note_strained_receiver();
   if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
     stage_ = Stage::copying;
   } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {
@@ -174,13 +175,15 @@ void Copier::progressed() {
 }
 
 void Copier::end_pass() {
-  if (feed_.log.contains(start_)) {
+  // The log must last until the replica has made its pages durable, so one that is nearly full will not do.
+  const uint64_t logged = feed_.log.bytes_pushed() - log_bytes_at_start_;
+  if (feed_.log.contains(start_) && logged <= feed_.context.config.retained_bytes / 4 * 3) {
     stage_ = Stage::ending;
     feed_.context.send(to_, CopyEnd{route_, pass_, start_, feed_.log.last().number});
     return;
   }
   stuck_ = stuck_ || pass_bytes_ > previous_pass_bytes_ / 4 * 3;
-  much_slower_ = 4 * pass_bytes_ < feed_.log.bytes_pushed() - log_bytes_at_start_;
+  much_slower_ = 4 * pass_bytes_ < logged;
   previous_pass_bytes_ = pass_bytes_;
   // Give the slot up between passes, so that a replica that never catches up does not block the others.
   stage_ = Stage::queued;

@@ -89,6 +89,7 @@ Store::Done Replica::track_write() {
     const Write write = std::move(writes_.front());
     writes_.pop_front();
     ++work_done_;
+    context_.copies.observe(context_.now() - write.started);
     if (cuts == cuts_) durable_ = last;
     apply_committed();
     for (const auto& action : write.then) action();

@@ -40,8 +40,9 @@ bool Replica::in_pass(const HostId& from, const Route& route, uint64_t pass) {
 }
 
 Store::Done Replica::confirm_copy_step(const HostId& to, uint64_t step) {
-  return life_.guard([this, to, done = CopyDone{route(), pass_, step}] {
+  return life_.guard([this, to, done = CopyDone{route(), pass_, step}]() mutable {
     ++work_done_;
+    done.strained = context_.copies.strained();
     context_.send(to, done);
   });
 }

@@ -24,12 +24,23 @@ class Churn : public Scenario {
                  {1024, 1024}) {}
 };
 
-TEST_F(Churn, ANewReplicaJoinsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
-  world.network.cap(A.index, 4 * MiB);
+// Speeds, in KiB/s, at which a pass ends with the log nearly full or a queue builds up behind the cap.
+class ChurnOnLink : public Churn, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Each, ChurnOnLink, testing::Values(3200, 4096, 4288, 4352));
+
+TEST_P(ChurnOnLink, ANewReplicaJoinsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
+  world.network.cap(A.index, GetParam() * KiB);
   C.wipe();
   C.start();
   EXPECT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); }, 25s));
   EXPECT_EQ(count(EventKind::copy_finished), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Churn, AMoveEndsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
+  world.network.cap(A.index, 4 * MiB);
+  operate.move("vm", D.name);
+  EXPECT_EQ(await(EventKind::resumed, 40s), &D);
   EXPECT_EQ(recover(), "");
 }
 

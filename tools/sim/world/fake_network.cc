@@ -41,7 +41,13 @@ void FakeNetwork::route(Packet packet) {
   }
   Duration& last = last_arrival_[packet.from << 32 | packet.to << 1 | static_cast<size_t>(flow.lane)];
   last = std::max(last, sim_.now() + flight);
-  deliver_after(last - sim_.now() + queueing, std::move(packet));
+  Duration arrival = last + queueing;
+  // Flows overtake each other on a capped link, but jitter must not reorder one of them.
+  if (queueing > 0ns) {
+    Duration& last_of_flow = capped_.at(packet.from).last_arrival[{packet.to, flow.id}];
+    arrival = last_of_flow = std::max(last_of_flow, arrival);
+  }
+  deliver_after(arrival - sim_.now(), std::move(packet));
 }
 
 // How long until the packet's last byte has left its host.

@@ -60,6 +60,7 @@ class FakeNetwork {
   struct Uplink {
     uint64_t bytes_per_s = 0;
     std::map<std::pair<size_t, uint64_t>, Duration> busy_until;  // By receiver and flow.
+    std::map<std::pair<size_t, uint64_t>, Duration> last_arrival;
   };
 
   void route(Packet packet);
