@@ -87,11 +87,12 @@ class Delivery:
             self.ask(self.hosts.best(primary, asked), now)
         elif not asked:
             return self.retry_at
-        elif now < self.asked_at + self.patience:
-            pass
-        elif trail.heard_at > self.asked_at and trail.heard_from not in asked and primary not in asked:
+        elif now < (due := self.silent_at(asked)):
+            return min(due, self.retry_at)
+        elif (trail.heard_at.get(trail.heard_from, 0) > self.asked_at
+              and not {trail.heard_from, primary} & set(asked)):
             self.ask(primary or trail.heard_from, now)
-        elif now < (due := self.scout_at(asked)):
+        elif now < (due := self.scout_at()):
             return min(due, now + self.patience, self.retry_at)
         else:
             self.scouts += 1
@@ -102,12 +103,14 @@ class Delivery:
             self.ask(address, now)
         return min(self.asked_at + self.patience, self.retry_at)
 
-    def scout_at(self, asked: list[str]) -> float:
-        slow = self.asked_at + SLOW_FACTOR * self.patience
-        # A host that replies to the VM's other requests is only loaded, and repeats would add to that.
-        quiet = self.trail.heard_at + self.patience if self.trail.heard_from in asked else 0
-        return max(self.trail.scouted_at + self.patience,
-                   min(quiet, slow) if self.scouts < QUICK_SCOUTS else slow)
+    def silent_at(self, asked: list[str]) -> float:
+        """A host that replies to the VM's other requests is only loaded, and repeats would add to that."""
+        heard_at = max(self.asked_at, *(self.trail.heard_at.get(address, 0) for address in asked))
+        return min(heard_at + self.patience, self.asked_at + SLOW_FACTOR * self.patience)
+
+    def scout_at(self) -> float:
+        own = 0 if self.scouts < QUICK_SCOUTS else self.asked_at + SLOW_FACTOR * self.patience
+        return max(own, self.trail.scouted_at + self.patience)
 
     def ask(self, address: str, now: float) -> None:
         if len(self.open) == MOST_OPEN:

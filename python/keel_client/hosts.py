@@ -38,8 +38,8 @@ class Trail:
 
     def __init__(self) -> None:
         self.primary: str | None = None
-        self.heard_from = ""
-        self.heard_at = 0.0
+        self.heard_from = ""  # The last of `heard_at`.
+        self.heard_at: dict[str, float] = {}
         self.scouted_at = 0.0
         self.news = asyncio.get_running_loop().create_future()  # Done when another host is heard from.
 
@@ -47,4 +47,4 @@ class Trail:
         if address != self.heard_from:
             self.news.set_result(None)
             self.news = asyncio.get_running_loop().create_future()
-        self.heard_from, self.heard_at = address, time.monotonic()
+        self.heard_from, self.heard_at[address] = address, time.monotonic()

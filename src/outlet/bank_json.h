@@ -39,8 +39,12 @@ const boost::json::array& read_array(const Object& in, const char* field);
 
 template <class Read>
 auto parse(std::string_view text, Read read) -> Result<std::invoke_result_t<Read, Object>> {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   try {
     return read(boost::json::parse(text).as_object());
+  } catch (const boost::system::system_error& error) {  // Its `what` names Boost's source files.
+    return fail(Errc::invalid, "malformed body: {}", error.code().message());
   } catch (const std::exception& error) {
     return fail(Errc::invalid, "malformed body: {}", error.what());
   }

@@ -111,6 +111,14 @@ TEST_F(ServiceTest, MalformedBodiesAreRefusedAndChangeNothing) {
     });
     EXPECT_EQ(response.value().status, 400) << body.substr(0, 100);
   }
+  const auto from_windows = test::await<HttpResponse>(context, [&](auto done) {
+    const std::string body =
+        "\xef\xbb\xbf"
+        R"({"generation":1,"attempt":1})"
+        "\r\n";
+    client.send(service->address(), {"POST", "/v1/streams/other/open", body}, std::move(done));
+  });
+  EXPECT_EQ(from_windows.value().status, 200);
   EXPECT_EQ(open()->last_applied, 0);
   EXPECT_EQ(as(Role::operator_,
                [](Client& bank) {
