@@ -8,13 +8,13 @@ namespace keel::bench {
 namespace {
 
 // A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
-// to heal faults and to report, so the generator leaves it the last quarter.
+// to heal faults and to report, so the generator leaves it half.
 bool descriptors_to_spare() {
   rlimit limit{};
   const int lowest_free = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0);
   if (lowest_free < 0) return errno != EMFILE;
   close(lowest_free);
-  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(lowest_free, limit.rlim_cur / 4 * 3);
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(lowest_free, limit.rlim_cur / 2);
 }
 
 HttpClientOptions pool_options(size_t spare, size_t kept_open) {

@@ -213,8 +213,7 @@ Result<History> run(const Site& site, const Workload& workload, const RunOptions
   const Result<> able = options.chaos ? Chaos::can_run(site) : Script::can_run(site, workload);
   if (!able) return pass_on(able);
   Fleet fleet = name_fleet(site, workload);
-  Result<History> history =
-      guard_against_odd_answers([&] { return run_fleet(site, workload, options, fleet); });
+  Result<History> history = catch_failures([&] { return run_fleet(site, workload, options, fleet); });
   if (!site.local && !options.keep_vms) delete_vms(site, fleet);
   return history;
 }

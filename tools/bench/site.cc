@@ -103,14 +103,16 @@ Result<> Site::in_parallel(size_t count, const std::function<Result<>(ApiClient&
   const size_t most = local ? kLeastWorkers : std::max(kLeastWorkers, racks.size() / 2);
   for (size_t turn = 0; turn < std::min(most, count); ++turn) {
     workers.emplace_back([&, turn] {
-      ApiClient client = api(turn);
-      for (size_t index = next++; index < count; index = next++) {
-        Result<> done = guard_against_odd_answers([&] { return work(client, index); });
-        if (done) continue;
-        next = count;
-        const std::lock_guard lock(mutex);
-        if (outcome) outcome = std::move(done);
-      }
+      Result<> done = catch_failures([&] {
+        ApiClient client = api(turn);
+        Result<> last;
+        for (size_t index = 0; last && (index = next++) < count;) last = work(client, index);
+        return last;
+      });
+      if (done) return;
+      next = count;
+      const std::lock_guard lock(mutex);
+      if (outcome) outcome = std::move(done);
     });
   }
   workers.clear();

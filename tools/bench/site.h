@@ -30,13 +30,16 @@ struct Site {
   Result<> in_parallel(size_t count, const std::function<Result<>(ApiClient&, size_t)>& work) const;
 };
 
-// Turns an answer that lacks a documented field into an error, so that the run still cleans up.
+// Turns an answer that lacks a documented field, or a lack of threads or descriptors, into an error, so that
+// the run still cleans up.
 template <class Work>
-auto guard_against_odd_answers(const Work& work) -> decltype(work()) {
+auto catch_failures(const Work& work) -> decltype(work()) {
   try {
     return work();
   } catch (const Json::exception& error) {
     return fail(Errc::io, "a host gave an answer that the bench does not understand: {}", error.what());
+  } catch (const std::runtime_error& error) {
+    return fail(Errc::io, "the bench cannot go on: {}", error.what());
   }
 }
 
