@@ -107,6 +107,12 @@ void EventLog::record(const Event& event) {
   lagging_ = !written_.wait_for(lock, kPatience, [&] { return last_written_ >= number; });
 }
 
+void EventLog::after_next_write(std::weak_ptr<const std::function<void()>> call) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(followers_, [](const auto& follower) { return follower.expired(); });
+  followers_.push_back(std::move(call));
+}
+
 void EventLog::write_until_closed() {
   pthread_setname_np(pthread_self(), "keel-events");
   std::unique_lock lock(mutex_);
@@ -124,6 +130,9 @@ void EventLog::write_until_closed() {
     // A disk that is slow for every write must not cost the caller its patience for every event.
     lagging_ = !prompt || (lagging_ && !queue_.empty());
     written_.notify_all();
+    for (const auto& follower : std::exchange(followers_, {})) {
+      if (const auto call = follower.lock()) (*call)();
+    }
   }
 }
 

@@ -3,9 +3,11 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -38,6 +40,8 @@ class EventLog {
   void record(const Event& event);
   // Whole lines after `cursor`, which is empty for the oldest, "end", or from an earlier page. It blocks.
   Result<EventPage> read(std::string_view cursor) const;
+  // Calls it once, on the writer's thread, if it still exists by then. It must not use the log.
+  void after_next_write(std::weak_ptr<const std::function<void()>> call);
 
  private:
   EventLog(std::filesystem::path file, int descriptor, HostId host, BootId boot, size_t rotate_at);
@@ -56,6 +60,7 @@ class EventLog {
   std::condition_variable queued_;
   std::condition_variable written_;
   std::string queue_;
+  std::vector<std::weak_ptr<const std::function<void()>>> followers_;
   uint64_t last_recorded_ = 0;
   uint64_t last_written_ = 0;
   bool lagging_ = false;

@@ -43,6 +43,19 @@ class EventLogTest : public ::testing::Test {
 
 using Generations = std::vector<uint64_t>;
 
+TEST_F(EventLogTest, TellsEachLivingFollowerOfTheNextWriteOnly) {
+  int calls = 0;
+  const auto follower = [&] { return std::make_shared<const std::function<void()>>([&] { ++calls; }); };
+  const auto living = follower();
+  auto log = open();
+  log->after_next_write(living);
+  log->after_next_write(follower());
+  log->record({.kind = EventKind::promised});
+  log->record({.kind = EventKind::promised});
+  log.reset();
+  EXPECT_EQ(calls, 1);
+}
+
 TEST_F(EventLogTest, AnyDetailStaysOneLineOfJson) {
   open()->record({EventKind::halted, "teller", {1}, {2}, {3}, "a \"quoted\"\nline \xff"});
   const Json event = parse_json(read_file(file_, MiB).value()).value();

@@ -1,4 +1,6 @@
 // Health, metrics and events.
+#include <boost/asio/steady_timer.hpp>
+
 #include "api/client.h"
 #include "host/api/deadline.h"
 #include "host/api/routes.h"
@@ -8,7 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxEventWaitMs = 30'000;
 constexpr Duration kStoreWait = 500ms;
-constexpr Duration kEventPoll = 50ms;
+constexpr Duration kEventGathering = 30ms;  // Events come in groups, which then share an answer.
 
 Result<> readiness(const Services& services, const HostReport& report) {
   if (!report.trouble.empty()) return fail(Errc::unavailable, "{}", report.trouble);
@@ -52,6 +54,10 @@ void metrics(const Services& services, const Exchange& exchange) {
 
 // On the thread for files.
 void read_events(const Services& services, const Exchange& exchange, const std::string& cursor, Time until) {
+  const auto timer = std::make_shared<boost::asio::steady_timer>(services.files, until);
+  const auto wake = std::make_shared<const std::function<void()>>(
+      [timer, files = services.files] { run_soon(files, [timer] { timer->cancel(); }); });
+  services.events.after_next_write(wake);  // Before reading, so that no write falls in between.
   Result<EventPage> page = services.events.read(cursor);
   if (!page) return exchange.refuse(page.error());
   if (!page->lines.empty() || steady_now() >= until) {
@@ -59,8 +65,9 @@ void read_events(const Services& services, const Exchange& exchange, const std::
                              .content_type = "application/x-ndjson",
                              .headers = {{kCursorHeader, page->cursor}}});
   }
-  run_after(services.files, kEventPoll, [&services, exchange, next = page->cursor, until] {
-    read_events(services, exchange, next, until);
+  timer->async_wait([&services, exchange, next = page->cursor, until, wake](const auto& woken) {
+    run_after(services.files, woken ? kEventGathering : Duration{},
+              [&services, exchange, next, until] { read_events(services, exchange, next, until); });
   });
 }
 
