@@ -7,6 +7,10 @@
 namespace keel::bench {
 namespace {
 
+// For the probes of an outage: ten for each VM, each held on a connection. Opening those only then would
+// cost a large fleet several cores for handshakes, just when it is being measured.
+constexpr size_t kDetoursKeptOpen = 6;
+
 // A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
 // to heal faults and to report, so the generator leaves it half.
 bool descriptors_to_spare() {
@@ -30,7 +34,7 @@ HttpClientOptions pool_options(size_t spare, size_t kept_open) {
 Connections::Host::Host(const Executor& executor, const Tls& tls, Address address, size_t kept_open)
     : address(std::move(address)),
       direct(executor, tls, pool_options(1, kept_open)),
-      detour(executor, tls, pool_options(0, 0)) {}
+      detour(executor, tls, pool_options(0, kDetoursKeptOpen)) {}
 
 Connections::Connections(const Executor& executor, const Tls& tls, const Profile& profile,
                          std::map<std::string, size_t> expected) {
@@ -40,7 +44,10 @@ Connections::Connections(const Executor& executor, const Tls& tls, const Profile
 }
 
 void Connections::warm() {
-  for (auto& [name, host] : hosts_) host.direct.warm(host.address);
+  for (auto& [name, host] : hosts_) {
+    host.direct.warm(host.address);
+    host.detour.warm(host.address);
+  }
 }
 
 Connections::CallId Connections::send(const std::string& host, Way way, HttpCall call,
