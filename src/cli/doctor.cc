@@ -16,6 +16,7 @@
 #include "host/configured_outlet.h"
 #include "lease/etcd_lease_store.h"
 #include "net/timer.h"
+#include "storage/directory.h"
 #include "vm/machines.h"
 
 namespace keel::cli {
@@ -52,6 +53,14 @@ Finding check_descriptors() {
   return judge(limit.rlim_max >= kWanted, Verdict::warning,
                fmt::format("at most {} open files", limit.rlim_max),
                fmt::format("Raise the hard limit (LimitNOFILE) to {} or more", kWanted));
+}
+
+Finding check_write_back() {
+  const Duration limit = storage::kernel_dirty_limit();
+  return judge(limit == storage::kBestDirtyLimit, Verdict::warning,
+               fmt::format("pages of images may stay dirty for {} s", limit / 1s),
+               fmt::format("Set vm.dirty_expire_centisecs to {}, so that more changes share one write",
+                           storage::kBestDirtyLimit / 10ms));
 }
 
 // Sorted times of small overwrites, each followed by a sync, as the log makes them.
@@ -153,6 +162,7 @@ Result<> doctor(Cli& cli, const std::string& file) {
   const Result<Tls> tls = load_host_tls(*config);
   std::vector<std::pair<const char*, Finding>> findings{{"cpu and kernel", check_guests()},
                                                         {"descriptors", check_descriptors()},
+                                                        {"write-back", check_write_back()},
                                                         {"disk", check_disk(config->data_dir)},
                                                         {"certificate", check_certificate(*config, tls)}};
   if (tls) {

@@ -11,7 +11,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES checkpoint_test.cc convoy_test.cc copy_budget_test.cc devices/inbox_test.cc devices/journal_test.cc
+  SOURCES checkpoint_test.cc convoy_test.cc holder/commit_window_test.cc copy_budget_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/replies_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -9,16 +9,11 @@
 #include "storage/try.h"
 
 namespace keel::storage {
-namespace {
-
-// Past this age the kernel sends all of a file's dirty pages at once, so the store must come first.
 Duration kernel_dirty_limit() {
   int64_t centiseconds = 0;
   std::ifstream("/proc/sys/vm/dirty_expire_centisecs") >> centiseconds;
-  return std::clamp<Duration>(centiseconds * 10ms, 30s, 180s);
+  return std::clamp<Duration>(centiseconds * 10ms, 30s, kBestDirtyLimit);
 }
-
-}  // namespace
 
 Result<OpenedStore> open_directory(const std::filesystem::path& path,
                                    const boost::asio::any_io_executor& core, Options options) {
