@@ -80,6 +80,24 @@ def test_a_move_can_be_cancelled_but_not_redirected(cluster):
     wait_for(lambda: not cluster.get("/v1/hosts/h4/report")["replicas"], "h4 to delete its partial replica")
 
 
+@pytest.mark.network_faults
+def test_a_drain_does_not_wait_for_a_moves_copy_and_the_move_goes_on(cluster):
+    cluster.create_vm("probe", "probe", memory_mib=64, hosts=MEMBERS)
+    cluster.send("probe", "scribble 0 10000 1 4096 1")
+    before = cluster.send("probe", "digest 0 10000")
+    cluster.dev("slow-net", "h4", mbit_s=5)
+    cluster.keel("vm", "move", "probe", to="h4", no_wait=True)
+    cluster.wait_for_vm("probe", lambda vm: any(replica["state"] == "copying" for replica in vm["replicas"]))
+
+    assert cluster.keel("host", "drain", "h1")["finished"]
+    vm = cluster.vm("probe")
+    assert vm["primary"] in ("h2", "h3") and vm["goal"]["primary"] == "h4"
+    cluster.dev("heal")
+    vm = wait_until_at_rest(cluster, "probe")
+    assert (vm["primary"], members(vm)) == ("h4", {"h2", "h3", "h4"})
+    assert cluster.send("probe", "digest 0 10000") == before
+
+
 def test_a_move_to_an_unfit_host_is_refused_with_the_reason(cluster):
     cluster.create_vm("teller", hosts=MEMBERS)
     cluster.keel("host", "cordon", "h2")

@@ -37,12 +37,10 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
     ++progress.replicas;
     progress.primaries += vm->holder == host || vm->goal.primary == host ? 1 : 0;
 
-    if (vm->holder == host && !vm->goal.primary) {
-      if (const auto next = best_successor(fleet, placer, *vm)) {
-        propose({vm, with_primary(vm->goal, *next)}, placer, drain.handovers);
-      } else {
-        progress.stuck.push_back(next.error().message);
-      }
+    if (vm->holder == host) {
+      const auto goal = leaving_goal(fleet, placer, *vm);
+      if (!goal) progress.stuck.push_back(goal.error().message);
+      if (goal && *goal != vm->goal) propose({vm, *goal}, placer, drain.handovers);
     } else if (for_removal && at_rest(*vm)) {
       const auto other = placer.replacement(layout_of(*vm, vm->goal), host);
       if (!other) progress.stuck.push_back(fmt::format("{}: {}", vm->name, other.error().message));

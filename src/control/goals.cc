@@ -54,6 +54,15 @@ Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const Vm
   return fail(Errc::conflict, "{} has no current backup on a host that is up and uncordoned", vm.name);
 }
 
+Result<Goal> leaving_goal(const Fleet& fleet, const Placer& placer, const VmRecord& vm) {
+  const auto ready = [&](const std::optional<HostId>& host) { return host && fleet.current(vm, *host); };
+  if (ready(vm.goal.primary) || ready(vm.goal.stopover)) return vm.goal;
+  return best_successor(fleet, placer, vm).map([goal = vm.goal](const HostId& next) mutable {
+    (goal.primary ? goal.stopover : goal.primary) = next;
+    return goal;
+  });
+}
+
 Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord& vm,
                        const std::optional<HostId>& to) {
   if (vm.goal.deleted) return fail(Errc::not_found, "there is no VM named {}", vm.name);
@@ -76,7 +85,7 @@ Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord&
 Goal abandoned_goal(const VmRecord& vm) {
   KEEL_ASSERT(vm.members.size() >= kReplicas);
   Goal goal = vm.goal;
-  goal.primary.reset();
+  goal.primary = goal.stopover = std::nullopt;
   goal.hosts.clear();
   for (const Member& member : vm.members) goal.hosts.push_back(member.host);
   return goal;

@@ -21,6 +21,8 @@ Goal with_replica_moved(Goal goal, const HostId& from, const HostId& to);
 
 // The current backup with the fewest primaries, of those that may take one.
 Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const VmRecord& vm);
+// The goal with which a VM leaves its holder promptly, which may be the one that it has.
+Result<Goal> leaving_goal(const Fleet& fleet, const Placer& placer, const VmRecord& vm);
 // For an operator's move. Asking again for the move under way, or for the VM's holder, changes nothing.
 Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord& vm,
                        const std::optional<HostId>& to);

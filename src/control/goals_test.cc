@@ -70,6 +70,19 @@ TEST_F(GoalsTest, ADrainHandsOverEveryPrimaryAtOnceAndEvenly) {
   EXPECT_LE(fleet.range(&Placer::primaries).second, 24);
 }
 
+TEST_F(GoalsTest, ADrainDoesNotWaitForAMoveThatIsStillCopying) {
+  vm.goal = {{host(4), host(1), host(2)}, host(4)};
+  fleet.behind = {host(1)};
+  fleet.set_goals(plan_drain(fleet.view(), host(0), false).handovers);
+  EXPECT_EQ(vm.goal.stopover, host(2));
+  EXPECT_THAT(plan_drain(fleet.view(), host(0), false).handovers, testing::IsEmpty());
+
+  fleet.behind = {host(2)};
+  fleet.set_goals(plan_drain(fleet.view(), host(0), false).handovers);
+  EXPECT_EQ(vm.claimed_by(host(1), {}, {}).goal, (Goal{vm.goal.hosts, host(4)}));
+  EXPECT_EQ(vm.claimed_by(host(2), {}, {}).goal, Goal{vm.goal.hosts});
+}
+
 TEST_F(GoalsTest, ADrainSaysWhatIsStuck) {
   fleet.behind = {host(1), host(2)};
   EXPECT_THAT(plan_drain(fleet.view(), host(0), false).progress.stuck, ElementsAre(HasSubstr("no current")));

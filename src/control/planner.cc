@@ -86,7 +86,7 @@ class Planner::Look {
     if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
       count_copy(vm->holder, *joining);
     }
-    if (vm->goal.primary || hand_over_if_draining(vm)) return;
+    if (hand_over_if_draining(vm)) return;
     if (at_rest(*vm)) note_need(vm, *status);
   }
 
@@ -111,9 +111,11 @@ class Planner::Look {
 
   bool hand_over_if_draining(const Vm& vm) {
     if (!shedding(vm->holder)) return false;
-    const auto next = best_successor(fleet_, placer_, *vm);
-    if (next) change(vm, with_primary(vm->goal, *next), fmt::format("leaving {} for {}", vm->holder, *next));
-    return next.has_value();
+    plan_.busy = true;
+    const auto goal = leaving_goal(fleet_, placer_, *vm);
+    if (!goal || *goal == vm->goal) return false;
+    change(vm, *goal, fmt::format("leaving {} for {}", vm->holder, goal->stopover.value_or(*goal->primary)));
+    return true;
   }
 
   void note_need(const Vm& vm, const VmStatus& status) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace keel {
 namespace {
@@ -29,6 +30,7 @@ VmRecord parse(const json& in) {
   }
   for (const json& host : goal.at("hosts")) record.goal.hosts.push_back({host});
   if (goal.contains("primary")) record.goal.primary = HostId{goal.at("primary")};
+  if (goal.contains("stopover")) record.goal.stopover = HostId{goal.at("stopover")};
   return record;
 }
 
@@ -57,7 +59,7 @@ VmRecord VmRecord::claimed_by(const HostId& host, BootId boot, Generation known)
   next.generation = {std::max(generation, known).value + 1};
   next.holder = host;
   next.holder_boot = boot;
-  next.goal.primary.reset();
+  if (std::exchange(next.goal.stopover, std::nullopt) != host) next.goal.primary.reset();
   return next;
 }
 
@@ -79,6 +81,7 @@ std::string encode_record(const VmRecord& record) {
   json goal{{"hosts", json::array()}, {"run", record.goal.run}, {"deleted", record.goal.deleted}};
   for (const HostId& host : record.goal.hosts) goal["hosts"].push_back(host.value);
   if (record.goal.primary) goal["primary"] = record.goal.primary->value;
+  if (record.goal.stopover) goal["stopover"] = record.goal.stopover->value;
   return json{{"format", kFormat},
               {"name", record.name},
               {"id", to_hex(record.id.value)},

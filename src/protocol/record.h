@@ -30,6 +30,9 @@ struct Goal {
   std::optional<HostId> primary;
   bool run = true;       // False suspends the guest; its state is kept.
   bool deleted = false;  // The record stays as a tombstone: a missing record never deletes data.
+  // The holder must leave before `primary` can take over, so this host is to hold the VM meanwhile. Its claim
+  // is the one that keeps the move.
+  std::optional<HostId> stopover;
 
   bool operator==(const Goal&) const = default;
 };
@@ -54,7 +57,7 @@ struct VmRecord {
   // Every host with a part in the VM: the members, the holder and the goal's hosts.
   std::vector<HostId> hosts() const;
   bool involves(const HostId& host) const;
-  // What a claim swaps it for: the generation after both its own and `known`, with no move pending.
+  // What a claim swaps it for: the generation after both its own and `known`.
   VmRecord claimed_by(const HostId& host, BootId boot, Generation known) const;
   bool operator==(const VmRecord&) const = default;
 };

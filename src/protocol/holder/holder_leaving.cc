@@ -8,7 +8,7 @@ namespace {
 
 // An heir further behind would lengthen the gap that clients see, so it gets some time to come closer.
 constexpr uint64_t kHeirBehind = 256 * KiB;
-constexpr Duration kCatchUp = 1s;
+constexpr Duration kCatchUp = 500ms;
 // Hand-overs that begin together wait for each other with their guests stopped, so a drain spaces them.
 constexpr Duration kSpacing = 5ms;
 constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
@@ -70,7 +70,8 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
     return Leaving{context_.self(), "a claim that no host followed up has passed its generation"};
   }
   if (outbid_since_) return std::nullopt;  // No swap of the record that it holds can succeed.
-  if (const auto& to = record.goal.primary; to && *to != context_.self() && !membership_.changing()) {
+  for (const auto& to : {record.goal.primary, record.goal.stopover}) {
+    if (!to || *to == context_.self() || membership_.changing()) continue;
     // Behind a full link an heir is current only now and then, and must not start over each time.
     const ReplicaState state = group_.state_of(*to);
     if (state == ReplicaState::current ||

@@ -35,6 +35,7 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   if (!goal) return done(pass_on(goal));
   // Only a claim clears a move, and a holder has no need to claim.
   if (goal->primary == seen.holder) goal->primary.reset();
+  if (!goal->primary || goal->stopover == goal->primary) goal->stopover.reset();
   if (*goal == seen.goal) {
     directory.announce(seen, seen);
     return done(seen);

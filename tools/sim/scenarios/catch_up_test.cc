@@ -145,6 +145,7 @@ class Yielding : public Scenario {
 
 TEST_F(Yielding, ACopySlowsDownWhileAnotherVmsWritesAreSlowAtItsReceiver) {
   launch("other", {B.name, C.name, E.name});
+  ASSERT_TRUE(answered(settle({&A}, 4000), kPromised));  // So that a copy lasts for several samples.
   wait(10s);
   const Duration calm = time_copy_to(D);
   wait(3s);
