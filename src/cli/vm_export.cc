@@ -55,15 +55,17 @@ class PatchStream {
 // for. Without a primary nothing more is applied, and the replica's images are the best that there is.
 Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
   if (vm.at("state") == "paused") return {};
-  return wait_for({}, [&]() -> Pending {
-    const Result<Json> report = api.get_from(host, "/report");
-    if (!report) return pass_on(report);
+  Result<Json> report;
+  const Result<> waited = wait_for({}, [&]() -> Pending {
+    report = api.get_from(host, "/report");
+    if (!report) return kDone;  // A host that is down is not waited for.
     const auto behind = [&](const Json& replica) {
       return replica.at("vm_id") == vm.at("id") && replica.at("applied") < vm.at("committed");
     };
     if (std::ranges::none_of(report->at("replicas"), behind)) return kDone;
     return fmt::format("{} has yet to apply checkpoint {}", host, word(vm.at("committed")));
   });
+  return report ? waited : pass_on(report);
 }
 
 Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {

@@ -21,6 +21,7 @@ struct ControlConfig {
   HostRecord self;                 // Its mode is ignored: the store's is kept.
   Duration repair_after = 30s;     // A host that is away for less only catches up.
   Duration rebalance_after = 60s;  // How long the cluster must have been calm.
+  Duration keep_tombstones = 1h;   // Far longer than any write to the lease store is on its way.
   // Calls `place_here` on another host, and answers within a few seconds. Errc::unavailable and
   // Errc::unknown are tried again.
   std::function<void(const HostRecord& controller, const PlacementRequest&, Callback<Placement>)>

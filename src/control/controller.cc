@@ -91,6 +91,7 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins) {
   for (const auto& [host, vm] : plan.announcements) ports_.network.send(host, Announce{*vm});
   carry_out(plan.changes);
   set_filling(plan.returned, true);
+  sweeper_.look(*fleet, now);
   busy_ = plan.busy;
 
   if (plan.changes.empty() && plan.calm_for >= config_.rebalance_after) {

@@ -3,6 +3,7 @@
 #include "control/placement_desk.h"
 #include "control/planner.h"
 #include "control/rebalance.h"
+#include "control/sweeper.h"
 
 namespace keel {
 
@@ -41,6 +42,7 @@ class Controller {
   FleetReader& reader_;
   Planner planner_;
   PlacementDesk desk_;
+  Sweeper sweeper_{ports_.leases, config_.keep_tombstones};
 
   // A placement goes through these in order, and leaves as soon as the view is good enough to answer it.
   std::vector<Order> arrived_;

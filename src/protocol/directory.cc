@@ -1,6 +1,13 @@
 #include "protocol/directory.h"
 
 namespace keel {
+namespace {
+
+tl::unexpected<Error> unanswered(const Error& error) {
+  return fail(Errc::unavailable, "no answer from the lease store: {}", error.message);
+}
+
+}  // namespace
 
 const VmRecord* Directory::find(const std::string& name) const {
   const auto found = records_.find(name);
@@ -16,8 +23,13 @@ void Directory::learn(const VmRecord& record) {
 
 void Directory::read(const std::string& name, Callback<VmRecord> done) {
   leases_.get(vm_key(name), life_.guard([this, done = std::move(done)](const Result<Entry>& entry) {
-    done(entry ? take(*entry)
-               : fail(Errc::unavailable, "no answer from the lease store: {}", entry.error().message));
+    done(entry ? take(*entry) : unanswered(entry.error()));
+  }));
+}
+
+void Directory::read_floor(Callback<Generation> done) {
+  leases_.get(kFloorKey, life_.guard([done = std::move(done)](const Result<Entry>& entry) {
+    done(entry ? decode_floor(*entry) : unanswered(entry.error()));
   }));
 }
 

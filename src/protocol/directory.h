@@ -19,6 +19,7 @@ class Directory {
   void learn(const VmRecord& record);
 
   void read(const std::string& name, Callback<VmRecord> done);
+  void read_floor(Callback<Generation> done);  // See kFloorKey.
   // Replaces the value that `next.revision` names. Gives the record as it then is, swapped or not. After an
   // error the swap may still land.
   void swap(const VmRecord& next, Callback<VmRecord> done);

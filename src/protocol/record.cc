@@ -116,4 +116,16 @@ Result<VmRecord> decode_record(const Entry& entry) {
   }
 }
 
+std::string encode_floor(Generation floor) {
+  return json{{"format", kFormat}, {"generation", floor.value}}.dump();
+}
+
+Result<Generation> decode_floor(const Entry& entry) {
+  if (entry.revision == 0) return Generation{};
+  json in = json::parse(entry.value, nullptr, false);
+  if (!in.is_object() || in["format"] != kFormat || !in["generation"].is_number_unsigned())
+    return fail(Errc::corrupt, "{} cannot be read", entry.key);
+  return Generation{in["generation"]};
+}
+
 }  // namespace keel

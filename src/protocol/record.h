@@ -71,4 +71,9 @@ std::string stream_name(VmId id);
 std::string encode_record(const VmRecord& record);
 Result<VmRecord> decode_record(const Entry& entry);
 
+// At least the generation of every tombstone that has been swept away. A VM without one starts above it.
+inline constexpr const char* kFloorKey = "/keel/generation-floor";
+std::string encode_floor(Generation floor);
+Result<Generation> decode_floor(const Entry& entry);
+
 }  // namespace keel

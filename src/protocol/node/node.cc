@@ -116,7 +116,13 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
-        if (!old) return old.error().code == Errc::not_found ? parts_->create(vm, {}, done) : done(old);
+        if (!old && old.error().code != Errc::not_found) return done(old);
+        // In this order, because the floor rises before a tombstone goes.
+        if (!old) {
+          return parts_->context.directory.read_floor([this, vm, done](const Result<Generation>& floor) {
+            floor ? parts_->create(vm, {.generation = *floor}, done) : done(pass_on(floor));
+          });
+        }
         if (!old->goal.deleted) return done(fail(Errc::conflict, "a VM named {} already exists", vm.name));
         parts_->burials.await(*old, [this, vm, old, done](const Result<>& gone) {
           gone ? parts_->create(vm, *old, done) : done(pass_on(gone));

@@ -25,7 +25,7 @@ class Node::Parts {
     by_name.emplace(meta.name, vm.get());
     return *vms.emplace(meta.vm, std::move(vm)).first->second;
   }
-  // `old` is the tombstone under its name, if there is one.
+  // `old` is the tombstone under its name, or else has only the floor as its generation.
   void create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done);
   Vm* find(VmId id) const;
   Primary* primary(const std::string& name) const;

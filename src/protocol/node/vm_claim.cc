@@ -21,10 +21,11 @@ void Vm::create(VmRecord record, Bytes image, Callback<VmRecord> done) {
 
 void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done) {
   context_.directory.swap(record, life_.guard([this, record, give_up_at, done](const Result<VmRecord>& now) {
-    if (!now && context_.now() < give_up_at) return publish(record, give_up_at, done);
+    const bool swept = !now && now.error().code == Errc::not_found;  // The tombstone that it was to replace.
+    if (!now && !swept && context_.now() < give_up_at) return publish(record, give_up_at, done);
     swapping_ = false;
-    if (!now) return done(now);
-    if (now->id != record.id && now->goal.deleted) {
+    if (!now && !swept) return done(now);
+    if (swept || (now->id != record.id && now->goal.deleted)) {
       return done(fail(Errc::busy, "an earlier VM named {} was being cleared away; try again", record.name));
     }
     if (now->id != record.id) return done(fail(Errc::conflict, "a VM named {} already exists", record.name));

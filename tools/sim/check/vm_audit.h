@@ -48,6 +48,7 @@ class VmAudit {
   const VmRecord& record() const { return record_; }
   Position final_position() const { return final_; }  // The latest that was released or applied.
   GuestState final_guest() const;
+  bool in_history(EpochId epoch) const { return lineage_.leads_to(cut_as_.at(epoch), final_); }
   const GuestRun* running_guest() const;
   // Whether the member's replica is still on its host's disk.
   bool intact(const Member& member);

@@ -1,4 +1,5 @@
 // What an operator does when more is lost than Keel survives by itself: docs/runbook.md.
+#include "control/rebalance.h"
 #include "control/rebuild.h"
 #include "protocol/devices/import.h"
 #include "protocol/salvage.h"
@@ -9,7 +10,8 @@ namespace {
 
 class Disaster : public Scenario {
  protected:
-  explicit Disaster(uint64_t seed = 1) : Scenario({.seed = seed, .controller = true, .repair_after = 5s}) {}
+  explicit Disaster(uint64_t seed = 1)
+      : Scenario({.seed = seed, .controller = true, .repair_after = 5s, .keep_tombstones = 60s}) {}
 
   template <class T>
   Result<T> call(const std::function<void(Callback<T>)>& start) {
@@ -168,7 +170,44 @@ TEST_P(ForcedBySeed, TheDestroyedComeBackWithTheirLongerHistory) {
   EXPECT_EQ(applied_at_bank(), 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(Each, ForcedBySeed, testing::Range(1, 21));
+// It may halt. If it does not, the bank has no swap that the VM's history lacks, so none can be made again.
+TEST_P(ForcedBySeed, ABusyVmLosesTwoReplicasAmidFailovers) {
+  Random& random = world.sim.random;
+  world.habits = {.stirs_every = random.spread(5ms, 500ms), .swaps = 0.5};
+  operate.move("vm", B.name);  // A guest takes up new habits when it next starts.
+  wait(1s);
+  std::vector<Host*> hosts{&A, &B, &C};
+  for (uint32_t step = random.between(0, 3); step > 0; --step) {
+    const auto cut = drop(touching(*random.pick(hosts)));
+    wait(random.spread(5ms, 3s));
+    if (step > 1 || random.chance(0.3)) lift(cut);
+  }
+  // A long cut gets a member replaced.
+  std::ranges::transform(vm().record().members, hosts.begin(),
+                         [&](const Member& each) { return &world.host(each.host); });
+  random.shuffle(hosts);
+  for (Host* host : {hosts[0], hosts[1]}) random.chance(0.5) ? host->wipe() : host->freeze();
+  world.network.heal();
+  if (random.chance(0.3)) hosts[2]->lose_power();
+  hosts[2]->start();
+  wait(3s);
+  // The survivor may have been in mid-copy.
+  ASSERT_EQ(plan().has_value(), vm().replica(hosts[2]->name).freshness().whole);
+  if (!plan()) return;
+  ASSERT_TRUE(force(*hosts[2]));
+  wait(random.spread(1ms, 5s));
+  if (random.chance(0.3)) hosts[2]->lose_power();
+  world.heal();
+  ASSERT_TRUE(
+      world.poll_until([&] { return status().stream_checked || status().state == VmState::halted; }, 60s));
+  if (status().state == VmState::halted) return;
+  EXPECT_EQ(recover(), "");
+  for (const bank::AuditEntry& entry : world.bank.log()) {
+    EXPECT_TRUE(entry.kind != bank::AuditKind::applied || vm().in_history(std::stoull(entry.value)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ForcedBySeed, testing::Range(1, 41));
 
 class Restored : public Disaster {
  protected:
@@ -277,6 +316,38 @@ TEST_P(RestoredBySeed, TheStoreIsLostAmidMovesAndAHostWithIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, RestoredBySeed, testing::Range(1, 41));
+
+class Swept : public Disaster {
+ protected:
+  void remove() {
+    E.node().change_goal(
+        "vm", [](VmRecord record) { return record.goal.deleted = true, record.goal; }, [](const auto&) {});
+  }
+  bool has_record() { return world.leases.get(vm_key("vm")).revision != 0; }
+};
+
+TEST_F(Swept, ATombstoneWaitsForEveryHostAndItsNameGoesOnFromItsGeneration) {
+  operate.move("vm", B.name);
+  wait(1s);
+  const uint64_t last = generation();
+  ASSERT_GT(last, 1);
+  C.crash();
+  remove();
+  wait(70s);
+  ASSERT_TRUE(has_record());
+
+  C.start();
+  wait(50s);
+  EXPECT_TRUE(C.node().report().replicas.empty());
+  EXPECT_TRUE(has_record());
+  wait(15s);
+  EXPECT_FALSE(has_record());
+  EXPECT_EQ(world.leases.list(std::string(kPinKeyPrefix)).size(), 0);
+
+  launch("vm", {A.name, B.name, C.name});
+  EXPECT_GT(generation(), last);
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
 
 using Imported = Disaster;
 

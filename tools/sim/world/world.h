@@ -16,6 +16,7 @@ struct Setup {
   bool controller = false;
   Duration repair_after = 30s;
   Duration rebalance_after = 1h;
+  Duration keep_tombstones = 1h;
   Habits habits;
   NodeConfig node;
   storage::Options store{.sizes = storage::LogSizes::tiny(), .scrub_bytes_per_s = 0};
