@@ -36,6 +36,7 @@ struct Context {
   std::string trouble;  // While not empty, this host's replicas answer nothing.
   bool leaving = false;
   Time next_handover = kLongAgo;
+  Duration small_write{};  // What logging a small checkpoint has lately taken.
   Peers peers;
   Directory directory;
   CopyBudget copies;

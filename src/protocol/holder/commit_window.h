@@ -11,14 +11,16 @@ namespace keel {
 // least that keeps the link and the disks busy: it grows only while a full window adds little delay.
 class CommitWindow {
  public:
-  // A checkpoint was committed, with `behind` more bytes still in flight.
-  void committed(uint64_t size, uint64_t behind, Duration took, Time now) {
+  // A checkpoint was committed, with `behind` more bytes still in flight. `small_write` is what this host has
+  // lately taken to log a small one: delay from a busy disk or processor, which no smaller window would cure.
+  void committed(uint64_t size, uint64_t behind, Duration took, Duration small_write, Time now) {
     // The creep lets the floor follow a path that has become slower for good.
-    fastest_ = std::min(fastest_ + fastest_ / 1024, took);
+    fastest_ = std::min(fastest_ + fastest_ / (bytes_ == kLeast ? 32 : 1024), took);
     if (2 * (size + behind) < bytes_) return;
     tried_at_ = now;
     const uint64_t step = std::min(size, bytes_) / 4;
-    bytes_ = std::clamp(took < fastest_ + kAddedDelay ? bytes_ + step : bytes_ - step, kLeast, kMost);
+    const bool quick = took < fastest_ + kWritesInCommit * small_write + kAddedDelay;
+    bytes_ = std::clamp(quick ? bytes_ + step : bytes_ - step, kLeast, kMost);
   }
 
   // What the path could take in the last burst says nothing about the next.
@@ -34,7 +36,8 @@ class CommitWindow {
   static constexpr uint64_t kLeast = 512 * KiB;
   static constexpr uint64_t kFirst = 2 * MiB;
   static constexpr uint64_t kMost = 10 * MiB;
-  static constexpr Duration kAddedDelay = 7ms;
+  static constexpr Duration kAddedDelay = 5ms;
+  static constexpr int kWritesInCommit = 3;  // A large body, its record, and the hand-offs between threads.
   static constexpr Duration kRemembered = 1s;
 
   uint64_t bytes_ = kFirst;

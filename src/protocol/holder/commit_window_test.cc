@@ -6,11 +6,12 @@ namespace keel {
 namespace {
 
 // Keeps the window full for a second, on a path that takes 1 ms and carries this many bytes in each.
-void burst(CommitWindow& window, Time& now, uint64_t bytes_per_ms) {
+void burst(CommitWindow& window, Time& now, uint64_t bytes_per_ms, Duration small_write = {}) {
   for (const Time end = now + 1s; now < end;) {
     const uint64_t size = window.epoch_bytes();
     now += Duration(1ms) * size / bytes_per_ms;
-    window.committed(size, window.bytes() - size, 1ms + Duration(1ms) * window.bytes() / bytes_per_ms, now);
+    window.committed(size, window.bytes() - size,
+                     1ms + 2 * small_write + Duration(1ms) * window.bytes() / bytes_per_ms, small_write, now);
     window.tick(now);
   }
 }
@@ -18,13 +19,21 @@ void burst(CommitWindow& window, Time& now, uint64_t bytes_per_ms) {
 TEST(CommitWindow, FollowsThePathAndForgetsAFastOneBeforeTheNextBurst) {
   CommitWindow window;
   Time now{};
-  window.committed(1 * KiB, 0, 1ms, now);
+  window.committed(1 * KiB, 0, 1ms, {}, now);
   burst(window, now, 2 * MiB);
   EXPECT_GE(window.bytes(), 8 * MiB);
   window.tick(now += 2s);
   EXPECT_LE(window.bytes(), 2 * MiB);
   burst(window, now, 60 * KiB);
   EXPECT_LE(window.bytes(), 1 * MiB);
+}
+
+TEST(CommitWindow, DoesNotShrinkForDelayThatItDidNotCause) {
+  CommitWindow window;
+  Time now{};
+  window.committed(1 * KiB, 0, 1ms, {}, now);
+  burst(window, now, 2 * MiB, 20ms);
+  EXPECT_GE(window.bytes(), 8 * MiB);
 }
 
 }  // namespace

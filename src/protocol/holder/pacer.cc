@@ -67,7 +67,8 @@ int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
 }
 
 void Pacer::committed(CheckpointNumber number, Duration took) {
-  window_.committed(group_.log().at(number).size(), group_.log().bytes_after(number), took, context_.now());
+  window_.committed(group_.log().at(number).size(), group_.log().bytes_after(number), took,
+                    context_.small_write, context_.now());
 }
 
 Room Pacer::room() {
