@@ -35,8 +35,8 @@ class CommitWindow {
  private:
   static constexpr uint64_t kLeast = 512 * KiB;
   static constexpr uint64_t kFirst = 2 * MiB;
-  static constexpr uint64_t kMost = 10 * MiB;
-  static constexpr Duration kAddedDelay = 5ms;
+  static constexpr uint64_t kMost = 12 * MiB;
+  static constexpr Duration kAddedDelay = 3ms;
   static constexpr int kWritesInCommit = 3;  // A large body, its record, and the hand-offs between threads.
   static constexpr Duration kRemembered = 1s;
 

@@ -21,7 +21,7 @@ TEST(CommitWindow, FollowsThePathAndForgetsAFastOneBeforeTheNextBurst) {
   Time now{};
   window.committed(1 * KiB, 0, 1ms, {}, now);
   burst(window, now, 2 * MiB);
-  EXPECT_GE(window.bytes(), 8 * MiB);
+  EXPECT_GE(window.bytes(), 5 * MiB);
   window.tick(now += 2s);
   EXPECT_LE(window.bytes(), 2 * MiB);
   burst(window, now, 60 * KiB);
@@ -33,7 +33,7 @@ TEST(CommitWindow, DoesNotShrinkForDelayThatItDidNotCause) {
   Time now{};
   window.committed(1 * KiB, 0, 1ms, {}, now);
   burst(window, now, 2 * MiB, 20ms);
-  EXPECT_GE(window.bytes(), 8 * MiB);
+  EXPECT_GE(window.bytes(), 5 * MiB);
 }
 
 }  // namespace

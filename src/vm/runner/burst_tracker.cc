@@ -5,9 +5,9 @@
 namespace keel::vm {
 namespace {
 
-// Memory changes trackers in steps of about 0.6 ms, or of 4 ms when a burst is paying for each delay.
+// Memory changes trackers in steps of about 0.6 ms, or of 2.5 ms when a burst is paying for each delay.
 constexpr uint32_t kStep = 32 * MiB / kPageSize;
-constexpr uint32_t kStepInBurst = 8 * kStep;
+constexpr uint32_t kStepInBurst = 4 * kStep;
 // A burst is this many whole pages, each within this time of the last on average.
 constexpr size_t kEvidence = 512;
 constexpr Duration kSlowestPage = 25us;
