@@ -86,8 +86,7 @@ Duration Flusher::rest_after(Duration took) {
 
 Result<> flush_now(Images& images) {
   for (LazyFile* file : images.files()) {
-    LazyFile::Pass pass;
-    KEEL_TRY(file->advance(pass, SIZE_MAX));  // With no limit on its effort, the first step syncs it all.
+    for (LazyFile::Pass pass; !pass.finished;) KEEL_TRY(file->advance(pass, SIZE_MAX));
   }
   return {};
 }

@@ -7,7 +7,9 @@
 namespace keel::storage {
 namespace {
 
+constexpr uint64_t kEnd = UINT64_MAX / kBlockSize;  // A page past that of any file.
 constexpr size_t kPagesPerSync = 1024;
+constexpr size_t kMostLeftToSync = 128;
 // A request costs a device as much as this many more pages in one.
 constexpr size_t kPagesPerRequest = 8;
 
@@ -59,7 +61,7 @@ Result<> LazyFile::write_back(const Window& window) {
 
 Result<> LazyFile::write_back_to(size_t pages) {
   while (dirty_pages_ > pages) {
-    const Window window = take_window(0, UINT64_MAX, 2 * kPagesPerRequest);
+    const Window window = take_window(0, kEnd, 2 * kPagesPerRequest);
     if (window.pages > 0) KEEL_TRY(write_back(window));
   }
   return {};
@@ -69,23 +71,40 @@ Result<size_t> LazyFile::advance(Pass& pass, size_t effort) {
   if (pass.covers == 0) pass.covers = changes_;
   pass.finished = pass.covers <= durable_changes_;
   if (pass.finished) return 0;
-  if (pass.unsynced_pages >= kPagesPerSync) return sync_stretch(pass, false);
-  const Window window = dirty_pages_ > effort ? take_window(pass.written_to, UINT64_MAX, effort) : Window{};
-  if (window.pages == 0) return sync_stretch(pass, true);
-  KEEL_TRY(write_back(window));
-  pass.written_to = window.end;
-  pass.unsynced_pages += window.pages;
-  return window.pages;
+  const bool stretch_done = pass.unsynced_pages >= kPagesPerSync;
+  const Window window =
+      !stretch_done && dirty_pages_ > effort ? take_window(pass.written_to, kEnd, effort) : Window{};
+  if (window.pages > 0) {
+    KEEL_TRY(write_back(window));
+    pass.written_to = window.end;
+    pass.unsynced_pages += window.pages;
+    return window.pages;
+  }
+  // A pass may have paused for a whole burst. It goes back only once, so that no writer can hold it up.
+  const uint64_t end = stretch_done ? pass.written_to : kEnd;
+  if (pass.went_back || !much_is_dirty(pass.synced_to, end)) return sync_stretch(pass, end);
+  pass.went_back = true;
+  pass.written_to = pass.synced_to;
+  pass.unsynced_pages = 0;
+  return 0;
 }
 
-Result<size_t> LazyFile::sync_stretch(Pass& pass, bool to_end) {
-  const size_t pages = take_window(pass.synced_to, to_end ? UINT64_MAX : pass.written_to, SIZE_MAX).pages;
-  const uint64_t offset = pass.synced_to * kBlockSize;
-  KEEL_TRY(file_->sync_range(offset, to_end ? UINT64_MAX : pass.written_to * kBlockSize));
-  pass.synced_to = pass.written_to;
-  pass.unsynced_pages = 0;
-  pass.finished = to_end;
-  if (to_end) durable_changes_ = std::max(durable_changes_, pass.covers);
+bool LazyFile::much_is_dirty(uint64_t from, uint64_t end) {
+  const std::lock_guard lock(mutex_);
+  size_t pages = 0;
+  for (auto group = dirty_.lower_bound(from / kGroup); group != dirty_.end() && group->first * kGroup < end;
+       ++group) {
+    pages += std::popcount(group->second);
+    if (pages > kMostLeftToSync) return true;
+  }
+  return false;
+}
+
+Result<size_t> LazyFile::sync_stretch(Pass& pass, uint64_t end) {
+  const size_t pages = take_window(pass.synced_to, end, SIZE_MAX).pages;
+  KEEL_TRY(file_->sync_range(pass.synced_to * kBlockSize, end * kBlockSize));
+  pass = {.finished = end == kEnd, .covers = pass.covers, .synced_to = end, .written_to = end};
+  if (pass.finished) durable_changes_ = std::max(durable_changes_, pass.covers);
   return pages + 1;
 }
 

@@ -21,6 +21,7 @@ class LazyFile {
     uint64_t synced_to = 0;
     uint64_t written_to = 0;  // Both in pages.
     size_t unsynced_pages = 0;
+    bool went_back = false;  // Over the present stretch.
   };
 
   explicit LazyFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
@@ -47,8 +48,9 @@ class LazyFile {
   };
 
   Window take_window(uint64_t from, uint64_t end, size_t effort);
+  bool much_is_dirty(uint64_t from, uint64_t end);
   Result<> write_back(const Window& window);
-  Result<size_t> sync_stretch(Pass& pass, bool to_end);
+  Result<size_t> sync_stretch(Pass& pass, uint64_t end);
 
   const std::unique_ptr<File> file_;
 

@@ -66,6 +66,14 @@ TEST_P(LazyFileTest, AWriteBehindOnePassIsLeftForTheNext) {
   EXPECT_TRUE(third.finished);
 }
 
+TEST_P(LazyFileTest, ABurstBehindAPausedPassIsNotSyncedAllAtOnce) {
+  for (uint64_t page = 0; page < kPages; page += 64) write(page);
+  LazyFile::Pass pass;
+  while (pass.written_to < kPages * 3 / 4) ASSERT_TRUE(file->advance(pass, kEffort));
+  for (uint64_t page = 1; page < kPages; page += 2) write(page);
+  while (!pass.finished) ASSERT_LT(file->advance(pass, kEffort).value(), 300);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LazyFileTest, testing::Range<uint64_t>(1, 5));
 
 }  // namespace
