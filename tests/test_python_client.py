@@ -211,6 +211,7 @@ def test_a_streamed_answer_arrives_whole(teller):
 
 
 SILENCE, HANG_UP = "silence", "hang up"
+LET_IN = b"a request that is outside the script"
 
 
 @pytest.fixture
@@ -222,7 +223,8 @@ def scripted(teller):
         protocol_version = "HTTP/1.1"
 
         def do_PUT(self):
-            self.rfile.read(int(self.headers["Content-Length"]))
+            if self.rfile.read(int(self.headers["Content-Length"])) == LET_IN:
+                return self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
             asked.append(self.path)
             answer = answers.pop(0) if answers[1:] else answers[0]
             if answer in (SILENCE, HANG_UP):
@@ -238,6 +240,7 @@ def scripted(teller):
     with ExitStack() as stack:
         ip = teller.servers["h1"]["address"].partition(":")[0]
         server = stack.enter_context(ThreadingHTTPServer((ip, 0), Host))
+        server.socket.listen(100)
         server.handle_error = lambda *_: None
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
@@ -260,11 +263,18 @@ def test_a_refusal_is_reported_only_if_no_attempt_can_have_run(scripted, script,
         client.inbox("vm", "a", patience=10 if SILENCE not in script else 0.3).send("x", timeout=1.5)
 
 
-def test_a_number_changes_only_while_no_host_can_have_taken_it(scripted):
-    client, asked = scripted(429, 429, HANG_UP, 429, 503, 200)
-    client.inbox("vm", "a", patience=10).send("x")
-    first, second, *rest = asked
-    assert first < second < rest[0] and rest == [rest[0]] * 4
+@pytest.mark.parametrize("first_answer, numbers", [(429, 2), (HANG_UP, 1)])
+def test_an_overtaken_request_takes_a_new_number_only_if_no_host_can_have_taken_it(scripted, first_answer,
+                                                                                   numbers):
+    client, asked = scripted(first_answer, 429)
+    inbox = client.inbox("vm", "a", patience=10)
+    waiting = inbox.submit("x")
+    wait_for(lambda: len(asked) >= 3, "retries")
+    assert len(set(asked)) == 1
+    inbox.send(LET_IN)
+    enough = len(asked) + 3
+    wait_for(lambda: len(asked) >= enough, "more retries")
+    assert len(set(asked)) == numbers and asked == sorted(asked) and not waiting.done()
 
 
 def test_a_request_from_the_journal_is_in_doubt_and_its_end_is_remembered(scripted, tmp_path):
@@ -288,6 +298,13 @@ def test_many_requests_that_meet_silence_do_not_all_ask_again(scripted):
     for future in [inbox.submit("x", timeout=2) for _ in range(20)]:
         assert isinstance(future.exception(), OutcomeUnknown | Unavailable)
     assert len(set(asked)) < len(asked) <= 20 + 2 / 0.25
+
+
+def test_requests_whose_connections_died_silently_do_not_queue_to_be_repeated(scripted):
+    """As when their host has lost power and is back. One at a time, they would take 15 s."""
+    client, _ = scripted(*[SILENCE] * 60, 200)
+    inbox = client.inbox("vm", "a", patience=0.25)
+    assert all(future.result() for future in [inbox.submit("x", timeout=10) for _ in range(60)])
 
 
 def test_a_restart_is_never_repeated(scripted):

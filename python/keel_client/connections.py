@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from keel_client.response import Response
@@ -37,6 +38,10 @@ class Attempt:
     sent: bool = False
 
 
+class Stale(Exception):
+    """The message was no longer wanted by the time that it had a connection."""
+
+
 async def read_response(reader: asyncio.StreamReader) -> Response:
     status, _, head = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
     response = Response(int(status[9:12]), head)
@@ -60,18 +65,21 @@ class Connections:
         self.idle: defaultdict[str, list[Connection]] = defaultdict(list)
         self.handshakes = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_HANDSHAKES))
 
-    async def ask(self, attempt: Attempt, message: Message) -> Response | Exception:
+    async def ask(self, attempt: Attempt, message: Message,
+                  stale: Callable[[], bool]) -> Response | Exception:
         """Returns a failure, so that an attempt which nobody awaits any more leaves no warning."""
         writer = None
         try:
             reader, writer = self.reuse(attempt.address) or await self.connect(attempt.address)
-            attempt.sent = True
-            writer.write(message.encode(attempt.address))
-            response = await read_response(reader)
-            if response.header("connection") != "close":
+            result: Response | Stale = Stale()
+            if not stale():
+                attempt.sent = True
+                writer.write(message.encode(attempt.address))
+                result = await read_response(reader)
+            if isinstance(result, Stale) or result.header("connection") != "close":
                 self.idle[attempt.address].append((reader, writer))
                 writer = None
-            return response
+            return result
         except FAILURES as failure:
             return failure
         finally:

@@ -12,9 +12,9 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
-from keel_client.connections import Attempt, Message
+from keel_client.connections import Attempt, Message, Stale
 from keel_client.errors import Forbidden, KeelError, Unavailable
 from keel_client.hosts import Hosts, Trail
 from keel_client.response import Response, considering
@@ -37,16 +37,22 @@ def is_distrust(failure: Exception) -> bool:
 
 
 class Delivery:
-    """`in_doubt` is whether an attempt that is no longer open may have taken effect."""
+    """`in_doubt` is whether an attempt that is no longer open may have taken effect.
+
+    A VM stops taking a number some time after it has answered a later one. So while no attempt can have been
+    taken, a message with `overtaken` is not sent once that is true, and `run` raises Stale.
+    """
 
     def __init__(self, hosts: Hosts, trail: Trail, message: Message, patience: float,
-                 in_doubt: bool = False) -> None:
+                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool) -> None:
         self.hosts = hosts
         self.trail = trail
         self.message = message
         self.patience = patience
         self.in_doubt = in_doubt
+        self.overtaken = overtaken
         self.open: dict[asyncio.Future[Response | Exception], Attempt] = {}
+        self.started_at = time.monotonic()
         self.asked_at = 0.0
         self.retry_at = 0.0
         self.scouts = 0
@@ -54,14 +60,18 @@ class Delivery:
         self.distrusted: set[str] = set()
         self.problem: KeelError | None = None
 
-    async def run(self, deadline: float, repeat: bool = True, until_busy: bool = False) -> Response:
-        """The first answer that is final. With `until_busy`, so is a 429 that leaves no doubt."""
+    async def run(self, deadline: float, repeat: bool = True) -> Response:
+        """The first answer that is final."""
         try:
             while (now := time.monotonic()) < deadline:
                 for attempt, result in await self.results(min(self.ask_if_due(now), deadline) - now):
-                    if isinstance(result, Response) and (
-                            not repeat or result.status not in (BUSY, UNAVAILABLE, UNKNOWN)
-                            or (until_busy and result.status == BUSY and not self.doubt())):
+                    if isinstance(result, Stale):
+                        if self.stale():
+                            raise result
+                        self.retry_at = 0
+                        continue
+                    if isinstance(result, Response) and not (
+                            repeat and result.status in (BUSY, UNAVAILABLE, UNKNOWN)):
                         return self.accept(attempt, result)
                     self.retry_at = time.monotonic() + self.note_failure(attempt, result)
                     if not repeat or self.distrusted.issuperset(self.hosts.addresses):
@@ -79,6 +89,9 @@ class Delivery:
     def doubt(self) -> bool:
         return self.message.method != "GET" and (self.in_doubt or any(a.sent for a in self.open.values()))
 
+    def stale(self) -> bool:
+        return self.overtaken() and not self.doubt()
+
     def ask_if_due(self, now: float) -> float:
         """Returns when to look again."""
         trail, asked = self.trail, self.asked()
@@ -89,8 +102,8 @@ class Delivery:
             return self.retry_at
         elif now < (due := self.silent_at(asked)):
             return min(due, self.retry_at)
-        elif (trail.heard_at.get(trail.heard_from, 0) > self.asked_at
-              and not {trail.heard_from, primary} & set(asked)):
+        elif trail.heard_at.get(trail.heard_from, 0) > self.asked_at and (
+                not {trail.heard_from, primary} & set(asked) or self.connection_may_be_dead(now)):
             self.ask(primary or trail.heard_from, now)
         elif now < (due := self.scout_at()):
             return min(due, now + self.patience, self.retry_at)
@@ -108,6 +121,10 @@ class Delivery:
         heard_at = max(self.asked_at, *(self.trail.heard_at.get(address, 0) for address in asked))
         return min(heard_at + self.patience, self.asked_at + SLOW_FACTOR * self.patience)
 
+    def connection_may_be_dead(self, now: float) -> bool:
+        """Though its host answers others. The guest may just be keeping this one, so the wait doubles."""
+        return now - self.asked_at >= max(SLOW_FACTOR * self.patience, self.asked_at - self.started_at)
+
     def scout_at(self) -> float:
         own = 0 if self.scouts < QUICK_SCOUTS else self.asked_at + SLOW_FACTOR * self.patience
         return max(own, self.trail.scouted_at + self.patience)
@@ -118,7 +135,8 @@ class Delivery:
             self.in_doubt |= self.open.pop(oldest).sent
             oldest.cancel()
         attempt = Attempt(address)
-        self.open[asyncio.create_task(self.hosts.connections.ask(attempt, self.message))] = attempt
+        asking = self.hosts.connections.ask(attempt, self.message, self.stale)
+        self.open[asyncio.create_task(asking)] = attempt
         self.asked_at, self.retry_at = now, math.inf
 
     async def results(self, timeout: float) -> Iterator[tuple[Attempt, Response | Exception]]:

@@ -1,16 +1,15 @@
 """Numbers one client's requests to one VM, and sends each until it is answered."""
 
 import asyncio
-import itertools
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import Future
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 from urllib.parse import quote
 
-from keel_client.connections import Message
-from keel_client.delivery import BUSY, LONGEST_BACKOFF_S, Delivery, backoff
+from keel_client.connections import Message, Stale
+from keel_client.delivery import Delivery
 from keel_client.errors import (Conflict, Invalid, KeelError, OutcomeUnknown, Refused, Request, TooOld,
                                 Unavailable)
 from keel_client.hosts import Hosts, Trail
@@ -39,6 +38,7 @@ class Inbox:
         self._follow_primary = follow_primary
         self._trail = Trail()
         self._room = asyncio.Semaphore(in_flight)
+        self._highest_answered = 0
         self._keys_in_flight: dict[str, asyncio.Event] = {}
         self._last_number = journal.last_number() if journal else 0
 
@@ -106,16 +106,11 @@ class Inbox:
         sent_before = request.number != 0
         try:
             async with self._turn(deadline, sent_before):
-                for refusals in itertools.count(1):
+                response = None
+                while response is None:
                     request = request if sent_before else await self._number(request)
-                    message = Message("PUT", f"{self._prefix}{request.number}", request.body)
-                    delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before)
-                    response = await delivery.run(deadline, until_busy=True)
-                    # A full inbox has not seen this number, and later ones could raise the floor past it
-                    # while it waits. So it comes back with a new one.
-                    if response.status != BUSY or time.monotonic() + 2 * LONGEST_BACKOFF_S > deadline:
-                        break
-                    await asyncio.sleep(backoff(refusals))
+                    with suppress(Stale):
+                        response = await self._delivery(request, sent_before).run(deadline)
             reply = response.check().body
         except asyncio.CancelledError:
             raise self._about(request, OutcomeUnknown("the client was closed first")) from None
@@ -125,11 +120,18 @@ class Inbox:
             elif self._journal and isinstance(error, Conflict | TooOld):
                 self._journal.finish(request, error)
             raise self._about(request, error)
+        if not sent_before:
+            self._highest_answered = max(self._highest_answered, request.number)
         if self._follow_primary:
             self._trail.primary = response.header("keel-primary-address")
         if self._journal:
             self._journal.finish(request, reply)
         return reply
+
+    def _delivery(self, request: Request, sent_before: bool) -> Delivery:
+        message = Message("PUT", f"{self._prefix}{request.number}", request.body)
+        return Delivery(self._hosts, self._trail, message, self._patience, sent_before,
+                        overtaken=lambda: request.number < self._highest_answered)
 
     @asynccontextmanager
     async def _turn(self, deadline: float, sent_before: bool) -> AsyncIterator[None]:

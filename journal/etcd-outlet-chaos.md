@@ -1,0 +1,26 @@
+# Judging the etcd outlet by etcd
+
+The bench's checks read keel-bank's audit log, which has every request. etcd's history has only writes: a refused swap
+leaves an outcome, and not its key or value. So the bench could not simply be pointed at etcd. The `settle` guest's reply
+names its swap's number, which joins each instruction to one outcome key and so to one revision. The judge replays those.
+
+Fresh keys alone are a weak load, because a repeated transaction fails its own comparison. Toggles on a few shared keys
+are what a repeat can win. With the comparison of `last` removed from the outlet, one pass of the faults showed six swaps
+decided twice, three of which wrote again.
+
+## What ten minutes showed that one did not
+
+Nothing was lost or repeated, but recovery from each fault grew from under a second to as much as 11 s by the eighth minute.
+
+The first suspect was the client, which was at 100% of a core and did have [a fault](python-client.md#silence). With that
+mended the slowdown came back as before, with each etcd member at 110% to 140% of a core. Every transaction deleted the
+settled outcomes as a range from number 0. etcd's index keeps deleted keys until it is compacted and a range visits them,
+so a swap cost as much as its stream's last ten minutes.
+
+| Option | Costs |
+|---|---|
+| Delete a fixed window below `settled` | A thousand dead keys in each transaction, and an assumption about how far settling lags |
+| Reuse a ring of outcome keys | The history no longer names a swap by its key |
+| Remember how far the deletions have got | A number for each stream on the host, which an open provides |
+
+With the last, the same seed's recoveries in the eighth minute took 1.8 s at most. An open still visits the dead keys once.
