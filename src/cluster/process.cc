@@ -56,7 +56,9 @@ struct Launch {
 [[noreturn]] void become(const Launch& launch) {
   sigset_t none;
   sigemptyset(&none);
-  bool ready = setsid() >= 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == launch.parent &&
+  // Not a session: Linux's autogroup would give the bench, the bank and each etcd member, which serve all the
+  // hosts, no more of a busy machine than one host gets.
+  bool ready = setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == launch.parent &&
                dup2(launch.input, 0) == 0 && dup2(launch.output, 1) == 1 && dup2(launch.output, 2) == 2 &&
                close_range(3, ~0U, 0) == 0 && sigprocmask(SIG_SETMASK, &none, nullptr) == 0;
   if (ready && *launch.hosts_file != '\0') {

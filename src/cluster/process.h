@@ -18,7 +18,7 @@ struct Command {
   std::filesystem::path hosts_file;      // If set, what it sees as /etc/hosts. Needs a private network.
 };
 
-// The leader of a new session and process group. Its id stays reserved until this object is destroyed, so
+// The leader of a new process group. Its id stays reserved until this object is destroyed, so
 // no signal can reach a stranger. Not thread-safe.
 class Process {
  public:
