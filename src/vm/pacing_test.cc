@@ -120,11 +120,11 @@ TEST_P(Pacing, ParkedGuestCutsNothingAndIsNotWokenByLeasesOrPace) {
 }
 
 TEST_P(Pacing, GuestThatMostlySleepsIsCutSeldomButIsCut) {
-  ask("background", 10);
+  ask("background", 2);
   const Time start = now();
   const uint64_t before = vm->epochs;
-  ASSERT_TRUE(vm->run_until([&] { return vm->epochs >= before + 3; }));
-  EXPECT_GT(now() - start, 900ms);
+  ASSERT_TRUE(vm->run_until([&] { return vm->epochs > before; }));
+  EXPECT_GT(now() - start, 1s);
 }
 
 TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kLongestEpoch = 25ms;
 // A checkpoint costs three hosts far more than a few pages do, and a sleeping guest has no work to lose.
-constexpr Duration kLongestQuietEpoch = 1s;
+constexpr Duration kLongestQuietEpoch = 5s;
 constexpr size_t kQuietEpochPages = 16;
 // Outputs come in groups, such as a reply and the next swap, which are cheaper in one epoch.
 constexpr Duration kLinger = 100us;

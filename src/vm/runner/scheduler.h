@@ -5,7 +5,7 @@
 //   - when it holds output and the guest has nothing more to do, or has gone on for a moment;
 //   - when it is full, and until then the guest is held, so that a burst becomes many small epochs;
 //   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
-//     not count, up to a second.
+//     not count, up to 5 s.
 #pragma once
 
 #include "vm/runner/guest.h"
