@@ -52,9 +52,11 @@ void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
   if (active()) faults_at_cut_ = page_faults();
 }
 
-void BurstTracker::step_back() {
+PageRun BurstTracker::step_back() {
+  const uint32_t before = end_;
   move_end(std::max((end_ - 1) / kStep * kStep, kFirstGuestPage));
   if (!active()) evidence_ = 0;
+  return {end_, before};
 }
 
 void BurstTracker::move_end(uint32_t end) {

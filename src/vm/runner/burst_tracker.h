@@ -21,7 +21,7 @@ class BurstTracker {
 
   // These are for when the guest has not run since `send_changes`.
   void after_cut(Time now, size_t whole_pages, size_t epoch_pages);
-  void step_back();
+  PageRun step_back();  // Returns the pages that are no longer scanned.
   // When the burst is over, unless a cut shows otherwise.
   Time step_back_due() const { return active() ? burst_until_ : Time::max(); }
 

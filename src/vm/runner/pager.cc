@@ -1,6 +1,10 @@
 #include "vm/runner/pager.h"
 
+#include <sys/mman.h>
+
 #include <bit>
+
+#include "vm/runner/system.h"
 
 namespace keel::vm {
 
@@ -17,6 +21,18 @@ bool Pager::addressable(uint64_t address, uint64_t size) const {
            const uint64_t offset = address - address_of(region.first);
            return offset < region.bytes() && size <= region.bytes() - offset;
          });
+}
+
+void Pager::free_page_tables(PageRun run) const {
+  constexpr uint32_t kTablePages = 512;
+  for (uint32_t end = run.end / kTablePages * kTablePages; end >= run.first + kTablePages;
+       end -= kTablePages) {
+    const PageRun table{end - kTablePages, end};
+    if (std::none_of(loaded_.begin() + table.first / chunk_pages_,
+                     loaded_.begin() + (end - 1) / chunk_pages_ + 1, std::identity())) {
+      madvise(at(address_of(table.first)), table.bytes(), MADV_DONTNEED);
+    }
+  }
 }
 
 void Pager::load_chunk(uint32_t chunk) {

@@ -20,6 +20,9 @@ class Pager {
   void load(uint32_t page) {
     if (!loaded_[page / chunk_pages_]) load_chunk(page / chunk_pages_);
   }
+  // Scanning makes page tables even for memory that was never loaded: 4 MiB for 2 GiB. Linux 6.14 and later
+  // give them back.
+  void free_page_tables(PageRun run) const;
 
  private:
   void load_chunk(uint32_t chunk);
