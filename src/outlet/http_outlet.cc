@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kPingTimeout = 1s;
+// Many VMs send at once after a failover, which is the worst time for every host to need handshakes.
+constexpr size_t kKeptOpen = 12;
 
 // The service is someone else's, and what it says reaches a guest and its checkpoints.
 Result<> check_outcomes(const std::vector<Outcome>& outcomes, uint64_t first, size_t count) {
@@ -34,7 +36,7 @@ Result<> check_opened(const Opened& opened) {
 class HttpOutlet final : public Outlet {
  public:
   HttpOutlet(const Executor& executor, const Tls& tls, Address bank, const std::string& source)
-      : client_(executor, tls, {.source = source}), bank_(std::move(bank)) {
+      : client_(executor, tls, {.source = source, .least_connections = kKeptOpen}), bank_(std::move(bank)) {
     client_.warm(bank_);
   }
 

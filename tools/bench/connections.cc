@@ -9,7 +9,7 @@ namespace {
 
 // For the probes of an outage: ten for each VM, each held on a connection. Opening those only then would
 // cost a large fleet several cores for handshakes, just when it is being measured.
-constexpr size_t kDetoursKeptOpen = 6;
+constexpr size_t kDetoursKeptOpen = 7;
 
 // A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
 // to heal faults and to report, so the generator leaves it half.

@@ -88,6 +88,7 @@ void InboxClient::on_response(uint64_t number, Connections::CallId call, const s
 }
 
 void InboxClient::on_reply(uint64_t number, const std::string& host, HttpResponse response) {
+  if (silent()) back_at_ = steady_now();
   heard_ = steady_now();
   Request request = std::move(open_.extract(number).mapped());
   if (request.call) extras_.push_back({*request.call, number, request.host});
@@ -153,7 +154,8 @@ void InboxClient::on_tick() {
     if (!request.call) send(number, request, silent() ? other_host() : route_.primary);
   }
   if (open_.empty()) return;
-  if (!silent()) {
+  // Just after an outage the other hosts are still answering, and each resend would cost a connection.
+  if (!silent() && now - back_at_ > kSilence) {
     resend_if([&](const Request& request) {
       return request.host != route_.primary && request.sent + kSilence < heard_;
     });

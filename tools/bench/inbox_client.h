@@ -71,7 +71,8 @@ class InboxClient {
   uint64_t next_number_ = 1;
   std::map<uint64_t, Request> open_;
   std::vector<Extra> extras_;
-  Time heard_;  // The last reply, or when the wait for one began.
+  Time heard_;               // The last reply, or when the wait for one began.
+  Time back_at_ = kLongAgo;  // The reply that ended the last silence.
   size_t turn_ = 0;
 };
 
