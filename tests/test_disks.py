@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -76,9 +77,12 @@ def test_a_full_disk_refuses_new_vms_loses_nothing_and_recovers(start_cluster, f
         cluster.wait_for_vm("writer", lambda vm: not vm["protected"])
         troubled = [{"host": host, "trouble": "its disk is full"} for host in full]
         wait_for(lambda: cluster.keel("status")["hosts"]["troubled"] == troubled, "status to say why")
-        with pytest.raises(CommandFailed, match="full") as refusal:
-            cluster.keel("vm", "create", "new", program=BUILD / "guests/settle")
-        assert refusal.value.code == 3
+        # A primary refuses at once. The controller may choose a full backup until its next survey.
+        for hosts, survey_s in (("h1,h2,h3", 0), (None, 2)):
+            time.sleep(survey_s)
+            with pytest.raises(CommandFailed, match="full") as refusal:
+                cluster.keel("vm", "create", "new", program=BUILD / "guests/settle", hosts=hosts)
+            assert refusal.value.code == 3
         if full != MEMBERS:
             assert writing.result() == "0"
             teller.wait_for_progress()

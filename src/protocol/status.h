@@ -79,6 +79,8 @@ struct ReplicaStatus {
   }
 };
 
+inline constexpr uint64_t kLeastFreeDisk = 64 * MiB;
+
 struct HostReport {
   std::string trouble;  // Empty while the host votes; otherwise why it does not.
   bool leaving = false;
@@ -87,7 +89,7 @@ struct HostReport {
   std::vector<ReplicaStatus> replicas;
   bool knows_records = false;  // It has seen a VM's record since it started.
 
-  bool disk_is_full() const { return free_disk_bytes < 64 * MiB; }
+  bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }
 };
 
 }  // namespace keel

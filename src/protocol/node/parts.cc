@@ -25,6 +25,9 @@ Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
 void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
   if (!context.trouble.empty())
     return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
+  // The controller's survey may be older than that, and the first write would wait for room.
+  if (context.ports.store.free_bytes() < kLeastFreeDisk)
+    return done(fail(Errc::busy, "the disk of {} is full", context.self()));
   const VmRecord record{
       .name = vm.name,
       .id = {context.ports.clock.random()},
