@@ -35,17 +35,24 @@ class History:
 
     def catch_up(self) -> None:
         end = wait_for(self.mark, "etcd", timeout=60)
-        command = ["timeout", "120", *self.etcdctl, "watch", "--prefix", FOLDER, f"--rev={self.revision + 1}"]
+        # A member that has only just come back refuses to be watched.
+        wait_for(lambda: self.read_up_to(end), f"etcd's history up to revision {end}", timeout=180)
+
+    def read_up_to(self, end: int) -> bool:
+        """All or nothing."""
+        writes: list[Write] = []
+        command = ["timeout", "60", *self.etcdctl, "watch", "--prefix", FOLDER, f"--rev={self.revision + 1}"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as watch, ExitStack() as cleanup:
             cleanup.callback(watch.terminate)
             assert watch.stdout
             for event in (event for line in watch.stdout for event in json.loads(line)["Events"] or []):
                 pair = event["kv"]
                 if pair["mod_revision"] == end:
+                    self.writes += writes
                     self.revision = end
-                    return
+                    return True
                 # A deletion has no value. Keel deletes only outcomes, and the judge would notice another.
                 key, value = (base64.b64decode(pair.get(field, "")).decode() for field in ("key", "value"))
                 if key != MARK and (value or "/outcomes/" not in key):
-                    self.writes.append(Write(pair["mod_revision"], key.removeprefix(FOLDER), value))
-        raise RuntimeError(f"etcd's history ended before revision {end}")
+                    writes.append(Write(pair["mod_revision"], key.removeprefix(FOLDER), value))
+        return False
