@@ -4,6 +4,8 @@
 #include <boost/asio/io_context.hpp>
 #include <thread>
 
+#include "net/event_loop.h"
+
 namespace keel {
 
 struct IoThread::State {
@@ -12,9 +14,9 @@ struct IoThread::State {
 };
 
 IoThread::IoThread(const char* name) : state_(std::make_unique<State>()) {
-  state_->thread = std::thread([&context = state_->context] {
+  state_->thread = std::thread([&context = state_->context, name] {
     const auto work = boost::asio::make_work_guard(context);
-    context.run();
+    (getenv("SPINALL") && name[1] == 'a') || (getenv("SPINAPI") && name[5] == 'a') ? run_eagerly(context) : void(context.run());
   });
   ::pthread_setname_np(state_->thread.native_handle(), name);
 }

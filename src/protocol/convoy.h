@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <utility>
 
 #include "base/lifetime.h"
@@ -7,40 +8,45 @@
 
 namespace keel {
 
-// While other VMs on a host are cutting checkpoints too, lets one that holds no swap wait a moment for one
-// that does. They then share packets, wake-ups and syncs, which cost far more than their bytes.
+// While several VMs on a host are cutting checkpoints, lets one that no swap needs at some replica wait a
+// moment for others that are going to the same host. They then share packets, wake-ups and syncs, which cost
+// far more than their bytes.
 class Convoy {
  public:
   static constexpr Duration kWait = 2ms;
 
   explicit Convoy(Clock& clock) : clock_(clock) {}
 
-  void send(VmId vm, bool urgent, std::function<void()> depart) {
+  // Notes a checkpoint, and says whether it is likely to find company.
+  bool has_company(VmId vm) {
     const Time now = clock_.now();
     if (std::exchange(last_vm_, vm) != vm) other_cut_at_ = last_cut_at_;
     last_cut_at_ = now;
-    if (urgent || now - other_cut_at_ >= kWait) {
-      depart();
-      return leave();
-    }
-    waiting_.push_back(std::move(depart));
+    return now - other_cut_at_ < kWait;
+  }
+
+  void wait(const HostId& to, std::function<void()> depart) {
+    waiting_[to].push_back(std::move(depart));
     if (std::exchange(alarm_set_, true)) return;
     clock_.set_alarm(kWait, life_.guard([this] {
       alarm_set_ = false;
-      leave();
+      while (!waiting_.empty()) leave(HostId(waiting_.begin()->first));
     }));
   }
 
- private:
-  void leave() {
-    for (const auto& depart : std::exchange(waiting_, {})) depart();
+  // Something has just been sent there.
+  void leave(const HostId& to) {
+    const auto group = waiting_.extract(to);
+    if (!group) return;
+    for (const auto& depart : group.mapped()) depart();
   }
 
+ private:
   Clock& clock_;
   VmId last_vm_;
   Time last_cut_at_ = kLongAgo;
   Time other_cut_at_ = kLongAgo;  // By a VM other than the last.
-  std::vector<std::function<void()>> waiting_;
+  std::map<HostId, std::vector<std::function<void()>>> waiting_;
   bool alarm_set_ = false;
   Lifetime life_;
 };

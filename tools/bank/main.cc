@@ -9,6 +9,7 @@
 #include "bank/load.h"
 #include "bank/operator_json.h"
 #include "bank/service.h"
+#include "net/event_loop.h"
 #include "net/io_thread.h"
 #include "outlet/conformance.h"
 #include "outlet/http_outlet.h"
@@ -67,7 +68,7 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
   auto service = Service::start(context.get_executor(), tls, {{data}, address, on_failure, loops});
   if (!service) return pass_on(service);
   fmt::print(stderr, "keel-bank: serving {} on {}\n", data.string(), (*service)->address());
-  context.run();
+  getenv("SPINALL") ? run_eagerly(context) : void(context.run());
   for (IoThread& thread : threads) thread.stop();
   service->reset();  // Ends the thread that may set `result`.
   return result;

@@ -112,10 +112,36 @@ void Group::start_feeding(const HostId& host, Follower& follower) {
                                              host == context_.self() ? local_.shape() : promise.log);
 }
 
-void Group::append(Bytes guest, Bytes devices, bool urgent) {
+void Group::append(Bytes guest, Bytes devices, Haste haste) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
-  context_.convoy.send(record_.id, urgent, life_.guard([this] { pump(); }));
+  Convoy& convoy = context_.convoy;
+  static const int lazy = getenv("LAZY") ? atoi(getenv("LAZY")) : 0;
+  if (!convoy.has_company(record_.id) || lazy == 0) haste = Haste::all;
+  const Feeder* spare = haste == Haste::majority && lazy == 2 ? spare_backup() : nullptr;
+  for (auto& [host, follower] : followers_) {
+    Feeder* feeder = follower.feeder.get();
+    if (feeder == nullptr) continue;
+    if (haste == Haste::none || feeder == spare) {
+      if (feeder->hold_last()) convoy.wait(host, feeder->releaser());
+    } else {
+      feeder->release();
+      convoy.leave(host);
+    }
+  }
+}
+
+// The backup that a commit can do without. One that falls behind becomes the spare, so that a slow or dead
+// one delays only a single checkpoint, by the convoy's wait.
+const Feeder* Group::spare_backup() const {
+  const Feeder* spare = nullptr;
+  for (const Member& member : record_.members) {
+    const Follower* promised = follower(member);
+    if (promised == nullptr || !promised->feeder || !promised->feeder->vote()) return nullptr;
+    const Feeder* feeder = promised->feeder.get();
+    if (member.host != context_.self() && (spare == nullptr || feeder->vote() <= spare->vote())) spare = feeder;
+  }
+  return next_.empty() ? spare : nullptr;
 }
 
 void Group::pump() {

@@ -6,6 +6,9 @@
 
 namespace keel {
 
+// Which replicas need a checkpoint at once. To the rest it may go in a convoy.
+enum class Haste : uint8_t { none, majority, all };
+
 struct Follower {
   std::optional<Promise> promise;
   Time enlisted_at;
@@ -29,7 +32,7 @@ class Group {
 
   // Takes the local replica's log as this generation's, and starts to feed it to the others.
   void adopt();
-  void append(Bytes guest, Bytes devices, bool urgent);
+  void append(Bytes guest, Bytes devices, Haste haste);
   // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
   void commit(const std::function<void(CheckpointNumber)>& each);
   void tell_commit();
@@ -60,6 +63,7 @@ class Group {
  private:
   void fence(const HostId& host, Follower& follower);
   void pump();
+  const Feeder* spare_backup() const;
   void start_feeding(const HostId& host, Follower& follower);
 
   // The greatest value that a majority of `members` have reached. One without a promise counts as `none`.

@@ -42,8 +42,8 @@ void Primary::advance(bool run) {
   drive_machine(run);
 }
 
-void Primary::cut(Bytes changes, bool urgent) {
-  group_.append(std::move(changes), journal_.take_changes(), urgent);
+void Primary::cut(Bytes changes, Haste haste) {
+  group_.append(std::move(changes), journal_.take_changes(), haste);
   const DeviceState& state = journal_.state();
   after_commit(
       [this, sendable = state.sendable(), learned = state.learned] { stream_.release(sendable, learned); });

@@ -44,7 +44,7 @@ class Primary {
   // With fewer members, a commit would not include a backup.
   bool replicated() const { return group_.record().members.size() == kReplicas; }
   void after_commit(std::function<void()> action);
-  void cut(Bytes changes, bool urgent = true);
+  void cut(Bytes changes, Haste haste = Haste::all);
   void release_committed();
   void drive_machine(bool run);
   void start_machine();

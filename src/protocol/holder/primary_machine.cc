@@ -10,6 +10,11 @@ namespace {
 // Holding back an epoch this large would leave the link idle in a burst.
 constexpr size_t kUrgentBytes = 64 * KiB;
 
+Haste haste_of(const Epoch& epoch) {
+  if (epoch.last || epoch.changes.size() >= kUrgentBytes) return Haste::all;
+  return epoch.swaps.empty() ? Haste::none : Haste::majority;
+}
+
 }  // namespace
 
 void Primary::drive_machine(bool run) {
@@ -71,11 +76,11 @@ void Primary::on_epoch(Epoch epoch) {
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
-  const bool urgent = !epoch.swaps.empty() || epoch.last || epoch.changes.size() >= kUrgentBytes;
+  const Haste haste = haste_of(epoch);
   record_epoch(epoch);
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
-  cut(std::move(epoch.changes), urgent);
+  cut(std::move(epoch.changes), haste);
   unapplied_epochs_.push_back(group_.log().last().number);
   if (epoch.last || epoch.exit) {
     if (!epoch.exit) local_.note(EventKind::guest_stopped, group_.generation());

@@ -48,8 +48,9 @@ void Feeder::pump() {
   if (copying() || diverged_ || sent_ < log.base().number) return;
   if (feed_.context.peers[to_].silent(feed_.context.now())) return;
   const uint64_t window = feed_.context.config.retained_bytes / 2;
+  const CheckpointNumber last = held_from_ ? *held_from_ - 1 : log.last().number;
   const auto has_room = [&] {
-    return sent_ < log.last().number && (unapplied_bytes_ < window || sent_ < stamp_at_);
+    return sent_ < last && (unapplied_bytes_ < window || sent_ < stamp_at_);
   };
   while (has_room()) {
     std::vector<Checkpoint> batch;
@@ -64,6 +65,17 @@ void Feeder::pump() {
       kUntoldCommitBytes) {
     tell_commit();
   }
+}
+
+bool Feeder::hold_last() {
+  if (held_from_) return false;
+  held_from_ = feed_.log.last().number;
+  return true;
+}
+
+void Feeder::release() {
+  held_from_.reset();
+  pump();
 }
 
 void Feeder::tell_commit() {

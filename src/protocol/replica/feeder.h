@@ -12,6 +12,11 @@ class Feeder {
 
   void pump();         // Sends what is new.
   void tell_commit();  // Does not leave the news of a commit for the next checkpoint to carry.
+  // Keeps the log's last checkpoint, and any after it, from `pump` until `release`. False if it is holding
+  // some already.
+  bool hold_last();
+  void release();
+  std::function<void()> releaser() { return life_.guard([this] { release(); }); }
   void tick();
   void on(const Appended& appended);
   void on(const Rejected& rejected);
@@ -53,6 +58,7 @@ class Feeder {
 
   uint64_t round_ = 0;
   CheckpointNumber sent_ = 0;
+  std::optional<CheckpointNumber> held_from_;
   CheckpointNumber told_commit_ = 0;
   Time told_at_ = kLongAgo;
   Time sent_at_ = kLongAgo;
@@ -64,6 +70,7 @@ class Feeder {
   CheckpointNumber durable_ = 0;
   CheckpointNumber applied_ = 0;
   uint64_t applied_bytes_ = 0;
+  Lifetime life_;
 };
 
 }  // namespace keel
