@@ -16,7 +16,6 @@
 #include "host/configured_outlet.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
-#include "outlet/threaded_outlet.h"
 #include "protocol/timing.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
@@ -94,7 +93,7 @@ class Daemon : Observer {
     spdlog::info("{} on rack {} serves the API at {}", config_.name, config_.rack, config_.api_address);
     await_signal();
     tick();
-    run_eagerly(core_);
+    run_event_loop(core_);
     return ended_;
   }
 
@@ -139,8 +138,7 @@ class Daemon : Observer {
                     "the lease store was rebuilt, and this host knows only the old one: start it again");
       core_.stop();
     });
-    // One commit releases swaps and replies, and so wakes one thread for both.
-    outlet_ = !getenv("OUT") ? make_outlet(core, tls_, config_) : make_threaded_outlet(core, api_.executor(), [this] { return make_outlet(api_.executor(), tls_, config_); });
+    outlet_ = make_outlet(core, tls_, config_);
     const Result<fs::path> runner = pin_runner();
     if (!runner) return pass_on(runner);
     machines_ = make_machines(core, {.runner = *runner, .open_image = [this](VmId vm, Space space) {

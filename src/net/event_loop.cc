@@ -1,30 +1,43 @@
 #include "net/event_loop.h"
 
-#include <sched.h>
-#include <sys/syscall.h>
+#include <thread>
+#include <utility>
 
 #include "net/timer.h"
 
 namespace keel {
+namespace {
 
-[[gnu::constructor]] static void slice() {
-  struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t prio = 0; uint64_t runtime = 200000, d = 0, p = 0; } attr;
-  if (getenv("PRIO")) syscall(SYS_sched_setattr, 0, &attr, 0);
+// It polls while it is usually idle for less than this, and then for up to twice as long.
+constexpr Duration kShortIdle = 300us;
+// No idle spell counts for more, so that about fifty quick events outweigh any past.
+constexpr Duration kLongIdle = 10ms;
+// A yield this long means that others need the processor. A sleeper would have got it back sooner.
+constexpr Duration kContended = 1ms;
+
+enum class Polled : uint8_t { ran, nothing, contended };
+
+Polled poll_briefly(boost::asio::io_context& context, Time from) {
+  for (Time now = from; now - from < 2 * kShortIdle;) {
+    std::this_thread::yield();
+    if (const Time before = std::exchange(now, steady_now()); now - before > kContended)
+      return Polled::contended;
+    if (context.poll_one() > 0) return Polled::ran;
+  }
+  return Polled::nothing;
 }
 
-void run_eagerly(boost::asio::io_context& context) {
-  static const Duration kPoll = std::chrono::microseconds(getenv("SPIN") ? atoi(getenv("SPIN")) : 0);
-  Duration usual_gap = 1s;
+}  // namespace
+
+void run_event_loop(boost::asio::io_context& context) {
+  Duration usual_idle = kLongIdle;
   while (!context.stopped()) {
     context.poll();
     const Time idle_from = steady_now();
-    bool ran = false;
-    while (usual_gap < kPoll && !ran && steady_now() - idle_from < 2 * kPoll) {
-      sched_yield();
-      ran = context.poll_one() > 0;
-    }
-    if (!ran) context.run_one();
-    usual_gap += (std::min<Duration>(steady_now() - idle_from, 10ms) - usual_gap) / 16;
+    const Polled polled = usual_idle < kShortIdle ? poll_briefly(context, idle_from) : Polled::nothing;
+    if (polled != Polled::ran) context.run_one();
+    usual_idle += (std::min(steady_now() - idle_from, kLongIdle) - usual_idle) / 16;
+    if (polled == Polled::contended) usual_idle = kLongIdle;
   }
 }
 

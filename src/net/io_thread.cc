@@ -14,9 +14,9 @@ struct IoThread::State {
 };
 
 IoThread::IoThread(const char* name) : state_(std::make_unique<State>()) {
-  state_->thread = std::thread([&context = state_->context, name] {
+  state_->thread = std::thread([&context = state_->context] {
     const auto work = boost::asio::make_work_guard(context);
-    (getenv("SPINALL") && name[1] == 'a') || (getenv("SPINAPI") && name[5] == 'a') ? run_eagerly(context) : void(context.run());
+    run_event_loop(context);
   });
   ::pthread_setname_np(state_->thread.native_handle(), name);
 }

@@ -14,9 +14,8 @@ class ConvoyTest : public testing::Test, public Clock {
     alarm = std::move(ring);
   }
 
-  void send(uint64_t vm, bool urgent, char name) {
-    time += 100us;
-    convoy.send({vm}, urgent, [this, name] { left += name; });
+  void wait(const char* host, char name) {
+    convoy.wait({host}, [this, name] { left += name; });
   }
 
   Time time;
@@ -25,23 +24,26 @@ class ConvoyTest : public testing::Test, public Clock {
   Convoy convoy{*this};
 };
 
-TEST_F(ConvoyTest, AVmAloneNeverWaits) {
-  send(1, true, 'a');
-  send(1, false, 'b');
-  EXPECT_EQ(left, "ab");
+TEST_F(ConvoyTest, OnlyAnotherVmsRecentCheckpointIsCompany) {
+  EXPECT_FALSE(convoy.has_company({1}));
+  EXPECT_FALSE(convoy.has_company({1}));
+  EXPECT_TRUE(convoy.has_company({2}));
+  time += Convoy::kWait;
+  EXPECT_FALSE(convoy.has_company({1}));
 }
 
-TEST_F(ConvoyTest, ASwapGoesFirstAndTakesTheWaitingAlong) {
-  send(1, true, 'a');
-  send(2, false, 'b');
-  EXPECT_EQ(left, "a");
-  send(3, true, 'c');
-  EXPECT_EQ(left, "acb");
+TEST_F(ConvoyTest, WhatGoesToAHostTakesAlongOnlyWhatWaitsForThatHost) {
+  wait("h1", 'a');
+  wait("h2", 'b');
+  wait("h1", 'c');
+  EXPECT_EQ(left, "");
+  convoy.leave({"h1"});
+  EXPECT_EQ(left, "ac");
 }
 
-TEST_F(ConvoyTest, TheAlarmEndsTheWaitWhenNothingFollows) {
-  send(1, true, 'a');
-  send(2, false, 'b');
+TEST_F(ConvoyTest, TheAlarmEndsEveryWait) {
+  wait("h1", 'a');
+  wait("h2", 'b');
   alarm();
   EXPECT_EQ(left, "ab");
 }

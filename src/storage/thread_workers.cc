@@ -1,7 +1,6 @@
 #include "storage/thread_workers.h"
 
 #include <pthread.h>
-#include <sys/syscall.h>
 
 #include <array>
 #include <atomic>
@@ -52,10 +51,6 @@ class Pool {
 
   void work() {
     pthread_setname_np(pthread_self(), name_);
-    if (getenv("PRIO") && name_[5] != 'l') {
-      struct { uint32_t size = 48, policy = 3; uint64_t flags = 0; int32_t nice = 0; uint32_t prio = 0; uint64_t runtime = 10000000, d = 0, p = 0; } attr;
-      syscall(SYS_sched_setattr, 0, &attr, 0);
-    }
     std::unique_lock lock(mutex_);
     while (true) {
       ++idle_;

@@ -68,7 +68,7 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
   auto service = Service::start(context.get_executor(), tls, {{data}, address, on_failure, loops});
   if (!service) return pass_on(service);
   fmt::print(stderr, "keel-bank: serving {} on {}\n", data.string(), (*service)->address());
-  getenv("SPINALL") ? run_eagerly(context) : void(context.run());
+  run_event_loop(context);
   for (IoThread& thread : threads) thread.stop();
   service->reset();  // Ends the thread that may set `result`.
   return result;

@@ -116,9 +116,8 @@ void Group::append(Bytes guest, Bytes devices, Haste haste) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
   Convoy& convoy = context_.convoy;
-  static const int lazy = getenv("LAZY") ? atoi(getenv("LAZY")) : 0;
-  if (!convoy.has_company(record_.id) || lazy == 0) haste = Haste::all;
-  const Feeder* spare = haste == Haste::majority && lazy == 2 ? spare_backup() : nullptr;
+  if (!convoy.has_company(record_.id)) haste = Haste::all;
+  const Feeder* spare = haste == Haste::majority ? spare_backup() : nullptr;
   for (auto& [host, follower] : followers_) {
     Feeder* feeder = follower.feeder.get();
     if (feeder == nullptr) continue;
@@ -139,7 +138,8 @@ const Feeder* Group::spare_backup() const {
     const Follower* promised = follower(member);
     if (promised == nullptr || !promised->feeder || !promised->feeder->vote()) return nullptr;
     const Feeder* feeder = promised->feeder.get();
-    if (member.host != context_.self() && (spare == nullptr || feeder->vote() <= spare->vote())) spare = feeder;
+    if (member.host != context_.self() && (spare == nullptr || feeder->vote() <= spare->vote()))
+      spare = feeder;
   }
   return next_.empty() ? spare : nullptr;
 }

@@ -49,9 +49,7 @@ void Feeder::pump() {
   if (feed_.context.peers[to_].silent(feed_.context.now())) return;
   const uint64_t window = feed_.context.config.retained_bytes / 2;
   const CheckpointNumber last = held_from_ ? *held_from_ - 1 : log.last().number;
-  const auto has_room = [&] {
-    return sent_ < last && (unapplied_bytes_ < window || sent_ < stamp_at_);
-  };
+  const auto has_room = [&] { return sent_ < last && (unapplied_bytes_ < window || sent_ < stamp_at_); };
   while (has_room()) {
     std::vector<Checkpoint> batch;
     for (size_t bytes = 0; bytes < window / kAppendsPerWindow && has_room(); bytes += batch.back().size()) {

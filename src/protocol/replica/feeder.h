@@ -16,7 +16,9 @@ class Feeder {
   // some already.
   bool hold_last();
   void release();
-  std::function<void()> releaser() { return life_.guard([this] { release(); }); }
+  std::function<void()> releaser() {
+    return life_.guard([this] { release(); });
+  }
   void tick();
   void on(const Appended& appended);
   void on(const Rejected& rejected);
