@@ -38,6 +38,7 @@ After a copy, a replica takes the log that built up meanwhile, and applies none 
 measured only bytes applied, so it wrote the replica off as slow, and the guest ran on until the log was gone. The
 churn scenario passed by luck until an unrelated change shifted its timing. Durable bytes now count until the
 replica is whole. Of 33 variants of that scenario (links of 3 to 5 MiB/s), 14 missed its limits before and 3 after.
-In those three the replica becomes whole after one copy, and then does not catch up; the one that we traced kept
-being sent the same checkpoints again after rejections. The likely cause is that jitter on a capped fake link lets a small
-message overtake a large one, which TCP does not.
+Those three were the simulator's fault: jitter on a capped link let a message overtake the one before it in the same flow,
+which the transport never does, and each rejection sent the whole window again. With that mended, one variant still took two
+copies. Its pass had ended with the log nearly full, and the log ran out while the replica synced its pages. A pass now ends
+only with a quarter of the log to spare, and all 33 join in 8 to 17 s.
