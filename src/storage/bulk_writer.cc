@@ -12,6 +12,7 @@ namespace {
 // Bodies that wait together share one sync. A second group keeps the worker busy while the core answers.
 constexpr size_t kGroupBytes = 4 * MiB;
 constexpr size_t kGroupsUnderWay = 2;
+constexpr Duration kPause = 300ms;
 
 Result<Bytes> read_body(FileSystem& files, const BulkPlace& place) {
   const auto file = files.open(bulk_name(place.file), Access::read);
@@ -44,9 +45,14 @@ void BulkWriter::write(const Checkpoint& checkpoint, std::function<void(BulkPlac
   start_waiting();
 }
 
+uint64_t BulkWriter::bytes_since_pause() const {
+  return disk_.now() - wrote_at_ < kPause ? bytes_written_ - written_at_pause_ : 0;
+}
+
 void BulkWriter::start_waiting() {
   while (!waiting_.empty() && live_bytes_ < sizes_.bulk && groups_under_way_ < kGroupsUnderWay) {
     ++groups_under_way_;
+    if (bytes_since_pause() == 0) written_at_pause_ = bytes_written_;
     wrote_at_ = disk_.now();
     const auto group = std::make_shared<const std::vector<Body>>(take_group());
     disk_.run(

@@ -34,6 +34,7 @@ class BulkWriter {
   void erase_spares();
 
   Time wrote_at() const { return wrote_at_; }
+  uint64_t bytes_since_pause() const;
   uint64_t live_bytes() const { return live_bytes_; }  // Written since the snapshot was taken.
   uint64_t bytes_written() const { return bytes_written_; }
 
@@ -65,6 +66,7 @@ class BulkWriter {
   uint64_t current_ = 0;  // 0 for none.
   uint64_t highest_ = 0;
   Time wrote_at_ = kLongAgo;
+  uint64_t written_at_pause_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t bytes_written_ = 0;
 };

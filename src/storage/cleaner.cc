@@ -16,6 +16,13 @@ constexpr double kGrowthInFlush = 0.25;
 // Between these shares a flush stops giving way to commits, which would otherwise soon find the log full.
 constexpr double kPressingFrom = 0.65;
 constexpr double kFlushDueBy = 0.92;
+// A stream must be written back as fast as it comes, sooner or later. Sooner leaves little for after it.
+constexpr double kStreamFlushDueBy = 0.4;
+constexpr Duration kCacheSample = 250ms;
+// Below this part of the kernel's limit, writing the store's own pages back would not keep it away.
+constexpr uint64_t kOwnPartOfCache = 16;
+
+double progress(double share, double from, double to) { return (share - from) / (to - from); }
 
 }  // namespace
 
@@ -31,7 +38,26 @@ double Cleaner::bulk_share() const {
 
 bool Cleaner::anything_to_free() const { return log_share() > 0 || bulk_share() > 0; }
 
-bool Cleaner::in_burst() const { return parts_.disk.now() - parts_.bulk.wrote_at() < kBurstOver; }
+// Of the limit on the machine's dirty pages.
+double Cleaner::cache_share() {
+  const Time now = parts_.disk.now();
+  if (now - cache_sampled_at_ < kCacheSample) return cache_share_;
+  cache_sampled_at_ = now;
+  uint64_t own = 0;
+  for (const auto& images : parts_.images()) {
+    for (const LazyFile* file : images->files()) own += file->dirty_pages();
+  }
+  const DirtyCache cache = parts_.disk.files().dirty_cache();
+  const double share = static_cast<double>(cache.pages) / static_cast<double>(cache.limit);
+  return cache_share_ = own > cache.limit / kOwnPartOfCache ? share : 0;
+}
+
+// Too long to be a burst.
+bool Cleaner::in_stream() const { return parts_.bulk.bytes_since_pause() >= sizes_.bulk / 2; }
+
+bool Cleaner::in_burst() const {
+  return !in_stream() && parts_.disk.now() - parts_.bulk.wrote_at() < kBurstOver;
+}
 
 void Cleaner::log_grew() {
   if (age_ == Age::new_log) {
@@ -43,7 +69,7 @@ void Cleaner::log_grew() {
   }
   if (cleaning_) return;
   if (log_share() >= kCleanLogAt || bulk_share() >= (in_burst() ? kCleanBulkInBurstAt : kCleanBulkAt) ||
-      (age_ == Age::old && anything_to_free())) {
+      (anything_to_free() && (age_ == Age::old || cache_share() >= kPressingFrom))) {
     start_round();
   } else if (bulk_share() >= kCleanBulkAt && !std::exchange(awaiting_burst_end_, true)) {
     after_unless_round(kBurstOver, [this] {
@@ -64,13 +90,15 @@ void Cleaner::disk_is_full() {
   if (anything_to_free()) start_round();
 }
 
-Flusher::Schedule Cleaner::flush_schedule() const {
+Flusher::Schedule Cleaner::flush_schedule() {
   return [this, began = parts_.disk.now(), log_start = log_share()]() -> Flusher::Due {
     if (parts_.disk.full()) return Flusher::hurry();
-    const double required =
-        (std::max(log_share(), bulk_share()) - kPressingFrom) / (kFlushDueBy - kPressingFrom);
+    double required =
+        progress(std::max({log_share(), bulk_share(), cache_share()}), kPressingFrom, kFlushDueBy);
+    if (in_stream()) required = std::max(required, progress(bulk_share(), kCleanBulkAt, kStreamFlushDueBy));
     // A burst gets the whole disk, and the next one should find the bulk files free again.
-    if (bulk_share() >= kCleanBulkAt) return {in_burst() ? 0.0 : 1.0, required};
+    if (bulk_share() >= kCleanBulkAt || cache_share() >= kPressingFrom)
+      return {in_burst() ? 0.0 : 1.0, required};
     const double by_age = to_ms(parts_.disk.now() - began) / to_ms(dirty_for_ / 3);
     return {std::max(by_age, (log_share() - log_start) / kGrowthInFlush), required};
   };

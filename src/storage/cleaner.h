@@ -32,8 +32,10 @@ class Cleaner {
   double log_share() const;
   double bulk_share() const;
   bool anything_to_free() const;
+  double cache_share();
+  bool in_stream() const;
   bool in_burst() const;
-  Flusher::Schedule flush_schedule() const;
+  Flusher::Schedule flush_schedule();
   void after_unless_round(Duration delay, std::function<void()> then);
   void start_round();
 
@@ -41,6 +43,8 @@ class Cleaner {
   const LogSizes sizes_;
   const Duration dirty_for_;
   uint64_t serial_;
+  Time cache_sampled_at_ = kLongAgo;
+  double cache_share_ = 0;
   bool cleaning_ = false;
   bool awaiting_burst_end_ = false;
   enum class Age : uint8_t { new_log, ageing, old } age_ = Age::new_log;

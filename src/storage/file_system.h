@@ -52,6 +52,12 @@ enum class Access : uint8_t {
   direct,  // The same, past the page cache: writes start on a block, and are padded to one with zeros.
 };
 
+// The whole machine's unwritten pages. At the limit the kernel writes them back in floods.
+struct DirtyCache {
+  uint64_t pages = 0;
+  uint64_t limit = UINT64_MAX;
+};
+
 // Safe to use from several threads. A file's creation or removal is durable only after `sync`.
 class FileSystem {
  public:
@@ -62,6 +68,7 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list() = 0;   // Sorted.
   virtual Result<> sync() = 0;
   virtual uint64_t free_bytes() = 0;
+  virtual DirtyCache dirty_cache() = 0;
 };
 
 }  // namespace keel::storage

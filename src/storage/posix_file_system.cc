@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -230,6 +231,17 @@ class PosixFileSystem final : public FileSystem {
   uint64_t free_bytes() override {
     struct statvfs status {};
     return fstatvfs(fd_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+  }
+
+  DirtyCache dirty_cache() override {
+    DirtyCache cache;
+    std::ifstream counters("/proc/vmstat");
+    uint64_t value = 0;
+    for (std::string name; cache.limit == UINT64_MAX && counters >> name >> value;) {
+      if (name == "nr_dirty") cache.pages = value;
+      if (name == "nr_dirty_background_threshold") cache.limit = value;
+    }
+    return cache;
   }
 
  private:
