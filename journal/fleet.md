@@ -46,3 +46,41 @@ the slowness began before any takeover, when the bench starts probing 1,200 VMs,
 
 Each machine of the rack waited for an agreed time and loaded one nftables rule, all within 0.1 s. The power cut came
 afterwards, under cover of that rule, so that no peer saw a reset.
+
+## The same fleet on one machine
+
+All runs are single ones, on a quiet 32-core virtual machine. [quiet-vms.md](quiet-vms.md) has what was cut beforehand.
+
+**The first runs collapsed,** on tmpfs as well as on the disk: a median latency of 31 s, with only 17.5 cores in use. The
+generator's four threads ran 8% of the time and waited for a core 88% of it, and the bank's likewise. Each server was the
+leader of a session, so Linux's autogroup gave the bench and the bank the same share as one of 200 hosts. The hypervisor
+also kept the virtual cores waiting more in those runs, so the shares of the two causes are not known.
+
+Shortened runs on tmpfs, of 13 s with the crash at 7 s and 1% of data. Pinning gave each host two of 28 cores.
+
+| | Cores | Untouched p99 before, during and after, ms | Worst outage, s |
+|---|---|---|---|
+| One session | 22.3 | 8, 375, 4 | 1.29 |
+| A session each, pinned | 18.5 | 10, 266, 6 | 1.41 |
+| One session, pinned | 19.6 | 11, 1,547, 511 | 2.40 |
+| One session, and quiet epochs of 5 s | 17.9 | 6, 215, 4 | 1.43 |
+
+The last is in use. Pinning saves CPU, but a failover's work then cannot spread. One session has a price: beside other
+sessions that keep the cores busy, the whole cluster gets one share, and 90 hosts on 14 contended cores collapsed.
+
+**The bench's abort** was a lack of descriptors. Every request in flight has a connection, and a collapse has no end of them.
+Leaving a quarter free was not enough on 200 hosts, where the final comparison alone opens 3,200. The generator now stops at
+half, and a lack of descriptors is an error with a message.
+
+## Why untouched VMs slow down in a failover
+
+The slowness comes in three steps, which a profile of 50 hosts by fifths of a second explains.
+
+| After the fault | What happens | Change |
+|---|---|---|
+| 0 to 0.3 s | 800 VMs that lost a backup are probed at one instant, and every host opens more connections to the bank | A host keeps 12 open |
+| 0.25 to 1 s | Probes of the 400 silent VMs wait at their backups, each on a connection. They took all of the generator's connections to those hosts, so other VMs' requests queued for handshakes | Such requests have connections of their own, opened beforehand |
+| 0.9 to 1.3 s | 400 guests start and take 4,400 waiting requests. The generator also cancelled and sent again those that were about to be answered | It waits 250 ms before that |
+
+So much of it is the measuring: the probes are 4,000 requests a second, against a load of 2,000. Handshakes were about 40% of
+the extra CPU in the first and last steps. The second step fits run 4 above, but none of this has been tried on separate machines.
