@@ -69,8 +69,9 @@ The last is in use. Pinning saves CPU, but a failover's work then cannot spread.
 sessions that keep the cores busy, the whole cluster gets one share, and 90 hosts on 14 contended cores collapsed.
 
 **The bench's abort** was a lack of descriptors. Every request in flight has a connection, and a collapse has no end of them.
-Leaving a quarter free was not enough on 200 hosts, where the final comparison alone opens 3,200. The generator now stops at
-half, and a lack of descriptors is an error with a message.
+Asking before each dial, with a quarter and then half kept free, failed both times on 200 hosts. The likely reason is that a dial
+opens up to four sockets, and later. The check is now made for each socket, which has not been tried at that size. A lack of
+descriptors is an error with a message.
 
 ## Why untouched VMs slow down in a failover
 
@@ -84,3 +85,7 @@ The slowness comes in three steps, which a profile of 50 hosts by fifths of a se
 
 So much of it is the measuring: the probes are 4,000 requests a second, against a load of 2,000. Handshakes were about 40% of
 the extra CPU in the first and last steps. The second step fits run 4 above, but none of this has been tried on separate machines.
+
+With all three, the p99 of the first 3 s went only from 215 to 193 ms, in single runs of different sizes of data. So the hope that
+handshakes were the whole cause was wrong: on one machine the takeovers and their backlog still need more cores than are free.
+Not tried: spreading the repair's copies over more time, and telling commits in heartbeats, which would save a quarter of the messages.
