@@ -85,11 +85,14 @@ void HttpPool::dispatch() {
 
 void HttpPool::dial() {
   const uint64_t id = ++last_dial_;
-  dials_.try_emplace(id, executor_, tls_, address_, options_.source,
-                     TlsClient{.server = address_.host, .ticket = ticket_}, [this, id](auto stream) {
-                       dials_.erase(id);
-                       dialled(std::move(stream));
-                     });
+  const bool first = idle_.empty() && busy_.empty() && dials_.empty();
+  dials_.try_emplace(
+      id, executor_, tls_, address_, options_.source, TlsClient{.server = address_.host, .ticket = ticket_},
+      [this, id](auto stream) {
+        dials_.erase(id);
+        dialled(std::move(stream));
+      },
+      first ? std::function<bool()>() : options_.may_grow);
 }
 
 void HttpPool::dialled(Result<std::unique_ptr<TlsStream>> stream) {

@@ -39,8 +39,13 @@ std::unique_ptr<Socket> adopt(const Executor& executor, int descriptor) {
 class RacingDial final : public Dial {
  public:
   RacingDial(const Executor& executor, const Address& to, const std::string& source,
-             Callback<std::unique_ptr<Socket>> done)
-      : executor_(executor), to_(to), done_(std::move(done)), resolver_(executor), timer_(executor) {
+             Callback<std::unique_ptr<Socket>> done, std::function<bool()> may_open)
+      : executor_(executor),
+        to_(to),
+        done_(std::move(done)),
+        may_open_(std::move(may_open)),
+        resolver_(executor),
+        timer_(executor) {
     run_soon(executor, lifetime_.guard([this, source] {
       resolve({source, 0}, sources_, [this] { resolve(to_, targets_, [this] { attempt(); }); });
     }));
@@ -63,6 +68,7 @@ class RacingDial final : public Dial {
   // Tries the name's addresses in turn.
   void attempt() {
     if (targets_.empty()) return give_up("it has no address");
+    if (may_open_ && !may_open_()) return give_up("too many connections are open");
     const size_t number = started_++;
     if (number > kFreshAttempts) attempts_.erase(number - kFreshAttempts);
     const tcp::endpoint& target = targets_[number % targets_.size()];
@@ -108,6 +114,7 @@ class RacingDial final : public Dial {
   const Executor executor_;
   const Address to_;
   Callback<std::unique_ptr<Socket>> done_;
+  std::function<bool()> may_open_;  // If set, it is asked before each socket.
   tcp::resolver resolver_;
   Endpoints sources_;
   Endpoints targets_;
@@ -158,8 +165,8 @@ class TcpListener final : public Listener {
 }  // namespace
 
 std::unique_ptr<Dial> Dial::start(const Executor& executor, const Address& to, const std::string& source,
-                                  Callback<std::unique_ptr<Socket>> done) {
-  return std::make_unique<RacingDial>(executor, to, source, std::move(done));
+                                  Callback<std::unique_ptr<Socket>> done, std::function<bool()> may_open) {
+  return std::make_unique<RacingDial>(executor, to, source, std::move(done), std::move(may_open));
 }
 
 Result<std::unique_ptr<Listener>> Listener::start(const Executor& executor, const Address& address,

@@ -11,7 +11,8 @@ class Dial {
  public:
   // `source` is the host part of the local address, or empty. `done` never runs inside this call.
   static std::unique_ptr<Dial> start(const Executor& executor, const Address& to, const std::string& source,
-                                     Callback<std::unique_ptr<Socket>> done);
+                                     Callback<std::unique_ptr<Socket>> done,
+                                     std::function<bool()> may_open = {});
   virtual ~Dial() = default;
 };
 

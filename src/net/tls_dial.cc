@@ -3,19 +3,22 @@
 namespace keel {
 
 TlsDial::TlsDial(const Executor& executor, const Tls& tls, const Address& to, const std::string& source,
-                 TlsClient client, Callback<std::unique_ptr<TlsStream>> done)
+                 TlsClient client, Callback<std::unique_ptr<TlsStream>> done, std::function<bool()> may_open)
     : done_(std::move(done)), deadline_(executor) {
   const auto give_up = [this, to](std::string_view reason) {
     finish(fail(Errc::unavailable, "cannot connect to {}: {}", to, reason));
   };
   deadline_.after(kDeadline, [give_up] { give_up("it does not answer"); });
-  dial_ = Dial::start(executor, to, source, [this, tls, client = std::move(client), give_up](auto socket) {
-    if (!socket) return finish(pass_on(socket));
-    stream_ = std::make_unique<TlsStream>(tls, std::move(*socket));
-    stream_->connect(client, [this, give_up](const Result<>& greeted) {
-      greeted ? finish(std::move(stream_)) : give_up(greeted.error().message);
-    });
-  });
+  dial_ = Dial::start(
+      executor, to, source,
+      [this, tls, client = std::move(client), give_up](auto socket) {
+        if (!socket) return finish(pass_on(socket));
+        stream_ = std::make_unique<TlsStream>(tls, std::move(*socket));
+        stream_->connect(client, [this, give_up](const Result<>& greeted) {
+          greeted ? finish(std::move(stream_)) : give_up(greeted.error().message);
+        });
+      },
+      std::move(may_open));
 }
 
 void TlsDial::finish(Result<std::unique_ptr<TlsStream>> result) {

@@ -12,7 +12,7 @@ class TlsDial {
   static constexpr Duration kDeadline = 2s;
 
   TlsDial(const Executor& executor, const Tls& tls, const Address& to, const std::string& source,
-          TlsClient client, Callback<std::unique_ptr<TlsStream>> done);
+          TlsClient client, Callback<std::unique_ptr<TlsStream>> done, std::function<bool()> may_open = {});
 
  private:
   void finish(Result<std::unique_ptr<TlsStream>> result);
