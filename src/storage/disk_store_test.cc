@@ -101,6 +101,26 @@ TEST_F(StoreTest, ASlowlyGrowingLogIsCleanedBeforeItIsLarge) {
   EXPECT_LE(bytes_in(kSegmentPrefix), 4 * options.sizes.segment);
 }
 
+TEST_F(StoreTest, ImagesAreWrittenBackBeforeTheKernelWouldFloodTheDisk) {
+  options.sizes.log = 256 * options.sizes.segment;
+  options.dirty_for = 1h;
+  reopen_after_crash();
+  CheckpointNumber number = 0;
+  const auto written_back_with = [&](DirtyCache cache) {
+    files->cache = cache;
+    for (int count = 0; count < 60; ++count) {
+      EXPECT_TRUE(commit(filling(++number, count % 12 * 2, 2, 'a' + count % 26)));
+      bool waited = false;
+      after(50ms, [&] { waited = true; });
+      while (!waited) step(50ms);
+    }
+    return store->stats().image_pages;
+  };
+  EXPECT_EQ(written_back_with({.pages = 40, .limit = 100}), 0);
+  EXPECT_EQ(written_back_with({.pages = 9000, .limit = 10'000}), 0);  // Others' pages, which it cannot help.
+  EXPECT_GT(written_back_with({.pages = 90, .limit = 100}), 0);
+}
+
 TEST_F(StoreTest, AFullDiskDelaysAndRecovers) {
   const Checkpoint small = filling(1, 0, 1, 'a');
   const Checkpoint large = filling(2, 1, 8, 'b');

@@ -49,6 +49,7 @@ class TestHost {
   void reopen_after_power_loss();
 
   bool step(Duration patience = 10ms) { return workers_->step(patience); }
+  void after(Duration delay, Workers::Task then) { workers_->after(delay, std::move(then)); }
   void settle();  // Until only distant timers are left.
   void run_timers(size_t steps);
 
