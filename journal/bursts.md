@@ -15,9 +15,33 @@ and disks add to every latency in proportion to the size of an epoch.
 Small epochs with scanning won. On a less busy machine it once took 0.81 s. Copy-on-write was not built: it shortens the
 guest's pause, but not the queue ahead of an output.
 
+## The size of the window
+
+In a cluster the guest's own thread is the limit. Of its 1.3 s, scanning 2 GiB of page tables took 32% to 40% (1.6 ms for
+each epoch, whatever its size), the guest 25%, and copying and summing 17%. So larger epochs shorten the burst, and every
+output waits behind them. burst.toml on a disk, one run each:
+
+| Window | Burst, s | Its p99, ms |
+|---|---|---|
+| Up to 12 MiB, while it adds under 9 ms | 1.70 | 29.6 |
+| Up to 10 MiB, while it adds under 5 ms to three small writes | 1.63 | 29.5 |
+| Up to 7 MiB, the same | 1.87 | 22.7 |
+| Up to 12 MiB, while it adds under 3 ms to three small writes (in use) | 1.50 | 21.5 |
+
+Latency is the number that matters, so the target of 1 s gave way. Prefetching the next page to be copied gained nothing.
+
+The window had two faults. It kept its size from the last burst, so the first on a link that had become slow waited 240 ms;
+it now starts each burst small. And it shrank for any delay, also that of a busy disk or processor, which a smaller window
+does not cure. The time of the host's own small writes now excuses that. Other VMs' commit times were considered for the
+purpose and not used: on a slow link they rise with the window itself.
+
+Not built: shipping pages from a second thread while the guest runs, as parts of a checkpoint that commits later. It would
+need a scan only for each output, and so might meet both targets, but a takeover would have to drop unfinished parts.
+
 ## Changing trackers in mid-flight
 The mode belongs to a userfaultfd, so memory has to move from one descriptor to another. Doing 2 GiB at once took 37 ms
-each way, more than the whole latency target. It moves 32 MiB after each cut instead. While scanning, nothing stops the
+each way, more than the whole latency target. It moves 128 MiB after each cut instead, and 32 MiB on the way
+back. While scanning, nothing stops the
 guest at the cap, so a timer looks at the thread's count of page faults.
 
 The first version could not get out again. A guest that went from a burst to computing on hot pages still filled each

@@ -30,6 +30,40 @@ The first convoy, which the table measures, had no timer, and counted a VM's own
 On a quiet host every reply then waited for the next tick: 20 ms for a lone client, up from 1.2 ms. The bench
 times to the bank, so it could not see this; the independent check's client did.
 
+## The busiest core thread
+
+With write-back out of the way, the spike still had a p99 of 20 to 60 ms in some runs and 6 ms in others. Timing each
+stage showed every stage that touches a core thread growing together, and the disk flat. One host has the hottest VM, and
+its core thread ran at 80%. Its profile was flat again: 30% sockets and TLS, and 10% waking other threads.
+
+Five changes were put behind switches (6e89aa0). Four were run on `workloads/spike.toml`, in turn, three times, on a machine
+of their own. The first round is left out: its processors waited 455 s for real ones.
+
+| | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| No convoy at all | 4.4, 4.3 | 35, 36 | 9.7 |
+| A convoy for each peer | 4.3, 4.2 | 29, 29 | 9.6 |
+| ... that also holds back the spare backup | 4.3, 4.1 | 28, 26 | 9.4 |
+| Polling on the core thread | 4.7, 4.1 | 17, 21 | 11.3 |
+| Short scheduler slices, and batch priority for appliers | 4.1, 4.5 | 27, 38 | 9.8 |
+| Spare backup, and polling on the core thread | 3.9, 3.3 | 12, 15 | 10.9 |
+| A convoy for each peer, and polling on every event loop | 3.5, 2.8 | 15, 7.9 | 10.8 |
+| Spare backup, polling on every event loop, and short slices | 3.9, 2.8 | 9.7, 7.1 | 10.9 |
+
+Polling everywhere and the spare backup were kept. Polling is a trade: it adds about 2.5 cores to steady.toml's six hosts.
+It includes the bank's and the generator's threads, so part of the gain is theirs. The spare backup gives up "the faster
+of two" in exchange for a third fewer syncs on the commit path.
+
+The fifth, the outlet on the API's thread, was timed on another machine, in single runs. With polling the p99 was 5.8, 5.9 and
+6.5 ms with it and 5.2 and 6.0 without, on a core more. It was dropped.
+
+Wrong guesses, and things found on the way:
+- The first convoy leaked. Any acknowledgement or commit pumped every feeder, so little really waited.
+- In the bad spells, 250 messages a second each held a core thread for 0.4 ms, and it found no free connection to the bank
+  about as often. So it was probably dialling that kept it behind. Dials are now rationed.
+- The bank's hash table of keys was blamed for a stall that came at the same moment of each run. It is now a tree, but the
+  stall stayed.
+
 ## Not tried
-Moving the outlet's HTTP and TLS off the core thread; sharding VMs over several core threads; feeding the
-holder's own replica without a trip through the event loop.
+Sharding VMs over several core threads; moving small messages' TLS to a network thread while the core is busy; writing
+the state image's snapshot in pieces (a hot VM sends 750 KB of it every 1,000 instructions).

@@ -68,6 +68,48 @@ Later, steady for 38 s on the quiet machine:
 The p50 is better in each run, and the p99 in two of three. Part of the saving is only put off: version 5 starts its
 first round later, so a longer run would write back more. The longer log makes a start slower, 1.4 s at worst.
 
+## One pass that gives way
+
+Version 5 still left steady.toml at a p99 of 30 to 77 ms, and bursts at 4.4 s on a good day. Timing each write-back step
+showed three separate faults.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Single steps of 1.4 and 2.1 s | A file's sweep gave up when its guest kept pace, and synced all of it | One pass, which syncs only the stretch just written, by `msync` on a mapping that is never touched |
+| A burst's disk was half taken by write-back | A round hurried as soon as the bulk files grew | It pauses during a burst, and hurries only from 65% full |
+| The spike met a hurried round | A 1 GiB log was too short for it | 4 GiB, and a rest after each step that grows with the square of the step's time |
+
+| burst.toml, one run each, with other work on the machine | Burst, s | Its p99, ms | Neighbours' p99, ms |
+|---|---|---|---|
+| Before (d762381) | 4.4 | 32 | 16 |
+| After (cadbbde, with a window of 12 MiB) | 1.7 | 30 | 9.2 |
+
+The longer log puts steady.toml's own first round off until after its 40 s. So docs/performance.md also gives a long run.
+
+The first pass had the old fault in a new form. Paused for a whole burst in the middle of a sparse stretch, it would then sync
+that stretch, now dense, at once. A stall of 1.6 s on a 1 Gbit/s link fits that. It now goes back over such a stretch, once.
+
+On 32 GiB machines the kernel's background threshold seemed to come before the store's own limits: up to 350 MB went to
+the disk at a time. The store now watches that threshold too, which has been tested only on the fake disk.
+
+## What the test machine's disk is
+
+`fio`, in this order:
+
+| | |
+|---|---|
+| New data, the first 28 GB | 2,300 MB/s |
+| New data after that | 480 MB/s, and requests take five times as long |
+| Overwriting 256 MB again and again | 2,200 MB/s |
+| Random 4 KiB writes over data just written | 90,000 a second |
+
+That looks like a hypervisor's page cache with a limit on dirty pages. steady.toml's set-up writes 27 GB of images and as much
+log, so a run starts at that limit, and how long the stalls last depends on what ran before. They came even in seconds when
+Keel wrote nothing but its log. A long stream of large checkpoints is now written back as it comes, which leaves less for
+after it: the write-back ended 13 s into the run instead of 26 to 40.
+
+Writing a first fill only once, straight into holes, would halve the set-up. It needs an undo log, and was not built.
+
 ## Wrong guesses
 
 - That zeroing segments ahead is always worth it. At 120 MB/s a host it doubles the writing, in small serial
