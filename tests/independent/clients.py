@@ -32,6 +32,7 @@ class Clients:
         self.idle: dict[str, list[Connection]] = {host: [] for host in addresses}
         self.tasks: set[asyncio.Task[Try]] = set()
         self.stop_at = float("inf")
+        self.pause_s = PAUSE_S
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -43,6 +44,14 @@ class Clients:
         finally:
             self.stop_at = time.time()
             thread.join()
+
+    @contextmanager
+    def rushing(self) -> Iterator[None]:
+        self.pause_s = PAUSE_S / 30
+        try:
+            yield
+        finally:
+            self.pause_s = PAUSE_S
 
     async def run_all(self) -> None:
         await asyncio.gather(*(self.run_one(vm, f"{vm}-{index}")
@@ -63,7 +72,7 @@ class Clients:
             if self.random.random() < 0.2:
                 number = max(1, len(bodies) - int(self.random.paretovariate(0.5)) + 1)
                 self.start(vm, client, number, bodies[number - 1], self.random.choice(list(self.addresses)))
-            await asyncio.sleep(self.random.expovariate(1 / PAUSE_S))
+            await asyncio.sleep(self.random.expovariate(1 / self.pause_s))
 
     def new_body(self) -> bytes:
         size = self.random.choices([8, 1000, 65532], [90, 9, 1])[0]

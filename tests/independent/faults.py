@@ -3,22 +3,27 @@
 import json
 import os
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Literal
 
 from harness import Cluster, wait_for
+from harness.cluster import run
 from independent.clients import Clients
+from independent.model import PAGE, PAGES
 from independent.pulses import family
-from independent.record import Record, Window
+from independent.record import Export, Record, Window
 
 PAST_THE_LEASE_S = 1.6
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, clients: Clients, record: Record, seed: int) -> None:
+    def __init__(self, cluster: Cluster, clients: Clients, record: Record, seed: int, folder: Path) -> None:
+        self.folder = folder
         self.cluster = cluster
         self.dev = cluster.dev
         self.clients = clients
@@ -33,7 +38,8 @@ class Faults:
                 self.slow_link, self.stalled_disk, self.frozen_majority, self.stalled_majority,
                 self.lease_store_loss, self.bank_restart, self.move, self.broken_move, self.drain,
                 self.runner_kill, self.stop_and_start, self.everything_killed,
-                self.crash_with_a_backup_behind, self.crash_and_wipe, self.crash_and_rollback]
+                self.crash_with_a_backup_behind, self.crash_and_wipe, self.crash_and_rollback,
+                self.crash_in_a_crowd, self.export_and_import, self.lease_store_restore, self.forced_recovery]
 
     def inflict(self, fault: Callable[[], None]) -> None:
         self.vm = self.random.choice(self.clients.vms)
@@ -218,6 +224,79 @@ class Faults:
 
     def everything_killed(self) -> None:
         self.revive(*self.cluster.servers)
+
+    def gather(self) -> None:
+        for vm in self.clients.vms:
+            if self.cluster.vm(vm)["primary"] != self.primary:
+                self.cluster.keel("vm", "move", vm, to=self.primary, timeout=60)
+        self.await_protection()
+
+    def crash_in_a_crowd(self) -> None:
+        """Busy VMs on one host send their checkpoints in convoys, and later to one backup than the other."""
+        self.gather()
+        self.cluster.bank("behave", reply_ms=[0, 2], lose_reply=0.01)
+        with self.clients.rushing():
+            time.sleep(0.5)
+            self.stalled_majority()
+            self.dev("heal")
+            self.await_protection()
+            time.sleep(self.random.uniform(0.2, 0.5))
+            self.ride_out("kill", self.primary, wipe=self.random.random() < 0.5)
+
+    def export(self, name: str, began: float, host: str | None = None) -> Path:
+        folder = self.folder / "exports" / name
+        folder.parent.mkdir(exist_ok=True)
+        self.cluster.keel("vm", "export", name, folder, host=host)
+        pages = (folder / "memory.img").read_bytes()[self.record.pages_address:][:PAGES * PAGE]
+        self.record.exports.append(Export(self.vm, began, pages, (folder / "disk.img").read_bytes()))
+        return folder
+
+    def export_and_import(self) -> None:
+        """The copy is never started, and is judged by its own export."""
+        began = time.time()
+        with self.window("serving"):
+            folder = self.export(self.vm, began, self.random.choice([self.primary, *self.backups]))
+            self.await_service()
+            time.sleep(0.3)
+            (folder / "audit").write_text(self.cluster.bank("audit"))
+            self.cluster.keel("vm", "import", "copy", folder, outcomes=folder / "audit", send_undecided=True)
+        self.ride_out("kill", self.cluster.vm("copy")["primary"], wipe=True)
+        self.export("copy", began)
+        self.dev("heal")
+        self.cluster.keel("vm", "delete", "copy")
+        shutil.rmtree(folder.parent)
+
+    def lease_store_restore(self) -> None:
+        """As in the runbook, from a snapshot that has missed a move."""
+        label = str(time.time_ns())
+        home, snapshot = self.cluster.directory, self.folder / f"lease-{label}.db"
+        run(Path("etcdctl"), "--endpoints", self.cluster.servers[self.cluster.lease_leader()]["address"],
+            "--cacert", home / "ca.pem", "--cert", home / "certificate.pem", "--key", home / "key.pem",
+            "snapshot", "save", snapshot)
+        self.cluster.keel("vm", "move", self.vm, to=self.random.choice(self.others()), timeout=60)
+        self.dev("kill", *self.cluster.hosts, *self.cluster.lease_members)
+        for member in self.cluster.lease_members:
+            run(home / "servers" / member / "restore", snapshot, label)
+            shutil.rmtree(home / "servers" / member / f"data.before-{label}")
+        with self.window("pinned"):
+            self.revive(*self.cluster.lease_members, *self.cluster.hosts)
+            time.sleep(PAST_THE_LEASE_S)
+        wait_for(lambda: self.cluster.call("POST", "/v1/lease-store/rebuild").status == 200, "the rebuild")
+
+    def forced_recovery(self) -> None:
+        """The survivor is every VM's primary, so the runbook says that nothing is lost."""
+        self.gather()
+        members = {vm: {one["host"] for one in self.cluster.vm(vm)["replicas"] if one["member"]}
+                   for vm in self.clients.vms}
+        lost = sorted(members[self.vm] - {self.primary})
+        self.dev("kill", *lost, wipe=True)
+        time.sleep(PAST_THE_LEASE_S)
+        self.dev("restart", self.primary)  # One that ran on would refill the empty disks unasked.
+        self.dev("heal")
+        time.sleep(PAST_THE_LEASE_S + 0.4)
+        for vm in self.clients.vms:
+            if members[vm] == members[self.vm]:
+                self.cluster.keel("vm", "recover", vm, accept_loss=True)
 
     def storm(self) -> None:
         """Overlapping faults, during which only the promises of safety apply."""

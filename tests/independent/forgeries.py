@@ -17,6 +17,7 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     swap = judge.applied(vm)[-1]
     promise = next(event for event in reversed(record.events) if event["kind"] == "promised")
     window = next(window for window in record.windows if window.rule == "serving")
+    export = record.exports[0]
     run = max(record.runs, key=lambda run: run.last - run.first)
 
     def plus(name: str, item: object) -> Record:
@@ -56,6 +57,8 @@ def forgeries(record: Record) -> Iterator[tuple[str, str, Record]]:
     yield "images", "a wrong block", reworded(middle, 6, lambda crc: crc ^ 1)
     yield "images", "a wrong export", with_ending(replace(ending, disk=ending.disk[:-1] + b"x"))
     yield "images", "unequal replicas", with_ending(replace(ending, digests=[*ending.digests[:2], {}]))
+    yield "exports", "a stale export", plus("exports", replace(export, began=last.sent))
+    yield "exports", "another moment's disk", plus("exports", replace(export, disk=ending.disk))
     yield "generations", "an old write", plus("events", promise | {"kind": "accepted", "generation": 0})
     yield "generations", "an old swap", with_swap(swap | {"generation": 0})
     yield "generations", "a stale write taken", plus("stale_writes", {"refused": False})

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from harness.cluster import Json
-from independent.model import BLOCKS, Memory, Pages, Step
+from independent.model import BLOCKS, PAGES, Memory, Pages, Step
 from independent.record import Record, Try, Window
 
 RESUME_S = 3
@@ -45,7 +45,7 @@ class Judge:
     def verdict(self) -> dict[str, list[str]]:
         checks: list[Callable[[], Iterator[str]]] = [
             self.answers, self.refusals, self.one_past, self.exactly_once, self.output_waits, self.images,
-            self.generations, self.one_guest, self.lease_store_needed, self.resumption]
+            self.exports, self.generations, self.one_guest, self.lease_store_needed, self.resumption]
         return {check.__name__: found for check in checks if (found := list(itertools.islice(check(), 5)))}
 
     def applied(self, vm: str) -> list[Json]:
@@ -133,6 +133,21 @@ class Judge:
                 yield f"{vm}: its export differs from what its steps wrote"
             if len(ending.digests) != 3 or ending.digests != ending.digests[:1] * 3:
                 yield f"{vm}: its replicas hold {ending.digests}"
+
+    def exports(self) -> Iterator[str]:
+        """Memory and disk are of one moment, which follows every reply given before the export began."""
+        for export in self.record.exports:
+            requests = self.requests[export.vm]
+            told = max((one.step.step for one in requests if one.reply.answered < export.began), default=0)
+            memory, disk = Pages(PAGES), Pages(BLOCKS)
+            for step in (request.step for request in requests):
+                if step.step > told and memory.precedes(step, export.pages):
+                    if disk.precedes(step, export.disk):
+                        break
+                memory.overwrite(step)
+                disk.overwrite(step)
+            else:
+                yield f"{export.vm}: its export at {export.began} is of no moment after step {told}"
 
     def generations(self) -> Iterator[str]:
         """Promise 3: no replica, and not the bank, goes back to an older generation."""

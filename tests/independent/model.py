@@ -44,6 +44,11 @@ class Pages:
     def image(self) -> bytes:
         return b"".join(self.pages)
 
+    def precedes(self, step: Step, image: bytes) -> bool:
+        """Whether the image is this one, but for the page that the step may have been writing."""
+        return all(image[index * PAGE:(index + 1) * PAGE] == page
+                   for index, page in enumerate(self.pages) if index != step.step % len(self.pages))
+
 
 class Memory:
     def __init__(self) -> None:

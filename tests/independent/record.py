@@ -48,6 +48,16 @@ class Run:
 
 
 @dataclass
+class Export:
+    """A VM's pages, without the ballast, and its disk, from an export taken while it ran."""
+
+    vm: str
+    began: float
+    pages: bytes
+    disk: bytes
+
+
+@dataclass
 class Ending:
     """A VM once the load has stopped."""
 
@@ -60,10 +70,12 @@ class Ending:
 
 @dataclass
 class Record:
+    pages_address: int
     tries: list[Try] = field(default_factory=list)
     windows: list[Window] = field(default_factory=list)
     runs: list[Run] = field(default_factory=list)
     stale_writes: list[Json] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
     endings: dict[str, Ending] = field(default_factory=dict)
     audit: list[Json] = field(default_factory=list)
     events: list[Json] = field(default_factory=list)

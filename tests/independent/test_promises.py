@@ -58,12 +58,12 @@ def make_record(cluster: Cluster, seconds: float, seed: int, folder: Path) -> Re
         cluster.create_vm(name, "witness", memory_mib=32, disk_mib=2, args=[name])
     addresses = {host: cluster.servers[host]["address"] for host in cluster.hosts}
     clients = Clients(addresses, cluster.tls, VMS, seed)
-    record = Record(tries=clients.tries)
     console = wait_for(lambda: cluster.call("GET", f"/v1/vms/{VMS[0]}/console").body, "the guest")
     pulse_address, pages_address = map(int, console.split())
+    record = Record(pages_address, clients.tries)
     pulses = Pulses(parent_of(cluster.server("h1")["pid"]), pulse_address)
     with pulses.watching(), clients.running(), noting_if_stuck(cluster, record):
-        inflict_faults(Faults(cluster, clients, record, seed), seconds)
+        inflict_faults(Faults(cluster, clients, record, seed, folder), seconds)
     record.runs = list(pulses.runs.values())
     for name in VMS:
         vm = cluster.vm(name)
@@ -81,7 +81,8 @@ def summarise(judge: Judge) -> str:
     return (f"{sum(map(len, judge.requests.values()))} requests in {len(record.tries)} tries, "
             f"by status {dict(Counter(one.status for one in record.tries))}\n"
             f"at the bank {dict(Counter(entry['kind'] for entry in record.audit))}\n"
-            f"{len(record.runs)} runs of a guest, {len(record.stale_writes)} stale writes\n"
+            f"{len(record.runs)} runs of a guest, {len(record.stale_writes)} stale writes, "
+            f"{len(record.exports)} exports\n"
             f"longest outage {gap:.2f} s, of {vm} in {window.fault}")
 
 

@@ -101,6 +101,21 @@ TEST_F(Forced, APrimaryKeepsItsUncommittedWorkAndSendsItOnceReplicated) {
   EXPECT_EQ(applied_at_bank(), 2);
 }
 
+// The two backups are a majority, so a commit does not wait for the primary's own disk.
+TEST_F(Forced, APrimaryThatLostPowerCanLackACommit) {
+  A.disk.set_latency(10s);
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  A.lose_power();
+  A.disk.set_latency();
+  A.start();
+  destroy(B, C);
+  EXPECT_FALSE(plan().value().in_doubt);
+  ASSERT_TRUE(force(A));
+  clients.excuse("vm");
+  EXPECT_TRUE(becomes(VmState::halted));
+  EXPECT_EQ(applied_at_bank(), 2);
+}
+
 TEST_F(Forced, ASurvivorThatIsBehindTheBankHalts) {
   const auto cut = drop(touching(C));
   ASSERT_TRUE(answered(settle({&A}), kPromptly));
