@@ -3,7 +3,7 @@
 import json
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -50,6 +50,31 @@ def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, 
     assert not c.events(kind="stream_fenced")
     assert "ready to settle" in c.call("GET", "/v1/vms/copy/console").body.decode()
     assert tally(c, teller).lost == tally(c, teller).wrong_replies == 0
+
+
+@pytest.mark.network_faults
+def test_an_export_during_a_takeover_has_every_reply(cluster, tmp_path):
+    """Backups hear of a commit later than clients do. A stalled disk then holds up the takeover."""
+    c = cluster
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    with Teller(c, "teller", per_s=1000) as teller, ThreadPoolExecutor() as pool:
+        stall = c.dev("slow-disk", "h3", mib_per_s=0)["fault"]
+        teller.wait_for_progress(50)
+        c.dev("kill", "h1")
+        c.wait_for_vm("teller", lambda vm: (vm["state"], vm["primary"]) == ("starting", "h2"))
+        told = teller.answered[-1].reply
+        exporting = pool.submit(c.keel, "vm", "export", "teller", tmp_path / "export")
+        wait([exporting], timeout=1)
+        c.dev("heal", stall)
+        exporting.result()
+    assert told.encode() in (tmp_path / "export/state.img").read_bytes()
+
+
+def test_a_vm_that_stays_paused_can_be_exported(cluster, tmp_path):
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    cluster.dev("kill", "h1", "h2")
+    assert cluster.keel("vm", "export", "teller", tmp_path / "export", host="h3")["checkpoint"] > 0
+    cluster.dev("heal")
 
 
 def test_open_swaps_are_never_sent_on_a_guess(cluster, tmp_path):

@@ -51,10 +51,28 @@ class PatchStream {
   uint64_t pages_ = 0;
 };
 
+// Nobody knows the last commit until a new primary has adopted a log. A VM that stays paused may never get
+// one, and must still be exportable.
+Result<Json> await_primary(ApiClient& api, const Json& first) {
+  constexpr Duration kPastAFailover = 5s;
+  const Time began = std::chrono::steady_clock::now();
+  return wait_for_vm(api, first, {}, [&](const Json& vm) -> Pending {
+    const Json& state = vm.at("state");
+    const bool adopted = vm.at("checkpoint") != 0 && vm.at("committed") == vm.at("checkpoint");
+    if (state == "unknown" || (state == "starting" && !adopted) ||
+        (state == "paused" && std::chrono::steady_clock::now() - began < kPastAFailover))
+      return describe_state(vm);
+    return kDone;
+  });
+}
+
 // Images trail the commits, and an export must have everything that clients were told before it was asked
 // for. Without a primary nothing more is applied, and the replica's images are the best that there is.
 Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
-  if (vm.at("state") == "paused") return {};
+  if (vm.at("state") == "paused") {
+    fmt::print(stderr, "keel: {} is paused, so the export may lack its last commits\n", word(vm.at("name")));
+    return {};
+  }
   Result<Json> report;
   const Result<> waited = wait_for({}, [&]() -> Pending {
     report = api.get_from(host, "/report");
@@ -98,7 +116,8 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
 }
 
 Result<> export_vm(const Cli& cli, ApiClient& api, const Options& options) {
-  const Result<Json> vm = api.get(vm_target(options.vm));
+  const Result<Json> vm =
+      api.get(vm_target(options.vm)).and_then([&](const Json& first) { return await_primary(api, first); });
   if (!vm) return pass_on(vm);
   if (vm->at("memory_mib").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
   if (mkdir(options.folder.c_str(), 0700) != 0) {

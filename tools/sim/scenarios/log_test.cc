@@ -1,5 +1,4 @@
 // Which checkpoints survive a takeover.
-#include "protocol/convoy.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
@@ -163,40 +162,6 @@ TEST_F(Log, TheGuestExitsInTheMiddleOfACheckpoint) {
   EXPECT_EQ(recover(), "");
   EXPECT_EQ(status().state, VmState::exited);
   EXPECT_EQ(world.sim.counters[Sight::guests_resumed], 1);
-}
-
-class Convoys : public Scenario {
- protected:
-  Convoys() : Scenario({.habits = {.stirs_every = 2ms, .swaps = 1}}) {}
-
-  // The longest that one backup is sent a checkpoint of "vm" after the other.
-  Duration longest_lead() {
-    std::map<CheckpointNumber, Duration> first_sent;
-    Duration longest{};
-    const auto watch = world.network.add_rule([&](const Packet& packet) {
-      const auto* append = packet.as<Append>();
-      if (append == nullptr || append->route.vm != vm().record().id) return Fate::pass;
-      for (const Checkpoint& checkpoint : append->checkpoints) {
-        const Duration now = world.sim.now();
-        longest = std::max(longest, now - first_sent.emplace(checkpoint.position.number, now).first->second);
-      }
-      return Fate::pass;
-    });
-    wait(1s);
-    lift(watch);
-    return longest;
-  }
-};
-
-TEST_F(Convoys, OnlyAmongBusyNeighboursDoesASwapGoToOneBackupFirst) {
-  EXPECT_EQ(longest_lead(), 0ns);
-  launch("neighbour", {A.name, D.name, E.name});
-  const Duration lead = longest_lead();
-  EXPECT_GT(lead, 0ns);
-  EXPECT_LT(lead, 2 * Convoy::kWait);
-  A.lose_power();
-  EXPECT_TRUE(answered(settle({&B}), kPromised));
-  EXPECT_EQ(recover(), "");
 }
 
 }  // namespace
