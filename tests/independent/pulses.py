@@ -7,19 +7,21 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness.processes import children_of
+from harness.processes import children_of, stat_fields
 from independent.record import Run
 
 PERIOD_S = 0.02
 PULSE = struct.Struct("<Q24s")
+
+Process = tuple[int, str]  # Its id and its start time, because a long run sees ids used again.
 
 
 class Pulses:
     def __init__(self, supervisor: int, address: int) -> None:
         self.supervisor = supervisor
         self.address = address
-        self.runs: dict[int, Run] = {}  # By process.
-        self.readings: dict[int, tuple[int, float]] = {}
+        self.runs: dict[Process, Run] = {}
+        self.readings: dict[Process, tuple[int, float]] = {}
 
     @contextmanager
     def watching(self) -> Iterator[None]:
@@ -38,18 +40,18 @@ class Pulses:
             stop.set()
             thread.join()
 
-    def runners(self) -> Iterator[tuple[str, int]]:
+    def runners(self) -> Iterator[tuple[str, Process]]:
         """Those that were ever seen stay in the list, in case one outlives its daemon."""
-        found = {runner: run.host for runner, run in self.runs.items() if Path(f"/proc/{runner}").exists()}
+        found = {runner: run.host for runner, run in self.runs.items() if process(runner[0]) == runner}
         for server in family(self.supervisor, "keeld"):
             for runner in family(server, "keel-runner"):
-                found.setdefault(runner, folder_of(server))
+                found.setdefault(process(runner), folder_of(server))
         return ((host, runner) for runner, host in found.items())
 
-    def read(self, host: str, runner: int) -> None:
+    def read(self, host: str, runner: Process) -> None:
         before = time.time()
         try:
-            with open(f"/proc/{runner}/mem", "rb", buffering=0) as memory:
+            with open(f"/proc/{runner[0]}/mem", "rb", buffering=0) as memory:
                 memory.seek(self.address)
                 ticks, name = PULSE.unpack(memory.read(PULSE.size))
         except (OSError, struct.error):
@@ -61,6 +63,10 @@ class Pulses:
         if ticks != earlier_ticks:
             run = self.runs.setdefault(runner, Run(name.rstrip(b"\0").decode(), host, time.time(), earlier))
             run.last = earlier
+
+
+def process(pid: int) -> Process:
+    return pid, "".join(stat_fields(pid)[19:20])
 
 
 def family(parent: int, program: str) -> list[int]:

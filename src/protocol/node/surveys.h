@@ -21,7 +21,7 @@ class Surveys {
     Open& open = open_[last_call_];
     open = {question, {hosts.begin(), hosts.end()}, {}, {}, context_.now() + wait, std::move(done)};
     const bool relayed = hosts.size() > kMostAskedDirectly;
-    if (relayed) open.ask_directly_at = context_.now() + wait / 3;
+    open.ask_directly_at = context_.now() + wait / 3;
     // Every asker picks the same relays, so their connections are usually open already.
     const size_t group = relayed ? static_cast<size_t>(std::sqrt(hosts.size())) : 1;
     for (auto next = open.awaited.begin(); next != open.awaited.end();) {
@@ -52,7 +52,8 @@ class Surveys {
       const auto current = survey++;
       Open& open = current->second;
       if (open.ask_directly_at && context_.now() >= *open.ask_directly_at) {
-        open.ask_directly_at.reset();  // Their relay may be the one that is down.
+        // Their relay may be down, or the answer lost on an idle connection from before a restart.
+        open.ask_directly_at.reset();
         for (const HostId& host : open.awaited) context_.send(host, open.question);
       }
       if (context_.now() >= open.deadline) finish(current);

@@ -59,6 +59,16 @@ TEST_F(Disaster, AMoveJustAfterAFailoverIsNotTakenForAnother) {
   EXPECT_EQ(await(EventKind::resumed), &heir);
 }
 
+// As happens on an idle connection to a host that has restarted.
+TEST_F(Disaster, OneLostAnswerDoesNotMakeAHostSeemLost) {
+  B.lose_power();
+  A.lose_power();
+  A.start();
+  wait(kPromptly);
+  drop(once(a<Surveyed>() & from(A) & to(E)));
+  EXPECT_FALSE(plan());
+}
+
 using Forced = Disaster;
 
 TEST_F(Forced, ABackupGoesOnOnlyWhenTold) {
