@@ -1,6 +1,5 @@
 """Planned moves, and what is left when a server dies in the middle of one."""
 
-import json
 import os
 import signal
 import time
@@ -118,7 +117,9 @@ def move_and_freeze_at(cluster, name, destination, step, victim):
             log.seek(0, os.SEEK_END)
         assert cluster.call("POST", f"/v1/vms/{name}/move?to={destination}").status == 200
         deadline = time.monotonic() + 30
-        while not any(json.loads(line)["kind"] == step for log in logs for line in log if name in line):
+        texts = [""] * len(logs)  # A read can end in the middle of a line.
+        while f'"kind":"{step}","vm":"{name}"' not in "".join(
+                texts := [text + log.read() for text, log in zip(texts, logs)]):
             assert time.monotonic() < deadline, f"the move never reached {step}"
             time.sleep(0.001)
     os.killpg(pid, signal.SIGSTOP)
