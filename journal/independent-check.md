@@ -54,3 +54,29 @@ fixed:
 | `keel vm send` could exit with "nothing was done" after an earlier attempt had reached the guest | It reported its last attempt's answer |
 | `--number 010` meant 8, and a number past 2^64 − 1 meant 2^64 − 1 | The option parser's own conversions |
 | On a quiet host each reply waited for the 20 ms tick, where it had taken 1.2 ms | A reply followed its own swap within 2 ms, so the convoy took the host for busy, and it had no timer. The benchmark times only to the bank |
+
+## After moves, convoys and recovery
+The check gained four faults: a crash with every VM busy on one host, so that convoys form; an export under load and
+its import; a restore of the lease store; and a forced recovery. Nothing broke one of the five promises. These runs
+followed the fixes below, for 250 s each on tmpfs:
+
+| Seed | Faults (storms among them) | Requests | Exports | Longest outage |
+|---|---|---|---|---|
+| 301 | 69 (9) | 26,106 | 4 | 1.26 s |
+| 305 | 69 (10) | 32,222 | 10 | 1.35 s |
+| 306 | 60 (10) | 28,040 | 2 | 1.04 s |
+| 402, with only the new faults, moves and storms | 37 (17) | 23,304 | 4 | 1.07 s |
+
+| Finding | Found by | Cause |
+|---|---|---|
+| An export during a takeover succeeded without replies that clients had been given | Reading; then 3 tries of 3 | A new holder reports commit 0 until it has adopted a log, so there was nothing to wait for |
+| A move to a healthy host was refused as "does not answer". The same loss could offer a needless forced recovery | Seed 301 | A survey asked once, and the answer went down an idle connection from before the asker's restart |
+| The runbook said that a surviving primary loses nothing | Reading; then a scenario | Two backups commit without the primary's disk, so one that crashed can lack a commit |
+| One guest seemed to run for 220 s beside its successors | Seed 402 | The check's own fault. Process ids wrapped at 32,768, so it now names a runner by its start time too |
+
+One guess was wrong: that emptying both backups calls for force. A primary that runs on refills them in 0.1 s, which
+is safe because its swap of the members shows that nobody else has claimed the VM.
+
+The simulator's capped link had been changed to keep each flow in order. The scenarios and 10,000 seeds also pass
+with the old link, so that change hides no failure. Ranged write-back rests on `msync` of a mapping that is never
+touched; on ext4, `cachestat` showed the range clean afterwards and the rest of the file still dirty.
