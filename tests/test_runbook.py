@@ -55,8 +55,9 @@ class Site:
 
     def shell(self, commands):
         script = SECTIONS["Setting up the shell"][0] + commands
-        for real, stand_in in (("/etc/keel", "etc"), ("/var/lib/keel", "lib"), ("/var/tmp", "tmp")):
-            script = script.replace(real, str(self.folder / stand_in))
+        stand_ins = {"/etc/keel": "etc", "/var/lib/keel": "lib", "/var/tmp": "tmp"}
+        # In one pass, since the folder may itself be under one of them.
+        script = re.sub("|".join(stand_ins), lambda real: str(self.folder / stand_ins[real[0]]), script)
         done = subprocess.run(
             ["timeout", "300", "bash", "-ec", f"source {HERE}/runbook/machines.sh\n{script}"],
             cwd=self.folder, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
