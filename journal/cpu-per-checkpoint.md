@@ -54,13 +54,21 @@ Polling everywhere and the spare backup were kept. Polling is a trade: it adds a
 It includes the bank's and the generator's threads, so part of the gain is theirs. The spare backup gives up "the faster
 of two" in exchange for a third fewer syncs on the commit path.
 
-The fifth, the outlet on the API's thread, was timed on another machine, in single runs. With polling the p99 was 5.8, 5.9 and
-6.5 ms with it and 5.2 and 6.0 without, on a core more. It was dropped.
+The fifth, the outlet on the API's thread, was at first dropped: in single runs beside other work it showed no gain, on a
+core more. That was wrong. On the quiet machine steady.toml still gave 11.2 and 9.6 ms, all of it from spells of 100 to
+300 ms in which the hottest core thread, 78% busy on average, never went idle. steady.toml cut to 11 s around its spike, with
+nearly empty VMs, alternately:
+
+| Outlet on | p99, ms | p99.9, ms | Cores |
+|---|---|---|---|
+| The core thread | 6.5, 10.5, 14.2 | 26, 16, 62 | 9.6 to 10.3 |
+| The API's thread (in use) | 4.2, 4.3, 4.6 | 6.1, 6.7, 14 | 10.7 |
 
 Wrong guesses, and things found on the way:
 - The first convoy leaked. Any acknowledgement or commit pumped every feeder, so little really waited.
 - In the bad spells, 250 messages a second each held a core thread for 0.4 ms, and it found no free connection to the bank
-  about as often. So it was probably dialling that kept it behind. Dials are now rationed.
+  about as often. Dialling was blamed, and is now rationed. Timed later, starting a dial took 5 µs: those messages were
+  more likely just large batches.
 - The bank's hash table of keys was blamed for a stall that came at the same moment of each run. It is now a tree, but the
   stall stayed.
 

@@ -16,6 +16,7 @@
 #include "host/configured_outlet.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
+#include "outlet/threaded_outlet.h"
 #include "protocol/timing.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
@@ -138,7 +139,9 @@ class Daemon : Observer {
                     "the lease store was rebuilt, and this host knows only the old one: start it again");
       core_.stop();
     });
-    outlet_ = make_outlet(core, tls_, config_);
+    // One commit releases swaps and replies, and so wakes one thread for both.
+    outlet_ = make_threaded_outlet(core, api_.executor(),
+                                   [this] { return make_outlet(api_.executor(), tls_, config_); });
     const Result<fs::path> runner = pin_runner();
     if (!runner) return pass_on(runner);
     machines_ = make_machines(core, {.runner = *runner, .open_image = [this](VmId vm, Space space) {

@@ -72,7 +72,7 @@ class HttpOutlet final : public Outlet {
   }
 
  private:
-  // A core thread that falls behind finds every connection busy, and dialling at will would put it further
+  // A thread that falls behind finds every connection busy, and dialling at will would put it further
   // behind.
   bool may_dial() {
     const Time now = steady_now();
