@@ -19,7 +19,11 @@ class CommitWindow {
     if (2 * (size + behind) < bytes_) return;
     tried_at_ = now;
     const uint64_t step = std::min(size, bytes_) / 4;
-    const bool quick = took < fastest_ + kWritesInCommit * small_write + kAddedDelay;
+    // A burst that saturates the disk slows small writes itself, so they excuse only so much of a large
+    // window.
+    const Duration excuse = kWritesInCommit * small_write;
+    const bool quick =
+        took < fastest_ + (bytes_ < kModest ? excuse : std::min(excuse, kMostExcused)) + kAddedDelay;
     bytes_ = std::clamp(quick ? bytes_ + step : bytes_ - step, kLeast, kMost);
   }
 
@@ -34,10 +38,12 @@ class CommitWindow {
 
  private:
   static constexpr uint64_t kLeast = 512 * KiB;
+  static constexpr uint64_t kModest = 1 * MiB;
   static constexpr uint64_t kFirst = 2 * MiB;
   static constexpr uint64_t kMost = 12 * MiB;
   static constexpr Duration kAddedDelay = 3ms;
   static constexpr int kWritesInCommit = 3;  // A large body, its record, and the hand-offs between threads.
+  static constexpr Duration kMostExcused = 5ms;
   static constexpr Duration kRemembered = 1s;
 
   uint64_t bytes_ = kFirst;

@@ -28,12 +28,13 @@ TEST(CommitWindow, FollowsThePathAndForgetsAFastOneBeforeTheNextBurst) {
   EXPECT_LE(window.bytes(), 1 * MiB);
 }
 
-TEST(CommitWindow, DoesNotShrinkForDelayThatItDidNotCause) {
+TEST(CommitWindow, ASlowDiskNeitherClosesItNorLetsItGrowLarge) {
   CommitWindow window;
   Time now{};
   window.committed(1 * KiB, 0, 1ms, {}, now);
   burst(window, now, 2 * MiB, 20ms);
-  EXPECT_GE(window.bytes(), 5 * MiB);
+  EXPECT_GT(window.bytes(), 900 * KiB);
+  EXPECT_LT(window.bytes(), 1200 * KiB);
 }
 
 }  // namespace
