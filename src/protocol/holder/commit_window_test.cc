@@ -9,9 +9,9 @@ namespace {
 void burst(CommitWindow& window, Time& now, uint64_t bytes_per_ms, Duration small_write = {}) {
   for (const Time end = now + 1s; now < end;) {
     const uint64_t size = window.epoch_bytes();
-    now += Duration(1ms) * size / bytes_per_ms;
-    window.committed(size, window.bytes() - size,
-                     1ms + 2 * small_write + Duration(1ms) * window.bytes() / bytes_per_ms, small_write, now);
+    const Duration took = 1ms + 2 * small_write + Duration(1ms) * window.bytes() / bytes_per_ms;
+    now += took * size / window.bytes();
+    window.committed(size, window.bytes() - size, took, small_write, now);
     window.tick(now);
   }
 }
