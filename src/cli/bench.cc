@@ -1,5 +1,4 @@
 // keel bench and keel check.
-#include <sys/resource.h>
 
 #include <csignal>
 
@@ -11,6 +10,7 @@
 #include "bench/workspace.h"
 #include "cli/cli.h"
 #include "cluster/private_network.h"
+#include "net/descriptors.h"
 
 namespace keel::cli {
 namespace {
@@ -60,14 +60,6 @@ Result<Workload> choose_workload(const BenchOptions& options) {
 cluster::LocalOptions place_in(const fs::path& directory, const BenchOptions& options) {
   return {.directory = directory / "cluster",
           .programs = options.programs.empty() ? "" : fs::absolute(options.programs)};
-}
-
-// Each request in flight has a connection.
-void allow_many_files() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 void print_figures(const Cli& cli, const Report& figures) {
@@ -147,7 +139,7 @@ Result<> bench_command(Cli& cli, const BenchOptions& options) {
   }
   interrupted();
   std::signal(SIGPIPE, SIG_IGN);  // A reader that leaves must not keep the disks from being deleted.
-  allow_many_files();
+  reserve_descriptors(64'000);    // Each request in flight has a connection.
   const auto workspace = Workspace::make(options.directory);
   if (!workspace) return pass_on(workspace);
   if (!options.etcd) return run_and_report(cli, options, *workload, **workspace);

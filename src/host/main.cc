@@ -1,17 +1,15 @@
-#include <fcntl.h>
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 
 #include "api/json.h"
 #include "host/daemon.h"
+#include "net/descriptors.h"
 #include "vm/machines.h"
 
 // Read by jemalloc. The thread gives back what a burst left behind, even if the threads that used it now
@@ -21,8 +19,8 @@ const char* malloc_conf = "background_thread:true,max_background_threads:1";
 namespace {
 
 constexpr int kBadConfiguration = 2;
-constexpr rlim_t kUsualDescriptors = 16'000;
-constexpr size_t kMaxQueuedMessages = 256;  // Then the oldest is dropped.
+constexpr uint64_t kUsualDescriptors = 16'000;  // Each replica, guest, peer and client takes some.
+constexpr size_t kMaxQueuedMessages = 256;      // Then the oldest is dropped.
 
 int complain(const keel::Error& error, int exit_code) {
   fmt::print(stderr, "keeld: {}\n", error.message);
@@ -41,13 +39,7 @@ void prepare_process() {
   umask(077);  // Images hold guests' memory.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  // Each replica, guest, peer and client takes descriptors, and the usual soft limit is 1,024.
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
-  // Once there are threads, growing the kernel's table of descriptors stalls the caller for about 20 ms.
-  close(fcntl(STDERR_FILENO, F_DUPFD, std::min<rlim_t>(descriptors.rlim_cur - 1, kUsualDescriptors)));
+  keel::reserve_descriptors(kUsualDescriptors);
   // Standard error may be a file on a stalled disk, and the core thread must not wait for it.
   spdlog::init_thread_pool(kMaxQueuedMessages, 1);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("keeld"));

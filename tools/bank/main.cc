@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -9,6 +7,7 @@
 #include "bank/load.h"
 #include "bank/operator_json.h"
 #include "bank/service.h"
+#include "net/descriptors.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
 #include "outlet/conformance.h"
@@ -44,11 +43,7 @@ Result<> with_link(const ClientOptions& link, Use use) {
 }
 
 Result<> serve(const std::filesystem::path& data, const Address& address, const Tls& tls) {
-  // Every host of a fleet keeps several connections open.
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  reserve_descriptors(64'000);  // Every host of a fleet keeps several connections open.
 
   // Sockets and TLS cost several times what the ledger does.
   std::deque<IoThread> threads;

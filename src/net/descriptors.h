@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace keel {
+
+// Lifts the limit on open files as far as it goes, and makes room for the expected number of them. Call it
+// early: once there are threads, each doubling of the kernel's table stalls the caller for about 20 ms.
+void reserve_descriptors(uint64_t expected);
+
+}  // namespace keel
