@@ -14,7 +14,8 @@ keel_library(keel_storage_fake
   DEPS keel_storage_core)
 
 keel_test(storage_test
-  SOURCES crash_test.cc directory_test.cc disk_store_test.cc lazy_file_test.cc recovery_test.cc test_host.cc
+  SOURCES burst_gauge_test.cc crash_test.cc directory_test.cc disk_store_test.cc lazy_file_test.cc
+          recovery_test.cc test_host.cc
   DEPS keel_storage keel_storage_fake)
 
 keel_fuzzer(storage_recovery_fuzz

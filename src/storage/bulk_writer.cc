@@ -11,8 +11,7 @@ namespace {
 
 // Bodies that wait together share one sync. A second group keeps the worker busy while the core answers.
 constexpr size_t kGroupBytes = 4 * MiB;
-constexpr size_t kGroupsUnderWay = 2;
-constexpr Duration kPause = 300ms;
+constexpr int kGroupsUnderWay = 2;
 
 Result<Bytes> read_body(FileSystem& files, const BulkPlace& place) {
   const auto file = files.open(bulk_name(place.file), Access::read);
@@ -45,23 +44,18 @@ void BulkWriter::write(const Checkpoint& checkpoint, std::function<void(BulkPlac
   start_waiting();
 }
 
-uint64_t BulkWriter::bytes_since_pause() const {
-  return disk_.now() - wrote_at_ < kPause ? bytes_written_ - written_at_pause_ : 0;
-}
-
 void BulkWriter::start_waiting() {
-  while (!waiting_.empty() && live_bytes_ < sizes_.bulk && groups_under_way_ < kGroupsUnderWay) {
-    ++groups_under_way_;
-    if (bytes_since_pause() == 0) written_at_pause_ = bytes_written_;
-    wrote_at_ = disk_.now();
+  while (!waiting_.empty() && live_bytes_ < sizes_.bulk && gauge_.under_way() < kGroupsUnderWay) {
+    const uint64_t before = bytes_written_;
     const auto group = std::make_shared<const std::vector<Body>>(take_group());
+    gauge_.began(bytes_written_ - before, disk_.now());
     disk_.run(
         Crew::bulk,
         [this, group, listed = used_.at(current_).listed] {
           return write_group(disk_.files(), *group, listed);
         },
         [this, group] {
-          --groups_under_way_;
+          gauge_.ended(disk_.now());
           used_.at(group->front().place.file).listed = true;
           for (const Body& body : *group) body.done(body.place);
           start_waiting();

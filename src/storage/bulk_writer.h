@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "storage/burst_gauge.h"
 #include "storage/eraser.h"
 #include "storage/options.h"
 #include "storage/records.h"
@@ -33,8 +34,7 @@ class BulkWriter {
   void release(const Release& release);
   void erase_spares();
 
-  Time wrote_at() const { return wrote_at_; }
-  uint64_t bytes_since_pause() const;
+  const BurstGauge& gauge() const { return gauge_; }
   uint64_t live_bytes() const { return live_bytes_; }  // Written since the snapshot was taken.
   uint64_t bytes_written() const { return bytes_written_; }
 
@@ -62,11 +62,9 @@ class BulkWriter {
   std::map<uint64_t, UsedFile> used_;
   std::vector<uint64_t> spares_;
   std::deque<Body> waiting_;  // For the worker; or for a snapshot, while the files are at their limit.
-  size_t groups_under_way_ = 0;
+  BurstGauge gauge_;
   uint64_t current_ = 0;  // 0 for none.
   uint64_t highest_ = 0;
-  Time wrote_at_ = kLongAgo;
-  uint64_t written_at_pause_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t bytes_written_ = 0;
 };

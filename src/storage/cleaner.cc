@@ -10,14 +10,15 @@ constexpr double kCleanLogAt = 0.375;
 constexpr double kCleanBulkAt = 0.125;
 // A round takes in all of a burst's pages if it starts after the burst.
 constexpr double kCleanBulkInBurstAt = 0.5;
-constexpr Duration kBurstOver = 30ms;
+constexpr uint64_t kNotableBurstPart = 16;
+constexpr Duration kLookForBurstEnd = 30ms;
 // A flush aims to be done when the log has grown by this share, so that it ends before the next is due.
 constexpr double kGrowthInFlush = 0.25;
 // Between these shares a flush stops giving way to commits, which would otherwise soon find the log full.
 constexpr double kPressingFrom = 0.65;
 constexpr double kFlushDueBy = 0.92;
 // A stream must be written back as fast as it comes, sooner or later. Sooner leaves little for after it.
-constexpr double kStreamFlushDueBy = 0.4;
+constexpr double kGrowthInStreamFlush = 0.15;
 constexpr Duration kCacheSample = 250ms;
 // Below this part of the kernel's limit, writing the store's own pages back would not keep it away.
 constexpr uint64_t kOwnPartOfCache = 16;
@@ -53,10 +54,15 @@ double Cleaner::cache_share() {
 }
 
 // Too long to be a burst.
-bool Cleaner::in_stream() const { return parts_.bulk.bytes_since_pause() >= sizes_.bulk / 2; }
+bool Cleaner::in_stream() const {
+  return parts_.bulk.gauge().bytes_since_pause(parts_.disk.now()) >= sizes_.bulk / 2;
+}
 
-bool Cleaner::in_burst() const {
-  return !in_stream() && parts_.disk.now() - parts_.bulk.wrote_at() < kBurstOver;
+bool Cleaner::in_burst() const { return !in_stream() && parts_.bulk.gauge().in_burst(parts_.disk.now()); }
+
+// Whether bursts have taken much of the bulk files.
+bool Cleaner::after_burst() const {
+  return parts_.bulk.gauge().burst_bytes() - freed_burst_bytes_ >= sizes_.bulk / kNotableBurstPart;
 }
 
 void Cleaner::log_grew() {
@@ -72,7 +78,7 @@ void Cleaner::log_grew() {
       (anything_to_free() && (age_ == Age::old || cache_share() >= kPressingFrom))) {
     start_round();
   } else if (bulk_share() >= kCleanBulkAt && !std::exchange(awaiting_burst_end_, true)) {
-    after_unless_round(kBurstOver, [this] {
+    after_unless_round(kLookForBurstEnd, [this] {
       awaiting_burst_end_ = false;
       log_grew();
     });
@@ -91,16 +97,19 @@ void Cleaner::disk_is_full() {
 }
 
 Flusher::Schedule Cleaner::flush_schedule() {
-  return [this, began = parts_.disk.now(), log_start = log_share()]() -> Flusher::Due {
+  return [this, began = parts_.disk.now(), log_start = log_share(), bulk_start = bulk_share(),
+          stream_start = bulk_share()]() mutable -> Flusher::Due {
     if (parts_.disk.full()) return Flusher::hurry();
-    double required =
-        progress(std::max({log_share(), bulk_share(), cache_share()}), kPressingFrom, kFlushDueBy);
-    if (in_stream()) required = std::max(required, progress(bulk_share(), kCleanBulkAt, kStreamFlushDueBy));
+    // A flush that is suddenly far behind takes the whole disk, so a stream counts from when it is noticed.
+    if (!in_stream()) stream_start = bulk_share();
+    const double required =
+        std::max(progress(std::max({log_share(), bulk_share(), cache_share()}), kPressingFrom, kFlushDueBy),
+                 (bulk_share() - stream_start) / kGrowthInStreamFlush);
     // A burst gets the whole disk, and the next one should find the bulk files free again.
-    if (bulk_share() >= kCleanBulkAt || cache_share() >= kPressingFrom)
-      return {in_burst() ? 0.0 : 1.0, required};
+    if (after_burst() || cache_share() >= kPressingFrom) return {in_burst() ? 0.0 : 1.0, required};
     const double by_age = to_ms(parts_.disk.now() - began) / to_ms(dirty_for_ / 3);
-    return {std::max(by_age, (log_share() - log_start) / kGrowthInFlush), required};
+    const double growth = std::max(log_share() - log_start, bulk_share() - bulk_start);
+    return {std::max(by_age, growth / kGrowthInFlush), required};
   };
 }
 
@@ -110,7 +119,9 @@ void Cleaner::start_round() {
   awaiting_burst_end_ = false;
   const auto snapshot = std::make_shared<const Snapshot>(
       parts_.catalog.snapshot(++serial_, parts_.log.salt(), parts_.log.end()));
-  const auto finish = [this, snapshot, release = parts_.bulk.prepare_release(*snapshot)] {
+  const auto finish = [this, snapshot, release = parts_.bulk.prepare_release(*snapshot),
+                       burst_bytes = parts_.bulk.gauge().burst_bytes()] {
+    freed_burst_bytes_ = burst_bytes;
     cleaning_ = false;
     parts_.log.release_before(snapshot->point);
     parts_.bulk.release(release);

@@ -35,6 +35,7 @@ class Cleaner {
   double cache_share();
   bool in_stream() const;
   bool in_burst() const;
+  bool after_burst() const;
   Flusher::Schedule flush_schedule();
   void after_unless_round(Duration delay, std::function<void()> then);
   void start_round();
@@ -43,6 +44,7 @@ class Cleaner {
   const LogSizes sizes_;
   const Duration dirty_for_;
   uint64_t serial_;
+  uint64_t freed_burst_bytes_ = 0;
   Time cache_sampled_at_ = kLongAgo;
   double cache_share_ = 0;
   bool cleaning_ = false;
