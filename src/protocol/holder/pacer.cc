@@ -15,6 +15,7 @@ constexpr int kFairSamplesToTrust = 10;
 constexpr double kMemory = 0.55;
 constexpr Duration kStill = 250ms;
 constexpr int64_t kBrakeSlack = 1 * MiB;
+constexpr Duration kReserveLasts = 40ms;
 
 }  // namespace
 
@@ -62,8 +63,12 @@ int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
   // Half its speed lets it gain, while output still flows.
   const int64_t spent =
       static_cast<int64_t>(group_.log().bytes_pushed()) - static_cast<int64_t>(feeder.applied_bytes() / 2);
-  if (!speed.brake) speed.brake = spent + (far ? 0 : kBrakeSlack);
-  return *speed.brake - spent;
+  if (!speed.brake) speed.brake = {spent + (far ? 0 : kBrakeSlack), now};
+  // It applies in batches, and now and then stalls. A reserve, paid out over time, bridges those gaps.
+  const double paid_out = std::min(to_ms(now - speed.brake->since) / to_ms(kReserveLasts), 1.0);
+  const auto reserve =
+      static_cast<int64_t>(paid_out * static_cast<double>(context_.config.retained_bytes) / 8);
+  return speed.brake->limit + reserve - spent;
 }
 
 void Pacer::committed(CheckpointNumber number, Duration took) {

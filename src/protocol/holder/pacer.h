@@ -23,14 +23,17 @@ class Pacer {
   Room room();
 
  private:
+  struct Brake {
+    int64_t limit = 0;  // The log's size may reach this, plus half of what the replica applies.
+    Time since;
+  };
   struct Speed {
     uint64_t applied_bytes = 0;  // At the last sample.
     double lately = 0;           // Bytes applied, with older samples counting for less.
     Time moved_at = kLongAgo;
     bool slow = false;  // Much slower than its peers, so not waited for.
     int fair_samples = 0;
-    std::optional<int64_t>
-        brake;  // While it lags: the log's size may reach this, plus half of what it applies.
+    std::optional<Brake> brake;  // While it lags.
   };
 
   int64_t room_for(const HostId& host, const Feeder& feeder, Time now);
