@@ -1,5 +1,7 @@
 #include "storage/disk_store.h"
 
+#include <list>
+
 #include "storage/cleaner.h"
 #include "storage/format.h"
 #include "storage/recovery.h"
@@ -14,7 +16,12 @@ class LoggedStore final : public DiskStore {
   LoggedStore(std::shared_ptr<FileSystem> files, std::unique_ptr<Workers> workers, const Options& options,
               Recovery recovery)
       : files_(std::move(files)),
-        disk_(*files_, *workers, options.on_failure),
+        disk_(*files_, *workers,
+              [this, report = options.on_failure](const std::string& why) {
+                failure_ = Error{Errc::io, "the disk is out of service: " + why};
+                for (const auto& done : std::exchange(readers_, {})) done(tl::unexpected(*failure_));
+                if (report) report(why);
+              }),
         catalog_(std::move(recovery.catalog)),
         log_(disk_, catalog_, options.sizes, std::move(recovery.log), [this] { cleaner_.log_grew(); }),
         eraser_(disk_),
@@ -132,11 +139,17 @@ class LoggedStore final : public DiskStore {
   }
 
   void read_instant(VmId vm, PageSink sink, bool check_sums, Callback<Position> done) {
+    if (failure_) return done(tl::unexpected(*failure_));
+    auto answer = [this, reader = readers_.insert(readers_.end(), std::move(done))](Result<Position> read) {
+      const Callback<Position> waiting = std::move(*reader);
+      readers_.erase(reader);
+      waiting(std::move(read));
+    };
     const auto found = replicas_.find(vm);
     if (found == replicas_.end() || !found->second.exists()) {
-      return disk_.after({}, [done = std::move(done)] { done(no_replica()); });
+      return disk_.after({}, [answer] { answer(no_replica()); });
     }
-    found->second.read_instant(std::move(sink), check_sums, std::move(done));
+    found->second.read_instant(std::move(sink), check_sums, std::move(answer));
   }
 
   std::vector<std::shared_ptr<Images>> all_images() const {
@@ -158,6 +171,9 @@ class LoggedStore final : public DiskStore {
   Cleaner cleaner_;
   Scrubber scrubber_;
   const size_t segment_size_;
+  // Digests and exports. People wait for these, so they are answered even if the disk fails.
+  std::list<Callback<Position>> readers_;
+  std::optional<Error> failure_;
   const std::unique_ptr<Workers> workers_;  // Last, so that its tasks have ended before the rest goes.
 };
 

@@ -142,6 +142,18 @@ TEST_F(StoreTest, AFullDiskDelaysAndRecovers) {
   EXPECT_EQ(read_files(*store).page(Space::memory, 0), std::string(kPageSize, 'a'));
 }
 
+TEST_F(StoreTest, ReadersAreToldWhenTheDiskFails) {
+  files->fail_next_sync();
+  store->append(kVm, filling(1, 0, 1, 'a'), [] { ADD_FAILURE() << "an unsynced write was confirmed"; });
+  store->begin_copy(kVm, [] {});  // Holds the first reader up until the failure.
+  const Result<ImageDigests> waiting = digest();
+  ASSERT_EQ(failures.size(), 1);
+  for (const Result<ImageDigests>& read : {waiting, digest()}) {
+    ASSERT_FALSE(read);
+    EXPECT_THAT(read.error().message, testing::HasSubstr("out of service"));
+  }
+}
+
 TEST_F(StoreTest, AReplicaSavedAfterItsRemovalStartsEmpty) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   store->remove(kVm, [] {});

@@ -24,7 +24,7 @@ struct LogSizes {
 struct Options {
   LogSizes sizes;
   uint64_t scrub_bytes_per_s = 2 * MiB;  // 0 for no scrub.
-  // Both run on the core. A sync or a write failed: it runs once, and no other callback follows.
+  // Both run on the core. A sync or a write failed: it runs once, and no later write is confirmed.
   std::function<void(const std::string& why)> on_failure;
   // The scrub found a page that fails its checksum or cannot be read.
   std::function<void(VmId vm, const std::string& why)> on_corrupt;

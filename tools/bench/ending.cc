@@ -88,6 +88,7 @@ void audit_guests(const Site& site, const Workload& workload, Generator& generat
 void inspect_replicas(const Site& site, const Fleet& fleet, History& history, const Cancelled& cancelled) {
   Patience patience(kPatience);
   std::ignore = site.in_parallel(fleet.names.size(), [&](ApiClient& api, size_t vm) -> Result<> {
+    if (cancelled()) return {};
     std::vector<ReplicaEnd>& replicas = history.vms[vm].replicas;
     for (;; std::this_thread::sleep_for(kPause)) {
       replicas = read_replicas(api, fleet.names[vm]);
