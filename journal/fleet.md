@@ -1,6 +1,9 @@
 # What 200 separate machines showed
 
-The figures of each run are in docs/fleet.md. Failover itself needed no change: a rehearsal on 20 hosts gave a worst
+docs/fleet.md has the figures of the [second series](#the-second-series). Until that section, runs 1 to 5 are those of the
+first series, whose figures are there too.
+
+Failover itself needed no change: a rehearsal on 20 hosts gave a worst
 outage of 1.05 s, and the first run on 200 gave 1.11 s. etcd elects a new leader inside the second that detection takes,
 so losing the leader cost a claim nothing that showed. What broke was around it.
 
@@ -89,3 +92,68 @@ the extra CPU in the first and last steps. The second step fits run 4 above, but
 With all three, the p99 of the first 3 s went only from 215 to 193 ms, in single runs of different sizes of data. So the hope that
 handshakes were the whole cause was wrong: on one machine the takeovers and their backlog still need more cores than are free.
 Not tried: spreading the repair's copies over more time, and telling commits in heartbeats, which would save a quarter of the messages.
+
+## The second series
+
+Commit `029a516`, which added polling event loops, the convoy with a spare backup, fewer checkpoints for quiet VMs, the outlet
+on the API's thread, warmed moves and a new write-back. Every run passed, as did a rehearsal on 20 hosts.
+
+**The two series are not a fair comparison.** The machines were others, and their tunnels faster: a round trip of about 1 ms
+against 2 to 4, and 250 MiB/s against 40 to 90. The old build was not run again. Bytes, memory and counts compare best.
+
+| Runs 1 to 5 | First series | Second |
+|---|---|---|
+| Worst outage, s | 1.11, 1.15, 1.10, 1.26, 1.07 | 1.15, 1.09, 1.14, 1.05, 1.07 |
+| Median claim, ms | 21, 27, 22, 75, 25 | 9, 10, 12, 12, 10 |
+| Untouched p99 before, ms | 10, 11, 8, 13, 11 | 7, 13, 11, 21, 9 |
+| ... in the first 3 s | 56, 63, 52, 250, 78 | 46, 48, 151, 62, 39 |
+| ... in the next 5 s | 13, 14, 8, 12, 10 | 7, 7, 7, 8, 10 |
+| p50, ms | 3.9 to 4.5 | 3.3 to 3.4 |
+| Lease store requests | 265, 265, 269, 381, 311 | 306, 273, 334, 281, 281 |
+| Protected by repair after, s | 45, 65, 75, 45 | 38, 41, 39 |
+| Median host's cores for Keel, at 2,000 and 10,000 a second | 0.13, 0.19 | 0.06, 0.13 |
+| ... the busiest host's | 0.20, 0.36 | 0.13, 0.37 to 0.46 |
+| Median host's MB/s sent | 0.5, 0.9 | 0.35, 0.8 |
+| Median keeld, MiB | 105 | 40 |
+| The bank's cores at the peak | 1.4 | 3.8 |
+
+| Other runs | First series | Second |
+|---|---|---|
+| Four machines: p50 and p99, ms | 4.1, 8.0 | 2.6 to 2.9, 4.4 to 5.5 |
+| ... the burst, and its VM's p99 | 7.5 s on links of 148 MiB/s; 138 ms | 3.0 s on 311 MiB/s; 30 ms |
+| ... the longer gap of a move | 39 ms | 9 to 20 ms |
+| Cores for a quiet, usual and busy VM | 0.007, 0.09, 0.41 | 0.003, 0.07, 0.34 |
+| ... MB/s written | 0.11, 3.3, 130 | 0.10, 2.9, 133 |
+| ... write requests a second | 25, 420, 2,800 | 14, 410, 3,000 |
+
+- **Polling did no visible harm on 2-core hosts.** Over any window that was summed, of 3 s or more, no host used a whole core. The
+  bank's four threads poll all through the peak, which fits its 3.8 cores. No build without polling was run beside it.
+- **Opening the probes' connections beforehand did not cure the failover's p99.** The slow tenths of a second are those of the
+  takeovers, when the median too rises to 30 to 50 ms. That points at something shared, the bank or the bench. `c0aaf89`, which
+  grows their descriptor tables early, came after this build.
+- **Repair no longer slows with the cluster's age,** but tombstones are not free. etcd's members grew from about 100 to 200 MiB over
+  six runs. With 24,000 tombstones and 100 live VMs, one member sent 10 MB/s and used 0.24 cores, against 0.1 for the others. The
+  likely reader is the controller, whose pause between listings now counts only live VMs.
+- In run 1, rebalancing made 17 hand-overs in the 7 s before the fault. The cluster was then about a minute old.
+- In each run the bench saw one or two healthy hosts miss a ping. The one that was looked at lasted 0.5 s, and its peers logged
+  `replica_slow`. None led to a failover.
+
+### Stalls every 31 s
+
+In the run without a fault, the tenths of a second with a p99 over 25 ms were nearly all in two series: 4.8, 35.5, 66.2 and 96.9 s,
+and 14.5, 45.7, 76.4 and 107.2 s. Often the median rose too, to 10 to 27 ms, so most VMs waited at once. Other runs reached 220 ms.
+The machines' data disks are ext4 with `commit=30`, and every instruction waits for the bank's. That is a guess: the bank
+was not tried on another disk.
+
+### Failovers that the report missed
+
+Run 2's event logs have 402 failovers, the report counts 401, and its phases have 397. Run 5 has 451, 448 and 444. The bench converts
+each event's time as it arrives, with the best ping so far, and under the failover's load that was wrong by several milliseconds.
+
+| Converted times | Effect | Run 2 | Run 5 |
+|---|---|---|---|
+| `resumed` after the bank's first decision for the new generation, by up to 8.5 ms | No phases, but it counts in `outage_s` | 4 | 4 |
+| `resumed` before the same host's `claimed` | Not counted as a failover, so never judged needless | 1 | 3 |
+
+The second could hide a needless failover. So the five histories were read apart from the report: every VM that failed over had
+its primary on a host that was down or frozen.
