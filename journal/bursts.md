@@ -35,6 +35,29 @@ it now starts each burst small. And it shrank for any delay, also that of a busy
 does not cure. The time of the host's own small writes now excuses that. Other VMs' commit times were considered for the
 purpose and not used: on a slow link they rise with the window itself.
 
+That excuse had a fault of its own. On a disk that the burst itself saturates, small writes slow down with the window, and so
+excuse a larger one. It now counts for at most 5 ms once the window is past 1 MiB. burst.toml on such a disk, alternately:
+
+| Excuse | Its p99, ms | Neighbours' p99, ms | Longest burst, s |
+|---|---|---|---|
+| Unlimited (deb6f25) | 79, 2,247, 882 | 35, 1,545, 731 | 5.2, 7.7, 7.7 |
+| At most 5 ms (in use) | 75, 148, 128 | 57, 87, 85 | 6.6, 7.8, 6.1 |
+
+## When applying is the limit
+
+On a fast disk the burst reaches 700 MB/s, which is about what one thread can apply to an image. The brake on a lagging replica
+then let the guest on only as each batch of 4 MiB was applied, and a slow batch held output for 35 to 90 ms. The brake now has
+8 MiB in reserve, paid out over 40 ms. These were run in this order, not alternately:
+
+| | Its p99, ms | Longest burst, s |
+|---|---|---|
+| No reserve | 35, 60, 23 | 1.35, 1.34, 1.20 |
+| The reserve (in use) | 21, 22 | 1.17, 1.39 |
+| The reserve, and a window that grows after any full epoch | 28, 30 | 1.31, 1.22 |
+
+The last was meant to shorten the first 0.2 s, in which the guest runs at a third of its later speed. The window did grow
+sooner, but the time goes to changing trackers, so it was dropped.
+
 Not built: shipping pages from a second thread while the guest runs, as parts of a checkpoint that commits later. It would
 need a scan only for each output, and so might meet both targets, but a takeover would have to drop unfinished parts.
 

@@ -34,3 +34,8 @@ code, found three ways to block that no design had intended:
 - the last `close` of a deleted file, which frees its blocks;
 - messages to standard error, when that is a file. They now go through a bounded queue;
 - growth of the descriptor table, about 20 ms for each doubling in a process with threads. It is now grown once, at the start.
+
+The last was mended only in the daemon. Much later, steady-crash.toml still showed a stall of 20 ms, always 0.3 s after the crash.
+Handshakes and the protocol's 20 ms tick were suspected first. It was the load generator's own table, as its retries opened
+connections. The bench and the bank now grow theirs early too. In a short form of that workload, untouched VMs' p99 during the
+failover went from 5.3, 8.1 and 4.3 ms to 4.3 and 2.9 ms.

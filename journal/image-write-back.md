@@ -92,6 +92,21 @@ that stretch, now dense, at once. A stall of 1.6 s on a 1 Gbit/s link fits that.
 On 32 GiB machines the kernel's background threshold seemed to come before the store's own limits: up to 350 MB went to
 the disk at a time. The store now watches that threshold too, which has been tested only on the fake disk.
 
+## A trickle is not a burst
+
+A workload written to be unlike the others had two VMs that wrote up to 1 MiB at a time, 45 MB/s for each host. Its p99 went
+from 4 ms to between 20 and 45 ms after some seconds, and once to 300 ms, while a bare write and sync beside it took 2 ms.
+The first suspects were the kernel's write-back throttling and the inode block that each sync writes, since stack samples
+showed commits waiting in both. Those only showed that the device's queue was long. Tracing the rounds showed why:
+
+1. Any large checkpoint in the last 30 ms counted as a burst, so the round stood nearly still.
+2. After 1 GiB without a pause it counted as a stream, whose schedule was in absolute shares. The round was at once
+   a whole round behind, and took the entire disk.
+
+A burst is now judged by the share of time that the bulk writer is busy, and a stream's schedule starts when it is noticed.
+A rate in bytes was not used: a burst on a slow disk is slower than disk.toml's steady load on a fast one. That workload's
+rounds now stay at the gentle step. disk.toml with four VMs had the same fault, and its p99 went from 31 to 6.4 ms, in one run each.
+
 ## What the test machine's disk is
 
 `fio`, in this order:
