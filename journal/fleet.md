@@ -156,4 +156,5 @@ each event's time as it arrives, with the best ping so far, and under the failov
 | `resumed` before the same host's `claimed` | Not counted as a failover, so never judged needless | 1 | 3 |
 
 The second could hide a needless failover. So the five histories were read apart from the report: every VM that failed over had
-its primary on a host that was down or frozen.
+its primary on a host that was down or frozen. A host's converted times now never go back, which rules the second out.
+The first needs no more than the clocks' error, and remains.

@@ -48,6 +48,9 @@ class ForeignClock {
     return nearest->second.epoch + Duration(theirs_ns);
   }
 
+  // For the lines of one log. Better samples shift the conversion, which must not reorder those.
+  Time convert_next(int64_t theirs_ns) { return latest_ = std::max(latest_, convert(theirs_ns)); }
+
  private:
   static constexpr int64_t kStretchNs = 3'000'000'000;
 
@@ -57,6 +60,7 @@ class ForeignClock {
   };
 
   std::map<int64_t, Sample> samples_;
+  Time latest_ = Time::min();
 };
 
 }  // namespace keel::bench

@@ -125,7 +125,7 @@ void Watcher::read_events(Host& host) {
 }
 
 void Watcher::take_event(Host& host, const Json& line) {
-  HostEvent event{.at = clock_.of(host.clock.convert(line.value("time_ns", int64_t{0}))),
+  HostEvent event{.at = clock_.of(host.clock.convert_next(line.value("time_ns", int64_t{0}))),
                   .host = host.name,
                   .kind = line.value("kind", ""),
                   .replica = line.value("replica", ""),
