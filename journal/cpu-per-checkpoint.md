@@ -67,8 +67,8 @@ nearly empty VMs, alternately:
 Wrong guesses, and things found on the way:
 - The first convoy leaked. Any acknowledgement or commit pumped every feeder, so little really waited.
 - In the bad spells, 250 messages a second each held a core thread for 0.4 ms, and it found no free connection to the bank
-  about as often. Dialling was blamed, and is now rationed. Timed later, starting a dial took 5 µs: those messages were
-  more likely just large batches.
+  about as often. Dialling was blamed, and rationed. Timed later, starting a dial took 5 µs: those messages were
+  more likely just large batches. A review then found that the ration was spent twice for each dial, so it was removed.
 - The bank's hash table of keys was blamed for a stall that came at the same moment of each run. It is now a tree, but the
   stall stayed.
 

@@ -40,6 +40,13 @@ def test_the_scrub_finds_rot_and_a_peer_repairs_it(start_cluster, host, space):
     assert [int(cluster.send("vm", f"digest {first} 100")) for first in (0, 100)] == [digest, digest]
 
 
+def test_only_the_owner_can_read_a_hosts_data(cluster):
+    cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
+    data = Path(cluster.servers["h1"]["data"])
+    assert list(data.glob("image-*.memory"))
+    assert {path.stat().st_mode & 0o077 for path in (data, *data.iterdir())} == {0}
+
+
 class OwnDisk:
     """Restarts a host on a tmpfs that only it has."""
 

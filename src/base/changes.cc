@@ -179,4 +179,12 @@ void apply_patch(const Patch& patch, char* page) {
   }
 }
 
+std::optional<std::array<char, kPageSize>> sound_page(const Patch& patch) {
+  std::array<char, kPageSize> page{};
+  apply_patch(patch, page.data());
+  return page_sum(page.data()) == patch.header.sum ? std::optional(page) : std::nullopt;
+}
+
+uint64_t digest_share(uint32_t page, const char* content) { return hash64({content, kPageSize}, page); }
+
 }  // namespace keel

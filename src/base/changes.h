@@ -79,5 +79,10 @@ bool valid_changes(std::string_view changes, const ImageSizes& sizes, Author aut
 // Applies a valid patch, other than `clear`, to its page. An LZ4 block that does not expand leaves zeros,
 // which the page's sum then exposes.
 void apply_patch(const Patch& patch, char* page);
+// The page that a valid patch makes of zeros; nothing if that fails the patch's sum.
+std::optional<std::array<char, kPageSize>> sound_page(const Patch& patch);
+
+// An image's digest is the sum of these over its pages that are not zeros, so their order does not matter.
+uint64_t digest_share(uint32_t page, const char* content);
 
 }  // namespace keel

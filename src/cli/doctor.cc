@@ -186,12 +186,12 @@ Result<> doctor(Cli& cli, const std::string& file) {
 }  // namespace
 
 void add_doctor_command(Cli& cli) {
-  const auto file = std::make_shared<std::string>("/etc/keel/keeld.toml");
+  const auto file = std::make_shared<std::string>();
   cli.command(cli.root(), "doctor", "Check that this machine is fit to be a host, and say what to fix",
               [&cli, file] { return doctor(cli, *file); })
       ->add_option("--config", *file, "The host's keeld.toml")
       ->type_name("FILE")
-      ->capture_default_str();
+      ->required();
 }
 
 }  // namespace keel::cli

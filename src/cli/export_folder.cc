@@ -21,7 +21,6 @@ constexpr size_t kReadBytes = 1 * MiB;
 
 size_t index_of(Space space) { return static_cast<size_t>(space); }
 off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
-uint64_t digest_share(uint32_t page, const char* bytes) { return hash64({bytes, kPageSize}, page); }
 
 bool sync(const fs::path& path) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);

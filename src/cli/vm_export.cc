@@ -28,10 +28,9 @@ class PatchStream {
     std::string_view rest = unread_;
     for (std::string_view next = rest; const std::optional<Patch> patch = take_patch(next); rest = next) {
       if (!valid_changes(rest.substr(0, rest.size() - next.size()), sizes_, Author::daemon)) return damaged();
-      std::array<char, kPageSize> page{};
-      apply_patch(*patch, page.data());
-      if (page_sum(page.data()) != patch->header.sum) return damaged();
-      if (Result<> written = folder_.write(patch->header.space, patch->header.page, page.data()); !written)
+      const auto page = sound_page(*patch);
+      if (!page) return damaged();
+      if (Result<> written = folder_.write(patch->header.space, patch->header.page, page->data()); !written)
         return written;
       ++pages_;
     }

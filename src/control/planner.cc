@@ -96,9 +96,14 @@ class Planner::Look {
       const bool takes_over = host == vm->goal.primary;
       const bool gone = (joins || takes_over) && away(host) >= kAbandonAfter;
       const bool unwanted = (joins && mode(host) == HostMode::removing) || (takes_over && shedding(host));
-      if (!gone && !unwanted) continue;
+      const FleetHost* found = fleet_.host(host);
+      const bool full = joins && found != nullptr && found->report && found->report->disk_is_full();
+      if (!gone && !unwanted && !full) continue;
 
-      const std::string why = fmt::format("{} is {}", host, gone ? "away" : to_string(mode(host)));
+      const std::string why = fmt::format("{} is {}", host,
+                                          gone   ? "away"
+                                          : full ? "full"
+                                                 : to_string(mode(host)));
       if (vm->members.size() >= kReplicas) {
         change(vm, abandoned_goal(*vm), "giving up: " + why);
       } else if (const auto other = placer_.replacement(layout_of(*vm, vm->goal), host)) {

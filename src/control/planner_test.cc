@@ -136,6 +136,16 @@ TEST_F(PlannerTest, FindsAnotherHostForAVmThatIsBeingCreated) {
   EXPECT_EQ(fleet.racks_of(vm), 3);
 }
 
+TEST_F(PlannerTest, GivesUpACopyToAHostWhoseDiskHasFilled) {
+  VmRecord& vm = fleet.add(0, 1, 2);
+  const Goal before = vm.goal;
+  vm.goal = {{host(3), host(1), host(2)}, host(3)};
+  view = fleet.view();
+  view.hosts.at(host(3)).report->free_disk_bytes = 0;
+  plan_view_after(0s);
+  EXPECT_EQ(vm.goal, before);
+}
+
 TEST_F(PlannerTest, EmptiesAHostThatIsBeingRemoved) {
   ASSERT_TRUE(fleet.fill(80));
   fleet.hosts[host(0)].mode = HostMode::removing;

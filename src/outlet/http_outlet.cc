@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "net/http_client.h"
-#include "net/timer.h"
 #include "outlet/bank_json.h"
 #include "protocol/limits.h"
 
@@ -14,8 +13,6 @@ constexpr Duration kCallTimeout = 4s;
 constexpr Duration kPingTimeout = 1s;
 // Many VMs send at once after a failover, which is the worst time for every host to need handshakes.
 constexpr size_t kKeptOpen = 12;
-constexpr Duration kDialPause = 20ms;
-constexpr int kDialsAtOnce = kKeptOpen;
 
 // The service is someone else's, and what it says reaches a guest and its checkpoints.
 Result<> check_outcomes(const std::vector<Outcome>& outcomes, uint64_t first, size_t count) {
@@ -39,10 +36,7 @@ Result<> check_opened(const Opened& opened) {
 class HttpOutlet final : public Outlet {
  public:
   HttpOutlet(const Executor& executor, const Tls& tls, Address bank, const std::string& source)
-      : client_(
-            executor, tls,
-            {.source = source, .least_connections = kKeptOpen, .may_grow = [this] { return may_dial(); }}),
-        bank_(std::move(bank)) {
+      : client_(executor, tls, {.source = source, .least_connections = kKeptOpen}), bank_(std::move(bank)) {
     client_.warm(bank_);
   }
 
@@ -72,15 +66,6 @@ class HttpOutlet final : public Outlet {
   }
 
  private:
-  // A thread that falls behind finds every connection busy, and dialling at will would put it further
-  // behind.
-  bool may_dial() {
-    const Time now = steady_now();
-    if (dials_paid_until_ > now) return false;
-    dials_paid_until_ = std::max(dials_paid_until_, now - kDialsAtOnce * kDialPause) + kDialPause;
-    return true;
-  }
-
   void post(const std::string& stream, std::string_view verb, const bank::Object& body,
             Callback<HttpResponse> done) {
     client_.send(bank_,
@@ -91,7 +76,6 @@ class HttpOutlet final : public Outlet {
                  std::move(done));
   }
 
-  Time dials_paid_until_ = kLongAgo;
   HttpClient client_;
   Address bank_;
 };

@@ -103,9 +103,8 @@ class LoggedStore final : public DiskStore {
 
   void digest(VmId vm, Callback<ImageDigests> done) override {
     const auto result = std::make_shared<ImageDigests>();
-    // A sum does not depend on the order in which the pages come.
     const auto add = [result](Space space, uint32_t page, std::string_view bytes) {
-      result->digests[static_cast<size_t>(space)] += hash64(bytes, page);
+      result->digests[static_cast<size_t>(space)] += digest_share(page, bytes.data());
       return Result<>{};
     };
     read_instant(vm, add, false, [result, done = std::move(done)](const Result<Position>& applied) {

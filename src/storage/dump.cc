@@ -13,8 +13,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// As text, since JSON numbers cannot hold 64 bits.
-
 Json describe(Position position) {
   return {{"generation", position.generation.value}, {"number", position.number}};
 }

@@ -39,9 +39,7 @@ bool pages_are_sound(std::string_view changes, const ImageSizes& sizes) {
   if (!valid_changes(changes, sizes, Author::guest)) return false;
   while (const std::optional<Patch> patch = take_patch(changes)) {
     if (patch->header.kind != PatchKind::whole && patch->header.kind != PatchKind::lz4) return false;
-    std::array<char, kPageSize> page;
-    apply_patch(*patch, page.data());
-    if (page_sum(page.data()) != patch->header.sum) return false;
+    if (!sound_page(*patch)) return false;
   }
   return true;
 }

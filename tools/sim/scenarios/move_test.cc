@@ -19,6 +19,25 @@ class HandOver : public Scenario {
   }
 };
 
+TEST_F(HandOver, APrimaryThatAloneCannotReachTheBankHandsOver) {
+  world.bank.cut_off = {A.name};
+  settle();
+  const Host* heir = await(EventKind::resumed);
+  EXPECT_TRUE(heir == &B || heir == &C);
+  const uint64_t at_hand_over = applied_at_bank();
+  EXPECT_TRUE(answered(settle(), kPromptly));
+  EXPECT_GT(applied_at_bank(), at_hand_over);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(HandOver, NoneFollowsWhenNoHostCanReachTheBank) {
+  world.bank.cut_off = {A.name, B.name, C.name};
+  settle();
+  wait(10s);
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(HandOver, TheHeirReadsNothingOnceTheGuestHasStopped) {
   operate.move("vm", B.name);
   ASSERT_EQ(await(EventKind::settled), &B);
