@@ -80,3 +80,34 @@ is safe because its swap of the members shows that nobody else has claimed the V
 The simulator's capped link had been changed to keep each flow in order. The scenarios and 10,000 seeds also pass
 with the old link, so that change hides no failure. Ranged write-back rests on `msync` of a mapping that is never
 touched; on ext4, `cachestat` showed the range clean afterwards and the rest of the file still dirty.
+
+## After the last fixes
+The promises' text had not changed since 56505de, so the check needed no new rule. Reading the changes up to f3682a0
+found nothing that breaks one:
+
+| Change | Risk | Why it holds |
+|---|---|---|
+| The outlet runs on the API's thread | A swap sent late, after the lease; a slow request holding up output | The token fences a late swap. The API's file work is on another thread |
+| Digests and exports are answered when the disk fails | A second answer, through a freed list entry | Every other answer comes through `Disk`, which calls nothing back after a failure |
+| The pacer's reserve, the commit window, the burst gauge | A backup further behind at a failover | They change when work is done, and not what a commit needs. The reserve is 8 MiB |
+| The controller gives up a joining host whose disk is full | Fewer members | It takes the path that a host that is away already took |
+| The bench keeps a host's converted times in order | A hidden step back in generations | Times now follow the log's own order, which is the true one |
+
+Each run on f3682a0 was made once, and passed; [testing.md](../docs/testing.md#long-runs) has the figures. The independent
+check's 488 faults included 79 storms, and it judged 40 exports. The chaos runs had 1,874 failovers, and these outages
+over 3 s:
+
+| Seed, time | VMs | Outage | One replica was | The majority needed | Where the time went |
+|---|---|---|---|---|---|
+| 7201, 491 s | 1 | 3.3 s | Wiped, and being refilled | The primary's slowed disk, and a backup on a slowed link | Commits. There was no failover |
+| 7202, 195 s | 5 | 3.5 to 4.3 s | Cut off, just after every host had crashed | A slowed disk | Up to 2.4 s until the last restarts and their assumed leases, 0.7 s to fence and settle, 1.2 s until the first swap |
+| 7202, 397 s | 1 | 4.2 s | The paused primary | A slowed disk | 1.0 s to detect, 1.3 s to fence, 1.9 s to settle. It resumed 6 ms after the disk recovered |
+| 7203, 469 s | 3 | 4.7 to 6.5 s | Cut off, then wiped | A disk that synced nothing for 5.8 s | Waiting for that disk. All three were back within 30 ms of its recovery |
+
+The bench counts a host with a stalled disk towards a majority, so it lists these, though no two replicas could sync
+in time.
+
+Seed 7201 also had three needless failovers, on two occasions. A hand-over went to a host with a slowed disk: once in a
+drain, 0.3 s after that replica had been reported slow, and once from a primary to itself. The claimant's own promise
+took over a second, so it gave up, and a second later another host claimed. That cost 2.4 s and 2.1 s, within
+promise 5. A drain that passed over slow replicas might have avoided the first.
