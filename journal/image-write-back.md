@@ -107,6 +107,19 @@ A burst is now judged by the share of time that the bulk writer is busy, and a s
 A rate in bytes was not used: a burst on a slow disk is slower than disk.toml's steady load on a fast one. That workload's
 rounds now stay at the gentle step. disk.toml with four VMs had the same fault, and its p99 went from 31 to 6.4 ms, in one run each.
 
+It was then timed against the commit before, alternately, on a machine whose disk stalls much more:
+
+| | Before (029a516) | After |
+|---|---|---|
+| burst.toml: its p99, ms | 70, 378, 720 | 60, 78, 49 |
+| ... its neighbours' | 41, 427, 680 | 29, 35, 23 |
+| steady.toml: p99, ms | 13, 235, 7.6; 82, 20, 10, 9.0 | 1,113, 5,249, 7.4; 381, 27, 18, 21 |
+
+Steady was worse in six pairs of seven, which is not explained. The change acts only during its set-up. In the last four
+pairs a probe timed bare syncs beside it: the slow seconds were those in which the probe was slow too, and they did not follow the
+amount left to write back, which was least in the worst run. The change was kept for the bursts and the trickle. A flush that
+hurries through a stream may yet leave such a disk in a better state.
+
 ## What the test machine's disk is
 
 `fio`, in this order:

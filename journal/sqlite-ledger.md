@@ -24,5 +24,7 @@ The last was chosen, since one guest has one core. Against the first, in payment
 5,875 to 4,792; 5,077 to 3,549; 4,966 to 3,389; 4,692 to 6,723; 4,352 to 3,073; and 6,393 to 3,249. The native run has the
 same page and log sizes, which cost it 3 to 4 µs of a payment on tmpfs, and keeps its larger cache.
 
+On a quiet machine and a disk, it then made 2.4 to 2.9 times native.
+
 Putting many payments in one transaction was left out. It would speed the native run up far more than the guest, whose
 syncs are already shared, and so would answer another question.
