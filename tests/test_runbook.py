@@ -114,7 +114,8 @@ def certificate_of(address, context):
 
 
 def test_a_rolling_upgrade(site):
-    site.shell(f"tar -C {BUILD}/bin -cf keel.deb keeld keel-runner")
+    subprocess.run(["tar", "-C", BUILD / "bin", "-cf", site.folder / "keel.deb", "keeld", "keel-runner"],
+                   check=True)
     before = {site.pid(host) for host in HOSTS}
     with Teller(site.cluster, "teller") as teller:
         site.follow("A rolling upgrade")
