@@ -114,7 +114,7 @@ def test_open_swaps_are_never_sent_on_a_guess(cluster, tmp_path):
         assert put(c, name, 4, f"settle {name} paid") == "settled 4"
         assert applied(c, name) == [1]
 
-    audit.write_text(second)
+    audit.write_text("\ufeff\r\n" + second)
     c.keel("vm", "import", "sender", export, outcomes=audit, send_undecided=True)
     c.keel("vm", "start", "sender")
     assert put(c, "sender", 2, requests[2]) == replies[2]

@@ -38,6 +38,8 @@ Result<std::vector<Decision>> read_decisions(const std::string& file, const std:
   std::ifstream lines(file);
   size_t count = 1;
   for (std::string line; std::getline(lines, line); ++count) {
+    // The parser skips a byte-order mark too, but a first line that has nothing else is blank.
+    if (count == 1 && line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     const auto taken = bank::parse(line, [&](const bank::Object& entry) { return take(entry), true; });
     if (!taken) return fail(Errc::invalid, "{}, line {}: {}", file, count, taken.error().message);
