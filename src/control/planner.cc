@@ -54,6 +54,11 @@ class Planner::Look {
     return fleet_.host(name) != nullptr && fleet_.host(name)->shedding();
   }
 
+  bool disk_is_full(const HostId& name) const {
+    const FleetHost* host = fleet_.host(name);
+    return host != nullptr && host->report && host->report->disk_is_full();
+  }
+
   void change(const Vm& vm, Goal goal, std::string why) {
     plan_.busy = true;
     propose({vm, std::move(goal), std::move(why)}, placer_, plan_.changes);
@@ -96,8 +101,7 @@ class Planner::Look {
       const bool takes_over = host == vm->goal.primary;
       const bool gone = (joins || takes_over) && away(host) >= kAbandonAfter;
       const bool unwanted = (joins && mode(host) == HostMode::removing) || (takes_over && shedding(host));
-      const FleetHost* found = fleet_.host(host);
-      const bool full = joins && found != nullptr && found->report && found->report->disk_is_full();
+      const bool full = joins && disk_is_full(host);
       if (!gone && !unwanted && !full) continue;
 
       const std::string why = fmt::format("{} is {}", host,

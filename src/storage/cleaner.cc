@@ -10,8 +10,9 @@ constexpr double kCleanLogAt = 0.375;
 constexpr double kCleanBulkAt = 0.125;
 // A round takes in all of a burst's pages if it starts after the burst.
 constexpr double kCleanBulkInBurstAt = 0.5;
-constexpr uint64_t kNotableBurstPart = 16;
 constexpr Duration kLookForBurstEnd = 30ms;
+// Once bursts have filled this part of the bulk files, a flush goes as fast as commits allow.
+constexpr uint64_t kNotableBurstPart = 16;
 // A flush aims to be done when the log has grown by this share, so that it ends before the next is due.
 constexpr double kGrowthInFlush = 0.25;
 // Between these shares a flush stops giving way to commits, which would otherwise soon find the log full.
