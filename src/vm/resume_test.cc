@@ -1,8 +1,10 @@
 // A guest's memory, registers and clock survive any stop.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <random>
+#include <thread>
 
 #include "vm/testing/machine_test.h"
 
@@ -29,6 +31,18 @@ std::string run_natively(const std::string& command) {
   EXPECT_NE(std::fgets(line.data(), line.size(), output), nullptr);
   pclose(output);
   return line.data();
+}
+
+// Reads one word of the next runner's memory over and over, as a debugger or a scanner might.
+std::jthread watch_from_outside(const TestVm& vm, int64_t address) {
+  return std::jthread([&vm, address](const std::stop_token& stop) {
+    int memory = -1;
+    while (memory < 0 && !stop.stop_requested()) {
+      memory = open(fmt::format("/proc/{}/mem", vm.runner_pid()).c_str(), O_RDONLY | O_CLOEXEC);
+    }
+    for (int64_t word = 0; !stop.stop_requested();) std::ignore = pread(memory, &word, sizeof word, address);
+    close(memory);
+  });
 }
 
 TEST_P(Resume, ComputationGivesTheSameResultAfter200ForcedResumes) {
@@ -123,6 +137,30 @@ TEST_P(Resume, MixedWorkEndsTheSameHoweverItIsInterrupted) {
     return digest;
   };
   EXPECT_EQ(work(true), work(false));
+}
+
+TEST_P(Resume, AReaderOutsideChangesNoPageWhileTheRunnerStarts) {
+  const int64_t address = ask("address", 5000);
+  ask("poke", address, 77);
+  for (int round = 0; round < 100; ++round) {
+    vm->crash();
+    const std::jthread reader = watch_from_outside(*vm, address);
+    vm->resume();
+    ASSERT_EQ(ask("peek", address), 77);
+  }
+}
+
+TEST_P(Resume, AReaderOutsideChangesNoPageWhileABurstChangesTheTracker) {
+  const int64_t address = ask("address", 5000);
+  ask("poke", address, 77);
+  for (int round = 1; round <= 10; ++round) {
+    vm->resume();
+    ask("nothing");
+    const std::jthread reader = watch_from_outside(*vm, address);
+    ask("scribble", 0, 4000, 1, 4096, round);
+    vm->run_for(round % 2 == 0 ? 100ms : 0ms);  // Long enough for it to change back.
+    ASSERT_EQ(ask("peek", address), 77);
+  }
 }
 
 TEST_P(Resume, IdleVmFailsOverFromHostToHost) {

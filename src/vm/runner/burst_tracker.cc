@@ -52,16 +52,16 @@ void BurstTracker::after_cut(Time now, size_t whole_pages, size_t epoch_pages) {
   if (active()) faults_at_cut_ = page_faults();
 }
 
-PageRun BurstTracker::step_back() {
-  const uint32_t before = end_;
+void BurstTracker::step_back() {
   move_end(std::max((end_ - 1) / kStep * kStep, kFirstGuestPage));
   if (!active()) evidence_ = 0;
-  return {end_, before};
 }
 
 void BurstTracker::move_end(uint32_t end) {
   open_.close_all_in({end_, end});
-  scanning_->move_scanned_end(end);
+  const PageRun moved = scanning_->move_scanned_end(end);
+  pager_.drop_unloaded(moved);
+  mapping_.protect(moved);  // Last, because a scan reports a dropped page as written.
   end_ = end;
 }
 

@@ -4,13 +4,18 @@
 #pragma once
 
 #include "vm/runner/open_pages.h"
+#include "vm/runner/pager.h"
 
 namespace keel::vm {
 
 class BurstTracker {
  public:
-  BurstTracker(Scanning* scanning, OpenPages& open, uint32_t memory_pages)
-      : scanning_(scanning), open_(open), memory_pages_(memory_pages) {}
+  BurstTracker(Mapping& mapping, const Pager& pager, OpenPages& open, uint32_t memory_pages)
+      : mapping_(mapping),
+        scanning_(mapping.scanning()),
+        pager_(pager),
+        open_(open),
+        memory_pages_(memory_pages) {}
 
   bool active() const { return end_ > kFirstGuestPage; }
   bool tracks(uint32_t page) const { return page < end_; }
@@ -21,14 +26,16 @@ class BurstTracker {
 
   // These are for when the guest has not run since `send_changes`.
   void after_cut(Time now, size_t whole_pages, size_t epoch_pages);
-  PageRun step_back();  // Returns the pages that are no longer scanned.
+  void step_back();
   // When the burst is over, unless a cut shows otherwise.
   Time step_back_due() const { return active() ? burst_until_ : Time::max(); }
 
  private:
   void move_end(uint32_t end);
 
+  Mapping& mapping_;
   Scanning* scanning_;  // Null: this class does nothing.
+  const Pager& pager_;
   OpenPages& open_;
   uint32_t memory_pages_;
   uint32_t end_ = kFirstGuestPage;

@@ -16,9 +16,9 @@ class Scanning {
  public:
   virtual ~Scanning() = default;
 
-  // Pages below `end` are tracked that way from now on. Those that change sides are left protected, and any
-  // writes to them are forgotten.
-  virtual void move_scanned_end(uint32_t end) = 0;
+  // Pages below `end` are tracked that way from now on. Returns those that changed sides, which for a moment
+  // had no tracker, and are left unprotected.
+  virtual PageRun move_scanned_end(uint32_t end) = 0;
   // Reports each scanned page written since the last call.
   virtual void take_written(const std::function<void(uint32_t)>& report) = 0;
 };

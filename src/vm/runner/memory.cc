@@ -21,7 +21,7 @@ Memory::Memory(const Image& image, Tracker tracker, uint32_t pages)
     : mapping_(make_mapping(tracker, {kFirstGuestPage, pages})),
       pager_(image, *mapping_, pages),
       open_(*mapping_, pages),
-      burst_(mapping_->scanning(), open_, pages) {}
+      burst_(*mapping_, pager_, open_, pages) {}
 
 std::string_view Memory::readable(uint64_t address, size_t size) {
   if (size == 0) return {};

@@ -24,7 +24,7 @@ class Memory {
 
   // These are for when the guest has not run since `send_changes`.
   void after_cut(Time now, size_t epoch_pages, bool had_output);
-  void stop_scanning_some() { pager_.free_page_tables(burst_.step_back()); }
+  void stop_scanning_some() { burst_.step_back(); }
   Time scanning_ends() const { return burst_.step_back_due(); }
   void drop_twins() { open_.close_all_in({0, UINT32_MAX}); }
   size_t twins() const { return open_.size(); }

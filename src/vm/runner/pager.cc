@@ -14,7 +14,9 @@ Pager::Pager(const Image& image, Mapping& mapping, uint32_t memory_pages)
       regions_{PageRun{kFirstGuestPage, stack_guard(memory_pages).first},
                PageRun{stack_guard(memory_pages).end, memory_pages}},
       chunk_pages_(mapping.chunk_pages()),
-      loaded_(memory_pages / chunk_pages_ + 1) {}
+      loaded_(memory_pages / chunk_pages_ + 1) {
+  drop_unloaded({kFirstGuestPage, memory_pages});
+}
 
 bool Pager::addressable(uint64_t address, uint64_t size) const {
   return size == 0 || std::ranges::any_of(regions_, [=](PageRun region) {
@@ -23,15 +25,19 @@ bool Pager::addressable(uint64_t address, uint64_t size) const {
          });
 }
 
-void Pager::free_page_tables(PageRun run) const {
-  constexpr uint32_t kTablePages = 512;
-  for (uint32_t end = run.end / kTablePages * kTablePages; end >= run.first + kTablePages;
-       end -= kTablePages) {
-    const PageRun table{end - kTablePages, end};
-    if (std::none_of(loaded_.begin() + table.first / chunk_pages_,
-                     loaded_.begin() + (end - 1) / chunk_pages_ + 1, std::identity())) {
-      madvise(at(address_of(table.first)), table.bytes(), MADV_DONTNEED);
-    }
+void Pager::drop_unloaded(PageRun run) const {
+  const auto drop = [run](uint32_t first, uint32_t end) {
+    const PageRun part{std::max(first, run.first), std::min(end, run.end)};
+    if (part.first >= part.end) return;
+    must(madvise(at(address_of(part.first)), part.bytes(), MADV_DONTNEED), "drop pages");
+  };
+  drop(regions_[0].end, regions_[1].first);
+  const auto page_at = [this](auto chunk) { return (chunk - loaded_.begin()) * chunk_pages_; };
+  const auto end = loaded_.begin() + (run.end - 1) / chunk_pages_ + 1;
+  for (auto chunk = loaded_.begin() + run.first / chunk_pages_; chunk != end;) {
+    const auto first = std::find(chunk, end, false);
+    chunk = std::find(first, end, true);
+    drop(page_at(first), page_at(chunk));
   }
 }
 

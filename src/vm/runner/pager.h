@@ -20,9 +20,10 @@ class Pager {
   void load(uint32_t page) {
     if (!loaded_[page / chunk_pages_]) load_chunk(page / chunk_pages_);
   }
-  // Scanning makes page tables even for memory that was never loaded: 4 MiB for 2 GiB. Linux 6.14 and later
-  // give them back.
-  void free_page_tables(PageRun run) const;
+  // For pages that a tracker has just taken over. Until then a debugger's or a scanner's read could map
+  // zeros in place of one not yet loaded, and the guest would use those without a fault. Linux 6.14 and
+  // later also free the page tables that scanning made for such pages: 4 MiB for 2 GiB.
+  void drop_unloaded(PageRun run) const;
 
  private:
   void load_chunk(uint32_t chunk);

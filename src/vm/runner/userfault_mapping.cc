@@ -42,13 +42,13 @@ class UserfaultMapping final : public Mapping, public Scanning {
   uint32_t chunk_pages() const override { return Image::kMaxRead; }
   Scanning* scanning() override { return noting_ >= 0 && pagemap_ >= 0 ? this : nullptr; }
 
-  void move_scanned_end(uint32_t end) override {
+  PageRun move_scanned_end(uint32_t end) override {
     const PageRun moved{std::min(end, scanned_end_), std::max(end, scanned_end_)};
     uffdio_range range = range_of(moved);
     must(ioctl(owner_of(moved), UFFDIO_UNREGISTER, &range), "unregister the guest's memory");
     scanned_end_ = end;
     track(owner_of(moved), moved);
-    protect(moved);
+    return moved;
   }
 
   void take_written(const std::function<void(uint32_t)>& report) override {
