@@ -42,3 +42,33 @@ Those three were the simulator's fault: jitter on a capped link let a message ov
 which the transport never does, and each rejection sent the whole window again. With that mended, one variant still took two
 copies. Its pass had ended with the log nearly full, and the log ran out while the replica synced its pages. A pass now ends
 only with a quarter of the log to spare, and all 33 join in 8 to 17 s.
+
+## Passes that shrank too slowly
+
+On real processes, `join-under-churn` usually took 17 s, and about one run in six took 22 to 30 s against a limit of 26. In those the
+copy got a smaller share of the link, and passes took 9.6, 5.6, 4.8 and 2.4 s. The second had shrunk by just over a quarter, so
+the guest was not slowed until the fourth.
+
+A pass shrinks for two reasons: the copy is faster than the guest, or the guest rewrites pages. Only the first converges quickly, and
+one pass shows whether it holds. Now, if the guest wrote three quarters of what a failed pass copied, the next is braked at once.
+Six runs at a time on one disk, twice, alternately:
+
+| | Ten of twelve runs | The other two |
+|---|---|---|
+| Before | 17.0 to 17.9 s | 22.5 and 26.1 s |
+| After | 15.8 to 16.3 s | 19.0 and 20.0 s |
+
+Restarting a first pass under the brake, as soon as it has lost the log, was not built. It would hold a large VM's guest to 38 MiB for
+the whole image, where a second pass needs only what changed.
+
+A sweep of the simulator's link speeds then found an older fault. A joining replica was waited for only if it had moved in the last
+250 ms. On a slow link it was let go between each two checkpoints, and each new brake came with a new reserve.
+
+| Of nine links from 1.8 to 2.7 MiB/s | Joined within 90 s |
+|---|---|
+| Before | 4 |
+| With the earlier brake alone | 1 |
+| And waiting as long as its recent gaps, up to 1.5 s (chosen) | 9, in 26 to 86 s |
+
+Withholding the second reserve also helped, on a different sweep, but still lets the guest run free in each gap. Below 1.8 MiB/s one
+of seven joined: a checkpoint takes about as long to reach two backups as a current replica may lag.

@@ -60,3 +60,25 @@ would have added comparisons to every small checkpoint, and was not tried.
 |---|---|---|
 | Four runners and their readers on one core | 52,567 to 67,975 epochs, 87 to 112 s | 72 to 83 epochs, 0.52 to 0.56 s |
 | Cores to spare | 117 to 140 epochs (four runs), 0.14 to 0.16 s | 139 epochs (one run), 0.14 s |
+
+## A reader that changed what it read
+
+One run of the independent check, after thousands of faults without a finding, had three wrong replies just after a failover.
+Every checksum in them was 0xffffffff, which is what the guest's CRC gives with a table of zeros. Then the runner ended with
+"cannot load pages", and the next one was right again.
+
+The first suspects were the copy and the rolled-back replica, but a page from an image is checked against its sum, so these zeros
+had never been loaded. The table shares a page with the counter that the check reads through `/proc/PID/mem`. Between `mmap` and
+`UFFDIO_REGISTER` such a read maps the zero page. The guest then reads and writes it with no fault, until the runner loads a
+neighbour and `UFFDIO_COPY` finds the place taken. A burst opens the same gap, when it moves a range from one userfaultfd to the
+other. With a thread that reads nonstop, both fail within 50 ms.
+
+| Option | |
+|---|---|
+| Have the check read later | A debugger or a memory scanner would still make a guest send wrong instructions |
+| `PROT_NONE` until the range is registered | `/proc/PID/mem` reads with `FOLL_FORCE`, which ignores that |
+| Make the runner undumpable | Does not stop root |
+| After each registration, drop every page not yet loaded | Chosen. It replaced the separate freeing of page tables |
+
+One run of `vm_bench` each, before and after: a 2 GiB VM's start took 1.06 and 1.07 ms, and a burst over pages not yet loaded
+1.62 and 1.68 s. A 64 GiB VM's start took 1.2 and 1.6 ms.

@@ -14,6 +14,7 @@ constexpr int kFairSamplesToTrust = 10;
 // On a slow link checkpoints arrive less often than samples, so one sample alone says little.
 constexpr double kMemory = 0.55;
 constexpr Duration kStill = 250ms;
+constexpr Duration kLongestStride = 1500ms;
 constexpr int64_t kBrakeSlack = 1 * MiB;
 constexpr Duration kReserveLasts = 40ms;
 
@@ -31,7 +32,10 @@ void Pacer::tick() {
     Speed& speed = speeds_[host];
     const uint64_t applied = follower.feeder->applied_bytes();
     const uint64_t fresh = applied - std::min(std::exchange(speed.applied_bytes, applied), applied);
-    if (fresh > 0) speed.moved_at = now;
+    if (fresh > 0) {
+      const Duration gap = now - std::exchange(speed.moved_at, now);
+      if (speed.slow && gap < kLongestStride) speed.stride = std::max(gap, speed.stride * 7 / 8);
+    }
     speed.lately = speed.lately * kMemory + static_cast<double>(fresh);
     best = std::max(best, speed.lately);
   }
@@ -55,7 +59,9 @@ int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
   const bool joining = !group_.is_member(host);
   if (feeder.copying()) return feeder.copier()->guest_allowance(joining).value_or(kUnlimited);
   const bool far = group_.log().bytes_after(feeder.applied()) > context_.config.retained_bytes / 4;
-  const bool waited_for = !speed.slow || (joining && now - speed.moved_at < kStill);
+  // A joining replica that was let go between each two checkpoints would never gain.
+  const bool moving = now - speed.moved_at < std::max(kStill, speed.stride + kSample);
+  const bool waited_for = !speed.slow || (joining && moving);
   if (!waited_for || !feeder.needs_after() || (!far && feeder.lag(now) < kLagToBrake)) {
     speed.brake.reset();
     return kUnlimited;

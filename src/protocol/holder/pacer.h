@@ -31,6 +31,7 @@ class Pacer {
     uint64_t applied_bytes = 0;  // At the last sample.
     double lately = 0;           // Bytes applied, with older samples counting for less.
     Time moved_at = kLongAgo;
+    Duration stride{};  // The longest recent gap between its signs of progress, while slow.
     bool slow = false;  // Much slower than its peers, so not waited for.
     int fair_samples = 0;
     std::optional<Brake> brake;  // While it lags.

@@ -182,7 +182,9 @@ void Copier::end_pass() {
     feed_.context.send(to_, CopyEnd{route_, pass_, start_, feed_.log.last().number});
     return;
   }
-  stuck_ = stuck_ || pass_bytes_ > previous_pass_bytes_ / 4 * 3;
+  // Behind a guest that writes about as fast as pages are copied, passes can shrink a little for many rounds.
+  const bool outrun = logged > std::max(pass_bytes_, feed_.context.config.retained_bytes) / 4 * 3;
+  stuck_ = stuck_ || outrun || pass_bytes_ > previous_pass_bytes_ / 4 * 3;
   much_slower_ = 4 * pass_bytes_ < logged;
   previous_pass_bytes_ = pass_bytes_;
   // Give the slot up between passes, so that a replica that never catches up does not block the others.

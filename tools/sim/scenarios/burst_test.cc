@@ -18,9 +18,9 @@ class Burst : public Scenario {
 // The VM is as large as the log that a holder keeps, and its guest rewrites all of it twice a second.
 class Churn : public Scenario {
  protected:
-  Churn()
+  explicit Churn(uint64_t retained_bytes = 8 * MiB)
       : Scenario({.habits = {.stirs_every = 8ms, .pages = 64, .places = 1024},
-                  .node = {.retained_bytes = 8 * MiB}},
+                  .node = {.retained_bytes = retained_bytes}},
                  {1024, 1024}) {}
 };
 
@@ -34,6 +34,28 @@ TEST_P(ChurnOnLink, ANewReplicaJoinsWhileTheGuestDirtiesMemoryFasterThanTheLink)
   C.start();
   EXPECT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); }, 25s));
   EXPECT_EQ(count(EventKind::copy_finished), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Churn, ANewReplicaJoinsOnALinkThatTakesAQuarterOfASecondForEachCheckpoint) {
+  world.network.cap(A.index, 2368 * KiB);
+  C.wipe();
+  C.start();
+  EXPECT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); }, 60s));
+  EXPECT_EQ(recover(), "");
+}
+
+class ChurnBeyondTheLog : public Churn {
+ protected:
+  ChurnBeyondTheLog() : Churn(4 * MiB) {}
+};
+
+TEST_F(ChurnBeyondTheLog, TheSecondPassIsTheLast) {
+  world.network.cap(A.index, 6 * MiB);
+  C.wipe();
+  C.start();
+  EXPECT_EQ(await(EventKind::copy_finished, 25s), &A);
+  EXPECT_EQ(count(EventKind::copy_repeated), 1);
   EXPECT_EQ(recover(), "");
 }
 
