@@ -120,8 +120,9 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
   static void keep_latest_vm(Traces& traces) {
     auto& [snapshot, replicas] = traces;
     std::erase_if(replicas, [](const Found& each) { return !each.replica->stamp; });
-    std::ranges::stable_sort(
-        replicas, [](const Found& a, const Found& b) { return a.replica->fresher_than(*b.replica); });
+    std::ranges::stable_sort(replicas, [](const Found& a, const Found& b) {
+      return a.replica->freshness() > b.replica->freshness();
+    });
     if (replicas.empty()) return;
     const ReplicaStatus& freshest = *replicas.front().replica;
     const VmId latest = snapshot && snapshot->generation >= freshest.stamp ? snapshot->id : freshest.vm;

@@ -20,15 +20,6 @@ struct Route {
   bool operator==(const Route&) const = default;
 };
 
-// How much a replica's log is worth in a takeover.
-struct Freshness {
-  Generation stamp;
-  CheckpointNumber last = 0;
-  bool whole = false;  // Not in mid-copy, so it can be a source.
-
-  auto operator<=>(const Freshness&) const = default;
-};
-
 // Enough of a log to find where it parts from another.
 struct LogShape {
   CheckpointNumber committed = 0;

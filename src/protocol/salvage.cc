@@ -49,7 +49,8 @@ Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, Host
   for (const auto& [host, report] : reports) {
     const ReplicaStatus* replica = replica_in(report, record.id);
     if (replica == nullptr || replica->copying || !replica->stamp || !report.trouble.empty()) continue;
-    if (replica->fresher_than(plan.replica)) std::tie(plan.survivor, plan.replica) = std::tie(host, *replica);
+    if (replica->freshness() > plan.replica.freshness())
+      std::tie(plan.survivor, plan.replica) = std::tie(host, *replica);
   }
   if (!plan.survivor) {
     return fail(Errc::conflict, "no host that answers has a whole replica of {}; import an export of it",

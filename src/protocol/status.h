@@ -59,6 +59,15 @@ struct VmStatus {
   bool stream_checked = false;  // The external service agrees with the checkpoint that this holder adopted.
 };
 
+// How much a replica's log is worth in a takeover.
+struct Freshness {
+  Generation stamp;
+  CheckpointNumber last = 0;
+  bool whole = false;  // Not in mid-copy, so it can be a source.
+
+  auto operator<=>(const Freshness&) const = default;
+};
+
 // A replica, as its own host sees it.
 struct ReplicaStatus {
   std::string name;
@@ -73,10 +82,7 @@ struct ReplicaStatus {
   CheckpointNumber vouches_for = 0;  // `last`, or in mid-copy what that was before.
   ImageSizes sizes;
 
-  bool fresher_than(const ReplicaStatus& other) const {
-    return std::tuple(stamp, vouches_for, !copying) >
-           std::tuple(other.stamp, other.vouches_for, !other.copying);
-  }
+  Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };
 
 inline constexpr uint64_t kLeastFreeDisk = 64 * MiB;

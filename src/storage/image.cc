@@ -1,7 +1,6 @@
 #include "storage/image.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "storage/try.h"
@@ -27,11 +26,6 @@ std::span<const Patch> take_group(std::span<const Patch>& patches, uint32_t unit
 
 }  // namespace
 
-bool is_zeros(const char* page) {
-  static constexpr std::array<char, kPageSize> kZeros{};
-  return std::memcmp(page, kZeros.data(), kPageSize) == 0;
-}
-
 Result<> Image::patch(std::span<const Patch> patches) {
   KEEL_TRY(patch_pages(patches));
   return patch_sums(patches);
@@ -54,7 +48,7 @@ Result<> Image::patch_pages(std::span<const Patch> patches) {
 
     const bool zeroed = of_page.back().header.kind == PatchKind::zero;
     if (zeroed || of_page.front().header.kind == PatchKind::ranges) KEEL_TRY(read_page(page, content));
-    if (zeroed && is_zeros(content)) continue;  // A hole stays one.
+    if (zeroed && all_zeros(content)) continue;  // A hole stays one.
     for (const Patch& patch : of_page) apply_patch(patch, content);
     ++count;
   }

@@ -44,6 +44,4 @@ class Image {
   LazyFile sums_;
 };
 
-bool is_zeros(const char* page);
-
 }  // namespace keel::storage

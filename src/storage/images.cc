@@ -114,7 +114,7 @@ Result<Bytes> Images::read_state(const Unsettled& unsettled) const {
   std::string bytes;
   const auto keep = [&](uint32_t page, const char* content, uint64_t sum) -> Result<> {
     KEEL_TRY(check(page, content, page_sum(content), sum));
-    if (is_zeros(content)) return {};
+    if (all_zeros(content)) return {};
     bytes.resize(Image::pages_size(page));
     bytes.append(content, kPageSize);
     return {};

@@ -14,7 +14,7 @@ Result<> Instant::read(Space space, uint32_t first, uint32_t count) {
   const auto visitor = [&](uint32_t page, const char* bytes, uint64_t sum) -> Result<> {
     if (!awaits(space, page)) return {};
     if (check_sums_ && page_sum(bytes) != sum) return corrupt_page(space, page);
-    return is_zeros(bytes) ? Result<>{} : sink_(space, page, {bytes, kPageSize});
+    return all_zeros(bytes) ? Result<>{} : sink_(space, page, {bytes, kPageSize});
   };
   return images_[static_cast<size_t>(space)]->visit(first, count, visitor);
 }

@@ -24,7 +24,7 @@ void ModelImages::apply(std::string_view changes) {
     std::string content = page(header.space, header.page);
     apply_patch(*patch, content.data());
     pages.erase({header.space, header.page});
-    if (!is_zeros(content.data())) pages[{header.space, header.page}] = std::move(content);
+    if (!all_zeros(content.data())) pages[{header.space, header.page}] = std::move(content);
   }
 }
 
@@ -88,7 +88,7 @@ ModelImages read_files(DiskStore& store, VmId vm) {
     const Image image(count, std::move(files.pages), std::move(files.sums));
     const auto keep = [&](uint32_t page, const char* bytes, uint64_t sum) {
       EXPECT_EQ(page_sum(bytes), sum) << space_name(space) << " page " << page;
-      if (!is_zeros(bytes)) images.pages[{space, page}].assign(bytes, kPageSize);
+      if (!all_zeros(bytes)) images.pages[{space, page}].assign(bytes, kPageSize);
       return Result<>{};
     };
     for (uint32_t page = image.next_used(0).value(); page < count; page = image.next_used(page).value()) {
