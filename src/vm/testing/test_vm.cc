@@ -21,6 +21,8 @@ std::string read_file(const std::filesystem::path& path) {
   return std::move(content).str();
 }
 
+std::string new_name() { return fmt::format("test-{}", std::random_device()()); }
+
 int reopen_read_only(int fd) {
   return open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC);
 }
@@ -52,8 +54,7 @@ void TestImage::apply(const Patch& patch) {
 }
 
 TestVm::TestVm(const TestVmOptions& options)
-    : name_(fmt::format("test-{}", std::random_device()())),
-      sizes_{page_of(options.memory), page_of(options.disk)} {
+    : name_(new_name()), sizes_{page_of(options.memory), page_of(options.disk)} {
   const auto loaded = load_program(read_guest(options.guest), options.arguments, sizes_.memory_pages);
   KEEL_ASSERT(loaded);
   apply(loaded->view());
@@ -92,6 +93,8 @@ void TestVm::resume(Duration lease) {
 }
 
 void TestVm::crash() {
+  if (machine)
+    name_ = new_name();  // A killed runner lingers, and `runner_pid` must not take it for the next.
   machine.reset();
   pending.clear();
 }
