@@ -72,3 +72,27 @@ A sweep of the simulator's link speeds then found an older fault. A joining repl
 
 Withholding the second reserve also helped, on a different sweep, but still lets the guest run free in each gap. Below 1.8 MiB/s one
 of seven joined: a checkpoint takes about as long to reach two backups as a current replica may lag.
+
+## A brake that stopped the output
+
+The independent reviewer of that change tried a 512 MiB VM that dirties 100 MB/s, with only its new replica on a 300 Mbit/s link. The
+braked pass stopped the guest's output for seconds. It had done so before the change too, a pass later.
+
+| Cause | Change |
+|---|---|
+| The guest's bytes were paid out by the share of the address space covered. Beside an empty 16 GiB disk, all the work is in the first 3% | A braked pass compares everything first, and pays by shipments |
+| What the guest wrote while the copy stood still had to be paid back | It is forgiven. That can cost another pass, but a short one |
+| Epochs stayed as large as the commit window allows, up to 3 MiB, so the allowance bought few outputs | 128 KiB while braked |
+| When the copy ended, the replica had applied nothing for a long time, so it was not waited for and fell off the log | A copy counts as movement |
+
+| One run each, on tmpfs | p99 before | After | Joined after, before | After |
+|---|---|---|---|---|
+| Full memory, a small disk | 0.56 s | 0.17 s | 61 s | 28 s |
+| The same, and the replica frozen for 0.5 s in the braked pass | 6.4 s | 0.18 s | 30 s | 29 s |
+| An empty 16 GiB disk | 8.2 s | 0.17 s | 50 s | 26 s |
+| The same, for a member back from a crash | 7.5 s | 0.09 s | Not while the guest wrote | The same |
+
+The member's link is a third of the guest's rate, so after each copy it is left behind again, and each round brakes the guest for 10 s.
+
+A floor on the guest's rate was not built: with any floor, a large enough VM never finishes. One guess was wrong: that the replica fell
+off because the log was kept from what it had applied, not from what it held. Changing that made no difference, and was undone.

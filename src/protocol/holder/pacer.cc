@@ -17,6 +17,8 @@ constexpr Duration kStill = 250ms;
 constexpr Duration kLongestStride = 1500ms;
 constexpr int64_t kBrakeSlack = 1 * MiB;
 constexpr Duration kReserveLasts = 40ms;
+// Output leaves only with an epoch, so the few bytes that a copy allows are spent on many small ones.
+constexpr uint64_t kBrakedEpoch = 128 * KiB;
 
 }  // namespace
 
@@ -36,6 +38,8 @@ void Pacer::tick() {
       const Duration gap = now - std::exchange(speed.moved_at, now);
       if (speed.slow && gap < kLongestStride) speed.stride = std::max(gap, speed.stride * 7 / 8);
     }
+    if (follower.feeder->copying())
+      speed.moved_at = now;  // So that the guest does not run free when the copy ends.
     speed.lately = speed.lately * kMemory + static_cast<double>(fresh);
     best = std::max(best, speed.lately);
   }
@@ -54,10 +58,15 @@ void Pacer::tick() {
   }
 }
 
+bool Pacer::braked_by_copy(const HostId& host, const Feeder& feeder) const {
+  return feeder.copying() && feeder.copier()->brakes(!group_.is_member(host));
+}
+
 int64_t Pacer::room_for(const HostId& host, const Feeder& feeder, Time now) {
   Speed& speed = speeds_[host];
   const bool joining = !group_.is_member(host);
-  if (feeder.copying()) return feeder.copier()->guest_allowance(joining).value_or(kUnlimited);
+  if (braked_by_copy(host, feeder)) return feeder.copier()->guest_allowance().value_or(kUnlimited);
+  if (feeder.copying()) return kUnlimited;
   const bool far = group_.log().bytes_after(feeder.applied()) > context_.config.retained_bytes / 4;
   // A joining replica that was let go between each two checkpoints would never gain.
   const bool moving = now - speed.moved_at < std::max(kStill, speed.stride + kSample);
@@ -88,13 +97,16 @@ Room Pacer::room() {
   // The log is held until the local replica has applied it, however slow that is.
   auto bytes = static_cast<int64_t>(context_.config.retained_bytes / 2) -
                static_cast<int64_t>(log.bytes_after(local_.applied()));
+  uint64_t epoch_bytes = window_.epoch_bytes();
   for (const auto& [host, follower] : group_.followers()) {
-    if (follower.feeder) bytes = std::min(bytes, room_for(host, *follower.feeder, now));
+    if (!follower.feeder) continue;
+    bytes = std::min(bytes, room_for(host, *follower.feeder, now));
+    if (braked_by_copy(host, *follower.feeder)) epoch_bytes = kBrakedEpoch;
   }
   bytes = std::min(bytes, static_cast<int64_t>(window_.bytes()) -
                               static_cast<int64_t>(log.bytes_after(group_.committed())));
   const uint64_t in_flight = std::min(log.last().number - group_.committed(), kEpochsInFlight);
-  return {kEpochsInFlight - in_flight, bytes, window_.epoch_bytes()};
+  return {kEpochsInFlight - in_flight, bytes, epoch_bytes};
 }
 
 }  // namespace keel

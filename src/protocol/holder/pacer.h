@@ -37,6 +37,7 @@ class Pacer {
     std::optional<Brake> brake;  // While it lags.
   };
 
+  bool braked_by_copy(const HostId& host, const Feeder& feeder) const;
   int64_t room_for(const HostId& host, const Feeder& feeder, Time now);
 
   Context& context_;

@@ -64,7 +64,7 @@ void Copier::begin_pass() {
   pass_ = std::max<uint64_t>(pass_ + 1, (now - kLongAgo).count());
   start_ = feed_.log.position(feed_.local.applied());
   log_bytes_at_start_ = feed_.log.bytes_pushed();
-  pass_bytes_ = space_ = page_ = reading_sums_ = reading_pages_ = 0;
+  pass_bytes_ = compared_ = shipments_ = forgiven_ = space_ = page_ = reading_sums_ = reading_pages_ = 0;
   covered_ = 0;
   comparing_.clear();
   waiting_.clear();
@@ -76,7 +76,9 @@ void Copier::begin_pass() {
 void Copier::pump() {
   if (stage_ != Stage::copying) return;
   const Time now = feed_.context.now();
-  while (!waiting_.empty() && shipping_.size() < kShipmentsInFlight) {
+  // A braked pass compares everything first, so that it knows how much work to spread the guest's bytes over.
+  const bool may_ship = !stuck_ || compared_ == pages_in_all();
+  while (may_ship && !waiting_.empty() && shipping_.size() < kShipmentsInFlight) {
     if (!feed_.urgent && !feed_.context.copies.has_room(now)) {
       if (shipping_.empty()) progress_at_ = now;
       break;
@@ -84,7 +86,8 @@ void Copier::pump() {
     ship(std::move(waiting_.front()));
     waiting_.pop_front();
   }
-  while (reading_sums_ + comparing_.size() < kComparesInFlight && waiting_.size() < 2 * kShipmentsInFlight) {
+  while (reading_sums_ + comparing_.size() < kComparesInFlight &&
+         (stuck_ || waiting_.size() < 2 * kShipmentsInFlight)) {
     const auto range = next_range();
     if (!range) break;
     compare(*range);
@@ -130,6 +133,7 @@ void Copier::on(const CopySums& theirs) {
   } else {
     waiting_.push_back(std::move(shipment));
   }
+  compared_ += range.count;
   comparing_.erase(mine);
   progressed();
 }
@@ -137,6 +141,7 @@ void Copier::on(const CopySums& theirs) {
 void Copier::ship(Shipment shipment) {
   const uint64_t step = ++last_step_;
   shipping_[step] = shipment.covers;
+  ++shipments_;
   ++reading_pages_;
   feed_.context.copies.spend(shipment.pages.size() * kPageSize, feed_.context.now(), !stuck_);
   feed_.context.ports.store.read_pages(
@@ -169,6 +174,8 @@ void Copier::on(const CopyDone& done) {
 }
 
 void Copier::progressed() {
+  // Paying that back would stop the guest's output. It may cost another pass, but a short one.
+  if (!moving()) forgiven_ = std::max(forgiven_, logged() - std::min(logged(), earned()));
   ++steps_done_;
   progress_at_ = feed_.context.now();
   pump();
@@ -176,16 +183,15 @@ void Copier::progressed() {
 
 void Copier::end_pass() {
   // The log must last until the replica has made its pages durable, so one that is nearly full will not do.
-  const uint64_t logged = feed_.log.bytes_pushed() - log_bytes_at_start_;
-  if (feed_.log.contains(start_) && logged <= feed_.context.config.retained_bytes / 4 * 3) {
+  if (feed_.log.contains(start_) && logged() <= feed_.context.config.retained_bytes / 4 * 3) {
     stage_ = Stage::ending;
     feed_.context.send(to_, CopyEnd{route_, pass_, start_, feed_.log.last().number});
     return;
   }
   // Behind a guest that writes about as fast as pages are copied, passes can shrink a little for many rounds.
-  const bool outrun = logged > std::max(pass_bytes_, feed_.context.config.retained_bytes) / 4 * 3;
+  const bool outrun = logged() > std::max(pass_bytes_, feed_.context.config.retained_bytes) / 4 * 3;
   stuck_ = stuck_ || outrun || pass_bytes_ > previous_pass_bytes_ / 4 * 3;
-  much_slower_ = 4 * pass_bytes_ < logged;
+  much_slower_ = 4 * pass_bytes_ < logged();
   previous_pass_bytes_ = pass_bytes_;
   // Give the slot up between passes, so that a replica that never catches up does not block the others.
   stage_ = Stage::queued;
@@ -196,21 +202,28 @@ std::optional<CheckpointNumber> Copier::start() const {
   return stage_ == Stage::queued ? std::nullopt : std::optional(start_.number);
 }
 
-double Copier::share() const {
+bool Copier::moving() const { return feed_.context.now() - progress_at_ < kBrakeWhileMoving; }
+
+uint64_t Copier::pages_in_all() const {
   const ImageSizes& sizes = feed_.local.meta().sizes;
-  return covered_ / (static_cast<double>(sizes.memory_pages) + sizes.disk_pages + ImageSizes::kStatePages);
+  return uint64_t{sizes.memory_pages} + sizes.disk_pages + ImageSizes::kStatePages;
 }
 
-std::optional<int64_t> Copier::guest_allowance(bool must_finish) const {
-  const bool moving = stage_ != Stage::queued && feed_.context.now() - progress_at_ < kBrakeWhileMoving;
-  if (!stuck_ || !moving || (much_slower_ && !must_finish)) return std::nullopt;
-  const double allowed = static_cast<double>(feed_.context.config.retained_bytes) * (0.1 + 0.5 * share());
-  return static_cast<int64_t>(allowed) - static_cast<int64_t>(feed_.log.bytes_pushed() - log_bytes_at_start_);
+// Of the log, the guest gets a tenth at once, a tenth as pages are compared, and four as they are shipped.
+uint64_t Copier::earned() const {
+  const uint64_t tenth = feed_.context.config.retained_bytes / 10;
+  const uint64_t all_shipments = std::max<uint64_t>(shipments_ + waiting_.size(), 1);
+  return tenth + tenth * compared_ / pages_in_all() + 4 * tenth * shipments_ / all_shipments;
+}
+
+std::optional<int64_t> Copier::guest_allowance() const {
+  if (!moving()) return std::nullopt;
+  return static_cast<int64_t>(earned() + forgiven_) - static_cast<int64_t>(logged());
 }
 
 void Copier::describe(FollowerStatus& status) const {
   status.copy_pass = passes_;
-  status.copy_share = share();
+  status.copy_share = covered_ / static_cast<double>(pages_in_all());
   status.copied_bytes = total_bytes_;
 }
 

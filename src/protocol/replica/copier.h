@@ -20,8 +20,12 @@ class Copier {
   bool finished() const { return stage_ == Stage::finished; }
   // Where the log must be kept from, once a pass has begun.
   std::optional<CheckpointNumber> start() const;
-  // When passes have stopped shrinking: how many more bytes the guest may cut, for this one to be the last.
-  std::optional<int64_t> guest_allowance(bool must_finish) const;
+  // Whether the guest must be slowed for this pass to be the last.
+  bool brakes(bool must_finish) const {
+    return stuck_ && stage_ != Stage::queued && (must_finish || !much_slower_);
+  }
+  // If so, how many more bytes it may cut. Nothing while the copy stands still.
+  std::optional<int64_t> guest_allowance() const;
   void describe(FollowerStatus& status) const;
   uint64_t steps_done() const { return steps_done_; }
 
@@ -46,7 +50,10 @@ class Copier {
   void ship(Shipment shipment);
   void end_pass();
   void progressed();
-  double share() const;
+  bool moving() const;
+  uint64_t pages_in_all() const;
+  uint64_t logged() const { return feed_.log.bytes_pushed() - log_bytes_at_start_; }
+  uint64_t earned() const;
 
   const Feed& feed_;
   HostId to_;
@@ -58,7 +65,7 @@ class Copier {
   uint64_t steps_done_ = 0;
   uint64_t total_bytes_ = 0;
   uint64_t previous_pass_bytes_ = UINT64_MAX;
-  bool stuck_ = false;        // Passes have stopped shrinking.
+  bool stuck_ = false;        // A guest at full speed would outrun every pass.
   bool much_slower_ = false;  // The latest pass moved far less than the guest wrote meanwhile.
   bool gave_up_ = false;      // On a pass, since the patience last grew.
   Duration patience_;
@@ -70,6 +77,9 @@ class Copier {
   uint64_t log_bytes_at_start_ = 0;
   uint64_t pass_bytes_ = 0;
   double covered_ = 0;
+  uint64_t compared_ = 0;  // Pages.
+  uint64_t shipments_ = 0;
+  uint64_t forgiven_ = 0;  // Bytes that the guest cut while the copy stood still.
   size_t space_ = 0;
   uint32_t page_ = 0;
   size_t reading_sums_ = 0;

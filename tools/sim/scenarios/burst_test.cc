@@ -59,6 +59,36 @@ TEST_F(ChurnBeyondTheLog, TheSecondPassIsTheLast) {
   EXPECT_EQ(recover(), "");
 }
 
+// Most of the VM's pages are never written, and only the new replica's link is slow. The parameter is how
+// long that replica freezes in the pass that slows the guest.
+class ChurnBesideASlowJoiner : public ScenarioWith<int> {
+ protected:
+  ChurnBesideASlowJoiner()
+      : ScenarioWith({.habits = {.stirs_every = 2ms, .pages = 16, .places = 4096},
+                      .node = {.retained_bytes = 8 * MiB}},
+                     {4096, 32}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Each, ChurnBesideASlowJoiner, testing::Values(0, 420, 690));
+
+TEST_P(ChurnBesideASlowJoiner, OutputFlowsAndOneCopySuffices) {
+  wait(5s);
+  world.network.cap(A.index, 5 * MiB, C.index);
+  C.wipe();
+  C.start();
+  ASSERT_EQ(await(EventKind::copy_repeated, 20s), &A);
+  wait(500ms);
+  C.freeze();
+  wait(1ms * GetParam());
+  C.wake();
+  for (int i = 0; i < 300 && count(EventKind::members_changed) == 0; ++i) {
+    ASSERT_TRUE(answered(settle(), 500ms));
+    wait(100ms);
+  }
+  EXPECT_EQ(count(EventKind::members_changed), 1);
+  EXPECT_EQ(count(EventKind::copy_finished), 1);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Churn, AMoveEndsWhileTheGuestDirtiesMemoryFasterThanTheLink) {
   world.network.cap(A.index, 4 * MiB);
   operate.move("vm", D.name);

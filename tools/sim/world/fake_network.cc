@@ -53,7 +53,7 @@ void FakeNetwork::route(Packet packet) {
 // How long until the packet's last byte has left its host.
 Duration FakeNetwork::transmit(const Packet& packet, const Flow& flow) {
   const auto found = capped_.find(packet.from);
-  if (found == capped_.end()) return 0ns;
+  if (found == capped_.end() || found->second.only_to.value_or(packet.to) != packet.to) return 0ns;
   Uplink& uplink = found->second;
   std::erase_if(uplink.busy_until, [this](const auto& entry) { return entry.second <= sim_.now(); });
   Duration& busy = uplink.busy_until.try_emplace({packet.to, flow.id}, sim_.now()).first->second;
@@ -76,11 +76,12 @@ void FakeNetwork::remove_rule(RuleId id) {
   for (Packet& packet : removed.mapped().held) route(std::move(packet));
 }
 
-void FakeNetwork::cap(size_t host, uint64_t bytes_per_s) {
+void FakeNetwork::cap(size_t host, uint64_t bytes_per_s, std::optional<size_t> only_to) {
   if (bytes_per_s == 0) {
     capped_.erase(host);
   } else {
     capped_[host].bytes_per_s = bytes_per_s;
+    capped_[host].only_to = only_to;
   }
 }
 

@@ -46,7 +46,7 @@ class FakeNetwork {
   RuleId add_rule(Rule rule);
   void remove_rule(RuleId id);
   // Caps what a host sends on the data lane, shared fairly among its flows. 0 lifts the cap.
-  void cap(size_t host, uint64_t bytes_per_s);
+  void cap(size_t host, uint64_t bytes_per_s, std::optional<size_t> only_to = {});
   void heal();
 
   Weather weather;
@@ -59,6 +59,7 @@ class FakeNetwork {
 
   struct Uplink {
     uint64_t bytes_per_s = 0;
+    std::optional<size_t> only_to;
     std::map<std::pair<size_t, uint64_t>, Duration> busy_until;  // By receiver and flow.
     std::map<std::pair<size_t, uint64_t>, Duration> last_arrival;
   };
