@@ -13,6 +13,9 @@ from keel_client import Inbox
 
 SHARED_KEYS = 8
 PATIENCE_S = 120
+# A VM gets no more while this much of its load is open. No fault lasts as long, but on a machine too slow for
+# the rate the backlog would grow from each fault to the next.
+BACKLOG_S = 10
 
 
 class Load:
@@ -24,7 +27,7 @@ class Load:
         self.per_s = per_s
         self.draw = random.Random(seed)
         self.instructions: list[Instruction] = []
-        self.open: set[Future[bytes]] = set()
+        self.open: dict[str, set[Future[bytes]]] = {stream: set() for stream in inboxes}
         self.served = dict.fromkeys(inboxes, 0.0)  # When the newest instruction with a reply was sent.
         self.stopping = threading.Event()
         self.thread = threading.Thread(target=self.run, daemon=True)
@@ -37,8 +40,8 @@ class Load:
         self.stopping.set()
         self.thread.join()
         if not raised:
-            wait(self.open.copy())
-            wait_for(lambda: not self.open, "the last replies")
+            wait(set().union(*self.open.values()))
+            wait_for(lambda: not any(self.open.values()), "the last replies")
 
     def run(self) -> None:
         due = time.monotonic()
@@ -51,10 +54,12 @@ class Load:
                 key = f"shared-{self.draw.randrange(SHARED_KEYS)}"
                 expected, value = self.draw.choice([(None, "on"), ("on", "off"), ("off", "on")])
             one = Instruction(self.draw.choice(list(self.inboxes)), key, expected, value, time.monotonic())
+            if len(self.open[one.stream]) > BACKLOG_S * self.per_s / len(self.inboxes):
+                continue
             self.instructions.append(one)
             future = self.inboxes[one.stream].submit(f"settle {key} {expected or ''} {value}",
                                                      timeout=PATIENCE_S)
-            self.open.add(future)
+            self.open[one.stream].add(future)
             future.add_done_callback(partial(self.note, one))
 
     def note(self, instruction: Instruction, future: Future[bytes]) -> None:
@@ -62,7 +67,7 @@ class Load:
         instruction.reply = repr(future.exception()) if future.exception() else future.result().decode()
         if not future.exception():
             self.served[instruction.stream] = max(self.served[instruction.stream], instruction.sent_s)
-        self.open.remove(future)
+        self.open[instruction.stream].remove(future)
 
     def wait_until_served(self) -> None:
         now = time.monotonic()
