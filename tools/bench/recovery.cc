@@ -161,6 +161,10 @@ class Measurer {
     auto change = changes.begin() + (&placements_.at(vm, fault.at) - changes.data());
     change = std::find_if(change, changes.end(), [](const Placement& now) { return !now.is_protected; });
     if (change == changes.end() || change->from > fault.healed + kAftermath) return;
+    // A dead replica counts as current for a moment, in which another's lapse may end.
+    for (auto later = change; later != changes.end() && later->from <= fault.at + kAftermath; ++later) {
+      if (!later->is_protected) change = later;
+    }
     change = std::find_if(change, changes.end(), [](const Placement& now) { return now.is_protected; });
     recovery_.reprotections.push_back((change == changes.end() ? history_.end : change->from) - fault.at);
     Seconds& longest = recovery_.blows.back().reprotection;

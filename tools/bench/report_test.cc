@@ -126,6 +126,15 @@ TEST_F(ReportTest, ABurstCoversItsVmAndThoseOnItsHostForAtLeastTwoSeconds) {
   EXPECT_EQ(all["after_burst_ms"], 100);
 }
 
+TEST_F(ReportTest, ProtectionThatFlickersBeforeAFaultIsNoticedHasNotReturned) {
+  fault(FaultKind::wipe, 10, 11, {"h3"});
+  for (const auto& [lost, regained] : {std::pair{10.05, 10.1}, {10.5, 25.0}, {27.0, 28.0}}) {
+    event(0, lost, "h1", "degraded", 1, "h1,h2,h3");
+    event(0, regained, "h1", "fully_protected", 1, "h1,h2,h3");
+  }
+  EXPECT_EQ(report()["reprotect_s"], 15);
+}
+
 TEST_F(ReportTest, AnOutageEndsWithANewlySentInstructionAndSplitsIntoPhases) {
   settle(0, 9.999, 10.001);
   fault(FaultKind::crash, 10, 20, {"h1"});
