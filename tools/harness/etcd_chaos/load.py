@@ -29,6 +29,7 @@ class Load:
         self.instructions: list[Instruction] = []
         self.open: dict[str, set[Future[bytes]]] = {stream: set() for stream in inboxes}
         self.served = dict.fromkeys(inboxes, 0.0)  # When the newest instruction with a reply was sent.
+        self.skipped = 0
         self.stopping = threading.Event()
         self.thread = threading.Thread(target=self.run, daemon=True)
 
@@ -55,6 +56,7 @@ class Load:
                 expected, value = self.draw.choice([(None, "on"), ("on", "off"), ("off", "on")])
             one = Instruction(self.draw.choice(list(self.inboxes)), key, expected, value, time.monotonic())
             if len(self.open[one.stream]) > BACKLOG_S * self.per_s / len(self.inboxes):
+                self.skipped += 1
                 continue
             self.instructions.append(one)
             future = self.inboxes[one.stream].submit(f"settle {key} {expected or ''} {value}",

@@ -79,5 +79,7 @@ def run(cluster: Cluster, seconds: float, seed: int, per_s: float, say: Callable
                 if time.monotonic() > read_at + READ_HISTORY_S:
                     history.catch_up()
                     read_at = time.monotonic()
+    if load.skipped:
+        say(f"{load.skipped} instructions were not sent, because their VMs had too many open")
     history.catch_up()
     return Record(load.instructions, history.writes, faults)
