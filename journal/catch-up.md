@@ -81,7 +81,7 @@ braked pass stopped the guest's output for seconds. It had done so before the ch
 | Cause | Change |
 |---|---|
 | The guest's bytes were paid out by the share of the address space covered. Beside an empty 16 GiB disk, all the work is in the first 3% | A braked pass compares everything first, and pays by shipments |
-| What the guest wrote while the copy stood still had to be paid back | It is forgiven. That can cost another pass, but a short one |
+| What the guest wrote while the copy stood still had to be paid back | It is forgiven, which can cost another pass |
 | Epochs stayed as large as the commit window allows, up to 3 MiB, so the allowance bought few outputs | 128 KiB while braked |
 | When the copy ended, the replica had applied nothing for a long time, so it was not waited for and fell off the log | A copy counts as movement |
 
@@ -93,6 +93,9 @@ braked pass stopped the guest's output for seconds. It had done so before the ch
 | The same, for a member back from a crash | 7.5 s | 0.09 s | Not while the guest wrote | The same |
 
 The member's link is a third of the guest's rate, so after each copy it is left behind again, and each round brakes the guest for 10 s.
+
+A second reviewer froze the joining replica again and again, in 16 patterns. With three of them, such as 500 ms in every 1,200, it never
+joined, before or after. The list of pages to ship now has no cap in a braked pass: about 5 bytes for each page that differs.
 
 A floor on the guest's rate was not built: with any floor, a large enough VM never finishes. One guess was wrong: that the replica fell
 off because the log was kept from what it had applied, not from what it held. Changing that made no difference, and was undone.

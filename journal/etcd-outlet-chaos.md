@@ -24,3 +24,17 @@ so a swap cost as much as its stream's last ten minutes.
 | Remember how far the deletions have got | A number for each stream on the host, which an open provides |
 
 With the last, the same seed's recoveries in the eighth minute took 1.8 s at most. An open still visits the dead keys once.
+
+## A speed test by accident
+
+On two cores the test timed out in one run of six: etcd, the client and the daemons could not take 600 instructions a second and
+clear a backlog too, so the queue grew from each fault to the next. A lower rate would leave fewer swaps in flight at each fault. Instead
+a VM with 10 s of its load open is sent no more. An independent reviewer compared the two:
+
+| | Before | After |
+|---|---|---|
+| With cores to spare | | The bound of 1,500 was not reached in four runs; the peak was 1,252 |
+| `last` not compared | Caught in 4 runs of 4 | 6 of 7. The miss skipped nothing |
+| An outlet slowed to 80 swaps a second for each VM | Fails | Passes, skipping 42% |
+
+So it no longer notices a slow outlet, except by the count of skipped instructions that it prints.

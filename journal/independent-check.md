@@ -111,3 +111,10 @@ Seed 7201 also had three needless failovers, on two occasions. A hand-over went 
 drain, 0.3 s after that replica had been reported slow, and once from a primary to itself. The claimant's own promise
 took over a second, so it gave up, and a second later another host claimed. That cost 2.4 s and 2.1 s, within
 promise 5. A drain that passed over slow replicas might have avoided the first.
+
+## Its first finding on the real daemon
+The one-minute run then failed once, and was right: its own reading of the guest's counter had exposed
+[a fault in the runner](dirty-tracking.md#a-reader-that-changed-what-it-read). After that fix and the changes to the
+[copy's brake](catch-up.md#a-brake-that-stopped-the-output), a reviewer who wrote none of them ran three new seeds on d938557;
+[testing.md](../docs/testing.md#long-runs) has those figures in place of the ones above. Its VMs are too small to reach the brake, so
+the reviewer also crashed a primary during a braked pass and after one, under `keel bench`. Nothing was lost or repeated.

@@ -174,7 +174,7 @@ void Copier::on(const CopyDone& done) {
 }
 
 void Copier::progressed() {
-  // Paying that back would stop the guest's output. It may cost another pass, but a short one.
+  // Paying that back would stop the guest's output. It may cost another pass.
   if (!moving()) forgiven_ = std::max(forgiven_, logged() - std::min(logged(), earned()));
   ++steps_done_;
   progress_at_ = feed_.context.now();
