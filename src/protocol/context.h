@@ -26,6 +26,7 @@ struct Context {
 
   const HostId& self() const { return config.self; }
   Time now() const { return ports.clock.now(); }
+  Version level() const { return leases.seal() ? leases.seal()->level : kFirstLevel; }
   void send(const HostId& to, Message message) const { ports.network.send(to, std::move(message)); }
   Evidence evidence() const {
     return {life, disk, ports.store.position(), {suspects.begin(), suspects.end()}};

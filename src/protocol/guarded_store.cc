@@ -155,7 +155,7 @@ void GuardedStore::judge() {
   const std::string sign = sign_of_age(seal);
   if (!sign.empty() && !std::exchange(round.confirming, true)) return read_all();
   if (round.seal.revision == 0 && round.expected == 0) {
-    const Version level = own_versions().oldest;
+    const Version level = own_versions().newest;
     return raw_.swap(kSealKey, 0, encode_seal({.cluster = raw_.cluster(), .level = level, .least = level}),
                      lifetime_.guard([this](const Result<Swapped>& first) {
                        if (!first) round_->answered = pass_on(first);

@@ -10,6 +10,8 @@ using Version = uint32_t;
 
 inline constexpr Version kUnstatedVersion = 3;  // Of a host whose records name none.
 inline constexpr Version kFirstLevel = 4;       // Of a cluster whose seal names none.
+// From here on a VM may keep its releases and restart in phases, and a store may take its third format.
+inline constexpr Version kLevelOfReleases = 5;
 
 struct Versions {
   Version oldest = 0;
