@@ -6,5 +6,5 @@ keel_library(keel_control
 
 keel_test(control_test
   SOURCES election_test.cc goals_test.cc host_record_test.cc level_test.cc
-          lost_hosts_test.cc placer_test.cc planner_test.cc unexplained_test.cc
+          lost_hosts_test.cc placer_test.cc planner_test.cc rebuild_plan_test.cc unexplained_test.cc
   DEPS keel_control)

@@ -18,15 +18,20 @@ struct Found {
 // All that is known under one name.
 struct Traces {
   Revision stored_at = 0;
-  std::optional<VmRecord> record;  // The newest that the store has, or that a host remembers.
+  std::vector<VmRecord> records;   // The store's, and those that hosts remember.
+  std::optional<VmRecord> record;  // The latest of them.
   std::vector<Found> replicas;
-
-  void learn(const VmRecord& other) {
-    if (!record ||
-        std::tie(record->generation, record->revision) < std::tie(other.generation, other.revision))
-      record = other;
-  }
 };
+
+// Of records that do not know of each other, the one with the higher generation was made after a rebuild,
+// whose floor passes all that a missing host can have.
+std::optional<VmRecord> latest_of(const std::vector<VmRecord>& records) {
+  if (records.empty()) return std::nullopt;
+  return std::ranges::max(records, {}, [&](const VmRecord& record) {
+    const auto is_later = [&](const VmRecord& other) { return other.follows(record); };
+    return std::tuple(std::ranges::none_of(records, is_later), record.generation, record.revision);
+  });
+}
 
 // Leaves the replicas that hold data of the latest VM of this name, the freshest first. A name's generations
 // go on rising when it is reused.
@@ -53,7 +58,9 @@ struct Planner {
   RebuildPlan plan;
 
   Result<> add(const std::string& name, Traces traces) {
-    Generation highest = traces.record ? traces.record->generation : Generation{};
+    traces.record = latest_of(traces.records);
+    Generation highest;
+    for (const VmRecord& each : traces.records) highest = std::max(highest, each.generation);
     for (const Found& each : traces.replicas) highest = std::max(highest, each.replica->promised);
     const Generation generation{highest.value + kGenerationLeap};
     plan.floor = std::max(plan.floor, generation);
@@ -130,12 +137,12 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
     Traces& traces = names[entry.key.substr(kVmKeyPrefix.size())];
     traces.stored_at = entry.revision;
     // One that cannot be read is as good as missing.
-    if (const auto record = decode_record(entry)) traces.learn(*record);
+    if (const auto record = decode_record(entry)) traces.records.push_back(*record);
   }
   for (const auto& [host, report] : reports) {
     for (const ReplicaStatus& replica : report.replicas)
       names[replica.name].replicas.push_back({host, &replica});
-    for (const VmRecord& record : report.records) names[record.name].learn(record);
+    for (const VmRecord& record : report.records) names[record.name].records.push_back(record);
   }
   Planner planner{racks, options};
   // Each earlier rebuild may have raised the generation of a VM that only a lost host still has.

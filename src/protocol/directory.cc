@@ -17,8 +17,8 @@ const VmRecord* Directory::find(const std::string& name) const {
 // A host that was cut off through a rebuild may tell of a VM that no record remembers, at any generation.
 void Directory::learn(const VmRecord& record) {
   const VmRecord* known = find(record.name);
-  const bool ordered = known == nullptr || known->id == record.id || known->shows_deleted(record.id) ||
-                       record.shows_deleted(known->id) ||
+  const bool ordered = known == nullptr || known->id == record.id || known->follows(record) ||
+                       record.follows(*known) ||
                        (known->goal.deleted && record.generation > known->generation);
   if (ordered) return keep(record);
   if (!disputed_.insert(record.name).second) return;
@@ -29,10 +29,7 @@ void Directory::keep(const VmRecord& record) {
   VmRecord& known = records_[record.name];
   if (known.id == record.id && known.generation == record.generation && known.holder != record.holder)
     note_two_holders(record.name);
-  const bool stale = known.id == record.id ? std::tie(record.generation, record.revision) <=
-                                                 std::tie(known.generation, known.revision)
-                                           : known.shows_deleted(record.id);
-  if (stale) return;
+  if (known.id == record.id ? !record.follows(known) : known.follows(record)) return;
   known = record;
   if (const auto awaiting = awaiting_next_.extract(known.name)) {
     for (const HostId& host : awaiting.mapped()) network_.send(host, Announce{known});

@@ -100,6 +100,11 @@ bool VmRecord::shows_deleted(VmId vm) const {
   return vm == id ? goal.deleted : std::ranges::count(buried, vm) > 0;
 }
 
+bool VmRecord::follows(const VmRecord& other) const {
+  return id == other.id ? std::tie(generation, revision) > std::tie(other.generation, other.revision)
+                        : shows_deleted(other.id);
+}
+
 std::vector<VmId> VmRecord::buried_after_it() const {
   std::vector<VmId> all = buried;
   if (id) all.push_back(id);

@@ -85,6 +85,9 @@ struct VmRecord {
   bool has_member(const HostId& host, ReplicaId replica) const;
   bool stand_in_has_seat_of(const HostId& host) const;
   bool shows_deleted(VmId vm) const;
+  // Whether it is known to be later than another record of its name. Generations order the records of one VM
+  // only: a VM that was discarded, or that a cut-off host kept through a rebuild, can have any.
+  bool follows(const VmRecord& other) const;
   std::vector<VmId> buried_after_it() const;  // For the record that takes this tombstone's place.
   // Every host with a part in the VM: the members, the holder, the goal's hosts and a stand-in.
   std::vector<HostId> hosts() const;

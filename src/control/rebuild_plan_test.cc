@@ -1,0 +1,49 @@
+#include "control/rebuild_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace keel {
+namespace {
+
+// Two VMs have had one name. Hosts a, b and c hold `live_`, and one more host still has `other_`.
+class NamesakesTest : public testing::TestWithParam<const char*> {
+ protected:
+  VmRecord rebuilt() const {
+    std::map<HostId, std::string> racks;
+    std::map<HostId, HostReport> reports;
+    const auto hold = [&](const HostId& host, const VmRecord& vm) {
+      racks[host] = host.value;
+      const ReplicaId id{racks.size() + 1};
+      reports[host].replicas = {{vm.name, vm.id, id, vm.generation, vm.generation}};
+      reports[host].records = {vm};
+    };
+    for (const char* host : {"a", "b", "c"}) hold({host}, live_);
+    hold({GetParam()}, other_);
+    const auto plan = plan_rebuild({}, racks, reports, {});
+    return parse_record(plan.value().writes.at(0).value, 1).value();
+  }
+
+  VmRecord live_{.name = "teller", .id = {8}, .generation = {3}, .holder = {"a"}, .revision = 5};
+  VmRecord other_{.name = "teller", .id = {7}, .generation = {40}, .holder = {"z"}, .revision = 90};
+};
+
+TEST_P(NamesakesTest, ADiscardedVmStaysDeletedWhateverItsGeneration) {
+  live_.buried = {other_.id};
+  const VmRecord record = rebuilt();
+  EXPECT_EQ(record.id, live_.id);
+  EXPECT_TRUE(record.shows_deleted(other_.id));
+  EXPECT_GT(record.generation, other_.generation);
+}
+
+TEST_P(NamesakesTest, IfNeitherRecordKnowsOfTheOtherTheHigherGenerationHasTheName) {
+  live_.generation = {100'041};
+  const VmRecord record = rebuilt();
+  EXPECT_EQ(record.id, live_.id);
+  EXPECT_FALSE(record.shows_deleted(other_.id));
+}
+
+// The other host's report is read first, and then last.
+INSTANTIATE_TEST_SUITE_P(EitherOrder, NamesakesTest, testing::Values("0", "z"));
+
+}  // namespace
+}  // namespace keel
