@@ -76,6 +76,11 @@ changes what a seed does, so replay them on that commit.
 | 3963041, and probably 3343380 | The record named another holder than the one that ran | The store went back just after a claim, and gave the same generation to a second host. That host happened to give way, but a replica would have served both. Replicas now store whom they promised |
 | 3108695, 3712472 | The VM stayed paused | A copy waited for the holder's own replica, which was sent no more until it had applied what could not commit without that copy |
 | 3555930 | The VM stayed paused | A new life named a serial that its full disk had not stored. After a power cut the disk looked old, and took a new id |
-| 3091104 | No answer within 3 s | Heartbeats of a host's earlier life were still arriving 1.2 s after the faults ended. Not traced further |
+| 3091104 | No answer within 3 s | A host wrote its hand-over to the record and crashed. Its heartbeats, sent in 0.5 s under a reordering network, reached the heir at intervals of 0.9 s, the oldest last, and each renewed the dead life's lease. Beats already ignored an overtaken message; heartbeats now do |
 
-With those fixes the same million passed. A fix changes what each seed does, so that says little about 3091104.
+With those fixes the same million passed. A fix changes what each seed does, so 3091104 has a scenario: `OvertakenHeartbeatsOfADeadPrimaryRenewNothing`.
+
+## Two VMs of one name in a rebuild
+The directory had stopped ordering namesakes by generation, but a rebuild still did, and the raised floor was thought to cover it. It does not cover a discard:
+`keel replica discard` buries a VM of any generation in the record of a live one. A host that still remembered the discarded VM then won the rebuild, which
+brought that VM back in place of the live one. Both now use `VmRecord::follows`, and the generation decides only between records that do not know of each other.

@@ -36,9 +36,10 @@ struct Peer {
   }
 
   Time heard_at = kLongAgo;
-  std::optional<Time> probed_since;  // Data sent to it has gone unanswered since then.
-  Time answered = kLongAgo;          // When the latest heartbeat that it answered was sent.
-  bool able = false;                 // This and the next two are from that answer.
+  std::optional<Time> probed_since;                      // Data sent to it has gone unanswered since then.
+  std::pair<Life, Time> latest_heartbeat{{}, kLongAgo};  // Its sender's life, and when it was sent.
+  Time answered = kLongAgo;  // When the latest heartbeat that it answered was sent.
+  bool able = false;         // This and the next two are from that answer.
   std::vector<std::string> reachable_outlets;
   bool lease_store_reachable = false;
   Life life;          // The newest that this host knows of.

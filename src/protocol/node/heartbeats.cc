@@ -48,6 +48,10 @@ bool Heartbeats::tick() {
 
 void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
   const bool newest = compare_lives(from, heartbeat.mine, heartbeat.yours);
+  // One that was overtaken is no sign of life, and would keep a dead holder's lease going.
+  auto& latest = context_.peers[from].latest_heartbeat;
+  if (newest && std::pair(heartbeat.mine, heartbeat.sent_at) <= latest) return;
+  if (newest) latest = {heartbeat.mine, heartbeat.sent_at};
   const bool voting = context_.trouble.empty();
   HeartbeatAnswer answer{.sent_at = heartbeat.sent_at,
                          .mine = context_.life,

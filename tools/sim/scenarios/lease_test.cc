@@ -60,6 +60,19 @@ TEST_P(Informed, AClaimThatNobodyFollowsUpLeavesTheRecordAheadOfTheHolder) {
 INSTANTIATE_TEST_SUITE_P(Lease, Informed, testing::Bool(),
                          [](const auto& info) { return info.param ? "a_backup" : "an_outsider"; });
 
+TEST_F(Lease, OvertakenHeartbeatsOfADeadPrimaryRenewNothing) {
+  world.network.add_rule([this](const Packet& packet) {
+    if (packet.as<Heartbeat>() == nullptr) return Fate::pass;
+    for (Duration late = 500ms; late < 10s; late += 500ms) {
+      world.sim.after(late, [this, packet] { world.hosts[packet.to].receive(A.name, packet.message); });
+    }
+    return Fate::pass;
+  });
+  wait(5 * timing::kHeartbeat);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
 TEST_F(Lease, HeartbeatsFromBeforeThePrimaryRestartedKeepArriving) {
   world.network.add_rule([this, life = vm().record().holder_life](const Packet& packet) {
     if (packet.as<Heartbeat>() == nullptr || packet.as<Heartbeat>()->mine != life) return Fate::pass;
