@@ -109,6 +109,10 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   };
   Result<HttpResponse> response = api.call_host(host, "/replicas/" + url_escape(options.vm) + "/export",
                                                 {.timeout = 3600s, .on_body = take});
+  if (!response && patches.pages() > 0) {
+    return fail(Errc::unavailable, "the export broke off, and the log of {} may say why: {}", host,
+                response.error().message);
+  }
   if (!response) return pass_on(response);
   if (written = written.and_then([&] { return patches.finish(); }); !written) return pass_on(written);
   if (manifest.id != response->headers[kVmIdHeader])

@@ -60,7 +60,7 @@ class ThreadedStore final : public DiskStore {
   void digest(VmId vm, Callback<storage::ImageDigests> done) override {
     pass(&DiskStore::digest, std::move(done), vm);
   }
-  void export_images(VmId vm, storage::PageSink sink, Callback<Position> done) override {
+  void export_images(VmId vm, storage::ExportSink sink, Callback<Position> done) override {
     pass(&DiskStore::export_images, std::move(done), vm, std::move(sink));
   }
 

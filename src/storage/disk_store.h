@@ -17,8 +17,21 @@ struct ImageDigests {
 };
 
 // Runs on a worker, one call at a time, with each page that is not zeros: once, and in no order.
-// The store reuses no space until an export has ended, so it must not wait for a client.
 using PageSink = std::function<Result<>(Space space, uint32_t page, std::string_view bytes)>;
+
+// Takes an export at its own pace. No call may wait for a client, and an error from one ends the export.
+struct ExportSink {
+  enum class Room : uint8_t {
+    none,
+    for_changed,  // For pages that the VM has since overwritten. The store reuses no space until those are
+                  // taken.
+    for_any,
+  };
+
+  std::function<void(Position)> begin;  // On the core, before the others.
+  std::function<Result<Room>()> room;   // On a worker, before each 2 MiB at most.
+  PageSink take;
+};
 
 // Reads one replica's images, and no other's, as of the last `apply` that is done. For any thread.
 class ImageReader {
@@ -51,8 +64,8 @@ class DiskStore : public Store {
   // Both give the images as of one applied checkpoint, from their real bytes, while later ones go on being
   // applied. Errc::busy while a copy or a restart has left the images between two checkpoints.
   virtual void digest(VmId vm, Callback<ImageDigests> done) = 0;
-  // Checks each page against its sum (Errc::corrupt). An error from `sink` ends it.
-  virtual void export_images(VmId vm, PageSink sink, Callback<Position> done) = 0;
+  // Checks each page against its sum (Errc::corrupt). Errc::busy if a full store has waited long for `sink`.
+  virtual void export_images(VmId vm, ExportSink sink, Callback<Position> done) = 0;
 
   virtual StoreStats stats() const = 0;
 };

@@ -447,7 +447,7 @@ TEST_F(StoreTest, ADamagedPageIsNeverServed) {
   EXPECT_EQ(read_pages({0, 1}).error().code, Errc::corrupt);
   ModelImages exported;
   const auto result =
-      get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.sink(), done); });
+      get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.export_sink(), done); });
   EXPECT_EQ(result.error().code, Errc::corrupt);
 }
 
@@ -548,7 +548,7 @@ TEST_F(StoreTest, AnExportHoldsOneInstantWhileTheVmRuns) {
     }
     ModelImages exported;
     std::optional<Result<Position>> result;
-    store->export_images(kLarge, exported.sink(), [&](auto given) { result = given; });
+    store->export_images(kLarge, exported.export_sink(), [&](auto given) { result = given; });
     for (const Checkpoint& checkpoint : later) {
       store->apply(kLarge, checkpoint, [] {});
       step();
@@ -563,7 +563,7 @@ TEST_F(StoreTest, RemovingAReplicaEndsItsExport) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   ModelImages exported;
   std::optional<Result<Position>> result;
-  store->export_images(kVm, exported.sink(), [&](auto given) { result = given; });
+  store->export_images(kVm, exported.export_sink(), [&](auto given) { result = given; });
   ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
   EXPECT_EQ(result.value().error().code, Errc::not_found);
 }

@@ -27,6 +27,9 @@ struct ModelImages {
   Checkpoint mutate(std::mt19937_64& random, Position position, size_t patches,
                     ImageSizes sizes = kTestSizes);
   PageSink sink();
+  ExportSink export_sink() {
+    return {[](Position) {}, [] { return ExportSink::Room::for_any; }, sink()};
+  }
 
   bool operator==(const ModelImages&) const = default;
   friend void PrintTo(const ModelImages& images, std::ostream* out);  // NOLINT: GoogleTest's name.

@@ -1,5 +1,7 @@
 // One host's replicas, laid open so that the promises can be checked from outside, and discarding the
 // replicas that no record explains.
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "api/client.h"
@@ -42,7 +44,6 @@ void describe(const Services& services, const Exchange& exchange) {
       });
 }
 
-// The pages go through a file, so that a slow reader holds up neither the store nor memory.
 void export_images(const Services& services, const Exchange& exchange) {
   if (exchange.names().host != services.config.name) {
     return exchange.refuse(fail(Errc::invalid, "ask {} itself for an export", exchange.names().host));
@@ -50,21 +51,23 @@ void export_images(const Services& services, const Exchange& exchange) {
   const Result<ReplicaStatus> replica = find_replica(services, exchange.names().vm);
   if (!replica) return exchange.refuse(replica.error());
   const auto spool = std::make_shared<Spool>(services.config.data_dir, services.files);
-  const auto sink = [spool](Space space, uint32_t page, std::string_view bytes) -> Result<> {
-    std::array<char, kMaxPatchSize> patch;
-    return spool->append({patch.data(), write_page_patch(patch.data(), space, page, bytes.data())});
+  // The answer waits until the spool is full, so that an export which fails early can say why.
+  const auto answer = [&services, exchange, vm = replica->vm](const Result<Position>& at,
+                                                              HttpBodySource pages) {
+    services.on_core([exchange, vm, at, pages = std::move(pages)] {
+      if (!at) return exchange.refuse(at.error());
+      exchange.respond({.content_type = "application/octet-stream",
+                        .headers = {{kCheckpointHeader, std::to_string(at->number)},
+                                    {kGenerationHeader, std::to_string(at->generation.value)},
+                                    {kVmIdHeader, to_hex(vm.value)}},
+                        .stream = pages});
+    });
   };
-  const auto source = [&services, spool](Callback<std::string> done) {
-    run_soon(services.files, [spool, done = std::move(done)] { done(spool->take()); });
-  };
-  services.store.export_images(
-      replica->vm, sink, exchange.then([exchange, source, vm = replica->vm](Position at) {
-        exchange.respond({.content_type = "application/octet-stream",
-                          .headers = {{kCheckpointHeader, std::to_string(at.number)},
-                                      {kGenerationHeader, std::to_string(at.generation.value)},
-                                      {kVmIdHeader, to_hex(vm.value)}},
-                          .stream = source});
-      }));
+  services.store.export_images(replica->vm, spool->sink(answer),
+                               [&services, spool, vm = replica->name](const Result<Position>& at) {
+                                 if (!at) spdlog::warn("an export of {} failed: {}", vm, at.error().message);
+                                 run_soon(services.files, [spool, at] { spool->end(at); });
+                               });
 }
 
 // What a deposed primary would send next: a well-formed, committed checkpoint that follows the replica's log.

@@ -1,35 +1,57 @@
+// The part of an export that the store has given and the client has not yet read.
 #pragma once
 
+#include <deque>
 #include <filesystem>
-#include <string>
+#include <mutex>
 
-#include "base/result.h"
 #include "net/executor.h"
+#include "net/http.h"
+#include "storage/disk_store.h"
 
 namespace keel::host {
 
-// A file with no name, written once and then read once. Calls block, and come from one thread at a time.
-class Spool {
+// It asks for only a little ahead of the client. Pages that the VM overwrites come early: they wait in
+// memory, and beyond that in a file with no name, if the disk has plenty of room. For any thread that may
+// wait for a disk.
+class Spool : public std::enable_shared_from_this<Spool> {
  public:
-  // Closing the file frees its blocks, which can take seconds, so that is left to `closer`.
-  Spool(std::filesystem::path folder, Executor closer)
-      : folder_(std::move(folder)), closer_(std::move(closer)) {}
+  // Called once, when the spool is first full or the export has ended. Dropping `pages` ends the export.
+  using Answer = std::function<void(const Result<Position>& at, HttpBodySource pages)>;
+
+  // `files` reads the file, and closes it, which can take seconds.
+  Spool(std::filesystem::path folder, Executor files)
+      : folder_(std::move(folder)), files_(std::move(files)) {}
   Spool(const Spool&) = delete;
   ~Spool();
 
-  // Errc::busy rather than take the room that commits need.
-  Result<> append(std::string_view bytes);
-  // The next piece; empty at the end.
-  Result<std::string> take();
+  storage::ExportSink sink(Answer answer);
+  void end(const Result<Position>& result);
 
  private:
-  Result<> flush();
+  Result<storage::ExportSink::Room> room();
+  Result<> append(Space space, uint32_t page, std::string_view bytes);
+  void answer(const Result<Position>& at);
+  bool disk_has_room() const;
+  Result<> write_to_file(std::string_view piece);
+  Result<std::string> take();
+  void serve();
 
-  std::filesystem::path folder_;
-  Executor closer_;
+  const std::filesystem::path folder_;
+  const Executor files_;
+  Position at_;  // Set before any other thread uses the spool.
+
+  std::mutex mutex_;
+  Answer answer_;                     // Empty once it was called.
+  std::weak_ptr<const void> client_;  // From then on.
+  Callback<std::string> waiting_;
+  std::optional<Result<Position>> ended_;
+  // Each piece has whole patches, so they may go in any order.
+  std::string filling_;
+  std::deque<std::string> pieces_;
+  std::vector<size_t> filed_;  // The sizes of those in the file, which is used as a stack.
+  off_t file_size_ = 0;
   int descriptor_ = -1;
-  std::string unwritten_;
-  off_t taken_ = 0;
 };
 
 }  // namespace keel::host

@@ -3,7 +3,7 @@
 #include <list>
 #include <random>
 
-#include "storage/segments/replica.h"
+#include "storage/segments/exporter.h"
 #include "storage/segments/start.h"
 
 namespace keel::storage::segments {
@@ -104,13 +104,20 @@ class SegmentStore final : public DiskStore {
       result->digests[static_cast<size_t>(space)] += digest_share(page, bytes.data());
       return Result<>{};
     };
-    read_instant(vm, add, false, [result, done = std::move(done)](const Result<Position>& applied) {
+    read_instant(vm, add, [result, done = std::move(done)](const Result<Position>& applied) {
       done(applied.map([&](Position position) { return ImageDigests{position, result->digests}; }));
     });
   }
 
-  void export_images(VmId vm, PageSink sink, Callback<Position> done) override {
-    read_instant(vm, std::move(sink), true, std::move(done));
+  void export_images(VmId vm, ExportSink sink, Callback<Position> done) override {
+    if (failure_) return done(tl::unexpected(*failure_));
+    const auto exporter = exporters_.emplace(exporters_.end());
+    *exporter = std::make_unique<Exporter>(parts_, vm, std::move(sink), [=, this](const auto& result) {
+      // After a failure a worker may still be using it.
+      if (!failure_) exporters_.erase(exporter);
+      done(result);
+    });
+    take_instant(vm, std::bind_front(&Exporter::start, exporter->get()));
   }
 
   StoreStats stats() const override {
@@ -124,10 +131,9 @@ class SegmentStore final : public DiskStore {
   }
 
  private:
-  // A digest or an export. People wait for these, so they are answered even if the disk fails.
+  // A digest. People wait for these and for exports, so both are answered even if the disk fails.
   struct Reading {
     PageSink sink;
-    bool check_sums = false;
     Callback<Position> done;
     Replica::Instant instant;
   };
@@ -148,6 +154,7 @@ class SegmentStore final : public DiskStore {
   void failed(const std::string& why) {
     failure_ = Error{Errc::io, "the disk is out of service: " + why};
     for (const Reading& reading : readings_) reading.done(tl::unexpected(*failure_));
+    for (const auto& exporter : exporters_) exporter->finish(tl::unexpected(*failure_));
     if (options_.on_failure) options_.on_failure(why);
   }
 
@@ -185,15 +192,19 @@ class SegmentStore final : public DiskStore {
     });
   }
 
-  void read_instant(VmId vm, PageSink sink, bool check_sums, Callback<Position> done) {
+  void read_instant(VmId vm, PageSink sink, Callback<Position> done) {
     if (failure_) return done(tl::unexpected(*failure_));
-    const auto reading = readings_.insert(readings_.end(), {std::move(sink), check_sums, std::move(done)});
+    const auto reading = readings_.insert(readings_.end(), {std::move(sink), std::move(done)});
     const auto begin = [this, reading](Result<Replica::Instant> instant) {
       if (instant) reading->instant = std::move(*instant);
       disk_.after({}, [this, reading, began = instant.map([](const auto&) {})] {
         began ? read_leaf(reading, 0) : answer(reading, pass_on(began));
       });
     };
+    take_instant(vm, begin);
+  }
+
+  void take_instant(VmId vm, const Callback<Replica::Instant>& begin) {
     const auto found = replicas_.find(vm);
     found != replicas_.end() && found->second.exists() ? found->second.take_instant(begin)
                                                        : begin(no_replica());
@@ -204,8 +215,8 @@ class SegmentStore final : public DiskStore {
     if (!leaf) return answer(reading, reading->instant.applied);
     if (reading->instant.index.expired()) return answer(reading, no_replica());
     const auto read = [reading, first = *leaf * kLeafPages] {
-      return Result<Result<>>(tl::in_place, read_range(reading->instant.view, first, first + kLeafPages,
-                                                       reading->check_sums, reading->sink));
+      return Result<Result<>>(
+          tl::in_place, read_range(reading->instant.view, first, first + kLeafPages, false, reading->sink));
     };
     disk_.run(Crew::images, read, [this, reading, next = *leaf + 1](const Result<>& result) {
       result ? read_leaf(reading, next) : answer(reading, pass_on(result));
@@ -230,6 +241,7 @@ class SegmentStore final : public DiskStore {
   std::map<VmId, Replica> replicas_;
   const uint64_t first_sequence_;
   Readings readings_;
+  std::list<std::unique_ptr<Exporter>> exporters_;
   std::optional<Error> failure_;
   const std::unique_ptr<Workers> workers_;  // Last, so that its tasks have ended before the rest goes.
 };
