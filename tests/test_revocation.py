@@ -1,6 +1,7 @@
 """Revoked certificates, and the read-only role."""
 
 import json
+import re
 import shutil
 from contextlib import closing
 from http.client import HTTPSConnection
@@ -8,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import CommandFailed, keel
+from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
-from harness.cluster import wait_for
+from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
 
 REFUSED = 3
@@ -100,6 +101,37 @@ def test_it_spreads_while_the_lease_store_is_down(cluster):
     cluster.keel("cert", "revoke", "client:east")
     assert {status(cluster, stolen, host) for host in cluster.hosts} == {403}
     cluster.dev("restart", "lease-store")
+
+
+def test_without_the_lease_store_commands_find_a_host_that_has_only_just_joined(cluster):
+    stolen = issue(cluster, "east")
+    cluster.dev("kill", "h4")
+    cluster.keel("host", "remove", "h4")
+    for host in ("h1", "h2", "h3"):  # With each listing that shows nothing new, the next comes later.
+        for _ in range(10):
+            wait_for(lambda: len(cluster.get("/v1/hosts", via=[host])["hosts"]) == 3, "h4 to be forgotten")
+    profile = cluster.directory / "only-h1.toml"
+    lines = cluster.profile.read_text().splitlines(keepends=True)
+    profile.write_text("".join(line for line in lines if not re.match(r'"?h[234]\b', line)))
+
+    cluster.dev("restart", "h4")
+    wait_for(lambda: cluster.call("GET", "/readyz", via=["h4"]).status == 200, "h4")
+    cluster.dev("kill", "lease-store")
+    assert keel("--profile", profile, "cert", "revoke", "client:east")["hosts_down"] == []
+    assert {status(cluster, stolen, host) for host in reversed(cluster.hosts)} == {403}
+    assert '"h4"' in run(BUILD / "bin/keel", "--json", "--profile", profile, "events", "--host", "h4")
+
+    cluster.dev("kill", "h4")
+    assert keel("--profile", profile, "cert", "revoke", "client:west")["hosts_down"] == ["h4"]
+    assert keel("--profile", profile, "audit")["silent_hosts"] == ["h4"]
+    cluster.dev("restart", "lease-store", "h4")
+
+
+@pytest.mark.network_faults
+def test_it_waits_for_a_host_that_only_clients_reach(cluster):
+    cluster.dev("partition", "h4", from_=["h1", "h2", "h3", "lease-store"])
+    with pytest.raises(CommandFailed, match="not yet in force on h4"):
+        cluster.keel("cert", "revoke", "client:east", timeout=5)
 
 
 def test_a_viewer_sees_the_cluster_and_nothing_of_a_guest(cluster):

@@ -24,7 +24,8 @@ struct File {
 
 class Reader {
  public:
-  Reader(EveryHost& hosts, const Options& options) : hosts_(hosts), options_(options), silent_(hosts.down) {}
+  Reader(EveryHost& hosts, const Options& options)
+      : hosts_(hosts), options_(options), silent_(hosts.down.begin(), hosts.down.end()) {}
 
   Result<> read() {
     if (const Result<> listed = list_files(); !listed) return pass_on(listed);
@@ -134,7 +135,7 @@ std::vector<std::string> row_of(const Json& action) {
 }
 
 Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
-  const auto hosts = EveryHost::find(api);
+  const auto hosts = EveryHost::find(cli, api);
   if (!hosts) return pass_on(hosts);
   Reader reader(**hosts, options);
   if (const Result<> read = reader.read(); !read) return pass_on(read);

@@ -4,7 +4,7 @@
 #include <sstream>
 
 #include "api/errors.h"
-#include "cli/cli.h"
+#include "cli/every_host.h"
 #include "cli/text.h"
 #include "net/timer.h"
 
@@ -107,15 +107,13 @@ class Reader {
 };
 
 Result<> events(const Cli& cli, ApiClient& api, const Options& options) {
-  const Result<Json> listed = api.get("/v1/hosts");
-  if (!listed) return pass_on(listed);
+  const auto hosts = EveryHost::find(cli, api);
+  if (!hosts) return pass_on(hosts);
   Reader reader(cli, options, api.tls());
   bool found = false;
-  for (const Json& host : listed->at("hosts")) {
-    if (!options.host.empty() && host.at("name") != options.host) continue;
-    const Result<Address> address = parse_address(word(host.at("api_address")));
-    if (!address) return pass_on(address);
-    reader.add(host.at("name"), *address);
+  for (const auto& [host, address] : (*hosts)->addresses()) {
+    if (!options.host.empty() && host != options.host) continue;
+    reader.add(host, address);
     found = true;
   }
   if (!found) return fail(Errc::not_found, "there is no host named {}", options.host);

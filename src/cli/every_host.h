@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <set>
 
 #include "cli/cli.h"
 
@@ -9,11 +10,14 @@ namespace keel::cli {
 
 class EveryHost {
  public:
-  static Result<std::unique_ptr<EveryHost>> find(ApiClient& api);
+  // Without the lease store no one host need know all the others. It then asks each host that the profile or
+  // another host names.
+  static Result<std::unique_ptr<EveryHost>> find(const Cli& cli, ApiClient& api);
   explicit EveryHost(const Tls& tls) : http_(context_.get_executor(), tls, {.spare_connections = 0}) {}
 
-  std::vector<std::string> up;
-  std::vector<std::string> down;
+  std::set<std::string> up;
+  std::set<std::string> down;
+  const std::map<std::string, Address>& addresses() const { return addresses_; }
 
   // `route` is what follows /v1/hosts/HOST. `done` gets the body, inside `wait`, and may ask again.
   void ask(const std::string& host, const std::string& route, Duration timeout, Callback<std::string> done);
@@ -21,6 +25,10 @@ class EveryHost {
   Result<> wait();
 
  private:
+  void get(const Address& address, std::string target, Duration timeout, Callback<std::string> done);
+  void ask_for_peers(const std::string& host, const Address& address);
+  void take_peers(const Json& answer);
+
   boost::asio::io_context context_{1};
   HttpClient http_;
   std::map<std::string, Address> addresses_;

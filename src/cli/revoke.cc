@@ -36,23 +36,28 @@ Result<std::string> revoke_target(const Options& options) {
                      now.count(), kept->serial);
 }
 
-// Gives the hosts that are down, once all the others refuse the certificates.
-Result<std::vector<std::string>> await_hosts(ApiClient& api, const Json& revocation,
-                                             const WaitOptions& wait) {
-  const auto hosts = EveryHost::find(api);
+// Gives the hosts that are down, once all the others refuse the certificates. One that other hosts cannot
+// reach may still serve clients, so it is down only if it does not answer here either.
+Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const Json& revocation,
+                                          const WaitOptions& wait) {
+  const auto hosts = EveryHost::find(cli, api);
   if (!hosts) return pass_on(hosts);
-  std::set<std::string> unsure((*hosts)->up.begin(), (*hosts)->up.end());
+  std::set<std::string>& down = (*hosts)->down;
+  std::set<std::string> unsure = (*hosts)->up;
+  unsure.insert(down.begin(), down.end());
   const auto look = [&]() -> Pending {
     for (const std::string& host : unsure) {
       (*hosts)->ask(host, "/revocations", 2s, [&, host](const Result<std::string>& body) {
         const Result<Json> known = body.and_then(parse_json);
-        if (known && std::ranges::count(known->at("revocations"), revocation) > 0) unsure.erase(host);
+        if (known) down.erase(host);
+        if (known ? std::ranges::count(known->at("revocations"), revocation) > 0 : down.contains(host))
+          unsure.erase(host);
       });
     }
     if (const Result<> answered = (*hosts)->wait(); !answered) return pass_on(answered);
     return unsure.empty() ? Pending(kDone) : "not yet in force on " + some_of(unsure);
   };
-  return wait_for(wait, look).map([&] { return (*hosts)->down; });
+  return wait_for(wait, look).map([&] { return down; });
 }
 
 Result<> revoke(const Cli& cli, ApiClient& api, const Options& options) {
@@ -63,7 +68,7 @@ Result<> revoke(const Cli& cli, ApiClient& api, const Options& options) {
     cli.print(*revocation, options.holder + ": recorded\n");
     return {};
   }
-  return await_hosts(api, *revocation, options.wait).map([&](const std::vector<std::string>& down) {
+  return await_hosts(cli, api, *revocation, options.wait).map([&](const std::set<std::string>& down) {
     (*revocation)["hosts_down"] = down;
     std::string text = fmt::format("Every certificate issued to {} so far is revoked{}\n", options.holder,
                                    options.keep.empty() ? "" : ", except " + options.keep);

@@ -90,6 +90,10 @@ void AddressBook::look_up(const HostId& host, Callback<HostRecord> done) {
   read(host, std::move(done));
 }
 
+void AddressBook::introduce(const HostRecord& record) {
+  if (find(record.name) == nullptr && learn(record)) changed();
+}
+
 void AddressBook::read(const HostId& host, Callback<HostRecord> done) {
   leases_.get(host_key(host),
               lifetime_.guard([this, host, done = std::move(done)](const Result<Entry>& entry) {

@@ -35,6 +35,8 @@ class AddressBook : public Network {
   // Asks the lease store if the host is not known yet.
   void look_up(const HostId& host, Callback<HostRecord> done);
   void refresh(Callback<> done);
+  // Takes a host's own word if it is not known yet, since the lease store may be down by the next listing.
+  void introduce(const HostRecord& record);
   // A listing has lacked this host after one that had it. The others no longer answer it.
   bool removed() const { return removed_; }
 

@@ -20,6 +20,7 @@ constexpr std::string_view kKeyPrefix = "/keel/revoked/";
 // The digest of all that the last writer knew, so that a poll reads one small key.
 constexpr const char* kDigestKey = "/keel/revoked-digest";
 constexpr const char* kExchangeTarget = "/v1/revocations/exchange";
+constexpr const char* kRecordHeader = "keel-host-record";  // The caller's own.
 constexpr Duration kPoll = 1s;
 constexpr Duration kFirstPoll = 200ms;  // Until it has caught up.
 constexpr Duration kLongestHold = 1s;
@@ -181,15 +182,22 @@ void Revoker::save(Callback<> done) {
 void Revoker::poll() {
   poller_.after(holding_ ? kFirstPoll : kPoll, [this] { poll(); });
   if (unsaved_) save([](const Result<>&) {});
-  if (syncing_ || steady_now() > synced_at_ + 2 * kPoll) ask_other_hosts();
+  if (!introduced_ || syncing_ || steady_now() > synced_at_ + 2 * kPoll) ask_other_hosts();
   if (std::exchange(syncing_, true)) return;
   sync_with_store([this](const Result<>& synced) {
     syncing_ = false;
     if (!synced) return;
     synced_at_ = steady_now();
+    if (!caught_up_) introduce();
     caught_up_ = true;
     release_held();
   });
+}
+
+// Others list the hosts only about once a minute. If the lease store went down before that, nobody could name
+// this one.
+void Revoker::introduce() {
+  services_.addresses.refresh([this](const Result<>&) { ask_other_hosts(); });
 }
 
 void Revoker::sync_with_store(const Callback<>& done) {
@@ -235,15 +243,20 @@ void Revoker::ask_other_hosts() {
   std::erase(others, services_.config.name);
   std::vector<HostId> chosen;
   std::ranges::sample(others, std::back_inserter(chosen), kHostsAsked, std::mt19937(std::random_device()()));
+  HttpFields headers;
+  if (!services_.addresses.removed())
+    headers[kRecordHeader] = encode_host(*services_.addresses.find(services_.config.name));
   for (const HostId& host : chosen) {
     call_host(services_, *services_.addresses.find(host),
               {.method = "POST",
                .target = kExchangeTarget,
                .body = lines_of(revoked_.list()),
+               .headers = headers,
                .timeout = 2 * kPoll},
               [this](const Result<std::string>& theirs) {
                 if (!theirs) return;
                 take(read_lines(*theirs));
+                introduced_ = true;
                 caught_up_ = true;
                 release_held();
               });
@@ -251,7 +264,13 @@ void Revoker::ask_other_hosts() {
 }
 
 void Revoker::on_exchange(const Exchange& exchange) {
-  const Set theirs = read_lines(exchange.request().body);
+  const HttpRequest& request = exchange.request();
+  if (const auto stated = request.headers.find(kRecordHeader); stated != request.headers.end()) {
+    const HostId caller{request.caller.name};
+    const Result<HostRecord> record = decode_host({host_key(caller), stated->second, 1});
+    if (record && record->name == caller) services_.addresses.introduce(*record);
+  }
+  const Set theirs = read_lines(request.body);
   take(theirs);
   if (!caught_up_) return exchange.refuse(fail(Errc::unavailable, "this host has not caught up either"));
   exchange.respond(

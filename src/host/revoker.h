@@ -2,7 +2,8 @@
 //
 // Every host holds all of them, in memory and in a file. It compares them with the lease store's each second,
 // and each side gets what it lacks, so a store that was emptied or put back is refilled and undoes nothing.
-// While the store does not answer, hosts exchange them with each other instead.
+// While the store does not answer, hosts exchange them with each other instead. A host also does so when it
+// starts, which makes it known, so that `keel cert revoke` can find it without the store.
 #pragma once
 
 #include <atomic>
@@ -30,6 +31,7 @@ class Revoker {
   void take(const Set& more);
   void save(Callback<> done);
   void poll();
+  void introduce();
   void merge_with_store(const Entry& digest, const Callback<>& done);
   void sync_with_store(const Callback<>& done);
   void ask_other_hosts();
@@ -44,6 +46,7 @@ class Revoker {
   Timer poller_;
   Timer patience_;
   bool syncing_ = false;
+  bool introduced_ = false;  // Another host has answered an exchange.
   bool unsaved_ = false;
   Time synced_at_ = kLongAgo;
   std::atomic<bool> caught_up_ = false;  // With the store, or with a host that had been.

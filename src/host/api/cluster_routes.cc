@@ -19,8 +19,16 @@ void status(const Services& services, const Exchange& exchange) {
 void list(const Services& services, const Exchange& exchange) {
   gather_cluster(services, exchange, [exchange](const Overview& overview) {
     const auto& error = overview.lease_store_error;
-    exchange.reply({{"hosts", hosts_json(overview)}, {"lease_store_error", error ? Json(*error) : Json()}});
+    exchange.reply({{"hosts", hosts_json(overview)},
+                    {"complete", overview.hosts_listed && !error},
+                    {"lease_store_error", error ? Json(*error) : Json()}});
   });
+}
+
+void peers(const Services& services, const Exchange& exchange) {
+  Json known = Json::object();
+  for (const auto& [name, record] : services.addresses.records()) known[name.value] = record.api_address;
+  exchange.reply({{"host", services.config.name.value}, {"peers", std::move(known)}});
 }
 
 void cordon(const Services& services, const Exchange& exchange) {
@@ -96,6 +104,7 @@ void end_upgrade(const Services& services, const Exchange& exchange) {
 void add_cluster_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/status", on_core(services, status), {}, Access::viewers});
   router.add({"GET", "/v1/hosts", on_core(services, list), {}, Access::viewers});
+  router.add({"GET", "/v1/hosts/{host}/peers", on_named_host(services, peers), {}, Access::viewers});
   router.add({"POST", "/v1/hosts/{host}/cordon", on_core(services, cordon)});
   router.add({"POST", "/v1/hosts/{host}/uncordon", on_core(services, uncordon)});
   router.add({"POST", "/v1/hosts/{host}/drain", on_core(services, drain), {"replicas"}});

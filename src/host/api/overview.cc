@@ -50,8 +50,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                    overview_.needs_rebuild = services_.node.lease_store_is_old();
                                  }));
     list_lost_hosts();
-    services_.addresses.refresh(
-        from_store<void>(kHostListWait, [this](const auto&) { survey(services_.addresses.hosts(), ""); }));
+    services_.addresses.refresh(from_store<void>(kHostListWait, [this](const Result<>& listed) {
+      overview_.hosts_listed = listed.has_value();
+      survey(services_.addresses.hosts(), "");
+    }));
   }
 
   void list_lost_hosts() {

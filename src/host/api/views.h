@@ -20,6 +20,7 @@ inline constexpr std::array kVmStates{VmState::starting, VmState::running, VmSta
 struct Overview {
   HostId answered_by;
   std::map<HostId, HostRecord> hosts;
+  bool hosts_listed = false;             // By the lease store. Otherwise some may be missing.
   std::map<HostId, HostReport> reports;  // From those that answered.
   std::vector<VmRecord> records;         // Tombstones too.
   // If set, `records` is empty and the VMs are those that the reports mention.
