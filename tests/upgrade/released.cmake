@@ -1,16 +1,31 @@
-# scripts/build-released adds this to the released commit's CMakeLists.txt. Compiling each library as one file
-# saves most of the time. These files cannot share one with their neighbours, whose private names they repeat.
+# scripts/build-released adds this to a released commit's CMakeLists.txt. The guests, their kernel and their runner
+# are compiled as they were released, since they make up a VM's memory. The other programs store and send the same
+# bytes without the optimizer, so each of their libraries is compiled in the quickest way: plainly, and as one file.
+function(compile_quickly folder)
+  get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+  list(FILTER targets INCLUDE REGEX "^(keel|keeld|keel-bank|keel_.*)$")
+  foreach(target ${targets})
+    get_target_property(type ${target} TYPE)
+    if(type MATCHES "STATIC_LIBRARY|EXECUTABLE")
+      set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+      target_compile_options(${target} PRIVATE -O0 -g0 -w)
+    endif()
+  endforeach()
+endfunction()
+
+file(GLOB lists src/*/CMakeLists.txt tools/*/CMakeLists.txt)
+foreach(list ${lists})
+  cmake_path(GET list PARENT_PATH folder)
+  compile_quickly(${folder})
+endforeach()
+
+# These files cannot share one with their neighbours, even after private_names.py.
 function(compile_alone folder)
   list(TRANSFORM ARGN PREPEND ${folder}/)
   set_source_files_properties(${ARGN} DIRECTORY ${folder} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endfunction()
 
-compile_alone(src/cli host.cc recover.cc replica.cc vm_export.cc vm_import.cc vm_inbox.cc vm_lifecycle.cc
-              vm_move.cc vm_show.cc)
-compile_alone(src/cluster spec.cc supervisor_requests.cc)
-compile_alone(src/control rebuild.cc)
-compile_alone(src/host api/overview.cc api/recovery_routes.cc api/vm_routes.cc)
-compile_alone(src/net http_session.cc peer_link.cc tcp_health.cc)
-compile_alone(src/protocol devices/journal.cc holder/pacer.cc node/burials.cc node/disk_witness.cc
-              node/vm_claim.cc)
-compile_alone(tools/bench ending.cc operations.cc watcher.cc)
+compile_alone(src/cli vm_accept.cc vm_import.cc)
+compile_alone(src/cluster supervisor_requests.cc)
+compile_alone(src/control rebuild_plan.cc)
+compile_alone(src/net tcp_health.cc)

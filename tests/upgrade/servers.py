@@ -20,6 +20,10 @@ ADDRESSES = {host: f"127.0.9.{n}:7401" for n, host in enumerate(HOSTS, 1)} | {"b
 SERVERS = ["lease", "bank", *HOSTS]
 
 
+def released_build(version: str) -> Path:
+    return Path(run(Path(__file__).parents[2] / "scripts/build-released", version, timeout=3600).strip())
+
+
 def write_folders(keel: Path, directory: Path) -> None:
     hosts = "".join(f'[[host]]\nname = "{host}"\nrack = "r{n}"\naddress = "127.0.9.{n}"\n'
                     for n, host in enumerate(HOSTS, 1))
@@ -39,6 +43,7 @@ class Site:
     def __init__(self, directory: Path, build: Path) -> None:
         self.directory = directory
         self.build = build
+        self.installed: dict[str, Path] = {}  # For the servers that have another build.
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         servers = [{"name": name, "kind": "host" if name in HOSTS else name, "address": address,
                     "events": self.folder(name) / "log/events.jsonl"} for name, address in ADDRESSES.items()]
@@ -63,11 +68,12 @@ class Site:
 
     def start(self, *servers: str, under: Sequence[str] = ()) -> None:
         for server in servers:
+            build = self.installed.get(server, self.build)
             with open(self.folder(server) / "output.log", "a") as log:
                 self.processes[server] = subprocess.Popen(
                     ["setpriv", "--pdeathsig", "KILL", *under, str(self.folder(server) / "run")],
                     stdout=log, stderr=log, start_new_session=True,
-                    env=os.environ | {"PATH": f"{self.build}/bin:{os.environ['PATH']}"})
+                    env=os.environ | {"PATH": f"{build}/bin:{os.environ['PATH']}"})
 
     def serves(self, server: str) -> bool:
         with closing(Api([ADDRESSES[server]], self.cluster.tls, 2)) as api, suppress(TimeoutError):
@@ -84,6 +90,12 @@ class Site:
         self.start(*SERVERS)
         for server in ADDRESSES:
             assert self.await_start(server), (self.folder(server) / "output.log").read_text()[-2000:]
+
+    def stop(self, server: str) -> None:
+        """As systemd would."""
+        self.processes[server].terminate()
+        assert self.processes[server].wait(120) == 0
+        del self.processes[server]
 
     def crash(self, *servers: str) -> None:
         """All at one instant, leaving only their disks."""

@@ -1,4 +1,4 @@
-"""A cluster that the released programs made, and that then crashed, goes on under this build."""
+"""A cluster that release 0.1.0 made, and that then crashed, goes on under this build."""
 
 import errno
 import itertools
@@ -6,7 +6,6 @@ import json
 import subprocess
 from collections import Counter
 from contextlib import closing, suppress
-from pathlib import Path
 
 import pytest
 
@@ -15,7 +14,8 @@ from harness.cluster import run
 from test_ledger import check_against_the_bank
 from upgrade.past import (BLOCKS_AT_ONCE, COMPUTATION, PAGES, Request, api_of, applied_keys, audit, make_past,
                           pay_salaries, send)
-from upgrade.servers import ADDRESSES, H1, H2, H3, H4, HOSTS, SERVERS, Site, erase_data, write_folders
+from upgrade.servers import (ADDRESSES, H1, H2, H3, H4, HOSTS, SERVERS, Site, erase_data, released_build,
+                             write_folders)
 
 RUNNING = ("teller", "ledger", "bulk")
 # The system calls that order a program's changes to its disk.
@@ -24,7 +24,7 @@ DISK_STEPS = "fsync,fdatasync,rename,renameat,renameat2,unlink,unlinkat,ftruncat
 
 @pytest.fixture(scope="module")
 def released():
-    return Path(run(Path(__file__).parents[2] / "scripts/build-released", timeout=3600).strip())
+    return released_build("0.1.0")
 
 
 @pytest.fixture(scope="module")
