@@ -56,3 +56,14 @@ def test_a_secret_is_in_no_listing_log_or_record(cluster, tmp_path):
 
     keel("vm", "restart", "vault", "--program", TENANT, "--unset-env", "TOKEN")
     assert (cluster.send("vault", "get TOKEN"), cluster.vm("vault")["program"]["secrets"]) == ("unset", [])
+
+
+def test_what_an_editor_adds_is_no_part_of_a_secret_or_of_a_request(tmp_path):
+    def run(secret):
+        (tmp_path / "token").write_bytes(secret)
+        done = subprocess.run([BUILD / "bin/keel", "run", "--program", TENANT, "--secret", "TOKEN=token"],
+                              input="get TOKEN\r\n".encode("utf-8-sig"), capture_output=True, cwd=tmp_path)
+        return done.returncode, done.stdout
+
+    assert run(" to ken\r\n".encode("utf-8-sig")) == (0, b" to ken\n")
+    assert [run(secret) for secret in ("token".encode("utf-16"), "\n".encode("utf-8-sig"))] == [(2, b"")] * 2

@@ -8,6 +8,7 @@
 
 #include "cli/local_http.h"
 #include "cli/text.h"
+#include "config/files.h"
 #include "host/api/environment.h"
 #include "host/api/root_program.h"
 #include "protocol/limits.h"
@@ -45,6 +46,7 @@ struct Session {
 void send_lines(const std::shared_ptr<Session>& session) {
   bool any = false;
   for (std::string line; std::getline(std::cin, line); any = true) {
+    line = as_typed(line);
     if (line.size() > limits::kRequest) {
       fmt::print(stderr, "keel: a request has at most {} bytes\n", limits::kRequest);
       continue;

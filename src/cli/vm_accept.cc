@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cli/text.h"
+#include "config/files.h"
 #include "host/api/import_json.h"
 
 namespace keel::cli {
@@ -111,8 +112,7 @@ Result<std::vector<Decision>> read_outcomes_file(const std::string& file, const 
   std::ifstream lines(file);
   size_t count = 1;
   for (std::string line; std::getline(lines, line); ++count) {
-    // The parser skips a byte-order mark too, but a first line that has nothing else is blank.
-    if (count == 1 && line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
+    line = as_typed(line);
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     const auto taken = bank::parse(line, [&](const bank::Object& entry) { return take(entry), true; });
     if (!taken) return fail(Errc::invalid, "{}, line {}: {}", file, count, taken.error().message);

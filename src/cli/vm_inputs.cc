@@ -32,19 +32,18 @@ Result<std::string> read_root(const std::filesystem::path& path, size_t most) {
 
 // No message names the file, in case the secret itself was given by mistake.
 Result<std::string> read_secret(const std::filesystem::path& file) {
-  Result<std::string> read = read_file(file, kMaxArgumentBytes);
+  const Result<std::string> read = read_file(file, kMaxArgumentBytes);
   if (!read) {
     return fail(Errc::invalid, "its file {}",
                 read.error().code == Errc::not_found   ? "does not exist"
                 : read.error().code == Errc::too_large ? "is too large"
                                                        : "cannot be read");
   }
-  std::string& text = *read;
-  if (text.ends_with('\n')) text.resize(text.size() - (text.ends_with("\r\n") ? 2 : 1));
+  std::string text(as_typed(*read));
   if (text.empty() || text.find('\0') != std::string::npos ||
       parse_json(to_text(text)).value_or(Json()) != text)
     return fail(Errc::invalid, "its file must hold UTF-8 text; encode a binary key with base64");
-  return read;
+  return text;
 }
 
 }  // namespace keel::cli

@@ -18,7 +18,7 @@ inline Duration seconds(double count) {
 Result<uint64_t> parse_mebibytes(const std::string& text);
 // A tar archive, or a folder as one.
 Result<std::string> read_root(const std::filesystem::path& path, size_t most);
-// The file's text, less the line end that an editor or `echo` adds.
+// The file's text, less the byte-order mark and the line end that an editor or `echo` adds.
 Result<std::string> read_secret(const std::filesystem::path& file);
 
 }  // namespace keel::cli

@@ -24,6 +24,14 @@ Result<std::string> read_file(const std::filesystem::path& file, size_t limit) {
               std::strerror(errno));
 }
 
+std::string_view as_typed(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  if (text.ends_with('\r')) text.remove_suffix(1);
+  return text;
+}
+
 Result<> replace_file(const std::filesystem::path& file, std::string_view content) {
   const std::string draft = file.string() + ".new";
   std::ofstream out(draft, std::ios::binary);
