@@ -138,6 +138,7 @@ paths:
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
         - $ref: "#/components/parameters/restart"
+        - $ref: "#/components/parameters/health"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
@@ -189,6 +190,7 @@ paths:
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
         - $ref: "#/components/parameters/restart"
+        - $ref: "#/components/parameters/health"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - {name: finish_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
@@ -707,6 +709,7 @@ components:
       content: {application/json: {schema: {type: object, additionalProperties: {type: [string, "null"]}}}}
     http: {name: http, in: query, description: "The program's HTTP port, or 0 for none", schema: {type: integer, minimum: 0, maximum: 65535}}
     outlets: {name: outlets, in: query, description: "The program's outlets, with commas between", schema: {type: string}}
+    health: {name: health, in: query, description: "A path, or empty for none", schema: {type: string}}
     restart: {name: restart, in: query, schema: {enum: [never, on-failure, always]}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     up_after_ms: {name: up_after_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
@@ -759,6 +762,7 @@ components:
             argv: {type: string}
             env: {type: object, additionalProperties: {type: string}}
             http: {type: [integer, "null"]}
+            health: {type: [string, "null"]}
             outlets: {$ref: "#/components/schemas/Names"}
             restart: {enum: [never, on-failure, always]}
             restarts: {type: integer}
@@ -780,6 +784,14 @@ components:
             longest_wait_ms: {type: number}
             cpu_share: {type: number}
             bytes_per_s: {type: number}
+            errors_per_s: {type: number}
+            latest_replies:
+              type: object
+              properties:
+                count: {type: integer}
+                errors: {type: integer}
+                by_keel: {type: integer}
+                since_error: {type: integer}
         streams:
           type: array
           items:

@@ -25,6 +25,7 @@ struct VmSpec {
   std::optional<std::string> restart;  // The policy.
   Json secrets = Json::object();       // Like `environment`.
   Json labels = Json::object();
+  std::optional<std::string> health;  // A path, or empty for none.
 };
 
 struct RestartOptions {

@@ -41,6 +41,8 @@ std::string vms_line(const Json& vms, size_t unexplained) {
   for (const char* state : {"starting", "paused", "stopped", "exited", "halted", "unknown"}) {
     if (vms.at(state) != 0) line += fmt::format(", {} {}", word(vms.at(state)), state);
   }
+  if (const size_t failing = vms.value("failing", 0); failing > 0)
+    line += fmt::format("; {} FAILING most requests", failing);
   line += fmt::format("; {} fully protected", word(vms.at("protected")));
   return unexplained == 0 ? line : line + fmt::format("; {} WITHOUT A RECORD", unexplained);
 }

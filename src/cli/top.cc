@@ -15,8 +15,11 @@ namespace {
 constexpr Duration kRefresh = 2s;
 constexpr size_t kDefaultRows = 20;
 
-const std::map<std::string, std::string> kOrders{
-    {"rate", "requests_per_s"}, {"wait", "longest_wait_ms"}, {"cpu", "cpu_share"}, {"bytes", "bytes_per_s"}};
+const std::map<std::string, std::string> kOrders{{"rate", "requests_per_s"},
+                                                 {"wait", "longest_wait_ms"},
+                                                 {"errors", "errors_per_s"},
+                                                 {"cpu", "cpu_share"},
+                                                 {"bytes", "bytes_per_s"}};
 
 struct Options {
   std::string selector;
@@ -32,7 +35,7 @@ double figure(const Json& vm, const std::string& name) {
 std::string screen(const Json& vms, size_t most_rows) {
   std::map<std::string, double> sums;
   std::vector<std::vector<std::string>> rows{
-      {"NAME", "STATE", "PRIMARY", "RATE/s", "WAIT ms", "LONGEST ms", "OPEN", "CPU %", "KiB/s"}};
+      {"NAME", "STATE", "PRIMARY", "RATE/s", "ERRORS/s", "WAIT ms", "LONGEST ms", "OPEN", "CPU %", "KiB/s"}};
   for (const Json& vm : vms) {
     for (const auto& [order, name] : kOrders) sums[order] += figure(vm, name);
     if (rows.size() > most_rows) continue;
@@ -40,11 +43,12 @@ std::string screen(const Json& vms, size_t most_rows) {
       return vm.at("usage").is_null() ? "-" : fmt::format("{:.1f}", scale * figure(vm, name));
     };
     rows.push_back({word(vm.at("name")), word(vm.at("state")), word(vm.at("primary")), cell("requests_per_s"),
-                    cell("mean_wait_ms"), cell("longest_wait_ms"), word(vm.at("open_requests")),
-                    cell("cpu_share", 100), cell("bytes_per_s", 1.0 / KiB)});
+                    cell("errors_per_s"), cell("mean_wait_ms"), cell("longest_wait_ms"),
+                    word(vm.at("open_requests")), cell("cpu_share", 100), cell("bytes_per_s", 1.0 / KiB)});
   }
-  return fmt::format("{} VMs: {:.0f} instructions a second, {:.1f} cores, {:.1f} MiB a second committed\n{}",
-                     vms.size(), sums["rate"], sums["cpu"], sums["bytes"] / MiB, table(rows));
+  return fmt::format(
+      "{} VMs: {:.0f} instructions a second, {:.0f} errors, {:.1f} cores, {:.1f} MiB a second committed\n{}",
+      vms.size(), sums["rate"], sums["errors"], sums["cpu"], sums["bytes"] / MiB, table(rows));
 }
 
 size_t rows_that_fit() {
@@ -89,8 +93,9 @@ Result<> top(const Cli& cli, ApiClient& api, const Options& options) {
 
 void add_top_command(Cli& cli) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *cli.api_command(cli.root(), "top", "Show the busiest VMs' rate, wait, CPU and bytes",
-                                       [&cli, options](ApiClient& api) { return top(cli, api, *options); });
+  CLI::App& command =
+      *cli.api_command(cli.root(), "top", "Show the busiest VMs' rate, errors, wait, CPU and bytes",
+                       [&cli, options](ApiClient& api) { return top(cli, api, *options); });
   command.add_option("SELECTOR", options->selector, "Only the VMs that match, such as app=teller");
   command.add_option("--sort", options->sort, "What to rank them by")
       ->check(CLI::IsMember(kOrders))

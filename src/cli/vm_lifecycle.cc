@@ -246,6 +246,10 @@ CLI::App& add_program_command(Cli& cli, CLI::App& vm, const std::string& name, c
       .add_option("--restart", options->spec.restart,
                   "When to start the program again by itself: never (the default), on-failure or always")
       ->type_name("POLICY");
+  command
+      .add_option("--health", options->spec.health,
+                  "A path that must answer a GET with 2xx before the program counts as serving")
+      ->type_name("PATH");
   add_wait_option(command, "--up-after", options->spec.up_after,
                   "A program that does not ask for input counts as up after this long", kDefaultUpAfter);
   options->wait.add_to(command);

@@ -97,6 +97,8 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
   if (program.at("outgrown")) rows.push_back({"outgrown", "it has the old sizes until it is restarted"});
   if (const Json port = program.value("http", Json()); !port.is_null())
     rows.push_back({"HTTP port", word(port)});
+  if (const Json path = program.value("health", Json()); !path.is_null())
+    rows.push_back({"health path", word(path)});
   if (const std::string policy = program.value("restart", "never"); policy != "never")
     rows.push_back({"restart", fmt::format("{}; {} so far", policy, word(program.at("restarts")))});
   return rows;

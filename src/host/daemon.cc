@@ -339,6 +339,7 @@ class Daemon : Observer {
     metrics_.count(event);
   }
   void committed(size_t bytes, Duration took) override { metrics_.committed(bytes, took); }
+  void service_failed(ServiceError error) override { metrics_.service_failed(error); }
 
   Lasting& lasting_;
   const HostConfig& config_;

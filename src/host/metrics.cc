@@ -75,6 +75,8 @@ void add_condition(Registry& out, const Readings& readings) {
       {}, std::ranges::count_if(report.vms, [](const VmStatus& vm) {
         return vm.state == VmState::running && !vm.reason.empty();
       }));
+  put(gauges(out, "keel_vms_failing", "HTTP services held here whose latest replies are mostly errors."), {},
+      std::ranges::count_if(report.vms, [](const VmStatus& vm) { return vm.usage.latest.failing(); }));
   put(gauges(out, "keel_replicas", "Replicas on this host."), {}, report.replicas.size());
   put(gauges(out, "keel_replicas_waiting", "Replicas whose VM has a silent holder and no successor yet."), {},
       std::ranges::count_if(report.replicas, [](const ReplicaStatus& r) { return !r.waiting.empty(); }));
@@ -126,6 +128,10 @@ struct Metrics::Parts {
   Counter& checkpoint_bytes =
       counters(registry, "keel_checkpoint_bytes_total", "Sizes of committed checkpoints.").Add({});
   Family<Counter>& inbox_errors = counters(registry, "keel_inbox_errors_total", "Failed inbox requests.");
+  Family<Counter>& service_errors =
+      counters(registry, "keel_service_errors_total", "HTTP services' replies with a status of 500 or more.");
+  Counter& errors_by_programs = service_errors.Add({{"by", "program"}});
+  Counter& errors_by_keel = service_errors.Add({{"by", "keel"}});
   Histogram& commit = latency(registry, "keel_commit_seconds", "From cutting a checkpoint to its commit.");
   Histogram& inbox = latency(registry, "keel_inbox_seconds", "From an inbox request to its reply.");
 };
@@ -153,6 +159,10 @@ void Metrics::inbox_answered(Duration took) { parts_->inbox.Observe(seconds(took
 
 void Metrics::inbox_failed(Errc code) {
   put(parts_->inbox_errors, {{"code", std::string(error_code(code))}}, 1);
+}
+
+void Metrics::service_failed(ServiceError error) {
+  (error == ServiceError::by_keel ? parts_->errors_by_keel : parts_->errors_by_programs).Increment();
 }
 
 std::string Metrics::render(const Readings& readings) const {

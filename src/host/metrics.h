@@ -37,6 +37,7 @@ class Metrics {
   void committed(size_t bytes, Duration took);
   void inbox_answered(Duration took);
   void inbox_failed(Errc code);
+  void service_failed(ServiceError error);
 
   // In Prometheus's text format. Reads /proc, so it is not for the core thread.
   std::string render(const Readings& readings) const;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <charconv>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -14,6 +15,7 @@ namespace keel::http_guest {
 // These are in the program's environment, where the kernel reads them too.
 inline constexpr const char* kPortVariable = "KEEL_HTTP_PORT";
 inline constexpr const char* kOutletVariable = "KEEL_OUTLET_URL";
+inline constexpr const char* kHealthVariable = "KEEL_HEALTH_PATH";
 inline constexpr uint16_t kOutletPort = 4;            // No service is assigned to it.
 inline constexpr const char* kOutletPath = "/swaps";  // The first outlet's. With /NAME after it, any one's.
 
@@ -51,6 +53,21 @@ inline std::string wrap(const Request& request) {
     return std::string(request.body);
   return std::string(kMark) + request.method + '\n' + request.path + '\n' + request.content_type + '\n' +
          std::string(request.body);
+}
+
+inline std::string health_check(std::string path) { return wrap({.method = "GET", .path = std::move(path)}); }
+
+// Of a reply; 0 if it has none.
+inline int status_of(std::string_view reply) {
+  constexpr size_t kBefore = std::string_view("HTTP/1.1 ").size();
+  int status = 0;
+  if (reply.size() >= kBefore + 3) std::from_chars(&reply[kBefore], &reply[kBefore] + 3, status);
+  return status;
+}
+
+// Whether the kernel wrote this reply in the program's place.
+inline bool is_by_keel(std::string_view reply) {
+  return reply.substr(0, reply.find("\r\n\r\n")).find("\r\nKeel-Error:") != std::string_view::npos;
 }
 
 inline std::optional<Request> unwrap(std::string_view body) {

@@ -19,4 +19,11 @@ bool unexplained(const ReplicaStatus& replica, const VmRecord* record) {
   return record == nullptr || record->id != replica.vm || replica.outdated_record;
 }
 
+std::string to_string(const LatestReplies& latest) {
+  return fmt::format("{} of its latest {} replies were errors (5xx){}", latest.errors, latest.count,
+                     latest.by_keel == 0
+                         ? ""
+                         : fmt::format(", and for {} the program gave no usable response", latest.by_keel));
+}
+
 }  // namespace keel

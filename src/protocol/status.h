@@ -53,6 +53,22 @@ struct ProgramStatus {
   uint64_t restarts = 0;                 // By its policy.
 };
 
+// Who wrote an HTTP service's reply that has a status of 500 or more.
+enum class ServiceError : uint8_t { by_program, by_keel };
+
+// Of an HTTP service: the latest replies that its present program has given under this primary.
+struct LatestReplies {
+  uint32_t count = 0;
+  uint32_t errors = 0;       // Those with a status of 500 or more.
+  uint32_t by_keel = 0;      // The errors that Keel wrote, because the program gave no usable response.
+  uint32_t since_error = 0;  // How many came after the last error.
+
+  // Most were errors, and nothing shows that it has recovered.
+  bool failing() const { return 2 * errors > count && since_error < 10; }
+};
+
+std::string to_string(const LatestReplies& latest);
+
 // Over the last two seconds or so.
 struct Usage {
   double requests_per_s = 0;
@@ -60,6 +76,8 @@ struct Usage {
   double longest_wait_ms = 0;
   double cpu_share = 0;    // Of one core, by the guest and its runner.
   double bytes_per_s = 0;  // Of committed checkpoints.
+  double errors_per_s = 0;
+  LatestReplies latest;  // However long ago they were.
 };
 
 // A VM's stream at one outlet.

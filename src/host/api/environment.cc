@@ -62,6 +62,18 @@ Result<> change_port(Variables& variables, uint64_t port) {
   return {};
 }
 
+// After the port, without which there is no health path.
+Result<> change_health(Variables& variables, const std::optional<std::string>& path) {
+  const bool has_port = variables.contains(http_guest::kPortVariable);
+  if (path || !has_port) variables.erase(http_guest::kHealthVariable);
+  if (path.value_or("").empty()) return {};
+  if (!has_port) return fail(Errc::invalid, "a health path needs an HTTP port");
+  if (!http_guest::Request{.path = *path}.valid())
+    return fail(Errc::invalid, "a health path begins with /, and is printable ASCII without spaces");
+  variables[http_guest::kHealthVariable] = *path;
+  return {};
+}
+
 Result<> change_outlets(Variables& variables, const std::string& list) {
   const OutletNames names = split_outlets(list);
   if (names.empty() || !std::ranges::all_of(names, valid_outlet_name))
@@ -85,14 +97,16 @@ Result<> change_policy(Variables& variables, const std::string& policy) {
 }  // namespace
 
 Settings settings_of(const VmSpec& spec) {
-  return {to_text(spec.environment), spec.http_port, spec.outlets, spec.restart, to_text(spec.secrets)};
+  return {to_text(spec.environment), spec.http_port, spec.outlets, spec.restart,
+          to_text(spec.secrets),     spec.health};
 }
 
 Result<Environment> read_environment(const Exchange& exchange, const Environment& old) {
   return exchange.number("http", http_guest::port_in(old)).and_then([&](uint64_t port) {
     return change_environment(old,
                               {exchange.parameter("env").value_or("{}"), port, exchange.parameter("outlets"),
-                               exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}")});
+                               exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}"),
+                               exchange.parameter("health")});
   });
 }
 
@@ -112,6 +126,7 @@ Result<Environment> change_environment(const Environment& old, const Settings& s
       .and_then([&] { return change_variables(variables, settings.secrets, true); })
       .and_then([&] { return settings.restart ? change_policy(variables, *settings.restart) : Result<>(); })
       .and_then([&] { return settings.port ? change_port(variables, *settings.port) : Result<>(); })
+      .and_then([&] { return change_health(variables, settings.health); })
       .and_then([&] { return settings.outlets ? change_outlets(variables, *settings.outlets) : Result<>(); })
       .map([&] {
         Environment environment;
@@ -135,7 +150,9 @@ Json environment_json(const Environment& environment) {
     secrets.push_back(name);
   }
   const uint16_t port = http_guest::port_in(environment);
+  const auto health = variable_in(environment, http_guest::kHealthVariable);
   return {{"env", variables},
+          {"health", health ? Json(*health) : Json()},
           {"http", port == 0 ? Json() : Json(port)},
           {"outlets", outlets_in(environment)},
           {"restart", restart_policy::of(environment)},

@@ -14,12 +14,13 @@ struct Settings {
   std::optional<uint64_t> port;
   std::optional<std::string> outlets;  // With commas between.
   std::optional<std::string> restart;
-  std::string secrets = "{}";  // Like `variables`.
+  std::string secrets = "{}";         // Like `variables`.
+  std::optional<std::string> health;  // Empty for none.
 };
 
 Settings settings_of(const VmSpec& spec);
 
-// What the parameters `env`, `secrets`, `http`, `outlets` and `restart` make of `old`.
+// What the parameters `env`, `secrets`, `http`, `health`, `outlets` and `restart` make of `old`.
 Result<Environment> read_environment(const Exchange& exchange, const Environment& old);
 Result<Environment> change_environment(const Environment& old, const Settings& settings);
 // Refuses a program that is given an outlet which the host does not have.
@@ -27,7 +28,7 @@ Result<> check_outlets(const Environment& environment, const HostConfig& config)
 // Whether the VM's disk holds a file system.
 bool has_files(const Environment& environment);
 Environment environment_with_files();
-// The fields `env`, `http`, `outlets`, `restart` and `secrets`, of which it has only the names.
+// The fields `env`, `http`, `health`, `outlets`, `restart` and `secrets`, of which it has only the names.
 Json environment_json(const Environment& environment);
 // Lets whoever has the secrets tell whether they are the same.
 std::string secrets_digest(const Environment& environment, const std::string& salt);

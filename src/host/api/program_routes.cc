@@ -144,8 +144,8 @@ void create(const Services& services, const Exchange& exchange) {
 
 void add_program_routes(Router& router, const Services& services) {
   const decltype(ApiRoute::parameters) parameters{
-      "memory_mib", "disk_mib", "args",    "argv",   "env",         "http",  "outlets",
-      "restart",    "program",  "secrets", "labels", "up_after_ms", "hosts", "request"};
+      "memory_mib", "disk_mib", "args",   "argv",        "env",   "http",    "outlets", "restart",
+      "program",    "secrets",  "labels", "up_after_ms", "hosts", "request", "health"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

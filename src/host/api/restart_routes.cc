@@ -54,6 +54,7 @@ uint64_t id_of(const Exchange& exchange, const Program& program) {
                          given("outlets"),
                          given("secrets"),
                          given("restart"),
+                         given("health"),
                          {has_files(program.environment) ? program.sha256 + program.name : program.sha256}}));
 }
 
@@ -120,7 +121,7 @@ void add_restart_routes(Router& router, const Services& services) {
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
               .parameters = {"args", "argv", "env", "http", "outlets", "restart", "program", "request",
-                             "finish_within_ms", "up_after_ms", "secrets", "spare_requests"},
+                             "finish_within_ms", "up_after_ms", "secrets", "spare_requests", "health"},
               .max_body = limits::kProgram});
 }
 

@@ -29,7 +29,13 @@ Json usage_json(const Usage& usage) {
           {"mean_wait_ms", round(usage.mean_wait_ms)},
           {"longest_wait_ms", round(usage.longest_wait_ms)},
           {"cpu_share", round(usage.cpu_share)},
-          {"bytes_per_s", std::round(usage.bytes_per_s)}};
+          {"bytes_per_s", std::round(usage.bytes_per_s)},
+          {"errors_per_s", round(usage.errors_per_s)},
+          {"latest_replies",
+           {{"count", usage.latest.count},
+            {"errors", usage.latest.errors},
+            {"by_keel", usage.latest.by_keel},
+            {"since_error", usage.latest.since_error}}}};
 }
 
 // The fields that a brief listing has too.
@@ -135,9 +141,18 @@ std::string why_unprotected(const VmView& view) {
   return fmt::format("not protected: {}", fmt::join(causes, ", "));
 }
 
+// Empty once a service has given enough good replies in a row.
+std::string recent_errors(const VmView& view) {
+  constexpr uint32_t kEnough = 100;
+  const LatestReplies latest = view.status != nullptr ? view.status->usage.latest : LatestReplies{};
+  return latest.errors > 0 && latest.since_error < kEnough ? to_string(latest) : "";
+}
+
 std::string concern(const VmView& view) {
   std::string reason = view.reason();
-  return reason.empty() && !view.is_protected() ? why_unprotected(view) : reason;
+  if (reason.empty() && !view.is_protected()) reason = why_unprotected(view);
+  const std::string errors = recent_errors(view);
+  return reason + (reason.empty() || errors.empty() ? "" : "; ") + errors;
 }
 
 // Lower is worse; nothing for a VM that needs no attention.
@@ -147,7 +162,9 @@ std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::starting) return 2;
   if (view.state() == VmState::running && !view.status->reason.empty()) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
-  return view.is_protected() ? std::nullopt : std::optional(5);
+  if (view.status->usage.latest.failing()) return 4;
+  if (!view.is_protected()) return 5;
+  return recent_errors(view).empty() ? std::nullopt : std::optional(6);
 }
 
 Json problems_json(const std::vector<VmView>& views) {
@@ -299,6 +316,9 @@ Json status_json(const Overview& overview) {
   for (const VmState state : kVmStates)
     vms[to_string(state)] = std::ranges::count(views, state, &VmView::state);
   vms["unknown"] = std::ranges::count_if(views, [](const VmView& view) { return !view.state(); });
+  vms["failing"] = std::ranges::count_if(views, [](const VmView& view) {
+    return view.status != nullptr && view.status->usage.latest.failing();
+  });
   return {{"answered_by", overview.answered_by.value},
           {"lease_store", lease_store_json(overview)},
           {"controller", name_or_null(overview.controller)},

@@ -118,8 +118,8 @@ function showBusiest(vms) {
   const order = $('order').value;
   const busiest = vms.filter(vm => vm.usage).sort((a, b) => b.usage[order] - a.usage[order]).slice(0, BUSIEST_ROWS);
   $('busiest').replaceChildren(...busiest.map(({name, usage}) => element(
-      'tr', {}, cell(name), ...[usage.requests_per_s, usage.mean_wait_ms, usage.longest_wait_ms, usage.cpu_share * 100,
-                                usage.bytes_per_s / 1024].map(figure => cell(figure.toFixed(1))))));
+      'tr', {}, cell(name), ...[usage.requests_per_s, usage.errors_per_s, usage.mean_wait_ms, usage.longest_wait_ms,
+                                usage.cpu_share * 100, usage.bytes_per_s / 1024].map(figure => cell(figure.toFixed(1))))));
 }
 
 function showVms() {

@@ -18,6 +18,7 @@ void Activity::begin(Generation generation) {
   by_swap_.clear();
   uncommitted_.clear();
   cause_.reset();
+  tally_.reset();
   window_began_ = {};
   usage_ = {};
 }
@@ -45,8 +46,9 @@ void Activity::admit(uint64_t ticket, const std::string& client, uint64_t number
   seen.more_swaps = 0;
 }
 
-void Activity::open_epoch(CheckpointNumber checkpoint, Time now) {
+void Activity::open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program) {
   epoch_ = {now, checkpoint};
+  if (!tally_) tally_.emplace(program);
   // What a guest does later, for a timer perhaps, is no longer for a request that it has answered.
   if (const Sighting* seen = cause_ ? at(*cause_) : nullptr; seen == nullptr || seen->replied) cause_.reset();
 }
@@ -61,6 +63,7 @@ Sighting::Step Activity::step_of(Serial serial) {
 void Activity::took(const GuestInput& input) {
   cause_.reset();
   if (const auto* request = std::get_if<GuestRequest>(&input)) {
+    if (tally_) tally_->took(*request);
     const auto found = by_ticket_.find(request->ticket);
     if (found == by_ticket_.end() || at(found->second) == nullptr) return;
     cause_ = found->second;
@@ -80,15 +83,19 @@ void Activity::issued(uint64_t id, const std::string& outlet, const std::string&
       {step_of(*cause_), outlet, SwapId::unpack(id).number, key, open_requests == (seen->replied ? 0 : 1)});
 }
 
-void Activity::replied(uint64_t ticket) {
-  const auto found = by_ticket_.find(ticket);
-  if (found == by_ticket_.end()) return;
-  if (Sighting* seen = at(found->second)) seen->replied = step_of(found->second);
-  by_ticket_.erase(found);
+std::optional<ServiceError> Activity::replied(const GuestReply& reply) {
+  if (const auto found = by_ticket_.find(reply.ticket); found != by_ticket_.end()) {
+    if (Sighting* seen = at(found->second)) seen->replied = step_of(found->second);
+    by_ticket_.erase(found);
+  }
+  const std::optional<ServiceError> error = tally_ ? tally_->replied(reply) : std::nullopt;
+  totals_.errors += error ? 1 : 0;
+  return error;
 }
 
 // The new one may number its swaps in another way.
 void Activity::program_changed() {
+  tally_.reset();
   by_swap_.clear();
   cause_.reset();
 }
@@ -134,7 +141,14 @@ void Activity::tick(Time now, const std::function<Duration()>& cpu) {
             .mean_wait_ms = to_ms(totals.waited) / std::max(replies, 1.0),
             .longest_wait_ms = to_ms(totals.longest),
             .cpu_share = to_ms(cpu_ >= before ? cpu_ - before : cpu_) / window_ms,
-            .bytes_per_s = 1000 * static_cast<double>(totals.bytes) / window_ms};
+            .bytes_per_s = 1000 * static_cast<double>(totals.bytes) / window_ms,
+            .errors_per_s = 1000 * static_cast<double>(totals.errors) / window_ms};
+}
+
+Usage Activity::usage() const {
+  Usage usage = usage_;
+  if (tally_) usage.latest = tally_->latest();
+  return usage;
 }
 
 std::vector<Sighting> Activity::find(const std::string& client, uint64_t number,

@@ -1,10 +1,11 @@
 // What a host has seen of one VM while it was the primary: the latest instructions, and the recent load.
-// It is only for operators to read. Nothing here is stored, and no decision depends on it.
+// It is only for operators to read. Nothing here is stored, and no decision of a host depends on it.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "protocol/holder/reply_tally.h"
 #include "protocol/ports/machine.h"
 #include "protocol/status.h"
 
@@ -52,11 +53,11 @@ class Activity {
              std::optional<Time> now);
 
   // These describe one epoch, in the guest's order. It will be in the checkpoint that `open_epoch` names.
-  void open_epoch(CheckpointNumber checkpoint, Time now);
+  void open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program = {});
   void took(const GuestInput& input);
   // `id` is the guest's. `open_requests` counts those that the guest has taken and not answered.
   void issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests);
-  void replied(uint64_t ticket);
+  std::optional<ServiceError> replied(const GuestReply& reply);
 
   void program_changed();
   void answered(const Outcome& outcome, Time now);
@@ -65,7 +66,7 @@ class Activity {
   void tick(Time now, const std::function<Duration()>& cpu);
 
   std::vector<Sighting> find(const std::string& client, uint64_t number, std::string_view owner) const;
-  const Usage& usage() const { return usage_; }
+  Usage usage() const;
 
  private:
   using Serial = uint64_t;  // Counts sightings. Each has the place in the ring of the one kSightings before.
@@ -79,6 +80,7 @@ class Activity {
   };
   struct Totals {
     uint64_t replies = 0;
+    uint64_t errors = 0;
     Duration waited{};
     Duration longest{};
     uint64_t bytes = 0;
@@ -95,6 +97,8 @@ class Activity {
   std::deque<Uncommitted> uncommitted_;
   Sighting::Step epoch_;
   std::optional<Serial> cause_;  // Of the input that the guest took last.
+
+  std::optional<ReplyTally> tally_;  // From the present program's first epoch.
 
   Time window_began_;
   Duration cpu_{};

@@ -130,7 +130,7 @@ void Primary::on_epoch(Epoch epoch) {
 
 void Primary::note_activity(const Epoch& epoch) {
   const DeviceState& state = journal_.state();
-  activity_.open_epoch(group_.log().last().number + 1, context_.now());
+  activity_.open_epoch(group_.log().last().number + 1, context_.now(), program());
   size_t open = state.open.size();
   uint32_t taken = 0;
   const auto take_until = [&](uint32_t count) {
@@ -149,7 +149,9 @@ void Primary::note_activity(const Epoch& epoch) {
     if (in_order || open <= 1) activity_.issued(id.pack(), outlet, without_secrets(swap.key, state), open);
   }
   take_until(epoch.inputs_taken);
-  for (const GuestReply& reply : epoch.replies) activity_.replied(reply.ticket);
+  for (const GuestReply& reply : epoch.replies) {
+    if (const auto error = activity_.replied(reply)) context_.ports.observer.service_failed(*error);
+  }
 }
 
 void Primary::record_epoch(Epoch& epoch) {

@@ -11,6 +11,7 @@
 #include "protocol/ports/machine.h"
 #include "protocol/ports/outlet.h"
 #include "protocol/ports/store.h"
+#include "protocol/status.h"
 
 namespace keel {
 
@@ -42,6 +43,7 @@ class Observer {
   virtual void event(const Event& event) = 0;
   // For metrics: a checkpoint of this size was committed, this long after it was cut.
   virtual void committed(size_t bytes, Duration took) = 0;
+  virtual void service_failed(ServiceError /*error*/) {}
 };
 
 struct Ports {
