@@ -25,6 +25,10 @@ class File {
 
   virtual int64_t read(std::span<char>) { return -EINVAL; }
   virtual int64_t write(std::string_view) { return -EINVAL; }
+  // For a call that has moved some bytes already. It returns their count, so an error must be kept for the
+  // next.
+  virtual int64_t read_more(std::span<char> out) { return read(out); }
+  virtual int64_t write_more(std::string_view bytes) { return write(bytes); }
   virtual int64_t read_at(std::span<char>, uint64_t /*offset*/) { return -ESPIPE; }
   virtual int64_t write_at(std::string_view, uint64_t /*offset*/) { return -ESPIPE; }
   virtual int64_t seek(int64_t /*offset*/, int /*whence*/) { return -ESPIPE; }

@@ -63,6 +63,11 @@ int64_t sys_sendfile(int to, int from, User<int64_t> given, size_t count) {
   return result;
 }
 
+// Unlike an empty write or sendmsg, this does not reach the file.
+int64_t write_vectors(File& file, std::span<const iovec> buffers, TransferOptions options) {
+  return buffers.empty() && file.can_write() ? 0 : write_call(file, buffers, options);
+}
+
 int64_t scatter(File& file, std::span<const iovec> buffers, const TransferOptions& options) {
   size_t room = 0;
   for (const iovec& buffer : buffers) room += buffer.iov_len;
@@ -84,11 +89,11 @@ const Calls kCalls{
     {SYS_pread64, handler<positioned<read_call>>},
     {SYS_pwrite64, handler<positioned<write_call>>},
     {SYS_readv, handler<vectored<read_call>>},
-    {SYS_writev, handler<vectored<write_call>>},
+    {SYS_writev, handler<vectored<write_vectors>>},
     {SYS_preadv, handler<vectored_at<read_call>>},
     {SYS_pwritev, handler<vectored_at<write_call>>},
     {SYS_preadv2, handler<with_flags<read_call>>},
-    {SYS_pwritev2, handler<with_flags<write_call>>},
+    {SYS_pwritev2, handler<with_flags<write_vectors>>},
 };
 
 }  // namespace
@@ -126,7 +131,9 @@ int64_t read_call(File& file, std::span<const iovec> buffers, TransferOptions op
   int64_t done = 0;
   for (const iovec& buffer : buffers) {
     const std::span out(static_cast<char*>(buffer.iov_base), buffer.iov_len);
-    const int64_t result = options.offset ? file.read_at(out, *options.offset + done) : file.read(out);
+    const int64_t result = options.offset ? file.read_at(out, *options.offset + done)
+                           : done == 0    ? file.read(out)
+                                          : file.read_more(out);
     if (result < 0 && done == 0) return result == -EAGAIN ? wait_for(file, false, options) : result;
     done += std::max<int64_t>(result, 0);
     if (result != std::ssize(out)) break;
@@ -142,7 +149,7 @@ int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions o
     total += pieces.emplace_back(readable(start_of(buffer), buffer.iov_len)).size();
   std::string joined;
   // A pipe takes that much whole or not at all.
-  if (file.carries_messages() || (pieces.size() > 1 && total <= PIPE_BUF)) {
+  if (file.carries_messages() || (pieces.size() != 1 && total <= PIPE_BUF)) {
     for (const std::string_view piece : pieces) joined += piece;
     pieces = {joined};
   }
@@ -153,7 +160,9 @@ int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions o
     end += piece.size();
     for (bool empty = total == 0; done < end || std::exchange(empty, false);) {
       const std::string_view rest = piece.substr(piece.size() - (end - done));
-      int64_t result = options.offset ? file.write_at(rest, *options.offset + done) : file.write(rest);
+      int64_t result = options.offset ? file.write_at(rest, *options.offset + done)
+                       : done == 0    ? file.write(rest)
+                                      : file.write_more(rest);
       if (result == -EPIPE && !options.no_signal) send_signal(signal_info(SIGPIPE), &current_thread());
       if (result == -EAGAIN) result = wait_for(file, true, options);
       if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);

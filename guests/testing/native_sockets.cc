@@ -1,6 +1,8 @@
 // Scenarios about sockets.
 #include <arpa/inet.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -10,6 +12,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <future>
 #include <random>
@@ -189,6 +192,149 @@ void random_sockets(uint64_t seed) {
   }
 }
 
+volatile sig_atomic_t broken_pipes = 0;
+
+void set_option(int socket, int level, int name) {
+  const int on = 1;
+  setsockopt(socket, level, name, &on, sizeof on);
+}
+
+int take_error(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  return getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size) < 0 ? -1 : error;
+}
+
+// A client, a listener and the socket that it accepts, any of which may be shut or closed at any point. Linux
+// delivers on the loopback address before a call returns, provided that nothing waits for an acknowledgement.
+class RandomConnection {
+ public:
+  RandomConnection(std::mt19937_64& random, int family) : random_(random), family_(family) {
+    static const std::string kName = "keel-" + std::to_string(std::random_device()());
+    sockaddr_in inet{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+    sockaddr_un local{AF_UNIX, {}};
+    kName.copy(&local.sun_path[1], kName.size());
+    sockaddr* address = family == AF_INET ? generic(inet) : generic(local);
+    socklen_t size = family == AF_INET ? sizeof inet : sizeof local;
+    SHOW(bind(listener_, address, size) + getsockname(listener_, address, &size));
+    if (one_in(20)) step(ends_[0]);  // Before there is a connection.
+    if (!one_in(20)) SHOW(listen(listener_, 1));
+    for (int tries = one_in(4) ? 3 : 1; tries > 0; --tries) SHOW(connect(ends_[0].socket, address, size));
+    watch(ends_[0]);
+  }
+  RandomConnection(const RandomConnection&) = delete;
+  RandomConnection& operator=(const RandomConnection&) = delete;
+
+  ~RandomConnection() {
+    for (End& end : ends_) {
+      abort(end);  // This leaves no port waiting.
+      close(end.epoll);
+    }
+    close(listener_);
+  }
+
+  void step() {
+    const size_t side = random_() % 2;
+    std::printf("%s %s: ", family_ == AF_INET ? "TCP" : "Unix", side == 0 ? "client" : "server");
+    side == 1 && !accepted_ ? step_listener() : step(ends_.at(side));
+    for (End& end : ends_) show_events(end);
+  }
+
+ private:
+  struct End {
+    int socket = -1;
+    int epoll = epoll_create1(0);
+    uint32_t events = 0;
+  };
+  static constexpr uint32_t kEvents = POLLIN | POLLOUT | POLLRDHUP;
+
+  bool one_in(uint64_t count) { return random_() % count == 0; }
+
+  static void watch(const End& end) {
+    set_option(end.socket, IPPROTO_TCP, TCP_NODELAY);
+    epoll_event event{kEvents | EPOLLET, {}};
+    epoll_ctl(end.epoll, EPOLL_CTL_ADD, end.socket, &event);
+  }
+
+  static void abort(End& end) {
+    const linger at_once{1, 0};
+    setsockopt(end.socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+    close(std::exchange(end.socket, -1));
+  }
+
+  // An edge-triggered epoll may report more often than Linux's, but must report each event that is new.
+  static void show_events(End& end) {
+    if (end.socket < 0) return;
+    set_option(end.socket, IPPROTO_TCP, TCP_QUICKACK);
+    pollfd entry{end.socket, kEvents, 0};
+    poll(&entry, 1, 0);
+    epoll_event edge{};
+    epoll_wait(end.epoll, &edge, 1, 0);
+    const uint32_t events = entry.revents;
+    std::printf("  events %x, missed %x\n", events,
+                events & ~std::exchange(end.events, events) & ~edge.events);
+  }
+
+  void step_listener() {
+    if (one_in(12)) return SHOW(shutdown(listener_, static_cast<int>(random_() % 3)));
+    if (one_in(12)) return SHOW(close(std::exchange(listener_, -1)));
+    ends_[1].socket = accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK);
+    SHOW(error_of(ends_[1].socket));
+    accepted_ = true;
+    watch(ends_[1]);
+  }
+
+  void step(End& end) {
+    const int socket = end.socket;
+    std::string bytes(std::array<size_t, 5>{0, 1, 7, 20, 5000}.at(random_() % 5), '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random_());
+    const size_t split = std::min(bytes.size(), std::array<size_t, 3>{0, 1, 7}.at(random_() % 3));
+    std::array<iovec, 2> parts{{{bytes.data(), split}, {&bytes[split], bytes.size() - split}}};
+    msghdr message{nullptr, 0, parts.data(), parts.size(), nullptr, 0, 0};
+    sockaddr_storage peer{};
+    socklen_t size = sizeof peer;
+    int count = 0;
+    std::printf("with %zu bytes, ", bytes.size());
+    // clang-format off
+    switch (random_() % 16) {
+      case 0: SHOW(write(socket, bytes.data(), bytes.size())); break;
+      case 1: SHOW(writev(socket, parts.data(), parts.size())); break;
+      case 2: SHOW(send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL)); break;
+      case 3: SHOW(sendmsg(socket, &message, 0)); break;
+      case 4: SHOW(read(socket, bytes.data(), bytes.size())); break;
+      case 5: SHOW(readv(socket, parts.data(), parts.size())); break;
+      case 6: SHOW(recv(socket, bytes.data(), bytes.size(), 0)); break;
+      case 7: SHOW(recvmsg(socket, &message, MSG_PEEK)); break;
+      case 8: SHOW(recvmsg(socket, &message, MSG_WAITALL)); break;
+      case 9: SHOW(ioctl(socket, FIONREAD, &count) + count); break;
+      case 10: SHOW(take_error(socket)); break;
+      case 11: SHOW(getpeername(socket, generic(peer), &size)); break;
+      case 12: case 13: count = static_cast<int>(random_() % 3), SHOW(count), SHOW(shutdown(socket, count)); break;
+      case 14: SHOW(close(std::exchange(end.socket, -1))); break;
+      default: one_in(2) ? (std::puts("abort"), abort(end)) : SHOW(write(socket, "", 0));
+    }
+    // clang-format on
+    std::printf("  bytes %zx, signals %d\n", std::hash<std::string>()(bytes), broken_pipes);
+    broken_pipes = 0;
+  }
+
+  std::mt19937_64& random_;
+  int family_;
+  int listener_ = socket(family_, SOCK_STREAM | SOCK_NONBLOCK, 0);
+  std::array<End, 2> ends_{{{socket(family_, SOCK_STREAM | SOCK_NONBLOCK, 0)}}};
+  bool accepted_ = false;
+};
+
+void random_connections(uint64_t seed) {
+  std::signal(SIGPIPE, [](int) { broken_pipes = broken_pipes + 1; });
+  std::mt19937_64 random(seed);
+  for (int round = 0; round < 150; ++round) {
+    RandomConnection connection(random, round % 3 == 0 ? AF_UNIX : AF_INET);
+    for (int step = 0; step < 20; ++step) connection.step();
+    if (round % 50 == 0) rest();
+  }
+}
+
 // Only for a VM.
 void outside(uint64_t) {
   sockaddr_in address{AF_INET, htons(443), {inet_addr("192.0.2.1")}, {}};
@@ -200,6 +346,7 @@ const Scenarios kScenarios{{"tcp", tcp},
                            {"udp", udp},
                            {"socket-files", socket_files},
                            {"random-sockets", random_sockets},
+                           {"random-connections", random_connections},
                            {"outside", outside}};
 
 }  // namespace

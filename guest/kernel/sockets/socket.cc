@@ -54,16 +54,66 @@ Socket::Socket(int family, int flags)
 
 Socket::~Socket() {
   for (const std::string& name : names_) bound.erase(name);
-  if (listening()) listeners_changed().wake();
-  for (const SocketPointer& never_accepted : waiting_) {
-    if (never_accepted->peer_ != nullptr) never_accepted->peer_->error_ = ECONNRESET;
-  }
+  stop_listening();
   if (peer_ == nullptr) return;
-  linger lingering{};
-  options[{SOL_SOCKET, SO_LINGER}].copy(reinterpret_cast<char*>(&lingering), sizeof lingering);
-  if (!received_.empty() || (lingering.l_onoff != 0 && lingering.l_linger == 0)) peer_->error_ = ECONNRESET;
+  if (!is_tcp()) {
+    if (!received_.empty()) peer_->error_ = ECONNRESET;
+    peer_->read_shut_ = peer_->write_shut_ = true;
+  } else if (aborts_at_close() || !received_.empty()) {
+    peer_->peer_aborted_ = aborts_at_close() && !sent_end_;
+    reset_connection();
+  } else {
+    send_end();
+  }
   peer_->peer_ = nullptr;
   peer_->changed.wake();
+}
+
+bool Socket::aborts_at_close() const {
+  const auto option = options.find({SOL_SOCKET, SO_LINGER});
+  linger lingering{};
+  if (option != options.end()) option->second.copy(reinterpret_cast<char*>(&lingering), sizeof lingering);
+  return lingering.l_onoff != 0 && lingering.l_linger == 0;
+}
+
+void Socket::stop_listening() {
+  if (!listening()) return;
+  backlog_ = 0;
+  for (const SocketPointer& never_accepted : std::exchange(waiting_, {})) {
+    if (is_tcp()) {
+      never_accepted->reset_connection();
+    } else if (never_accepted->peer_ != nullptr) {
+      never_accepted->peer_->error_ = ECONNRESET;
+    }
+  }
+  listeners_changed().wake();
+}
+
+void Socket::send_end() {
+  write_shut_ = true;
+  if (finished_ || std::exchange(sent_end_, true)) return;
+  finished_ = got_end_;
+  if (peer_ == nullptr) return;
+  peer_->got_end_ = peer_->read_shut_ = true;
+  peer_->finished_ = finished_;
+  peer_->changed.wake();
+}
+
+void Socket::receive_reset() {
+  if (std::exchange(finished_, true)) return;
+  error_ = got_end_ ? EPIPE : ECONNRESET;
+  read_shut_ = write_shut_ = true;
+  changed.wake();
+}
+
+void Socket::reset_connection() {
+  receive_reset();
+  if (peer_ != nullptr) peer_->receive_reset();
+}
+
+void Socket::fail_connect(int error) {
+  receive_reset();
+  error_ = error;
 }
 
 WaitQueue& Socket::listeners_changed() {
@@ -94,8 +144,9 @@ int64_t Socket::bind(Address address) {
 }
 
 int64_t Socket::listen(int backlog) {
-  if (connected() || (names_.empty() && local.family == AF_UNIX)) return -EINVAL;
+  if (connected() || finished_ || (names_.empty() && local.family == AF_UNIX)) return -EINVAL;
   if (const int64_t error = names_.empty() ? bind(local) : 0) return error;
+  if (is_tcp()) read_shut_ = write_shut_ = false;
   backlog_ = std::min<unsigned>(backlog, SOMAXCONN) + 1;
   listeners_changed().wake();
   return 0;
@@ -103,9 +154,14 @@ int64_t Socket::listen(int backlog) {
 
 int64_t Socket::connect(const Address& address) {
   if (connected() || listening()) return -EISCONN;
+  if (std::exchange(finished_, false)) {  // The try before this one failed.
+    read_shut_ = write_shut_ = false;
+    return error_ != 0 ? -take_error() : -ECONNABORTED;
+  }
   Socket* found = find(address);
   if (found == nullptr || !found->listening()) return -ECONNREFUSED;
   Socket& listener = *found;
+  if (listener.read_shut_) return -ECONNREFUSED;
   if (listener.waiting_.size() >= listener.backlog_) return -EAGAIN;
 
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
@@ -141,49 +197,91 @@ SocketPointer Socket::accept() {
 
 int64_t Socket::shutdown(int how) {
   if (how < SHUT_RD || how > SHUT_RDWR) return -EINVAL;
-  if (!connected() && !listening()) return -ENOTCONN;
-  if (how != SHUT_WR) backlog_ = 0;
-  read_shut_ |= how != SHUT_WR && connected();
-  write_shut_ |= how != SHUT_RD && connected();
+  const bool reads = how != SHUT_WR;
+  const bool writes = how != SHUT_RD;
+  if (is_tcp() && listening()) {
+    if (reads) stop_listening();
+    changed.wake();
+    return 0;
+  }
+  // Linux notes the shutdown even when it reports this.
+  const bool unconnected = local.family != AF_UNIX && (!connected() || finished_);
+  read_shut_ |= reads;
+  write_shut_ |= writes;
+  if (is_tcp()) {
+    if (writes && connected()) send_end();
+  } else if (peer_ != nullptr) {
+    peer_->read_shut_ |= writes;
+    peer_->write_shut_ |= reads;
+    peer_->changed.wake();
+  }
   changed.wake();
-  if (peer_ == nullptr) return 0;
-  if (local.family == AF_UNIX) peer_->write_shut_ |= read_shut_;
-  peer_->changed.wake();
-  return 0;
+  return unconnected ? -ENOTCONN : 0;
 }
 
-size_t Socket::room() const { return kCapacity - peer_->received_.size(); }
+size_t Socket::room() const { return kCapacity - (peer_ == nullptr ? 0 : peer_->received_.size()); }
 
-int64_t Socket::read(std::span<char> out) {
+int64_t Socket::probe() {
+  if (listening() || (!is_tcp() && !connected())) return is_tcp() ? -ENOTCONN : -EINVAL;
+  if (!received_.empty() || got_end_) return 0;
+  if (error_ != 0) return -take_error();
+  if (read_shut_) return 0;
   if (!connected()) return -ENOTCONN;
-  if (received_.empty()) return error_ != 0 ? -take_error() : sees_end() || out.empty() ? 0 : -EAGAIN;
-  if (peeking) return static_cast<int64_t>(received_.view().copy(out.data(), out.size()));
-  const bool was_full = received_.size() == kCapacity;
-  const size_t count = received_.pop(out);
-  if (was_full && peer_ != nullptr) peer_->changed.wake(POLLOUT);
+  if (peer_ != nullptr && (flags & O_NONBLOCK) == 0 && !std::exchange(peer_->peer_waits_, true))
+    peer_->changed.wake(0);
+  return -EAGAIN;
+}
+
+int64_t Socket::take(std::span<char> out, size_t skipped) {
+  const size_t count = received_.view().substr(skipped).copy(out.data(), out.size());
+  peeked_ = peeking ? skipped + count : 0;
+  if (peeking) return static_cast<int64_t>(count);
+  if (received_.size() == kCapacity && peer_ != nullptr) peer_->changed.wake(POLLOUT);
+  received_.drop(count);
   return static_cast<int64_t>(count);
 }
 
+int64_t Socket::read(std::span<char> out) {
+  if (out.empty()) return 0;
+  return received_.empty() ? probe() : take(out, 0);
+}
+
+int64_t Socket::read_more(std::span<char> out) {
+  if (received_.size() > peeked_) return take(out, peeked_);
+  return read_shut_ ? 0 : -EAGAIN;
+}
+
 int64_t Socket::write(std::string_view bytes) {
-  if (!connected() && local.family == AF_UNIX) return -ENOTCONN;
-  if (error_ != 0 && local.family != AF_UNIX) return -take_error();
-  if (write_shut_ || peer_ == nullptr) return -EPIPE;
+  discarding_ = false;
+  if (is_tcp() && error_ != 0) return -take_error();
+  if (!connected()) return is_tcp() ? -EPIPE : -ENOTCONN;
+  if (write_shut_) return -EPIPE;
+  if (bytes.empty()) return 0;
+  return !is_tcp() && peer_->read_shut_ ? -EPIPE : write_more(bytes);
+}
+
+int64_t Socket::write_more(std::string_view bytes) {
+  if (discarding_) return std::ssize(bytes);
+  if (write_shut_) return 0;
+  // TCP cannot tell a close from the end of data, until it sends more and is answered with a reset.
+  if (is_tcp() && (peer_ == nullptr || (peer_->sent_end_ && peer_->read_shut_))) {
+    reset_connection();
+    discarding_ = true;
+    return std::ssize(bytes);
+  }
   if (room() == 0) return -EAGAIN;
   bytes = bytes.substr(0, room());
+  peer_waits_ = false;
   peer_->received_.push(bytes);
   peer_->changed.wake(POLLIN);
   return std::ssize(bytes);
 }
 
 std::optional<uint32_t> Socket::events() const {
-  if (listening()) return waiting_.empty() ? 0 : POLLIN;
-  if (!connected()) return POLLOUT | POLLHUP;
-  // Over TCP, a close at the other end looks like the end of its data, and no more.
-  const bool hung_up =
-      error_ != 0 || (sees_end() && write_shut_) || (peer_ == nullptr && local.family == AF_UNIX);
-  return (received_.empty() ? 0 : POLLIN) | (sees_end() ? POLLIN | POLLRDHUP : 0) |
-         (peer_ == nullptr || write_shut_ || room() > 0 ? POLLOUT : 0) | (hung_up ? POLLHUP : 0) |
-         (error_ != 0 ? POLLERR : 0);
+  const uint32_t ends = (read_shut_ ? POLLIN | POLLRDHUP : 0) | (error_ != 0 ? POLLERR : 0) |
+                        ((read_shut_ && write_shut_) || (!connected() && !listening()) ? POLLHUP : 0);
+  if (listening()) return ends | (waiting_.empty() ? 0 : POLLIN);
+  return ends | (received_.empty() ? 0 : POLLIN) | (write_shut_ || room() > 0 ? POLLOUT : 0);
 }
 
 int64_t Socket::timeout(bool writing) const {

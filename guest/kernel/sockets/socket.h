@@ -1,5 +1,5 @@
 // Sockets within the VM. A connection is two queues of bytes, with no TCP under it, and every IP
-// address of the VM is the loopback one.
+// address of the VM is the loopback one. It ends as Linux's would: the end of data and resets arrive at once.
 #pragma once
 
 #include <netinet/in.h>
@@ -48,6 +48,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   int64_t read(std::span<char> out) override;
   int64_t write(std::string_view bytes) override;
+  int64_t read_more(std::span<char> out) override;
+  int64_t write_more(std::string_view bytes) override;
   std::optional<uint32_t> events() const override;
   int64_t timeout(bool writing) const override;
   struct stat status() const override;
@@ -56,7 +58,17 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool listening() const { return backlog_ > 0; }
   bool connected() const { return remote.has_value(); }
   int take_error() { return std::exchange(error_, 0); }
-  ByteQueue& received() { return received_; }
+  // What a receive of no bytes gives: 0, or why there are none.
+  int64_t probe();
+  // For a connect that does not block, which learns of its failure later.
+  void fail_connect(int error);
+
+  // TCP has finished: both ends have sent their last, or one has reset the connection.
+  bool finished() const { return finished_; }
+  // These three tell the kernel's own sockets more than TCP would.
+  bool peer_closed() const { return connected() && peer_ == nullptr; }
+  bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
+  bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
 
   // Woken when a socket begins to listen, or has room for another connection.
   static WaitQueue& listeners_changed();
@@ -76,7 +88,13 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool write_shut_ = false;
 
  private:
-  bool sees_end() const { return read_shut_ || peer_ == nullptr || peer_->write_shut_; }
+  bool is_tcp() const { return local.family != AF_UNIX && !carries_messages(); }
+  bool aborts_at_close() const;
+  void stop_listening();
+  void send_end();
+  void receive_reset();
+  void reset_connection();
+  int64_t take(std::span<char> out, size_t skipped);
   size_t room() const;
 
   std::vector<std::string> names_;  // That it is bound to.
@@ -85,6 +103,13 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::deque<SocketPointer> waiting_;
   Socket* peer_ = nullptr;  // Null once it is closed.
   ByteQueue received_;
+  size_t peeked_ = 0;     // By the current call.
+  bool got_end_ = false;  // TCP's FIN has come. It hides any later error from reads.
+  bool sent_end_ = false;
+  bool finished_ = false;
+  bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.
+  bool peer_aborted_ = false;
+  bool peer_waits_ = false;
 };
 
 bool is_listening(const Address& address);

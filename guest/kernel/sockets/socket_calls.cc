@@ -114,11 +114,15 @@ int64_t sys_connect(int descriptor, uint64_t address, socklen_t size) {
   Socket& socket = socket_at(descriptor);
   const Address wanted = read_address(socket, address, size, ENETUNREACH);
   const bool waits = (socket.flags & O_NONBLOCK) == 0;
-  if (std::exchange(socket.said_in_progress, false)) return 0;
+  if (std::exchange(socket.said_in_progress, false) && socket.connected()) return 0;
+  const bool begins = !socket.finished();
   const int64_t result = socket.connect(wanted);
   // Programs expect this of TCP, even on the loopback address.
-  socket.said_in_progress = result == 0 && !waits && protocol_of(socket) == IPPROTO_TCP;
-  if (socket.said_in_progress) return -EINPROGRESS;
+  if (!waits && begins && protocol_of(socket) == IPPROTO_TCP && (result == 0 || result == -ECONNREFUSED)) {
+    if (result != 0) socket.fail_connect(ECONNREFUSED);
+    socket.said_in_progress = true;
+    return -EINPROGRESS;
+  }
   if (result != -EAGAIN || (!waits && wanted.family == AF_UNIX)) return result;
   wake_on(Socket::listeners_changed());
   return block(Restart::if_asked);
@@ -131,6 +135,10 @@ int64_t sys_accept4(int descriptor, uint64_t address, User<socklen_t> size, int 
   if (listener.events() == 0) return wait_for(listener, false, {});
   if (!has_free_descriptor()) return -EMFILE;
   const SocketPointer socket = listener.accept();
+  if (!socket) {
+    const bool shut_down = listener.events() != 0;
+    return shut_down && (listener.flags & O_NONBLOCK) == 0 ? -EINVAL : wait_for(listener, false, {});
+  }
   socket->flags |= flags & O_NONBLOCK;
   if (address != 0) write_address(*socket->remote, address, size);
   return add_descriptor(socket, flags);
@@ -148,7 +156,7 @@ int64_t sys_getsockname(int descriptor, uint64_t address, User<socklen_t> size) 
 
 int64_t sys_getpeername(int descriptor, uint64_t address, User<socklen_t> size) {
   const Socket& socket = socket_at(descriptor);
-  return socket.connected() ? write_address(*socket.remote, address, size) : -ENOTCONN;
+  return socket.connected() && !socket.finished() ? write_address(*socket.remote, address, size) : -ENOTCONN;
 }
 
 // Apart from timeouts and IPV6_V6ONLY, options tune a network that is not there, and are only remembered.
@@ -195,12 +203,16 @@ int64_t send(int descriptor, std::span<const iovec> buffers, int flags, uint64_t
                     {.dont_wait = (flags & MSG_DONTWAIT) != 0, .no_signal = (flags & MSG_NOSIGNAL) != 0});
 }
 
-int64_t receive(int descriptor, std::vector<iovec> buffers, int flags) {
+int64_t receive(int descriptor, const std::vector<iovec>& buffers, int flags) {
   if ((flags & (MSG_OOB | MSG_ERRQUEUE)) != 0) return refuse("MSG_OOB", EOPNOTSUPP);
   Socket& socket = socket_at(descriptor);
   const TransferOptions options{.dont_wait = (flags & MSG_DONTWAIT) != 0};
+  if (!socket.carries_messages() &&
+      std::ranges::all_of(buffers, [](iovec one) { return one.iov_len == 0; })) {
+    const int64_t result = socket.probe();
+    return result == -EAGAIN ? wait_for(socket, false, options) : result;
+  }
   if ((flags & MSG_PEEK) != 0) {
-    if (!socket.carries_messages()) buffers.resize(std::min<size_t>(buffers.size(), 1));
     for (const iovec& buffer : buffers) writable(as_word(buffer.iov_base), buffer.iov_len);
     socket.peeking = true;
     const int64_t result = read_call(socket, buffers, options);
@@ -213,7 +225,10 @@ int64_t receive(int descriptor, std::vector<iovec> buffers, int flags) {
   for (const iovec& buffer : buffers) {
     for (end += buffer.iov_len; done < end;) {
       const iovec rest{static_cast<char*>(buffer.iov_base) + buffer.iov_len - (end - done), end - done};
-      const int64_t result = read_call(socket, {&rest, 1}, options);
+      const std::span<char> out = writable(as_word(rest.iov_base), rest.iov_len);
+      // Over AF_UNIX, Linux too drops an error that comes after some bytes.
+      int64_t result = done == 0 || socket.local.family == AF_UNIX ? socket.read(out) : socket.read_more(out);
+      if (result == -EAGAIN) result = wait_for(socket, false, options);
       if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);
       done += result;
     }

@@ -23,6 +23,11 @@ TEST_P(Sockets, RandomCallsGiveLinuxsResults) {
     EXPECT_EQ(expect_as_on_linux("random-sockets", seed), 0);
 }
 
+TEST_P(Sockets, ConnectionsThatEndAtRandomGiveLinuxsResults) {
+  for (int seed = 1; seed <= 10 && !HasFailure(); ++seed)
+    EXPECT_EQ(expect_as_on_linux("random-connections", seed), 0);
+}
+
 TEST_P(Sockets, NoOtherAddressCanBeReached) {
   const std::string console = run_in_vm("outside", 0).console;
   EXPECT_THAT(console, HasSubstr("refused the address 192.0.2.1, port 443"));
