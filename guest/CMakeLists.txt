@@ -17,7 +17,8 @@ target_link_libraries(keel-kernel PRIVATE keel_kernel_core)
 target_link_libraries(keel-service-kernel PRIVATE keel_kernel_core boost_url ext2fs com_err)
 set_target_properties(keel-kernel keel-service-kernel PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/guest)
 
-keel_fuzzer(guest_http_fuzz SOURCES kernel/services/http/messages_fuzz.cc kernel/services/http/messages.cc DEPS keel_base boost_url)
+keel_fuzzer(guest_http_fuzz SOURCES kernel/services/http/messages_fuzz.cc kernel/services/http/messages.cc
+            kernel/services/http/reader.cc DEPS keel_base boost_url)
 target_include_directories(guest_http_fuzz PRIVATE . ${PROJECT_SOURCE_DIR}/include)
 
 add_library(keel-vdso MODULE vdso/clocks.cc)

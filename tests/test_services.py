@@ -27,9 +27,9 @@ FAULTS = int(os.environ.get("KEEL_EXAMPLE_FAULTS", 4))
 NAMES = (f"vm{number}" for number in itertools.count())
 
 
-def parsed(reply):
+def parsed(reply, method=None):
     """By a parser other than the kernel's."""
-    response = http.client.HTTPResponse(SimpleNamespace(makefile=lambda _: io.BytesIO(reply)))
+    response = http.client.HTTPResponse(SimpleNamespace(makefile=lambda _: io.BytesIO(reply)), method=method)
     response.begin()
     return SimpleNamespace(status=response.status, headers=response.headers, body=response.read())
 
@@ -95,7 +95,8 @@ def test_a_client_chooses_the_method_and_path_but_cannot_add_to_the_head(start, 
     seen = json.loads(parsed(sent["reply"].encode()).body)
     assert (seen["method"], seen["path"]) == ("PATCH", "/a%20b?c=d&e")
     assert seen["headers"]["Content-Type"] == ["application/json"]
-    assert service.ask(method="HEAD").status == 200
+    head = parsed(service.put(method="HEAD").body, "HEAD")
+    assert (head.status, head.body) == (200, b"") and int(head.headers["Content-Length"]) > 0
     for parts in ({"method": ""}, {"method": "GET /"}, {"path": "a"}, {"path": "/\r\nKeel-Client: x"},
                   {"content_type": "a\r\nKeel-Client: x"}):
         assert service.put(**parts).status == 400
@@ -223,10 +224,23 @@ def test_an_old_number_never_runs_again(start, shared_cluster):
     service = start("--memory", 256)
     shared_cluster.bank("stall", seconds=2)  # So that more are asked for than may be open.
     assert service.json(path="/many?count=17000&at_once=1100") == {"200": 8500, "409": 8500}
-    assert service.swap(number=1, key="many1", value="v")[0] == 410
+    assert service.swap(number=1, key="many1", value="v") == (200, "", "")
     assert service.swap(number=5001, key="many5001", value="v") == (200, "", "")
     assert service.swap(number=5002, key="many5002", value="v", expected="x") == (409, "forgotten", "")
+    for number in (7, 8, 17000):
+        assert service.swap(number=number, key="bob", value="v")[0] == 422
     assert service.swaps_issued() == 17000
+
+
+def test_a_forgotten_number_is_refused_and_a_second_counter_goes_on(start):
+    service = start("--memory", 32)
+    assert service.swap(number=1, key="alice", value="v")[0] == 200
+    assert service.json(path=f"/many?count=40000&at_once=64&base={10**12}&gap=1").keys() == {"200", "409"}
+    for key in ("alice", "bob"):
+        assert service.swap(number=1, key=key, value="v")[0] == 410
+    for number in (0, 2, 10**12 + 3):
+        assert service.swap(number=number, key=f"unused{number}", value="v")[0] == 200
+    assert service.swaps_issued() == 40004
 
 
 def start_example(cluster, language, root):

@@ -39,7 +39,9 @@ keel_test(vm_test
           sandbox_test.cc starting_test.cc runner/cpu_state.cc runner/cpu_state_test.cc
   DEPS keel_vm_testing)
 file(GLOB_RECURSE kernel_tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/guest/kernel/*_test.cc)
-keel_test(kernel_test SOURCES ${kernel_tests} DEPS keel_vm_testing)
+keel_test(kernel_test SOURCES ${kernel_tests} ${PROJECT_SOURCE_DIR}/guest/kernel/services/http/number_set.cc
+  DEPS keel_vm_testing)
+target_include_directories(kernel_test PRIVATE ${PROJECT_SOURCE_DIR}/guest)
 keel_fuzzer(loader_fuzz SOURCES loader_fuzz.cc DEPS keel_vm)
 keel_fuzzer(epoch_reader_fuzz SOURCES epoch_reader_fuzz.cc DEPS keel_vm)
 keel_program(vm_bench SOURCES testing/vm_bench.cc DEPS keel_vm_testing)

@@ -52,8 +52,8 @@ func swap(outlet, form string, patience time.Duration) (answer map[string]any) {
 	}
 }
 
-// Makes the swaps numbered from 1, many at once. Each even one is refused.
-func swapMany(count, atOnce int) map[string]int {
+// Makes swaps, many at once. The nth has the number base + n * step, and is refused if n is even.
+func swapMany(count, atOnce, base, step int) map[string]int {
 	statuses := map[string]int{}
 	var lock sync.Mutex
 	var last atomic.Int64
@@ -63,7 +63,7 @@ func swapMany(count, atOnce int) map[string]int {
 		go func() {
 			defer group.Done()
 			for n := last.Add(1); n <= int64(count); n = last.Add(1) {
-				answer := swap("", fmt.Sprintf("number=%d&key=many%d&value=v%s", n, n, []string{"&expected=x", ""}[n%2]), 0)
+				answer := swap("", fmt.Sprintf("number=%d&key=many%d&value=v%s", base+int(n)*step, n, []string{"&expected=x", ""}[n%2]), 0)
 				lock.Lock()
 				statuses[fmt.Sprint(answer["status"])]++
 				lock.Unlock()
@@ -93,7 +93,8 @@ func handle(w http.ResponseWriter, r *http.Request) {
 	case "/swap":
 		json.NewEncoder(w).Encode(swap(query.Get("outlet"), string(body), time.Duration(number(query.Get("ms")))*time.Millisecond))
 	case "/many":
-		json.NewEncoder(w).Encode(swapMany(number(query.Get("count")), number(query.Get("at_once"))))
+		json.NewEncoder(w).Encode(swapMany(number(query.Get("count")), number(query.Get("at_once")),
+			number(query.Get("base")), 1+number(query.Get("gap"))))
 	default:
 		echo := map[string]any{"method": r.Method, "path": r.RequestURI, "headers": r.Header, "size": len(body),
 			"count": count, "environment": os.Environ()}

@@ -1,8 +1,8 @@
 // The kernel's end of an HTTP connection with the program.
 #pragma once
 
+#include "kernel/services/http/hang_up.h"
 #include "kernel/services/http/messages.h"
-#include "kernel/sockets/socket.h"
 
 namespace keel::kernel {
 
@@ -43,28 +43,27 @@ class HttpConnection {
     return true;
   }
 
+  // Once a response is no longer `waiting`, the connection sees to its own end: destroy this object.
   Progress receive() {
-    for (;;) {
-      if (const Progress progress = reader.read(); progress != Progress::waiting) return progress;
+    Progress progress = reader.read();
+    for (; progress == Progress::waiting; progress = reader.read()) {
       std::array<char, 4 * KiB> bytes;
       const int64_t count = socket->read(bytes);
-      if (count < 0) return count == -EAGAIN ? Progress::waiting : Progress::broken;
-      count == 0 ? reader.end() : reader.add({bytes.data(), static_cast<size_t>(count)});
+      if (count == -EAGAIN) return progress;
+      // Other resets only say that the program closed with some input unread.
+      if (count < 0 && socket->peer_aborted()) return Progress::broken;
+      count <= 0 ? reader.end() : reader.add({bytes.data(), static_cast<size_t>(count)});
     }
+    if (!Requests) hang_up(socket, !reader.message().keep_alive());
+    return progress;
   }
 
   // Sends no more, and discards what comes. True once the program has done the same. To close sooner would
   // fail its writes, and it might never read the response.
   bool finish() {
     if (!std::exchange(finishing_, true)) socket->shutdown(SHUT_WR);
-    std::array<char, 4 * KiB> bytes;
-    int64_t count = 1;
-    while (count > 0) count = socket->read(bytes);
-    return count != -EAGAIN;
+    return discard_input(*socket);
   }
-
-  // Whether the program has closed its end. One that has only stopped sending can still be written to.
-  bool abandoned() { return (*socket->events() & POLLRDHUP) != 0 && socket->write("") == -EPIPE; }
 
   SocketPointer socket;
   HttpReader<Requests> reader;

@@ -1,7 +1,11 @@
 #include "kernel/services/http/messages.h"
 
 #include <keel/guest.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
+#include <boost/beast/core/string.hpp>
+#include <boost/beast/http/rfc7230.hpp>
 #include <boost/url/parse_query.hpp>
 #include <charconv>
 #include <map>
@@ -15,52 +19,27 @@ std::string header(std::string_view name, std::string_view value) {
   return std::string(name).append(": ").append(value).append("\r\n");
 }
 
+std::string status_line(unsigned status, std::string_view reason) {
+  return ("HTTP/1.1 " + std::to_string(status) + ' ').append(reason).append("\r\n");
+}
+
 // A reply is whole and has no connection, and only the kernel may report an error of its own.
-bool is_left_out(const http::fields::value_type& field) {
-  using http::field::connection, http::field::content_length, http::field::keep_alive, http::field::trailer,
-      http::field::transfer_encoding;
-  return std::ranges::count(std::array{connection, content_length, keep_alive, trailer, transfer_encoding},
-                            field.name()) > 0 ||
-         boost::beast::iequals(field.name_string(), kErrorHeader);
+std::string reply_field(const HttpField& field, bool bodiless) {
+  if (field.is("Transfer-Encoding")) {
+    std::string kept;
+    for (const auto coding : http::token_list(field.value)) {
+      if (!boost::beast::iequals(coding, "chunked") && !boost::beast::iequals(coding, "identity"))
+        kept += header(field.name, coding);
+    }
+    return kept;
+  }
+  // Without a body, the length tells of the one that a GET would have.
+  const bool left_out = field.is("Connection") || field.is("Keep-Alive") || field.is("Trailer") ||
+                        field.is(kErrorHeader) || (field.is("Content-Length") && !bodiless);
+  return left_out ? "" : header(field.name, field.value);
 }
 
 }  // namespace
-
-template <bool Requests>
-Progress HttpReader<Requests>::read() {
-  while (!parser_->is_done()) {
-    boost::beast::error_code error = http::error::need_more;
-    // No line gets past the limit, not even in a trailer, where the parser would throw.
-    const std::string_view some = unparsed_.view().substr(0, kMostHeadBytes);
-    if (!some.empty()) unparsed_.drop(parser_->put(boost::asio::buffer(some), error));
-    if (error == http::error::need_more) {
-      if (unparsed_.size() >= kMostHeadBytes) return Progress::too_large;
-      if (!ended_) return Progress::waiting;
-      if (!parser_->is_header_done()) return Progress::broken;
-      parser_->put_eof(error);
-    }
-    if (error == http::error::body_limit || error == http::error::header_limit) return Progress::too_large;
-    if (error) return Progress::broken;
-    if constexpr (!Requests) {
-      if (message().result_int() < static_cast<unsigned>(http::status::continue_)) return Progress::broken;
-      if (parser_->is_done() &&
-          http::to_status_class(message().result_int()) == http::status_class::informational)
-        next_message();
-    }
-  }
-  return Progress::complete;
-}
-
-template <bool Requests>
-void HttpReader<Requests>::next_message() {
-  parser_.emplace();
-  parser_->body_limit(body_limit_);
-  parser_->header_limit(kMostHeadBytes);
-  parser_->skip(heads_only_);
-}
-
-template class HttpReader<true>;
-template class HttpReader<false>;
 
 std::string request_text(const http_guest::Request& request, uint16_t port, std::string_view client,
                          uint64_t number) {
@@ -73,9 +52,7 @@ std::string request_text(const http_guest::Request& request, uint16_t port, std:
 }
 
 std::string response_text(http::status status, std::string_view body, std::string_view headers) {
-  return ("HTTP/1.1 " + std::to_string(static_cast<unsigned>(status)) + ' ')
-      .append(std::string_view(obsolete_reason(status)))
-      .append("\r\n")
+  return status_line(static_cast<unsigned>(status), obsolete_reason(status))
       .append(headers)
       .append(header("Content-Length", std::to_string(body.size())))
       .append("\r\n")
@@ -92,22 +69,21 @@ std::string reply_for(Progress progress, const HttpReader<false>& reader) {
                        "the program gave no whole response; the request may have run");
   }
   if (progress == Progress::complete) {
-    const auto& response = reader.message();
-    std::string headers;
-    for (const auto& field : response) {
-      if (!is_left_out(field)) headers += header(field.name_string(), field.value());
-    }
-    std::string text =
-        response_text(static_cast<http::status>(response.result_int()), response.body(), headers);
+    const HttpMessage& response = reader.message();
+    std::string text = status_line(response.status, response.reason);
+    for (const HttpField& field : response.fields) text += reply_field(field, response.bodiless);
+    if (!response.bodiless) text += header("Content-Length", std::to_string(response.body.size()));
+    text.append("\r\n").append(response.body);
     if (text.size() <= KEEL_MAX_REPLY) return text;
   }
   return error_reply(http::status::bad_gateway, "too-large",
                      "the request ran, but its response is over the limit of 16 KiB");
 }
 
-size_t SwapForm::hash() const {
+uint64_t SwapForm::hash(uint64_t seed) const {
   const auto sized = [](const std::string& text) { return std::to_string(text.size()) + ':' + text; };
-  return std::hash<std::string>()(sized(key) + sized(value) + (expected ? sized(*expected) : ""));
+  const std::string text = sized(key) + sized(value) + (expected ? sized(*expected) : "");
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
 }
 
 std::optional<SwapForm> read_swap_form(const std::string& text) {

@@ -30,9 +30,9 @@ void check_request(std::string_view body) {
   HttpReader<true> reader(KEEL_MAX_REQUEST);
   KEEL_ASSERT(read_all(reader, request_text(*request, 80, "client", 1), SIZE_MAX) == Progress::complete);
   const auto& read = reader.message();
-  KEEL_ASSERT(read.method_string() == request->method && read.target() == request->path);
-  KEEL_ASSERT(read.body() == request->body);
-  KEEL_ASSERT(std::distance(read.begin(), read.end()) == (request->content_type.empty() ? 5 : 6));
+  KEEL_ASSERT(read.method == request->method && read.target == request->path);
+  KEEL_ASSERT(read.body == request->body);
+  KEEL_ASSERT(std::ssize(read.fields) == (request->content_type.empty() ? 5 : 6));
 }
 
 // Whatever the program sends, the client gets one whole response.
@@ -43,9 +43,12 @@ void check_response(std::string_view text, size_t piece) {
   KEEL_ASSERT(reply.size() <= KEEL_MAX_REPLY);
   HttpReader<false> client(KEEL_MAX_REPLY);
   KEEL_ASSERT(read_all(client, reply, SIZE_MAX) == Progress::complete);
-  if (client.message().count("Keel-Error") > 0) return;
-  KEEL_ASSERT(client.message().result_int() == reader.message().result_int());
-  KEEL_ASSERT(client.message().body() == reader.message().body());
+  const HttpMessage& got = client.message();
+  if (std::ranges::any_of(got.fields, [](const HttpField& field) { return field.is("Keel-Error"); })) {
+    KEEL_ASSERT(got.status == static_cast<unsigned>(http::status::bad_gateway));
+    return;
+  }
+  KEEL_ASSERT(got.status == reader.message().status && got.body == reader.message().body);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // The server at KEEL_OUTLET_URL.
+#include <boost/url/parse.hpp>
 #include <list>
 
 #include "kernel/process.h"
@@ -18,6 +19,7 @@ struct Client {
   SwapBook* book = nullptr;
   SwapPointer swap;
   std::optional<Reaction> waiting;
+  bool told_to_continue = false;
   bool closing = false;
 };
 using Clients = std::list<Client>;
@@ -28,10 +30,18 @@ Clients clients;
 std::deque<SwapBook> books;  // In the order of the program's outlets.
 std::map<std::string, SwapBook*> books_by_path;
 
-void respond(Client& client, std::string_view response, bool in_step = true) {
+void respond(Client& client, std::string response, bool in_step = true) {
   HttpConnection<true>& connection = *client.connection;
-  client.closing = !in_step || !connection.reader.message().keep_alive();
+  const HttpMessage& request = connection.reader.message();
+  client.closing = !in_step || !request.keep_alive();
+  if (client.closing || request.version_1_0) {
+    response.insert(response.find('\n') + 1,
+                    client.closing ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
+  }
+  constexpr std::string_view kEndOfHead = "\r\n\r\n";
+  if (request.method == "HEAD") response.resize(response.find(kEndOfHead) + kEndOfHead.size());
   connection.send(response);
+  client.told_to_continue = false;
   connection.reader.next_message();
   connection.reaction.soon();
   client.form.reset();
@@ -39,15 +49,21 @@ void respond(Client& client, std::string_view response, bool in_step = true) {
   client.swap.reset();
 }
 
+// A client may name the whole URL, as it would to a proxy.
+std::string path_of(const std::string& target) {
+  const auto url = boost::urls::parse_uri(target);
+  return url ? std::string(url->encoded_resource()) : target;
+}
+
 void take_request(Client& client) {
-  const auto& request = client.connection->reader.message();
-  const auto book = books_by_path.find(std::string(request.target()));
+  const HttpMessage& request = client.connection->reader.message();
+  const auto book = books_by_path.find(path_of(request.target));
   if (book == books_by_path.end()) {
     return respond(client,
                    response_text(http::status::not_found, "the program has no outlet at this path\n"));
   }
   client.book = book->second;
-  if (request.method() == http::verb::post) client.form = read_swap_form(request.body());
+  if (request.method == "POST") client.form = read_swap_form(request.body);
   if (client.form) return;
   respond(client, response_text(http::status::bad_request,
                                 "POST a form with number, key and value, and perhaps expected\n"));
@@ -60,7 +76,14 @@ bool advance(Clients::iterator client) {
   if (client->closing) return !connection.finish();
   if (!client->form) {
     const Progress progress = connection.receive();
-    if (progress == Progress::broken) return false;
+    if (progress == Progress::waiting && connection.reader.has_head() &&
+        connection.reader.message().lists("Expect", "100-continue") &&
+        !std::exchange(client->told_to_continue, true))
+      connection.send("HTTP/1.1 100 Continue\r\n\r\n");
+    if (progress == Progress::broken) {
+      if (!connection.reader.began()) return false;
+      respond(*client, response_text(http::status::bad_request, "this is not a whole HTTP request\n"), false);
+    }
     if (progress == Progress::too_large)
       respond(*client, response_text(http::status::payload_too_large, ""), false);
     if (progress == Progress::complete) take_request(*client);
@@ -74,7 +97,7 @@ bool advance(Clients::iterator client) {
   client->waiting.emplace(client->swap ? client->swap->decided : client->book->room,
                           [&connection] { connection.reaction.soon(); });
   // A program that keeps timing out while the service is down must not fill the VM with connections.
-  return !connection.abandoned();
+  return !connection.socket->peer_closed();
 }
 
 void accept_clients() {

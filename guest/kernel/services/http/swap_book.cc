@@ -1,11 +1,17 @@
 #include "kernel/services/http/swap_book.h"
 
+#include <sys/syscall.h>
+
 namespace keel::kernel {
 namespace {
 
-// Together these take about 2 MiB of the VM's memory at most.
 constexpr size_t kRecentBytes = MiB;
-constexpr size_t kMostRuns = 16'384;
+// Parts of the VM's memory. A counter with no gaps uses next to none of the second.
+constexpr size_t kVerdictShare = 64;
+constexpr size_t kNumberShare = 32;
+
+// A lookup or a merge passes over all of them, which the limit keeps short.
+size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / share, 4 * MiB); }
 
 size_t cost_of(const Swap& swap) {
   constexpr size_t kBookkeeping = 200;
@@ -24,20 +30,33 @@ std::string refused_text(const std::string& found, std::string_view value = "") 
   return response_text(http::status::conflict, value, "Keel-Found: " + found + "\r\n");
 }
 
+std::string taken_text() {
+  return response_text(http::status::unprocessable_entity, "another swap has this number\n");
+}
+
 }  // namespace
+
+SwapBook::SwapBook(unsigned outlet)
+    : outlet_(outlet),
+      most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
+      old_numbers_(bytes_for(kNumberShare)) {
+  forward(SYS_getrandom, &seed_, sizeof seed_);
+}
+
+std::string SwapBook::response_for_old(uint64_t number, uint64_t hash) const {
+  const auto verdict = std::find_if(verdicts_.rbegin(), verdicts_.rend(),
+                                    [&](const Verdict& one) { return one.number == number; });
+  if (verdict == verdicts_.rend())
+    return response_text(http::status::gone, "this number is too old to remember\n");
+  return verdict->hash != hash ? taken_text() : verdict->made != 0 ? made_text() : refused_text("forgotten");
+}
 
 SwapPointer SwapBook::ask(const SwapForm& form) {
   const auto& [number, key, expected, value] = form;
-  if (const auto known = recent_.find(number); known != recent_.end()) {
-    if (known->second->hash == form.hash()) return known->second;
-    return answered(response_text(http::status::unprocessable_entity, "another swap has this number\n"));
-  }
-  if (const uint8_t verdict = verdicts_(number); verdict != 0) {
-    return answered(verdict == made ? made_text()
-                    : verdict == refused
-                        ? refused_text("forgotten")
-                        : response_text(http::status::gone, "this number is too old to remember\n"));
-  }
+  const uint64_t hash = form.hash(seed_);
+  if (const auto known = recent_.find(number); known != recent_.end())
+    return known->second->hash == hash ? known->second : answered(taken_text());
+  if (old_numbers_.contains(number)) return answered(response_for_old(number, hash));
   const int64_t sent = keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
                                     expected ? expected->size() : 0, value.data(), value.size());
   if (sent == -EAGAIN) return nullptr;
@@ -47,7 +66,7 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
   }
   const auto swap = std::make_shared<Swap>();
   swap->number = number;
-  swap->hash = form.hash();
+  swap->hash = hash;
   return recent_[number] = open_[sent] = swap;
 }
 
@@ -60,19 +79,20 @@ void SwapBook::on_outcome(const keel_event& event) {
                   : keel_too_large(&event) != 0 ? refused_text("too-large")
                   : event.found != 0            ? refused_text("value", {event.data, event.size})
                                                 : refused_text("nothing");
+  swap.made = event.swapped != 0;
   swap.decided.wake();
-  remember(swap, event.swapped != 0 ? made : refused);
+  remember(swap);
 }
 
-void SwapBook::remember(const Swap& swap, Verdict verdict) {
-  using Numbers = decltype(verdicts_)::interval_type;
-  verdicts_.set({swap.number, verdict});
-  while (verdicts_.iterative_size() > kMostRuns)
-    verdicts_.set({Numbers::closed(0, boost::icl::last(std::next(verdicts_.begin())->first)), forgotten});
-
+void SwapBook::remember(const Swap& swap) {
   decided_.push_back(swap.number);
-  for (decided_bytes_ += cost_of(swap); decided_bytes_ > kRecentBytes; decided_.pop_front())
-    decided_bytes_ -= cost_of(*recent_.extract(decided_.front()).mapped());
+  for (decided_bytes_ += cost_of(swap); decided_bytes_ > kRecentBytes; decided_.pop_front()) {
+    const SwapPointer oldest = recent_.extract(decided_.front()).mapped();
+    decided_bytes_ -= cost_of(*oldest);
+    old_numbers_.add(oldest->number);
+    verdicts_.push_back({oldest->number, oldest->made ? 1U : 0U, oldest->hash});
+    if (verdicts_.size() > most_verdicts_) verdicts_.pop_front();
+  }
 }
 
 }  // namespace keel::kernel
