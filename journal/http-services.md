@@ -18,7 +18,7 @@ A library may time out or retry where the program does not see it. The swap goes
 
 A program's memory survives, so a counter is the cheapest unique name that it has. Swaps that succeed in a row take one entry of the
 map, so the verdict of the first is still known after millions. Only refusals and gaps use it up, and then the oldest numbers get 410.
-What is given up: a number reused for other contents is noticed only among the recent ones, and after that gets the first swap's verdict.
+It gave up too much: a number reused for other contents got the first swap's verdict. [program-meaning.md](program-meaning.md) has what replaced the map.
 
 ## The reply
 It is the whole response as text, inside the inbox's 200. Passing the status through would make a guest's 503 look like Keel's, which released clients

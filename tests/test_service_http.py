@@ -47,16 +47,17 @@ def random_response(draw):
         return b"".join(text + draw.choice(line_ends) for text in texts)
 
     def fields(most):
-        return draw.sample([b"A: b", b"a:c", b"Empty:", b"Spaces:  a  b \t", b"Odd name: \xe9\x01", b"Late : x",
-                            b"Folded: a" + line_ends[0] + b" \tb", b"Set-Cookie: a=1", b"Set-Cookie: b=2",
-                            b"Content-Encoding: gzip"], draw.randrange(most))
+        return draw.sample([b"A: b", b"a:c", b"Empty:", b"Spaces:  a  b \t", b"Odd name: \xe9\x01",
+                            b"Late : x", b"Folded: a" + line_ends[0] + b" \tb", b"Set-Cookie: a=1",
+                            b"Set-Cookie: b=2", b"Content-Encoding: gzip"], draw.randrange(most))
 
     body = draw.choice([b"", b"a", b"0\r\n\r\n", b"HTTP/1.1 500 No\r\n\r\n", draw.randbytes(40)])
     head = fields(4) + draw.choice([[], [], [b"Connection: close"], [b"Connection: keep-alive"]])
     framing = draw.choice(["close", "length", "length", "chunks", "chunks", "both"])
     if framing in ("length", "both"):
-        forms = [b"Content-Length: %d", b"content-length:%d ", b"Content-Length: 00%d", b"Content-Length: +%d"]
-        head += [draw.choice(forms) % max(len(body) + draw.choice([0, 0, 0, 0, -1, 1]), 0)] * draw.randint(1, 2)
+        form = draw.choice([b"Content-Length: %d", b"content-length:%d ", b"Content-Length: 00%d",
+                            b"Content-Length: +%d"])
+        head += [form % max(len(body) + draw.choice([0, 0, 0, 0, -1, 1]), 0)] * draw.randint(1, 2)
     if framing in ("chunks", "both"):
         head += [draw.choice([b"Transfer-Encoding: chunked", b"transfer-encoding:Chunked"])]
         split = draw.randint(0, len(body))
@@ -183,9 +184,10 @@ def test_the_outlet_makes_a_swap_of_a_whole_request_and_of_no_other(service, sha
         made[key] = value
 
     form = b"number=99&key=k&value=12"
-    for framing in (b"Content-Length: 24\r\nContent-Length: 23", b"Content-Length: 23x", b"Content-Length: -1",
-                    b"Transfer-Encoding: gzip", b"No colon"):
-        assert statuses(call_outlet(service, b"POST /swaps HTTP/1.1\r\n%b\r\n\r\n%b" % (framing, form))) == [400]
+    for framing in (b"Content-Length: 24\r\nContent-Length: 23", b"Content-Length: 23x",
+                    b"Content-Length: -1", b"Transfer-Encoding: gzip", b"No colon"):
+        answer = call_outlet(service, b"POST /swaps HTTP/1.1\r\n%b\r\n\r\n%b" % (framing, form))
+        assert statuses(answer) == [400]
     answer = call_outlet(service, b"HEAD /swaps HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"
                                   b"GET /elsewhere HTTP/1.0\r\n\r\n")
     assert re.fullmatch(rb"(?s)HTTP/1.1 400 .*keep-alive.*\r\n\r\nHTTP/1.1 404 .*close.*", answer)

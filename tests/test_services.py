@@ -224,11 +224,11 @@ def test_an_old_number_never_runs_again(start, shared_cluster):
     service = start("--memory", 256)
     shared_cluster.bank("stall", seconds=2)  # So that more are asked for than may be open.
     assert service.json(path="/many?count=17000&at_once=1100") == {"200": 8500, "409": 8500}
+    for number in (5001, 5002, 7, 17000):
+        assert service.swap(number=number, key="bob", value="v")[0] == 422
     assert service.swap(number=1, key="many1", value="v") == (200, "", "")
     assert service.swap(number=5001, key="many5001", value="v") == (200, "", "")
     assert service.swap(number=5002, key="many5002", value="v", expected="x") == (409, "forgotten", "")
-    for number in (7, 8, 17000):
-        assert service.swap(number=number, key="bob", value="v")[0] == 422
     assert service.swaps_issued() == 17000
 
 

@@ -1,4 +1,4 @@
-"""An HTTP service that sends the bytes that it is given, in a VM or on Linux. It serves one request at a time."""
+"""An HTTP service that sends the bytes that it is given, in a VM or on Linux, with one thread."""
 
 import json
 import os
@@ -42,14 +42,15 @@ class Handler(BaseHTTPRequestHandler):
             for _ in range(100):
                 self.connection.sendall(bytes(10000))
         elif then == "look":
-            time.sleep(0.05)
+            time.sleep(0.01)
             then += " ended" if select.select([self.connection], [], [], 0)[0] else " open"
         elif then == "read":
             self.connection.recv(1)
         elif then == "poll":
             select.select([self.connection], [], [])
         elif then in ("close", "abort"):
-            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", then == "abort", 0))
+            linger = struct.pack("ii", then == "abort", 0)
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
             os.close(self.connection.detach())
         finished.append(then)
 
