@@ -14,7 +14,7 @@ foreach(program keel keeld keel-bank keel-demo keel-etcd-chaos)
 endforeach()
 
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(KeelConfigVersion.cmake COMPATIBILITY SameMinorVersion ARCH_INDEPENDENT)
+write_basic_package_version_file(KeelConfigVersion.cmake COMPATIBILITY SameMajorVersion ARCH_INDEPENDENT)
 configure_file(keel.pc.in keel.pc @ONLY)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/keel DESTINATION include)
 install(FILES KeelConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/KeelConfigVersion.cmake DESTINATION share/cmake/Keel)
