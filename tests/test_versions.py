@@ -73,6 +73,7 @@ def test_a_cluster_rolls_to_the_next_version_under_load(start_cluster):
         wanted = {"level": level, "hosts": list(hosts)}
         wait_for(lambda: cluster.keel("status")["versions"] == wanted, f"versions {wanted}")
 
+    await_versions(level, level)  # A new cluster needs no `raise-level`.
     with Load.start(cluster, ["h1", "h2"], ["h3", "h2"]) as load:
         roll(load, "h1", NEXT)
         await_versions(level, level, level + 1)
@@ -100,6 +101,10 @@ def test_a_cluster_rolls_to_the_next_version_under_load(start_cluster):
         for host in cluster.hosts:
             roll(load, host, NEXT)
         assert cluster.keel("host", "raise-level") == {"level": level + 1}
+        for host in cluster.hosts:  # Its first write finds that the seal has changed.
+            for action in ("cordon", "uncordon"):
+                answer = cluster.call("POST", f"/v1/hosts/{host}/{action}", via=[host], patience=30, timeout=0)
+                assert answer.status == 200
         move_all(load, "h1")
         await_versions(level + 1, level + 1)
         assert cluster.events(kind="claimed", detail="failover") == failovers

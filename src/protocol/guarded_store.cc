@@ -37,13 +37,19 @@ void GuardedStore::swap_if(Entry condition, std::string key, Revision expected,
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
   guarded(key, std::move(done), [=, this](Callback<Swapped> answer) {
+    const auto seal_changed = [=, this, old = intact_seal_](const Result<>& sound) {
+      if (!sound) return answer(pass_on(sound));
+      // A level that has risen no higher than this build's is no reason to fail a command, or delay a claim.
+      if (intact_seal_.revision != old.revision && seal_->era == decode_seal(old).era &&
+          own_versions().newest >= seal_->least && !key.starts_with(kLifeKeyPrefix))
+        return swap_if({}, key, expected, value, answer);
+      answer(fail(Errc::unavailable, "its seal has just changed"));
+    };
     raw_.swap_if(sealed ? intact_seal_ : Entry{}, key, expected, value,
-                 lifetime_.guard([this, expected, answer = std::move(answer)](Result<Swapped> swapped) {
+                 lifetime_.guard([this, expected, answer, seal_changed](Result<Swapped> swapped) {
                    if (!swapped || swapped->done || swapped->now.revision != expected)
                      return answer(std::move(swapped));
-                   check({}, [answer](const Result<>& sound) {
-                     answer(sound ? fail(Errc::unavailable, "its seal has just changed") : pass_on(sound));
-                   });
+                   check({}, seal_changed);
                  }));
   });
 }
