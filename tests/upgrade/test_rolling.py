@@ -1,0 +1,167 @@
+"""A cluster of release 0.2.0 is upgraded one host at a time, while its services take payments."""
+
+import os
+import shutil
+import subprocess
+from contextlib import ExitStack, suppress
+
+import pytest
+
+from harness import BUILD, CommandFailed, Teller, tally, wait_for
+from harness.cluster import run
+from test_languages import GO
+from upgrade.customers import ACCOUNTS, Customers
+from upgrade.past import applied_keys
+from upgrade.servers import H1, H2, H3, H4, HOSTS, Site, erase_data, released_build, write_folders
+
+PLACES = ("--hosts", f"{H2},{H3},{H1}", "--timeout", 120)
+WITH_LEDGER = ("--http", 8080, "--env", "JOURNAL=/journal", "--disk", 256, "--up-after", 60)
+
+
+@pytest.fixture
+def site(tmp_path):
+    released = released_build("0.2.0")
+    write_folders(released / "bin/keel", tmp_path / "prod")
+    try:
+        with Site.open(tmp_path / "prod", released) as site:
+            site.start_all()
+            yield site
+            assert all(process.poll() is None for process in site.processes.values()), "a server ended"
+    finally:
+        erase_data(tmp_path / "prod")
+
+
+@pytest.fixture
+def roots(site, tmp_path):
+    """With the examples as they were released."""
+    folder, examples = tmp_path / "roots", site.build / "examples"
+    run(examples / "python/make-root", folder / "python")
+    subprocess.run([GO, "build", "-o", folder / "go/settle", examples / "go/settle.go"], check=True,
+                   env=os.environ | {"CGO_ENABLED": "0"})
+    yield folder
+    shutil.rmtree(folder)
+
+
+class Operator:
+    """After each step, every VM must serve and be protected again."""
+
+    def __init__(self, site):
+        self.site, self.cluster = site, site.cluster
+        self.clients = {}
+
+    def settle(self):
+        for vm, client in self.clients.items():
+            client.wait_for_progress()
+            self.cluster.wait_until_protected(vm, timeout=120)
+
+    def start(self, host):
+        self.site.start(host)
+        assert self.site.await_start(host), (self.site.folder(host) / "output.log").read_text()[-2000:]
+
+    def await_ok_to_stop(self, host):
+        def ok():
+            with suppress(CommandFailed):
+                return self.site.keel("host", "ok-to-stop", host)
+        wait_for(ok, f"the cluster to do without {host}", 120)
+
+    def install(self, host, build):
+        """As the runbook says, with the released command."""
+        self.site.keel("host", "drain", host, "--timeout", 120)
+        self.await_ok_to_stop(host)
+        self.site.stop(host)
+        self.site.installed[host] = build
+        self.start(host)
+        self.site.keel("host", "uncordon", host)
+        self.settle()
+
+    def move_all(self, host):
+        for vm in self.clients:
+            assert self.cluster.keel("vm", "move", vm, to=host, timeout=120)["primary"] == host
+        self.settle()
+
+    def crash(self, host):
+        """Another host runs each VM before this one is back."""
+        self.site.crash(host)
+        for client in self.clients.values():
+            client.wait_for_progress()
+        self.start(host)
+        self.settle()
+
+    def restart(self, vm, *options):
+        self.cluster.keel("vm", "restart", vm, "--finish-within", 60, "--timeout", 120, "--up-after", 60, *options)
+        self.settle()
+
+
+def refusals(cluster):
+    """A service's swap is refused only if it has forgotten a balance."""
+    return sum(entry["kind"] == "applied" and not entry["swapped"] for entry in cluster.audit())
+
+
+def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots, tmp_path):
+    cluster, old = site.cluster, site.build
+    operator = Operator(site)
+    site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
+    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3", "--memory",
+              128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
+    site.keel("vm", "create", "teller", "--program", old / "guests/settle", *PLACES)
+
+    with ExitStack() as load:
+        services = {vm: load.enter_context(Customers(cluster, vm).paying()) for vm in ("go", "python")}
+        teller = load.enter_context(Teller(cluster, "teller"))
+        operator.clients = services | {"teller": teller}
+        operator.settle()
+
+        # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this build's
+        # kernel, which H1 has created and restarted.
+        operator.install(H1, BUILD)
+        with pytest.raises(CommandFailed, match="upgrade or remove"):
+            cluster.keel("host", "raise-level")
+        operator.move_all(H1)
+        only_h1 = site.directory / "only-h1.toml"
+        only_h1.write_text("".join(line for line in cluster.profile.read_text().splitlines(keepends=True)
+                                   if not any(host in line for host in (H2, H3, H4))))
+        run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go", "--program",
+            "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
+        operator.restart("late", "--program", "/settle", "--root", roots / "go")
+        services["late"] = operator.clients["late"] = load.enter_context(Customers(cluster, "late").paying())
+        operator.move_all(H2)
+        operator.move_all(H1)
+        operator.crash(H1)
+
+        # The old program opens what the new one has written, and runs the VMs from it.
+        operator.install(H1, old)
+        operator.move_all(H1)
+
+        # H1 is the only old host, so what leaves it goes to a new one.
+        for host in (H2, H3, H4):
+            operator.install(host, BUILD)
+        operator.move_all(H1)
+        operator.crash(H1)
+        operator.install(H1, BUILD)
+
+        assert cluster.keel("status")["versions"]["level"] == 4
+        assert cluster.keel("host", "raise-level")["level"] > 4
+        for host in HOSTS[:2]:
+            operator.install(host, BUILD)
+        for host in HOSTS[2:]:
+            operator.move_all(host)
+            operator.crash(host)
+        assert refusals(cluster) == 0
+
+        # These three still have the released kernel.
+        (roots / "update").mkdir()
+        (roots / "update/settle.py").write_text((roots / "python/settle.py").read_text() + "# Changed.\n")
+        operator.restart("python", "--program", "/usr/bin/python3", "--root", roots / "update")
+        operator.restart("go", "--program", roots / "go/settle")
+        operator.restart("teller", "--program", BUILD / "guests/settle")
+        operator.crash(H4)
+
+    audit = cluster.audit()
+    assert not [entry for entry in audit if entry["kind"] == "resent"]
+    assert refusals(cluster) <= 2 * ACCOUNTS
+    for vm, customers in services.items():
+        assert customers.balances() == customers.at_bank(audit), vm
+        assert vm == "go" or customers.in_ledger(tmp_path / vm) == customers.balances(), vm
+    settled = tally(cluster, teller)
+    assert (settled.applied, settled.lost, settled.wrong_replies) == (settled.sent, 0, 0)
+    assert sum(key.startswith("teller/") for key in applied_keys(audit)) == settled.sent
