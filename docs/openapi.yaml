@@ -430,6 +430,7 @@ paths:
                 type: object
                 properties:
                   hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+                  complete: {type: boolean}
                   lease_store_error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}:
@@ -613,6 +614,22 @@ paths:
         "200":
           description: It is stored, and reaches every host within seconds
           content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts/{host}/peers:
+    parameters: *host
+    get:
+      operationId: listPeers
+      summary: The hosts that a host knows of, without the lease store
+      responses:
+        "200":
+          description: Each one's API address, by name
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  host: {type: string}
+                  peers: {type: object, additionalProperties: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}/revocations:
     parameters: *host

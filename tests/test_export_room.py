@@ -18,7 +18,8 @@ HEADER = struct.Struct("<HHIQ")  # Of a patch: its space and kind, its payload's
 
 def overwrite(cluster, part, seed):
     first = part * AT_ONCE % PAGES
-    assert cluster.send("vm", f"scribble {first} {first + AT_ONCE} 1 4096 {seed}", patience=30, timeout=90) == "0"
+    request = f"scribble {first} {first + AT_ONCE} 1 4096 {seed}"
+    assert cluster.send("vm", request, patience=30, timeout=90) == "0"
 
 
 def read_export(cluster, after_page=lambda count: None):
@@ -57,6 +58,7 @@ def test_an_export_has_one_instant_of_a_vm_that_overwrites_itself(start_cluster,
     assert read_export(cluster, write_from_the_end) == quiet
 
     with repeating(lambda _, turn: overwrite(cluster, turn * 7, 2000 + turn)):
-        assert cluster.keel("vm", "export", "vm", tmp_path / "backup", host="h1")["checkpoint"] > int(quiet[0])
+        saved = cluster.keel("vm", "export", "vm", tmp_path / "backup", host="h1")
+    assert saved["checkpoint"] > int(quiet[0])
     for image in (tmp_path / "backup").iterdir():
         image.unlink()

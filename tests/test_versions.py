@@ -103,8 +103,8 @@ def test_a_cluster_rolls_to_the_next_version_under_load(start_cluster):
         assert cluster.keel("host", "raise-level") == {"level": level + 1}
         for host in cluster.hosts:  # Its first write finds that the seal has changed.
             for action in ("cordon", "uncordon"):
-                answer = cluster.call("POST", f"/v1/hosts/{host}/{action}", via=[host], patience=30, timeout=0)
-                assert answer.status == 200
+                target = f"/v1/hosts/{host}/{action}"
+                assert cluster.call("POST", target, via=[host], patience=30, timeout=0).status == 200
         move_all(load, "h1")
         await_versions(level + 1, level + 1)
         assert cluster.events(kind="claimed", detail="failover") == failovers

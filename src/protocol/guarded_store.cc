@@ -36,7 +36,7 @@ void GuardedStore::swap_if(Entry condition, std::string key, Revision expected,
   KEEL_ASSERT(condition.key.empty());
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
-  guarded(key, std::move(done), [=, this](Callback<Swapped> answer) {
+  guarded(key, std::move(done), [=, this](const Callback<Swapped>& answer) {
     const auto seal_changed = [=, this, old = intact_seal_](const Result<>& sound) {
       if (!sound) return answer(pass_on(sound));
       // A level that has risen no higher than this build's is no reason to fail a command, or delay a claim.

@@ -1,4 +1,4 @@
-"""Load on the settlement services of examples/, and the check of their replies, ledgers and the bank's record."""
+"""Load on the services of examples/, and their balances by the replies, the ledgers and the bank."""
 
 import base64
 import itertools
@@ -25,7 +25,7 @@ class Customers:
     def __init__(self, cluster: Cluster, vm: str) -> None:
         self.cluster = cluster
         self.vm = vm
-        self.credits: list[tuple[str, int, int]] = []  # The account, the balance in the reply, and the amount.
+        self.credits: list[tuple[str, int, int]] = []  # The account, the reply's balance, and the amount.
         self.stopping = threading.Event()
 
     @contextmanager

@@ -88,7 +88,8 @@ class Operator:
         self.settle()
 
     def restart(self, vm, *options):
-        self.cluster.keel("vm", "restart", vm, "--finish-within", 60, "--timeout", 120, "--up-after", 60, *options)
+        self.cluster.keel("vm", "restart", vm, "--finish-within", 60, "--timeout", 120, "--up-after", 60,
+                          *options)
         self.settle()
 
 
@@ -101,8 +102,8 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
     cluster, old = site.cluster, site.build
     operator = Operator(site)
     site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
-    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3", "--memory",
-              128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
+    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3",
+              "--memory", 128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
     site.keel("vm", "create", "teller", "--program", old / "guests/settle", *PLACES)
 
     with ExitStack() as load:
@@ -111,8 +112,8 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         operator.clients = services | {"teller": teller}
         operator.settle()
 
-        # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this build's
-        # kernel, which H1 has created and restarted.
+        # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this
+        # build's kernel, which H1 has created and restarted.
         operator.install(H1, BUILD)
         with pytest.raises(CommandFailed, match="upgrade or remove"):
             cluster.keel("host", "raise-level")
@@ -120,8 +121,8 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         only_h1 = site.directory / "only-h1.toml"
         only_h1.write_text("".join(line for line in cluster.profile.read_text().splitlines(keepends=True)
                                    if not any(host in line for host in (H2, H3, H4))))
-        run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go", "--program",
-            "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
+        run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go",
+            "--program", "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
         operator.restart("late", "--program", "/settle", "--root", roots / "go")
         services["late"] = operator.clients["late"] = load.enter_context(Customers(cluster, "late").paying())
         operator.move_all(H2)

@@ -40,7 +40,8 @@ void Exporter::go_on() {
 }
 
 void Exporter::wait_for_taker() {
-  if (move_ && parts_.sweeper.full() && (move_->held_up += kAskTakerAgain) > kPatience) {
+  if (move_ && parts_.sweeper.full()) move_->held_up += kAskTakerAgain;
+  if (move_ && move_->held_up > kPatience) {
     return finish(fail(Errc::busy, "the disk is full, and the VM changes faster than its export is read"));
   }
   parts_.disk.after(kAskTakerAgain, [this] { go_on(); });
