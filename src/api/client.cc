@@ -38,6 +38,7 @@ HttpCall program_call(std::string method, std::string_view target, const VmSpec&
   if (spec.outlets) query += "&outlets=" + url_escape(*spec.outlets);
   if (spec.restart) query += "&restart=" + url_escape(*spec.restart);
   if (spec.health) query += "&health=" + url_escape(*spec.health);
+  if (spec.differences_of) query += "&root=" + *spec.differences_of;
   if (spec.up_after) query += fmt::format("&up_after_ms={}", *spec.up_after / 1ms);
   return {.method = std::move(method),
           .target = fmt::format("{}?{}", target, query),

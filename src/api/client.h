@@ -25,7 +25,8 @@ struct VmSpec {
   std::optional<std::string> restart;  // The policy.
   Json secrets = Json::object();       // Like `environment`.
   Json labels = Json::object();
-  std::optional<std::string> health;  // A path, or empty for none.
+  std::optional<std::string> health;          // A path, or empty for none.
+  std::optional<std::string> differences_of;  // A root's id, if `program` is its parcel (files/parcel.h).
 };
 
 struct RestartOptions {

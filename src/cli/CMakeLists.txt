@@ -27,6 +27,7 @@ keel_program(keel
     recover.cc
     replica.cc
     revoke.cc
+    root_sender.cc
     run.cc
     selector.cc
     status.cc

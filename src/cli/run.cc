@@ -21,8 +21,8 @@ Result<Bytes> load(const VmSpec& spec, const ImageSizes& sizes) {
   const Environment base = spec.has_root ? host::environment_with_files() : Environment();
   return host::change_environment(base, host::settings_of(spec))
       .and_then([&](const Environment& environment) {
-        return spec.has_root ? host::load_first_root({spec.program_name, "", spec.arguments, environment},
-                                                     spec.program, sizes)
+        Program program{spec.program_name, "", spec.arguments, environment};
+        return spec.has_root ? host::load_first_root(program, spec.program, sizes)
                              : load_program(spec.program, spec.arguments, sizes.memory_pages, environment);
       });
 }

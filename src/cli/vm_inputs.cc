@@ -6,7 +6,7 @@
 #include "api/json.h"
 #include "api/number.h"
 #include "config/files.h"
-#include "files/root.h"
+#include "protocol/limits.h"
 #include "vm/loader.h"
 
 namespace keel::cli {
@@ -21,12 +21,20 @@ Result<uint64_t> parse_mebibytes(const std::string& text) {
   return *number * unit->second;
 }
 
-Result<std::string> read_root(const std::filesystem::path& path, size_t most) {
+Result<std::string> read_root(const std::filesystem::path& path, size_t most,
+                              const std::vector<std::filesystem::path>& left_out) {
   std::error_code ignored;  // Reading it will say what is wrong.
-  if (std::filesystem::is_directory(path, ignored)) return files::pack_folder(path, most);
+  if (std::filesystem::is_directory(path, ignored)) return files::pack_folder(path, most, left_out);
   return read_file(path, most).and_then([&](std::string tar) -> Result<std::string> {
     if (tar.empty()) return fail(Errc::invalid, "{} is empty", path.string());
     return tar;
+  });
+}
+
+Result<std::shared_ptr<const files::Tree>> read_tree(const std::filesystem::path& path,
+                                                     const std::vector<std::filesystem::path>& left_out) {
+  return read_root(path, limits::kRoot, left_out).and_then([](std::string tar) {
+    return files::Tree::from_tar(Bytes(std::move(tar)), limits::kRoot);
   });
 }
 

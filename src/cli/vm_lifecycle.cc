@@ -1,6 +1,7 @@
 // keel vm create|restart|grow|stop|start|delete, and the options of keel run
 #include <filesystem>
 
+#include "cli/root_sender.h"
 #include "cli/run.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
@@ -16,6 +17,7 @@ struct Options {
   VmSpec spec{.memory_mib = kDefaultMemoryMib};
   std::string program_file;
   std::optional<std::string> root;
+  RootOptions root_options;
   RunOptions run;
   std::optional<Duration> finish_within;
   WaitOptions wait;
@@ -52,14 +54,14 @@ Result<> read_secrets(const CLI::App& command, Json& secrets) {
   return {};
 }
 
-Result<std::string> read_body(const Options& options, size_t most) {
+Result<std::string> read_body(const Options& options) {
   if (!options.spec.has_root) return read_file(options.program_file, limits::kProgram);
   if (!options.root) return "";
-  return read_root(*options.root, most);
+  return read_root(*options.root, limits::kRoot);
 }
 
-Result<> read_program(const CLI::App& command, Options& options, size_t largest_root) {
-  Result<std::string> program = read_body(options, largest_root);
+Result<> read_program(const CLI::App& command, Options& options) {
+  Result<std::string> program = read_body(options);
   if (!program) {
     const auto& [code, message] = program.error();
     return fail(code == Errc::too_large ? code : Errc::invalid, "{}", message);
@@ -112,8 +114,10 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
 
 Result<> read_first_program(const CLI::App& command, Options& options) {
   options.spec.has_root = options.root.has_value();
-  if (options.root && command.count("--disk") == 0) options.spec.disk_mib = kRootDiskMib;
-  return read_program(command, options, limits::kRoot);
+  return read_program(command, options).map([&] {
+    if (options.root && command.count("--disk") == 0)
+      options.spec.disk_mib = default_disk_mib(options.spec.program.size());
+  });
 }
 
 Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
@@ -132,16 +136,24 @@ bool has_root(const Json& vm) {
   return !program.is_null() && program.at("name").get<std::string>().starts_with('/');
 }
 
+Result<Json> send_restart(ApiClient& api, Options& options, const RestartOptions& restart) {
+  if (!options.root) return api.restart_vm(options.spec, restart);
+  return files::Tree::from_tar(Bytes(std::exchange(options.spec.program, {})), limits::kRoot)
+      .and_then([&](const auto& tree) {
+        return restart_with_root(api, options.spec, restart, *tree, options.root_options);
+      });
+}
+
 Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
   const Result<Json> vm = api.get(vm_target(options.spec.name));
   if (!vm) return pass_on(vm);
   options.spec.has_root = options.root || has_root(*vm);
-  if (Result<> read = read_program(command, options, limits::kProgram); !read) return read;
+  if (Result<> read = read_program(command, options); !read) return read;
   const bool keep_arguments =
       options.spec.arguments.empty() && std::ranges::count(command.remaining(), "--") == 0;
   const Duration timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h;
   const Result<Json> recorded =
-      api.restart_vm(options.spec, {keep_arguments, options.finish_within, false, timeout});
+      send_restart(api, options, {keep_arguments, options.finish_within, false, timeout});
   // The message may quote the new program's console.
   if (!recorded) return fail(recorded.error().code, "{}", printable(recorded.error().message));
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
@@ -228,7 +240,9 @@ void add_size_options(CLI::App& command, VmSpec& spec) {
   command.add_option("--memory", spec.memory_mib, "In MiB, or such as 2G (default: 64)")
       ->transform(mebibytes())
       ->type_name("SIZE");
-  command.add_option("--disk", spec.disk_mib, "In MiB, or such as 2G (default: none, or 1G with --root)")
+  command
+      .add_option("--disk", spec.disk_mib,
+                  "In MiB, or such as 2G (default: none, or with --root 1G; 2G if that is over 256M)")
       ->transform(mebibytes())
       ->type_name("SIZE");
 }
@@ -305,6 +319,16 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       restart);
   add_repeatable_option(restarting, "--unset-env", "NAME",
                         "Removes a variable or a secret; repeat it for more");
+  restarting
+      .add_flag("--whole-root", options->root_options.whole,
+                "Removes the old release's files that the root lacks")
+      ->needs("--root");
+  restarting
+      .add_option("--overwrite", options->root_options.overwrite,
+                  "Lets the root replace this file although the guest has written it; repeat it for more")
+      ->type_name("PATH")
+      ->allow_extra_args(false)
+      ->needs("--root");
   add_wait_option(restarting, "--finish-within", options->finish_within,
                   "How long the old program may take over its open requests", kDefaultFinishWithin);
 

@@ -3,11 +3,16 @@
 #include <memory>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "files/library.h"
 
 namespace keel::files {
 namespace {
+
+// Nothing else gives a meaning to this flag, which says that a file needs no backup. The stamp is in two
+// fields that only NFS uses.
+constexpr uint32_t kFromRoot = EXT2_NODUMP_FL;
 
 // ext4 keeps signed seconds, and beside them the nanoseconds and two more bits of seconds.
 timespec get_time(uint32_t seconds, uint32_t extra) {
@@ -46,7 +51,21 @@ void Volume::update(Inode inode, const std::function<void(ext2_inode_large&)>& e
 
 void Volume::touch(Inode inode) {
   set(inode, {.modified = clock_()});
-  set_from_root(inode, false);
+  set_stamp(inode, std::nullopt);
+}
+
+std::optional<uint64_t> Volume::stamp(Inode inode) {
+  const ext2_inode_large fields = load(inode);
+  if ((fields.i_flags & kFromRoot) == 0) return std::nullopt;
+  return uint64_t{fields.i_generation} << 32 | fields.osd1.linux1.l_i_version;
+}
+
+void Volume::set_stamp(Inode inode, std::optional<uint64_t> stamp) {
+  update(inode, [&](ext2_inode_large& fields) {
+    fields.i_flags = stamp ? fields.i_flags | kFromRoot : fields.i_flags & ~kFromRoot;
+    fields.i_generation = stamp.value_or(0) >> 32;
+    fields.osd1.linux1.l_i_version = stamp.value_or(0);
+  });
 }
 
 void Volume::set(Inode inode, const Attributes& attributes) {
@@ -96,6 +115,17 @@ uint32_t Volume::block_at(Inode file, uint64_t offset) {
   blk64_t block = 0;
   check(ext2fs_bmap2(fs_, file, nullptr, nullptr, 0, offset / kBlockSize, nullptr, &block));
   return static_cast<uint32_t>(block);
+}
+
+void Volume::each_block(Inode file, const std::function<void(uint64_t)>& visit) {
+  std::vector<uint64_t> indices;
+  const auto add = [](ext2_filsys, blk64_t*, e2_blkcnt_t index, blk64_t, int, void* found) {
+    static_cast<std::vector<uint64_t>*>(found)->push_back(index);
+    return 0;
+  };
+  check(
+      ext2fs_block_iterate3(fs_, file, BLOCK_FLAG_READ_ONLY | BLOCK_FLAG_DATA_ONLY, nullptr, add, &indices));
+  for (const uint64_t index : indices) visit(index * kBlockSize);
 }
 
 void Volume::write(Inode file, uint64_t offset, std::string_view bytes) {

@@ -19,6 +19,8 @@ constexpr mode_t mode_of(int type) {
   return type == EXT2_FT_DIR ? S_IFDIR : type == EXT2_FT_SYMLINK ? S_IFLNK : S_IFREG;
 }
 
+bool is_hidden(Inode folder, std::string_view name) { return folder == kRoot && name == kHiddenName; }
+
 // It sees unused entries too, and returns the library's DIRENT_ flags. It must not throw.
 using EntryVisitor = std::function<int(ext2_dir_entry&)>;
 
@@ -39,6 +41,16 @@ Inode Volume::find(Inode folder, std::string_view name) {
   if (name.size() > NAME_MAX) throw Refusal{is_folder(folder) ? ENAMETOOLONG : ENOTDIR};
   // A removed folder's parent may be gone too.
   if (name == ".." && load(folder).i_links_count == 0) return 0;
+  return is_hidden(folder, name) ? 0 : look_up(folder, name);
+}
+
+Inode Volume::hidden_folder() { return look_up(kRoot, kHiddenName); }
+
+Inode Volume::make_hidden_folder() {
+  return add_inode({kRoot, std::string(kHiddenName)}, S_IFDIR | S_IRWXU, "");
+}
+
+Inode Volume::look_up(Inode folder, std::string_view name) {
   Inode found = 0;
   const errcode_t code =
       ext2fs_lookup(fs_, folder, name.data(), static_cast<int>(name.size()), nullptr, &found);
@@ -68,6 +80,17 @@ Place Volume::locate(Inode from, std::string_view path, bool follow) {
   return place;
 }
 
+Place Volume::make_way(const std::string& path) {
+  Inode folder = kRoot;
+  std::string_view rest = std::string_view(path).substr(0, path.find_last_not_of('/') + 1);
+  for (size_t slash = 0; (slash = rest.find('/')) != std::string_view::npos; rest.remove_prefix(slash + 1)) {
+    if (slash == 0) continue;
+    const Place place = locate(folder, rest.substr(0, slash), true);
+    folder = place.inode != 0 ? place.inode : make(place, S_IFDIR | 0755);
+  }
+  return locate(folder, rest.empty() ? "." : rest, false);
+}
+
 std::string Volume::path_of(Inode folder) {
   std::string path;
   while (folder != kRoot) {
@@ -87,7 +110,7 @@ void Volume::list(Inode folder, uint64_t from, const std::function<bool(const En
   uint64_t end = 0;
   each_entry(fs_, folder, [&](ext2_dir_entry& entry) {
     const uint64_t start = std::exchange(end, end + entry.rec_len);
-    if (entry.inode == 0 || start < from) return 0;
+    if (entry.inode == 0 || start < from || is_hidden(folder, name_of(entry))) return 0;
     return visit({name_of(entry), entry.inode, mode_of(ext2fs_dirent_file_type(&entry)), start + 1})
                ? 0
                : DIRENT_ABORT;
@@ -96,6 +119,7 @@ void Volume::list(Inode folder, uint64_t from, const std::function<bool(const En
 
 void Volume::check_free(const Place& place) {
   if (place.inode != 0) throw Refusal{EEXIST};
+  if (is_hidden(place.folder, place.name)) throw Refusal{EPERM};
   if (load(place.folder).i_links_count == 0) throw Refusal{ENOENT};
 }
 
@@ -119,6 +143,10 @@ void Volume::drop_entry(const Place& place) {
 
 Inode Volume::make(const Place& place, mode_t mode, const std::string& target) {
   check_free(place);
+  return add_inode(place, mode, target);
+}
+
+Inode Volume::add_inode(const Place& place, mode_t mode, const std::string& target) {
   if ((place.slash && !S_ISDIR(mode)) || (S_ISLNK(mode) && target.empty())) throw Refusal{ENOENT};
   if (target.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
   Inode inode = 0;
@@ -178,10 +206,10 @@ void Volume::rename(const Place& from, const Place& to) {
     if (folder != is_folder(to.inode)) throw Refusal{folder ? ENOTDIR : EISDIR};
     remove(to);
   }
-  check_free({.folder = to.folder});
+  check_free({to.folder, to.name});
   drop_entry(from);
   add_entry(to, from.inode, load(from.inode).i_mode);
-  set_from_root(from.inode, false);
+  set_stamp(from.inode, std::nullopt);
   if (!folder) return;
   each_entry(fs_, from.inode, [&](ext2_dir_entry& entry) {
     if (name_of(entry) != "..") return 0;

@@ -3,9 +3,11 @@
 #include <archive.h>
 #include <archive_entry.h>
 
+#include <algorithm>
 #include <climits>
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "base/changes.h"
 
@@ -14,7 +16,7 @@ namespace {
 
 using Archive = std::unique_ptr<archive, decltype(&archive_free)>;
 
-constexpr mode_t kFolder = S_IFDIR | 0755;
+constexpr size_t kRecord = 512;
 constexpr size_t kPiece = 1 * MiB;
 
 // Returns false at the end. A warning is about a name's character set, and the name's bytes are then kept.
@@ -30,6 +32,12 @@ timespec wall_clock() {
   timespec time{};
   clock_gettime(CLOCK_REALTIME, &time);
   return time;
+}
+
+// A root that was copied out of an export has the hidden folder too.
+bool is_keels_own(const std::string& path) {
+  const auto below_top = std::filesystem::path("/" + path).lexically_normal().relative_path();
+  return !below_top.empty() && *below_top.begin() == kHiddenName;
 }
 
 class Unpacker {
@@ -48,8 +56,14 @@ class Unpacker {
       current = name != nullptr ? name : "";
       add(*entry, current);
     }
-    // libarchive takes an archive that stops between two entries as whole.
-    if (!tar.ends_with(std::string(1024, '\0'))) throw Error{Errc::invalid, "the archive is cut short"};
+    // libarchive takes an archive that stops between two entries as whole, and ignores what follows a record
+    // of zeros. A whole one has two or more such records where the next entry would be, and nothing else.
+    const std::string_view end =
+        tar.substr(std::min<size_t>(archive_read_header_position(source_.get()), tar.size()));
+    if (end.size() < 2 * kRecord || end.size() % kRecord != 0)
+      throw Error{Errc::invalid, "the archive is cut short"};
+    if (end.find_first_not_of('\0') != std::string_view::npos)
+      throw Error{Errc::invalid, "the archive goes on after its end"};
     current = "/tmp";
     change([&] {
       if (const Place place = volume_.locate(kRoot, current, false); place.inode == 0)
@@ -72,27 +86,16 @@ class Unpacker {
       throw Error{Errc::too_large, fmt::format("the files take more than {} MiB", most_bytes_ / MiB)};
   }
 
-  // An archive need not list the folders on the way.
-  Place make_way(const std::string& path) {
-    if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
-    Inode folder = kRoot;
-    const std::filesystem::path whole =
-        std::filesystem::path("/" + path.substr(0, path.find_last_not_of('/') + 1));
-    for (const auto& name : whole.parent_path()) {
-      const Place place = volume_.locate(folder, name.native(), true);
-      folder = place.inode != 0 ? place.inode : volume_.make(place, kFolder);
-    }
-    return volume_.locate(folder, whole.has_filename() ? whole.filename().native() : ".", false);
-  }
-
   void add(archive_entry& entry, const std::string& path) {
     const mode_t mode = archive_entry_mode(&entry);
     const char* original = archive_entry_hardlink(&entry);
     const char* target = S_ISLNK(mode) ? archive_entry_symlink(&entry) : nullptr;
     if (original == nullptr && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return;
+    if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
+    if (is_keels_own(path)) return;
     Inode inode = 0;
     change([&] {
-      Place place = make_way(path);
+      Place place = volume_.make_way(path);  // An archive need not list the folders on the way.
       const Inode linked = original != nullptr ? volume_.locate(kRoot, original, false).inode : 0;
       if (original != nullptr && linked == 0) throw Refusal{ENOENT};
       inode = place.inode;
@@ -114,7 +117,7 @@ class Unpacker {
     change([&] {
       volume_.set(inode, {mode, static_cast<uid_t>(archive_entry_uid(&entry)),
                           static_cast<gid_t>(archive_entry_gid(&entry)), time, time});
-      volume_.set_from_root(inode, true);
+      volume_.set_stamp(inode, Volume::kNoHash);
     });
   }
 
@@ -181,7 +184,8 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
   }
 }
 
-Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes) try {
+Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
+                                const std::vector<std::filesystem::path>& left_out) try {
   std::string tar;
   const Archive source(archive_read_disk_new(), archive_free);
   const Archive sink(archive_write_new(), archive_free);
@@ -199,7 +203,12 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
   std::string piece(kPiece, '\0');
   for (archive_entry* entry = nullptr; proceeds(source, archive_read_next_header(source.get(), &entry));) {
     archive_read_disk_descend(source.get());
-    if (archive_entry_filetype(entry) == AE_IFSOCK) continue;
+    const auto is_this = [entry](const std::filesystem::path& file) {
+      struct stat status {};
+      return stat(file.c_str(), &status) == 0 && status.st_dev == archive_entry_dev(entry) &&
+             std::cmp_equal(status.st_ino, archive_entry_ino64(entry));
+    };
+    if (archive_entry_filetype(entry) == AE_IFSOCK || std::ranges::any_of(left_out, is_this)) continue;
     archive_entry_copy_pathname(entry,
                                 std::string(archive_entry_pathname(entry)).substr(top.size() - 1).c_str());
     archive_entry* spare = nullptr;

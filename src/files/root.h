@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -34,6 +35,7 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
                      size_t most_bytes);
 
 // A tar archive of what is in the folder. Symbolic links are kept, not followed.
-Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes);
+Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
+                                const std::vector<std::filesystem::path>& left_out = {});
 
 }  // namespace keel::files

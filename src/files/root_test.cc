@@ -85,23 +85,14 @@ TEST(Root, AFolderKeepsItsLinks) {
   EXPECT_EQ(volume.read_link(volume.find(kRoot, "host")), "/etc");
 }
 
-TEST(Root, ANewRootReplacesOnlyWhatCameFromARoot) {
-  SparseDisk disk =
-      unpacked(make_tar({kProgram, {"usr/lib/x", "old"}, {"lib", "usr/lib", S_IFLNK}, {"db", "seed"}}));
-  SparseDisk next =
-      unpacked(make_tar({kProgram, {"lib/x", "new"}, {"db", "seed"}, {"log", ""}, {"a/b", "added"}}));
-  Volume volume(disk, Volume::Start::open, no_clock);
-  Volume root(next, Volume::Start::open, no_clock);
-  std::vector<std::string> kept;
-  volume.change([&] {
-    volume.write(volume.find(kRoot, "db"), 0, "data");
-    volume.write(volume.make({kRoot, "log"}, S_IFREG), 0, "line");
-    volume.lay_over(root, [&](const std::string& path) { kept.push_back(path); });
-  });
-  EXPECT_THAT(kept, testing::ElementsAre("/db", "/log"));
-  EXPECT_EQ(contents(disk, "/db") + contents(disk, "/log"), "dataline");
-  EXPECT_EQ(contents(disk, "/usr/lib/x") + contents(disk, "/a/b"), "newadded");
-  expect_sound(disk);
+// Zeros at the end of a file look like the end of an archive.
+TEST(Root, AnArchiveIsRefusedWhereverItIsCut) {
+  std::string tar = make_tar({kProgram, {"zeros", std::string(2 * KiB, '\0')}, {"last", "x"}});
+  tar.resize((tar.find_last_not_of('\0') / 512 + 3) * 512);
+  EXPECT_EQ(refusal(tar), "accepted");
+  for (size_t size = 0; size < tar.size(); size += 128)
+    EXPECT_THAT(refusal(tar.substr(0, size)), HasSubstr("cannot unpack")) << size;
+  EXPECT_THAT(refusal(tar + tar), HasSubstr("goes on after its end"));
 }
 
 }  // namespace

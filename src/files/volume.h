@@ -37,6 +37,7 @@ class Blocks {
 
 using Inode = uint32_t;
 inline constexpr Inode kRoot = 2;
+inline constexpr std::string_view kHiddenName = ".keel-releases";
 inline constexpr uint64_t kLargestFile = uint64_t{UINT32_MAX - 1} * kBlockSize;
 
 // Where a path leads.
@@ -107,11 +108,16 @@ class Volume {
   // What has lost its last name stays on a list on the disk, until this finds that it is no longer in use.
   void free_orphans(const std::function<bool(Inode)>& in_use);
 
-  // A file is from a root until it is written, resized or renamed.
-  void set_from_root(Inode inode, bool from_root);
-  // Adds the files of `root`, in place of any that came from an earlier root. Other files are data, and stay:
-  // `kept` hears of those that were in the way.
-  void lay_over(Volume& root, const std::function<void(const std::string& path)>& kept);
+  // A file that came from a root has the hash of its content as its stamp, until it is opened for writing,
+  // resized or renamed. An earlier Keel recorded no hash, which gives kNoHash.
+  static constexpr uint64_t kNoHash = 0;
+  std::optional<uint64_t> stamp(Inode inode);
+  void set_stamp(Inode inode, std::optional<uint64_t> stamp);
+  // The folder that is Keel's own, or 0 if there is none yet. No path leads to it, and no listing shows it.
+  Inode hidden_folder();
+  Inode make_hidden_folder();
+  // Like `locate` from the top, and it makes the folders that are missing on the way.
+  Place make_way(const std::string& path);
   // With the offset of each block that is no hole.
   void each_block(Inode file, const std::function<void(uint64_t)>& visit);
 
@@ -125,6 +131,8 @@ class Volume {
   Block& changed_block(uint32_t block);
   ext2_inode_large load(Inode inode);
   void update(Inode inode, const std::function<void(ext2_inode_large&)>& edit);
+  Inode look_up(Inode folder, std::string_view name);
+  Inode add_inode(const Place& place, mode_t mode, const std::string& target);
   void check_free(const Place& place);
   void add_entry(const Place& place, Inode inode, mode_t mode);
   void drop_entry(const Place& place);

@@ -267,7 +267,7 @@ class Daemon : Observer {
   Result<> serve() {
     services_.emplace(Services{config_, boot_, tls_, *events_, metrics_, pulse_, core_.executor(),
                                worker_.executor(), files_.executor(), *node_, *control_, *addresses_, *peers_,
-                               *leases_, *store_, *http_});
+                               *leases_, *store_, *machines_, *http_});
     add_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
     Result<> listening;

@@ -31,6 +31,7 @@ struct Services {
   PeerNetwork& peers;
   EtcdLeaseStore& leases;
   storage::DiskStore& store;
+  Machines& machines;
 
   // For the worker.
   HttpClient& http;

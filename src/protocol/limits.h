@@ -11,7 +11,7 @@ inline constexpr size_t kName = 63;  // Of a VM, host, rack or client.
 inline constexpr size_t kMemory = 64 * GiB;
 inline constexpr size_t kDisk = 256 * GiB;
 inline constexpr size_t kProgram = 64 * MiB;
-inline constexpr size_t kRoot = 512 * MiB;  // A restart's root has a program's limit.
+inline constexpr size_t kRoot = 512 * MiB;
 inline constexpr size_t kRememberedRestarts = 64;
 inline constexpr size_t kLabels = 16;
 

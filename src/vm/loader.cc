@@ -176,16 +176,16 @@ Result<Bytes> load_program(std::string_view program, const std::vector<std::stri
 
 Result<Bytes> load_from_disk(const std::string& path, const std::vector<std::string>& arguments,
                              uint32_t memory_pages, const std::vector<std::string>& environment,
-                             std::string_view new_root) {
+                             std::string_view errand) {
   if (const auto checked = check_memory(memory_pages); !checked) return pass_on(checked);
   if (path.size() >= PATH_MAX) return fail(Errc::too_large, "the program's path is too long");
-  // The kernel finds the root where a program would be.
+  // The kernel finds the errand where a program would be.
   Executable root;
-  if (!new_root.empty()) {
+  if (!errand.empty()) {
     root.segments.push_back(
-        {.p_flags = PF_R, .p_vaddr = kPieBase, .p_filesz = new_root.size(), .p_memsz = new_root.size()});
+        {.p_flags = PF_R, .p_vaddr = kPieBase, .p_filesz = errand.size(), .p_memsz = errand.size()});
   }
-  return make_image(new_root, root, stack_content(path, arguments, environment), memory_pages);
+  return make_image(errand, root, stack_content(path, arguments, environment), memory_pages);
 }
 
 }  // namespace keel

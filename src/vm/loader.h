@@ -20,9 +20,9 @@ Result<Bytes> load_program(std::string_view program, const std::vector<std::stri
                            uint32_t memory_pages, const std::vector<std::string>& environment = {});
 
 // The same for a program among the VM's own files, which the guest's kernel will load. `path` is argv[0].
-// The kernel first lays `new_root`, a files::PackedDisk, over those files.
+// The kernel first runs `errand`, an encoded files::Errand.
 Result<Bytes> load_from_disk(const std::string& path, const std::vector<std::string>& arguments,
                              uint32_t memory_pages, const std::vector<std::string>& environment = {},
-                             std::string_view new_root = {});
+                             std::string_view errand = {});
 
 }  // namespace keel

@@ -10,5 +10,7 @@ namespace keel::vm {
 // The loader sets these in the program's environment, where the kernel reads them too.
 inline constexpr std::string_view kSettingPrefix = "KEEL_";
 inline constexpr const char* kRootVariable = "KEEL_FILES";  // The disk holds a file system.
+// The name of the files that the program is to find there. It is empty for those of an earlier Keel.
+inline constexpr const char* kReleaseVariable = "KEEL_RELEASE";
 
 }  // namespace keel::vm

@@ -39,7 +39,8 @@ Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Dura
 }
 
 Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
-                                const Environment& old_environment, std::optional<uint32_t> new_disk_pages) {
+                                const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
+                                const Environment& previous) {
   const std::string name = exchange.parameter("program").value_or("");
   if (name.size() > kMaxFileName)
     return fail(Errc::too_large, "a program's name has at most {} bytes", kMaxFileName);
@@ -55,17 +56,16 @@ Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, u
   }
   const std::string& file = exchange.request().body;
   Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
-  Result<Bytes> image = !has_files(program.environment)
-                            ? load_program(file, program.arguments, memory_pages, program.environment)
-                        : new_disk_pages ? load_first_root(program, file, {memory_pages, *new_disk_pages})
-                                         : load_later_root(program, file, memory_pages);
+  if (has_files(program.environment) && !new_disk_pages) {
+    Result<NewProgram> loaded = load_later_root(exchange, std::move(program), memory_pages, previous);
+    if (loaded) loaded->up_after = *up_after;
+    return loaded;
+  }
+  Result<Bytes> image = has_files(program.environment)
+                            ? load_first_root(program, file, {memory_pages, *new_disk_pages})
+                            : load_program(file, program.arguments, memory_pages, program.environment);
   if (!image) return pass_on(image);
-  NewProgram loaded{std::move(program), std::move(*image), *up_after};
-  if (!has_files(loaded.program.environment) || new_disk_pages || file.empty()) return loaded;
-  return load_later_root(loaded.program, "", memory_pages).map([&](Bytes after_root) {
-    loaded.after_root = std::move(after_root);
-    return std::move(loaded);
-  });
+  return NewProgram{std::move(program), std::move(*image), *up_after};
 }
 
 Json program_json(const ProgramStatus& status) {
@@ -77,6 +77,7 @@ Json program_json(const ProgramStatus& status) {
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));
+    out["root"] = root_json(status.environment);
   }
   return out;
 }

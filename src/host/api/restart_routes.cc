@@ -121,8 +121,9 @@ void add_restart_routes(Router& router, const Services& services) {
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
               .parameters = {"args", "argv", "env", "http", "outlets", "restart", "program", "request",
-                             "finish_within_ms", "up_after_ms", "secrets", "spare_requests", "health"},
-              .max_body = limits::kProgram});
+                             "finish_within_ms", "up_after_ms", "secrets", "spare_requests", "health", "root",
+                             "whole_root"},
+              .max_body = limits::kRoot});
 }
 
 }  // namespace keel::host

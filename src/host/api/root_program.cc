@@ -1,36 +1,113 @@
 #include "host/api/root_program.h"
 
-#include "files/packed_disk.h"
-#include "files/root.h"
+#include "base/codec.h"
+#include "base/hash.h"
+#include "files/tree.h"
+#include "protocol/environment.h"
 #include "protocol/limits.h"
 #include "vm/loader.h"
+#include "vm/services.h"
 
 namespace keel::host {
 namespace {
 
-Result<Bytes> load(const Program& program, uint32_t memory_pages, std::string_view new_root = {}) {
-  return load_from_disk(program.name, program.arguments, memory_pages, program.environment, new_root);
+// For the listings of the largest root. Memory that is not touched costs nothing.
+constexpr size_t kErrandRoom = 1 * GiB;
+constexpr size_t kRootIdDigits = 32;
+
+Result<Bytes> load(const Program& program, uint32_t memory_pages, std::string_view errand = {}) {
+  return load_from_disk(program.name, program.arguments, memory_pages, program.environment, errand);
+}
+
+std::string release_in(const Environment& environment) {
+  return variable_in(environment, vm::kReleaseVariable).value_or("");
+}
+
+// The variables stay in order of name, as a change of settings leaves them.
+void name_release(Program& program, const std::string& release) {
+  const std::string prefix = std::string(vm::kReleaseVariable) + '=';
+  Environment& variables = program.environment;
+  std::erase_if(variables, [&](const std::string& text) { return text.starts_with(prefix); });
+  const auto follows = [](const std::string& text) {
+    return text.substr(0, text.find('=')) > vm::kReleaseVariable;
+  };
+  variables.insert(std::ranges::find_if(variables, follows), prefix + release);
+}
+
+struct GivenRoot {
+  std::string id;
+  Bytes parcel;
+};
+
+Result<GivenRoot> read_root(const Exchange& exchange) {
+  const Bytes body(nullptr, exchange.request().body);
+  const Result<bool> whole = exchange.flag("whole_root");
+  if (!whole) return pass_on(whole);
+  if (const auto id = exchange.parameter("root")) {
+    if (id->size() != kRootIdDigits || id->find_first_not_of("0123456789abcdef") != std::string::npos ||
+        *whole)
+      return fail(Errc::invalid, "root must be {} hexadecimal digits, and cannot go with whole_root",
+                  kRootIdDigits);
+    return GivenRoot{*id, body};
+  }
+  return files::Tree::from_tar(body, limits::kRoot).map([&](const auto& tree) {
+    return GivenRoot{tree->id(), Bytes(encode(tree->everything(*whole)))};
+  });
 }
 
 }  // namespace
 
-Result<Bytes> load_first_root(const Program& program, std::string_view tar, const ImageSizes& sizes) {
+Result<Bytes> load_first_root(Program& program, std::string_view tar, const ImageSizes& sizes) {
   if (sizes.disk_pages == 0) return fail(Errc::invalid, "a VM with a root needs a disk");
-  const Result<Bytes> memory = load(program, sizes.memory_pages);
-  if (!memory) return pass_on(memory);
   files::SparseDisk disk(sizes.disk_pages);
-  return files::unpack_root(tar, program.name, disk, limits::kRoot).map([&] {
-    return Bytes(disk.take_changes(memory->view()));
+  return files::unpack_root(tar, program.name, disk, limits::kRoot)
+      .and_then([&] { return files::record_first_release(disk); })
+      .and_then([&](const std::string& release) {
+        name_release(program, release);
+        return load(program, sizes.memory_pages);
+      })
+      .map([&](const Bytes& memory) { return Bytes(disk.take_changes(memory.view())); });
+}
+
+Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,
+                                uint32_t memory_pages, const Environment& current,
+                                const Environment& previous) {
+  const files::Errand errand{ask, release_in(current),
+                             previous.empty() ? std::nullopt : std::optional(release_in(previous)),
+                             Bytes(nullptr, parcel)};
+  const size_t memory = size_t{memory_pages} * kPageSize + (parcel.size() / MiB + 1) * MiB + kErrandRoom;
+  const auto pages = ask == files::Ask::lay
+                         ? memory_pages
+                         : static_cast<uint32_t>(std::min(memory, limits::kMemory) / kPageSize);
+  return load(program, pages, encode(errand)).map([pages](Bytes image) {
+    return ErrandImage{std::move(image), pages};
   });
 }
 
-Result<Bytes> load_later_root(const Program& program, std::string_view tar, uint32_t memory_pages) {
-  if (tar.empty()) return load(program, memory_pages);
-  files::SparseDisk disk(GiB / kPageSize);
-  // The program may be among the files that the VM has already.
-  return files::unpack_root(tar, std::nullopt, disk, limits::kProgram).and_then([&] {
-    return load(program, memory_pages, files::PackedDisk::pack(disk.count(), disk.blocks()));
+Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
+                                   const Environment& previous) {
+  std::optional<ErrandImage> staging;
+  if (!exchange.request().body.empty()) {
+    const Result<GivenRoot> root = read_root(exchange);
+    if (!root) return pass_on(root);
+    const Environment current = program.environment;
+    const std::string_view parcel = root->parcel.view();
+    name_release(program, fmt::format("{}.{:016x}", root->id, hash64(parcel, hash64(release_in(current)))));
+    if (exchange.parameter("root")) program.sha256 = "";  // No archive came.
+    Result<ErrandImage> loaded =
+        load_errand(files::Ask::lay, parcel, program, memory_pages, current, previous);
+    if (!loaded) return pass_on(loaded);
+    staging = std::move(*loaded);
+  }
+  return load(program, memory_pages).map([&](Bytes image) {
+    if (!staging) return NewProgram{.program = std::move(program), .image = std::move(image)};
+    return NewProgram{.program = std::move(program), .image = staging->image, .after_root = std::move(image)};
   });
+}
+
+Json root_json(const Environment& environment) {
+  const std::string release = release_in(environment);
+  return release.empty() ? Json() : Json(files::root_of(release));
 }
 
 }  // namespace keel::host

@@ -1,14 +1,34 @@
 // A program among a VM's own files.
 #pragma once
 
+#include "files/parcel.h"
+#include "host/api/environment.h"
 #include "protocol/program.h"
 
 namespace keel::host {
 
-// These make the changes that start `program`, whose name is its path. For the worker.
-// The changes of the first also fill a disk of zeros from the archive.
-Result<Bytes> load_first_root(const Program& program, std::string_view tar, const ImageSizes& sizes);
-// The guest's kernel will lay the archive, unless it is empty, over the files that the VM has.
-Result<Bytes> load_later_root(const Program& program, std::string_view tar, uint32_t memory_pages);
+// All of these are for the worker. A program's name is its path, and one that gets new files gets the
+// variable that names them too.
+
+// The changes that start `program`, and fill a disk of zeros from the archive.
+Result<Bytes> load_first_root(Program& program, std::string_view tar, const ImageSizes& sizes);
+
+// A machine that is thrown away, and whose kernel runs an errand. Its memory has room for that.
+struct ErrandImage {
+  Bytes image;
+  uint32_t memory_pages = 0;
+};
+// `current` and `previous` are the environments of the VM's two releases. The second is empty if it has none.
+Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,
+                                uint32_t memory_pages, const Environment& current,
+                                const Environment& previous);
+
+// For a restart, whose body is an archive, the differences of the root that the parameter `root` names, or
+// empty.
+Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
+                                   const Environment& previous);
+
+// The id of the root that the VM was last given, or null.
+Json root_json(const Environment& environment);
 
 }  // namespace keel::host

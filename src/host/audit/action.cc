@@ -19,6 +19,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/stop"}, "vm stop"},
       {{"POST", "/v1/vms/{vm}/start"}, "vm start"},
       {{"POST", "/v1/vms/{vm}/restart"}, "vm restart"},
+      {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},

@@ -14,6 +14,13 @@ files::Volume& volume();
 // a restart keeps, is always a sound file system. Throws Failure.
 void change(const std::function<void()>& steps);
 
+// While one exists, blocks are read ahead and kept. That is for before the program runs, whose memory it is.
+struct BlockCache {
+  BlockCache();
+  BlockCache(const BlockCache&) = delete;
+  ~BlockCache();
+};
+
 // Keeps an inode, although it may lose its names.
 class Held {
  public:

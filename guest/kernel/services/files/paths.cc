@@ -3,7 +3,7 @@
 
 #include "kernel/paths.h"
 #include "kernel/process.h"
-#include "kernel/services/files/new_root.h"
+#include "kernel/services/files/release.h"
 #include "kernel/sockets/socket.h"
 #include "kernel/special_files.h"
 
@@ -60,6 +60,9 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if (S_ISLNK(found) && (flags & O_PATH) == 0) return -ELOOP;
   if (S_ISDIR(found) && (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0) return -EISDIR;
   if ((flags & O_TRUNC) != 0) resize_file(inode, 0);
+  // Its data may be in a journal or in memory long before the file itself is written.
+  if ((flags & O_ACCMODE) != O_RDONLY && volume().stamp(inode))
+    change([&] { volume().set_stamp(inode, std::nullopt); });
   return add_descriptor(std::make_shared<DiskFile>(inode, flags & ~kOnlyForOpening), flags);
 }
 
@@ -105,7 +108,7 @@ UnixName find_socket_file(const std::string& path, bool create) {
 FilePointer open_from_root(std::string_view path) {
   if (!working_folder) {
     mount_root();
-    take_new_root();
+    take_release();
     enter(files::kRoot);
     find_unix_name = find_socket_file;
   }

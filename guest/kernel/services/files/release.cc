@@ -1,0 +1,50 @@
+#include "kernel/services/files/release.h"
+
+#include "base/codec.h"
+#include "files/staging.h"
+#include "kernel/process.h"
+#include "kernel/services/files/mount.h"
+#include "vm/executable.h"
+
+namespace keel::kernel {
+namespace {
+
+constexpr int kMostNotes = 50;
+
+void note_kept(const std::string& path) {
+  static int count = 0;
+  if (++count <= kMostNotes)
+    note("kept " + path + ", which the guest has written, in place of the release's");
+}
+
+void answer(std::string_view bytes) {
+  for (size_t at = 0; at < bytes.size(); at += KEEL_MAX_REPLY)
+    keel_reply(0, &bytes[at], std::min<size_t>(bytes.size() - at, KEEL_MAX_REPLY));
+}
+
+void run_errand(size_t size, const std::string& release) {
+  const auto errand = Decoder({nullptr, readable(vm::kPieBase, size)}).next<files::Errand>();
+  const BlockCache cache;
+  answer(files::run_errand(volume(), errand, release, note_kept));
+  if (errand.ask != files::Ask::lay) exit_guest(0);
+}
+
+}  // namespace
+
+void take_release() try {
+  const std::string release = launch().variable(vm::kReleaseVariable).value_or("");
+  vm::Region region;
+  call_runner(vm::KernelCall::region_at, vm::page_of(vm::kPieBase), &region);
+  if ((region.kind & vm::kMapped) == 0) {
+    files::ReleaseStore store(volume());
+    return files::show_release(store, release, note_kept);
+  }
+  run_errand(region.pages.bytes(), release);
+  forward(SYS_munmap, vm::kPieBase, region.pages.bytes());
+  call_runner(vm::KernelCall::root_laid);
+} catch (const files::Rejection& rejection) {
+  note(rejection.why);
+  exit_guest(kCannotRun);
+}
+
+}  // namespace keel::kernel

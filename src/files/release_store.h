@@ -1,0 +1,93 @@
+// The releases that a VM's disk keeps, in the volume's hidden folder.
+//
+//   state          which release the program sees, and what was under way
+//   listing-NAME   a release's items, in order of path
+//   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
+//   reserve        blocks for going back on a disk that the guest has filled
+//
+// So a switch from one release to another only renames. Each step is a transaction, and a start undoes
+// whatever was left half done. All of this is for when no program is running, and throws Refusal.
+#pragma once
+
+#include <vector>
+
+#include "files/listing.h"
+
+namespace keel::files {
+
+// Whether a runtime makes such a file again by itself, so that it is never data.
+bool is_cache(std::string_view path);
+
+// A database's file is nothing without these, which have its name and one of the endings.
+inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
+
+class ReleaseStore {
+ public:
+  using Names = std::vector<std::string>;
+  // Hears of a path at which the guest's data stays, in place of what the release has there.
+  using Kept = std::function<void(const std::string& path)>;
+
+  // A disk with no hidden folder shows the release with the empty name.
+  explicit ReleaseStore(Volume& volume);
+
+  // Makes the files those of this release. Returns false if the disk does not keep it.
+  bool show(const std::string& name, const Kept& kept);
+
+  // For a new disk, whose files have their stamps.
+  void record_first(const std::string& name, const Listing& listing);
+  // Whether the disk began with no listing, so that a file of the guest's may once have been a root's.
+  bool began_unlisted() const { return state_.began_unlisted; }
+
+  std::optional<Listing> listing(const std::string& name);
+  void write_listing(const std::string& name, const Listing& listing);
+
+  // Frees all that neither `listing` nor the releases in `keep` need. Slots can then be filled. If no
+  // `finish_release` follows, the next `show` frees them again.
+  void begin_release(const std::string& name, const Listing& listing, const Names& keep);
+  void finish_release(const std::string& name);
+  // The item's slot, or 0 if it is empty.
+  Inode in_slot(const Item& item);
+  // Empties it. Only within a transaction.
+  Place free_slot(const Item& item);
+
+  // Whether the file has this content from a release, and nothing suggests that the guest keeps data in it.
+  bool is_untouched(const Place& place, uint64_t hash);
+
+ private:
+  struct State {
+    std::string shown;
+    std::optional<std::string> toward;  // Any path may have this release's item, the shown one's, or neither.
+    std::optional<Names> unfinished;    // A release is being added, beside these.
+    int64_t latest_time = INT32_MIN;    // No file that has left had a later one.
+    bool began_unlisted = true;
+  };
+  // Either is null if that release has no such path.
+  using VisitPair = std::function<void(const Item* from, const Item* to)>;
+
+  void change(const std::function<void()>& steps);
+  Place own(const std::string& name);
+  Inode make_own(const std::string& name, mode_t type);
+  void write_state();
+  Inode listing_file(const std::string& name);
+  void each_pair(Inode from, Inode to, const VisitPair& visit);
+  void collect(const Names& keep);
+
+  // In switching.cc.
+  void switch_to(const std::string& name, const Kept& kept);
+  void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
+  void change_with_reserve(const std::function<void()>& steps);
+  void take_away(const Item& item, const Item* next, const Kept& kept);
+  void take_folder_away(const Item& item);
+  void put_in_place(const Item& item, const Kept& kept);
+  void set_attributes(const Item& item);
+  void move(const Place& from, const Place& to);
+  void clear_caches(Inode folder);
+  bool is_empty(Inode folder);
+  std::optional<Place> find_slot(const Item& item);
+
+  Volume& volume_;
+  Inode folder_;  // 0 until something is written.
+  State state_;
+};
+
+}  // namespace keel::files

@@ -1,0 +1,340 @@
+// Releases on a disk, from the sender's tree to the kernel's switch.
+#include <random>
+
+#include "base/codec.h"
+#include "files/staging.h"
+#include "files/test_support.h"
+#include "files/tree.h"
+
+namespace keel::files {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Files = std::map<std::string, std::string>;  // A folder's content is "/", and a link's "->TARGET".
+
+const TarEntry kProgram{"app", "\177ELF"};
+
+std::shared_ptr<const Tree> tree_of(std::vector<TarEntry> entries) {
+  entries.push_back(kProgram);
+  return Tree::from_tar(Bytes(make_tar(entries)), GiB).value();
+}
+
+std::string random_bytes(size_t size, unsigned seed) {
+  std::mt19937 random(seed);
+  std::string bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+  return bytes;
+}
+
+void ignore(const std::string&) {}
+
+Files files_on(Blocks& disk) {
+  Volume volume(disk, Volume::Start::open, no_clock);
+  Files files;
+  walk(volume, [&](const std::string& path, Inode inode, mode_t type) {
+    std::string& content = files[path] = S_ISLNK(type) ? "->" + volume.read_link(inode) : "/";
+    if (S_ISREG(type)) content.resize(volume.status(inode).st_size);
+    if (S_ISREG(type)) volume.read(inode, 0, content);
+    return true;
+  });
+  return files;
+}
+
+// Shows each state that a crash could leave.
+struct WatchedDisk final : Blocks {
+  explicit WatchedDisk(uint64_t size) : disk(size / kBlockSize) {}
+
+  uint32_t count() const override { return disk.count(); }
+  void read(uint32_t block, Block& out) const override { disk.read(block, out); }
+  void write_together(const BlockMap& blocks) override {
+    disk.write_together(blocks);
+    if (watch) watch(disk);
+  }
+
+  SparseDisk disk;
+  std::function<void(SparseDisk)> watch;
+};
+
+void show(Blocks& disk, const std::string& release) {
+  Volume volume(disk, Volume::Start::open, no_clock);
+  ReleaseStore store(volume);
+  show_release(store, release, ignore);
+}
+
+struct Vm {
+  enum class Maker : uint8_t { now, earlier_keel };
+
+  explicit Vm(std::initializer_list<TarEntry> first) : Vm(first, Maker::now) {}
+  Vm(const std::vector<TarEntry>& first, Maker maker, uint64_t size = 16 * MiB) : disk(size) {
+    EXPECT_TRUE(unpack_root(tree_of(first)->tar().view(), "/app", disk, GiB));
+    if (maker == Maker::now) current = record_first_release(disk).value();
+  }
+
+  std::string run(Blocks& on, Ask ask, const Parcel& parcel, const std::string& name = "") {
+    Volume volume(on, Volume::Start::open, no_clock);
+    const Errand errand{ask, current, previous, Bytes(encode(parcel))};
+    std::string answer =
+        run_errand(volume, errand, name, [&](const std::string& path) { kept.push_back(path); });
+    traffic += errand.parcel.size() + answer.size();
+    return answer;
+  }
+
+  template <class Answer>
+  Answer ask(Ask what, const Parcel& parcel) {
+    SparseDisk copy = disk.disk;
+    return decode<Answer>(Bytes(run(copy, what, parcel))).value();
+  }
+
+  // Returns why it was rejected, if it was.
+  std::string give(const std::vector<TarEntry>& entries, const RootOptions& options = {}) try {
+    const auto tree = tree_of(entries);
+    Parcel parcel = tree->differences(ask<Inventory>(Ask::inventory, {}), options).value();
+    comparison = ask<Comparison>(Ask::compare, parcel);
+    tree->add_contents(parcel, comparison);
+    const std::string name = fmt::format("{}.{}", tree->id(), ++count);
+    run(disk, Ask::lay, parcel, name);
+    previous = std::exchange(current, name);
+    return "";
+  } catch (const Rejection& rejection) {
+    return rejection.why;
+  }
+
+  void go_back() {
+    std::swap(current, previous.value());
+    show(disk, current);
+  }
+
+  void as_guest(const std::function<void(Volume&)>& steps) {
+    Volume volume(disk, Volume::Start::open, no_clock);
+    volume.change([&] {
+      steps(volume);
+      volume.free_orphans([](Inode) { return false; });
+    });
+  }
+
+  void write(const std::string& path, const std::string& content) {
+    as_guest([&](Volume& volume) {
+      const Place place = volume.make_way(path);
+      const Inode file = place.inode != 0 ? place.inode : volume.make(place, S_IFREG | 0644);
+      volume.resize(file, 0);
+      volume.write(file, 0, content);
+    });
+  }
+
+  struct stat status(const std::string& path) {
+    Volume volume(disk, Volume::Start::open, no_clock);
+    return volume.status(volume.locate(kRoot, path, false).inode);
+  }
+
+  Files files() { return files_on(disk); }
+
+  WatchedDisk disk;
+  std::string current;
+  std::optional<std::string> previous;
+  Comparison comparison;
+  std::vector<std::string> kept;
+  size_t traffic = 0;
+  int count = 0;
+};
+
+// Few names and contents, so that two roots often have a path as different kinds, or a content at other
+// paths.
+std::vector<TarEntry> random_root(std::mt19937& random, const std::string& folder = "") {
+  std::vector<TarEntry> entries;
+  for (const char* name : {"a", "a.b", "c"}) {
+    const std::string path = folder + name;
+    const unsigned kind = random() % 6;
+    if (kind < 2) entries.push_back({path, random_bytes(random() % 3 * 3000, random() % 2)});
+    if (kind == 2) entries.push_back({path, random() % 2 == 0 ? "c" : "nowhere", S_IFLNK});
+    if (kind == 3 && !entries.empty() && entries.back().type == S_IFREG)
+      entries.push_back({path, entries.back().name, 0});
+    if (kind != 4 || folder.size() > 3) continue;
+    entries.push_back({path, "", S_IFDIR});
+    std::ranges::move(random_root(random, path + "/"), std::back_inserter(entries));
+  }
+  return entries;
+}
+
+TEST(Release, WhereverACrashComesEachKeptReleaseComesBackExactly) {
+  for (unsigned seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Vm vm(random_root(random), seed % 3 == 0 ? Vm::Maker::earlier_keel : Vm::Maker::now, 2 * MiB);
+    vm.write("/data/rows", "the guest's");
+    std::map<std::string, Files> expected{{vm.current, vm.files()}};
+    vm.disk.watch = [&](SparseDisk crashed) {
+      for (const std::string& release : {vm.previous.value_or(vm.current), vm.current}) {
+        show(crashed, release);
+        ASSERT_EQ(files_on(crashed), expected.at(release));
+      }
+    };
+    for (int step = 0; step < 6 && !HasFailure(); ++step) {
+      const std::vector<TarEntry> root = random_root(random);
+      Vm fresh(root, Vm::Maker::now);
+      fresh.write("/data/rows", "the guest's");
+      ASSERT_EQ(vm.give(root, {.whole = true}), "");
+      ASSERT_EQ(vm.files(), expected[vm.current] = fresh.files());
+      if (random() % 2 == 0) vm.go_back();
+      ASSERT_EQ(vm.files(), expected[vm.current]);
+    }
+    expect_sound(vm.disk.disk);
+  }
+}
+
+TEST(Release, APartialRootIsLaidOverAndTakenOffAgain) {
+  for (const auto maker : {Vm::Maker::now, Vm::Maker::earlier_keel}) {
+    Vm vm({{"usr/lib/x", "old"}, {"usr/lib/y", "stays"}, {"lib", "usr/lib", S_IFLNK}}, maker);
+    const Files before = vm.files();
+    ASSERT_EQ(vm.give({{"lib/x", "new"}, {"pack/age.py", "added"}}), "");
+    Files after = before;
+    after["/usr/lib/x"] = "new";
+    after.insert({{"/pack", "/"}, {"/pack/age.py", "added"}});
+    EXPECT_EQ(vm.files(), after);
+    vm.write("/pack/__pycache__/age.pyc", "cache");
+    vm.go_back();
+    EXPECT_EQ(vm.files(), before);
+  }
+}
+
+TEST(Release, TheRootOfTheReleaseBeforeCanBringThatBack) {
+  Vm vm{{"x", "1"}};
+  const Files before = vm.files();
+  vm.give({{"x", "2"}, {"added", ""}});
+  vm.give({{"x", "1"}}, {.whole_if_known = true});
+  EXPECT_EQ(vm.files(), before);
+  EXPECT_TRUE(vm.comparison.wanted.empty());
+}
+
+TEST(Release, ItStopsAtTheGuestsDataUnlessToldToOverwrite) {
+  Vm vm{{"db", "seed"}, {"x", "1"}, {"x.pyc", "1"}};
+  vm.write("/db", "rows");
+  vm.write("/db-wal", "more rows");
+  vm.write("/log", "lines");
+  vm.write("/x.pyc", "compiled again");
+  const Files before = vm.files();
+  EXPECT_THAT(vm.give({{"db", "newer"}, {"log", ""}, {"x", "2"}}), HasSubstr("changes /db, /log, which"));
+  EXPECT_THAT(vm.comparison.conflicts, ElementsAre("/db", "/log"));
+  EXPECT_EQ(vm.files(), before);
+
+  ASSERT_EQ(vm.give({{"db", "seed"}, {"x", "2"}, {"x.pyc", "2"}}), "");
+  EXPECT_THAT(vm.kept, ElementsAre("/db"));
+  EXPECT_EQ(vm.files()["/db"] + vm.files()["/x.pyc"], "rows2");
+
+  const Files with_data = vm.files();
+  ASSERT_EQ(vm.give({{"db", "newer"}}, {.overwrite = {"/db"}}), "");
+  EXPECT_EQ(vm.files()["/db"], "newer");
+  EXPECT_FALSE(vm.files().contains("/db-wal"));
+  vm.go_back();
+  EXPECT_EQ(vm.files(), with_data);
+}
+
+TEST(Release, GoingBackKeepsWhatTheGuestHasWritten) {
+  Vm vm{{"x", "1"}};
+  vm.give({{"x", "2"}, {"new/db", "seed"}});
+  vm.write("/new/db", "rows");
+  vm.go_back();
+  EXPECT_EQ(vm.files()["/x"] + vm.files()["/new/db"], "1rows");
+}
+
+TEST(Release, ARemovedFileReturnsButNoOldJournal) {
+  const std::vector<TarEntry> root{{"job", "run"}, {"db", "seed"}, {"db-wal", "stale"}};
+  Vm vm(root, Vm::Maker::now);
+  vm.as_guest([](Volume& volume) {
+    for (const char* path : {"/job", "/db-wal"}) volume.remove(volume.locate(kRoot, path, false));
+  });
+  vm.give(root);
+  EXPECT_EQ(vm.files()["/job"], "run");
+  EXPECT_FALSE(vm.files().contains("/db-wal"));
+}
+
+TEST(Release, OnAnEarlierKeelsDiskAJournalShowsTheData) {
+  Vm vm({{"db", "seed"}, {"written", "seed"}}, Vm::Maker::earlier_keel);
+  vm.write("/db-wal", "rows");
+  vm.write("/written", "rows");
+  EXPECT_THAT(vm.give({{"db", "newer"}}), HasSubstr("changes /db, which"));
+  EXPECT_EQ(vm.give({{"db", "seed"}, {"written", "seed"}}), "");
+  EXPECT_EQ(vm.files()["/written"], "rows");
+}
+
+TEST(Release, EachNewContentIsASecondLater) {
+  Vm vm{{"fee", "5"}, {"same", ""}};
+  time_t last = vm.status("/fee").st_mtime;
+  const auto expect_later = [&] {
+    EXPECT_GT(vm.status("/fee").st_mtime, std::exchange(last, vm.status("/fee").st_mtime));
+  };
+  vm.give({{"fee", "7"}, {"same", ""}});
+  expect_later();
+  vm.go_back();
+  expect_later();
+  vm.give({{"same", ""}}, {.whole = true});
+  vm.give({{"fee", "9"}});
+  expect_later();
+  EXPECT_EQ(vm.status("/same").st_mtime, 0);
+}
+
+TEST(Release, OnlyDifferencesTravel) {
+  std::vector<TarEntry> root{{"large", random_bytes(20 * MiB, 1)}, {"moved", random_bytes(MiB, 2)}};
+  for (int i = 0; i < 3000; ++i) root.push_back({fmt::format("lib/{}/{}", i / 50, i), std::to_string(i)});
+  Vm vm(root, Vm::Maker::now, 128 * MiB);
+  root[0].content.insert(5 * MiB, "a line\n").erase(15 * MiB, 100);
+  root[1].name = "elsewhere";
+  ASSERT_EQ(vm.give(root, {.whole = true}), "");
+  EXPECT_EQ(vm.comparison.changes, 3);
+  EXPECT_LT(vm.traffic, 256 * KiB);
+  EXPECT_TRUE(vm.files() == Vm(root, Vm::Maker::now, 128 * MiB).files());
+}
+
+TEST(Release, AFullDiskRefusesANewOneAndStillGoesBack) {
+  std::vector<TarEntry> root;
+  root.reserve(30);
+  for (int i = 0; i < 30; ++i) root.push_back({fmt::format("lib/{:0>250}", i), "1"});
+  Vm vm(root, Vm::Maker::now, 4 * MiB);
+  vm.write("/lib/data", "");
+  ASSERT_EQ(vm.give({{"lib", "", S_IFDIR}}, {.whole = true}), "");
+  const auto room = [&] { return Volume(vm.disk, Volume::Start::open, no_clock).usage().free_blocks; };
+  const uint64_t room_before = room();
+  EXPECT_THAT(vm.give({{"a", random_bytes(2 * MiB, 1)}, {"b", random_bytes(2 * MiB, 2)}}),
+              HasSubstr("no room"));
+  show(vm.disk, vm.current);
+  EXPECT_GT(room() + 4, room_before);
+
+  for (int i = 0; i < 30; ++i) vm.write(fmt::format("/lib/{:x>250}", i), "");
+  vm.write("/lib/data", std::string(room() * kBlockSize, 'd'));
+  ASSERT_EQ(room(), 0);
+  vm.go_back();
+  for (const TarEntry& entry : root) EXPECT_EQ(contents(vm.disk, "/" + entry.name), "1");
+  expect_sound(vm.disk.disk);
+}
+
+TEST(Release, OldOnesAreFreed) {
+  Vm vm{{"x", ""}};
+  for (unsigned seed = 0; seed < 10; ++seed) ASSERT_EQ(vm.give({{"x", random_bytes(3 * MiB, seed)}}), "");
+}
+
+TEST(Release, ARootsIdIgnoresOrderAndHardLinks) {
+  EXPECT_EQ(tree_of({{"a", "1"}, {"b", "a", 0}})->id(), tree_of({{"b", "1"}, {"./a", "1"}})->id());
+  EXPECT_NE(tree_of({{"a", "1"}})->id(), tree_of({{"a", "2"}})->id());
+  EXPECT_NE(tree_of({{"a", "1"}})->id(), tree_of({{"a", "1", S_IFLNK}})->id());
+  EXPECT_EQ((Vm{{"a", "1"}}).current, tree_of({{"a", "1"}})->id());
+}
+
+TEST(Release, TheGuestCannotReachTheKeptFiles) {
+  Vm vm{{".keel-releases/state", "from an export"}};
+  EXPECT_EQ(vm.files(), (Files{{"/app", kProgram.content}, {"/tmp", "/"}}));
+  EXPECT_THROW(vm.write("/.keel-releases/state", "mine"), Refusal);
+}
+
+TEST(Release, DamagedDifferencesChangeNothing) {
+  Vm vm{{"x", "1"}};
+  const Files before = vm.files();
+  Parcel parcel = tree_of({{"x", "2"}})->everything(false);
+  for (Content& content : parcel.contents) content.pieces.at(0).literal = Bytes("3");
+  EXPECT_THROW(vm.run(vm.disk, Ask::lay, parcel, "new"), Rejection);
+  EXPECT_THROW(vm.run(vm.disk, Ask::lay, {.base = "another"}, "new"), Rejection);
+  EXPECT_THROW(show(vm.disk, "new"), Rejection);
+  EXPECT_EQ(vm.files(), before);
+}
+
+}  // namespace
+}  // namespace keel::files

@@ -1,0 +1,345 @@
+#include "files/staging.h"
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+#include "base/codec.h"
+#include "base/hash.h"
+
+namespace keel::files {
+namespace {
+
+constexpr size_t kAtOnce = 1 * MiB;
+constexpr size_t kNamedConflicts = 5;
+constexpr const char* kChangedMeanwhile = "the VM's files changed while the root was on its way: try again";
+
+bool is_journal(std::string_view path) {
+  return std::ranges::any_of(kJournalEndings, [path](std::string_view end) { return path.ends_with(end); });
+}
+
+class Staging {
+ public:
+  Staging(Volume& volume, const Errand& errand, const Parcel& parcel)
+      : volume_(volume), store_(volume), errand_(errand), parcel_(parcel) {
+    if (parcel.base && *parcel.base != errand.current) throw Rejection{kChangedMeanwhile};
+    show_release(store_, errand.current, [](const std::string&) {});
+    observe();
+    list_next();
+    claim_what_gives_way();
+    // In this order, a stamp always has its item.
+    if (base_changed_) store_.write_listing(errand.current, base_);
+    for (const auto& [inode, hash] : claimed_)
+      volume_.change([this, inode = inode, hash = hash] { volume_.set_stamp(inode, hash); });
+  }
+
+  Inventory inventory() const {
+    Inventory inventory{errand_.current};
+    for (const auto& [path, item] : base_) inventory.fingerprints.push_back(item.fingerprint());
+    return inventory;
+  }
+
+  Comparison compare() {
+    Comparison found{.conflicts = conflicts()};
+    std::set<uint64_t> wanted;
+    for (const auto& [path, item] : next_) {
+      const auto last = base_.find(path);
+      if (last == base_.end() || last->second.fingerprint() != item.fingerprint()) ++found.changes;
+      if (needs_slot(item) && item.size > 0 && untouched_copy(item.hash) == 0) wanted.insert(item.hash);
+    }
+    found.wanted.assign(wanted.begin(), wanted.end());
+    for (const auto& [path, item] : base_) {
+      const auto next = next_.find(path);
+      if (next == next_.end()) ++found.changes;
+      const bool may_help = next == next_.end() ? !wanted.empty() : wanted.contains(next->second.hash);
+      const Inode file = may_help && S_ISREG(item.mode) ? untouched(item) : 0;
+      if (file == 0 || !found.conflicts.empty()) continue;
+      std::vector<Chunk>& chunks = found.sources.emplace_back(Source{path}).chunks;
+      each_chunk(volume_, file, [&](uint64_t at, std::string_view bytes) {
+        chunks.push_back({at, static_cast<uint32_t>(bytes.size()), hash64(bytes)});
+      });
+    }
+    return found;
+  }
+
+  void lay(const std::string& name, const ReleaseStore::Kept& kept) {
+    if (const auto paths = conflicts(); !paths.empty()) throw Rejection{conflict_message(paths)};
+    ReleaseStore::Names keep{errand_.current};
+    if (errand_.previous) keep.push_back(*errand_.previous);
+    store_.begin_release(name, next_, keep);
+    const uint64_t room = volume_.usage().free_blocks;
+    for (const Content& content : parcel_.contents) contents_[content.hash] = &content;
+    for (const auto& [path, item] : next_) {
+      if (needs_slot(item)) fill_slot(item);
+    }
+    // If this release fails, the old one must find room for its data.
+    if (volume_.usage().free_blocks < room / 16) throw Refusal{ENOSPC};
+    store_.finish_release(name);
+    for (const std::string& path : kept_) kept(path);
+  }
+
+ private:
+  Place at(const std::string& path) { return try_locate(volume_, path).value_or(Place{}); }
+
+  // Makes the file as it is now a part of the current release, so that going back returns it.
+  void claim(const std::string& path, Inode inode) {
+    claimed_[inode] = (base_[path] = describe(volume_, path, inode)).hash;
+    for (std::string above = parent_of(path); !above.empty() && !base_.contains(above);
+         above = parent_of(above))
+      base_[above] = describe(volume_, above, try_locate(volume_, above, true).value().inode);
+    base_changed_ = true;
+  }
+
+  // Brings the current release's listing up to date. An earlier Keel lays a root's files and lists none. What
+  // the guest has removed is dropped, so that a root can bring it again; but an old journal would ruin its
+  // database.
+  void observe() {
+    std::optional<Listing> stored = store_.listing(errand_.current);
+    base_changed_ = !stored;
+    const bool unlisted = !stored;
+    if (stored) base_ = std::move(*stored);
+    std::set<std::string> present;
+    walk(volume_, [&](const std::string& path, Inode inode, mode_t type) {
+      const std::optional<uint64_t> stamp = S_ISDIR(type) ? std::nullopt : volume_.stamp(inode);
+      if (stamp == Volume::kNoHash) claim(path, inode);
+      const auto item = base_.find(path);
+      if (item == base_.end()) return unlisted;
+      present.insert(path);
+      if (stamp) by_hash_[item->second.hash] = path;
+      if (!stamp && !S_ISDIR(type) && !is_cache(path)) kept_.insert(path);
+      return true;
+    });
+    const auto is_gone = [&](const auto& entry) {
+      return !present.contains(entry.first) && !is_journal(entry.first) && at(entry.first).inode == 0;
+    };
+    if (std::erase_if(base_, is_gone) > 0) base_changed_ = true;
+  }
+
+  void list_next() {
+    const bool returns = parcel_.rest == Rest::returns && errand_.previous &&
+                         root_of(*errand_.previous) == parcel_.root &&
+                         root_of(errand_.current) != parcel_.root;
+    if (parcel_.rest != Rest::goes) next_ = base_;
+    if (returns) next_ = store_.listing(*errand_.previous).value_or(base_);
+    const std::set<uint64_t> removed(parcel_.removed.begin(), parcel_.removed.end());
+    std::erase_if(next_, [&](const auto& entry) { return removed.contains(entry.second.fingerprint()); });
+    std::map<std::string, std::string> folders;  // Where each of the root's is on the disk.
+    for (const NewItem& given : parcel_.items) {
+      Item item = given.item;
+      if (!item.path.starts_with('/') || item.is_folder() != (item.hash == 0))
+        throw Rejection{"the root's listing is damaged"};
+      if (const auto above = folders.find(parent_of(item.path)); above != folders.end())
+        item.path.replace(0, above->first.size(), above->second);
+      const auto there = next_.find(item.path);
+      const bool onto_folder = there != next_.end() && there->second.is_folder();
+      if (item.is_folder()) {
+        const std::optional<std::string> linked = linked_folder(item.path);
+        folders[given.item.path] = linked.value_or(item.path);
+        if (linked || onto_folder) continue;
+      } else if (onto_folder) {
+        kept_.insert(item.path);
+        continue;
+      }
+      given_[item.path] = &given;
+      next_[item.path] = item;
+    }
+  }
+
+  // A root that lists only /lib/x must not take the place of a link from /lib to /usr/lib.
+  std::optional<std::string> linked_folder(const std::string& path) {
+    const Inode link = at(path).inode;
+    if (link == 0 || !S_ISLNK(volume_.status(link).st_mode)) return std::nullopt;
+    if (base_.contains(path) && S_ISLNK(base_[path].mode) && !next_.contains(path)) return std::nullopt;
+    const Inode folder = try_locate(volume_, path, true).value_or(Place{}).inode;
+    if (folder == 0 || !volume_.is_folder(folder)) return std::nullopt;
+    return folder == kRoot ? "" : volume_.path_of(folder);
+  }
+
+  void claim_what_gives_way() {
+    const auto file_at = [this](const std::string& path) {
+      const Inode inode = at(path).inode;
+      return inode != 0 && !volume_.is_folder(inode) ? inode : 0;
+    };
+    for (const auto& [path, given] : given_) {
+      const Inode file = file_at(path);
+      // A folder that is there already must outlast going back.
+      if (file == 0 && given->item.is_folder() && !base_.contains(path) && at(path).inode != 0) {
+        base_[path] = describe(volume_, path, at(path).inode);
+        base_changed_ = true;
+      }
+      if (file == 0) continue;
+      if (std::ranges::count(parcel_.overwrite, given->item.path) == 0) {
+        if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
+        continue;
+      }
+      claim(path, file);
+      kept_.erase(path);
+      for (const std::string_view ending : kJournalEndings) {
+        const std::string journal = path + std::string(ending);
+        if (journal.size() - journal.rfind('/') > NAME_MAX + 1 || file_at(journal) == 0) continue;
+        claim(journal, file_at(journal));
+        if (!given_.contains(journal)) next_.erase(journal);
+      }
+    }
+  }
+
+  bool has_new_content(const Item& item) const {
+    const auto last = base_.find(item.path);
+    return last == base_.end() || last->second.hash != item.hash;
+  }
+
+  std::vector<std::string> conflicts() {
+    std::vector<std::string> paths;
+    for (const auto& [path, item] : next_) {
+      const Place place = has_new_content(item) ? at(path) : Place{};
+      if (place.inode == 0 || is_in_no_way(item, place)) continue;
+      // Nothing tells whether the root that such a disk began with had the same file.
+      if (store_.began_unlisted() && !base_.contains(path) && !item.is_folder()) {
+        kept_.insert(path);
+      } else {
+        paths.push_back(path);
+      }
+    }
+    return paths;
+  }
+
+  bool is_in_no_way(const Item& item, const Place& place) {
+    if (volume_.is_folder(place.inode)) return item.is_folder() || holds_no_data(item.path, place.inode);
+    const auto last = base_.find(item.path);
+    if (is_cache(item.path) || (last != base_.end() && store_.is_untouched(place, last->second.hash)))
+      return true;
+    return std::cmp_equal(volume_.status(place.inode).st_size, item.size) &&
+           describe(volume_, item.path, place.inode).hash == item.hash;
+  }
+
+  bool holds_no_data(const std::string& path, Inode folder) {
+    std::vector<std::pair<std::string, Inode>> entries;
+    volume_.list(folder, 0, [&](const Entry& entry) {
+      if (entry.name != "." && entry.name != ".." && entry.name != "__pycache__")
+        entries.emplace_back(path + '/' + std::string(entry.name), entry.inode);
+      return true;
+    });
+    return base_.contains(path) && std::ranges::all_of(entries, [this](const auto& entry) {
+             const auto& [inner, inode] = entry;
+             if (volume_.is_folder(inode)) return holds_no_data(inner, inode);
+             return base_.contains(inner) && untouched(base_[inner]) != 0;
+           });
+  }
+
+  Inode untouched(const Item& item) {
+    const Place place = at(item.path);
+    return place.inode != 0 && store_.is_untouched(place, item.hash) ? place.inode : 0;
+  }
+
+  Inode untouched_copy(uint64_t hash) {
+    const auto found = by_hash_.find(hash);
+    return found != by_hash_.end() ? untouched({.path = found->second, .hash = hash}) : 0;
+  }
+
+  bool needs_slot(const Item& item) {
+    if (!given_.contains(item.path) || !has_new_content(item)) return false;
+    const Inode slot = store_.in_slot(item);
+    return slot == 0 || (!item.is_folder() && volume_.stamp(slot) != item.hash);
+  }
+
+  // The file of which the item is a hard link, if it is at hand.
+  Inode original_of(const Item& item) {
+    Item original = item;
+    original.path = given_.at(item.path)->same_as;
+    if (original.path.empty()) return 0;
+    const Inode slot = store_.in_slot(original);
+    return slot != 0 && volume_.stamp(slot) == item.hash ? slot : untouched(original);
+  }
+
+  // A slot has no stamp until it is whole.
+  void fill_slot(const Item& item) {
+    if (const Inode original = original_of(item); original != 0)
+      return volume_.change([&] { volume_.link(store_.free_slot(item), original); });
+    const auto content = contents_.find(item.hash);
+    const bool sent = content != contents_.end();
+    const Inode copy = sent ? 0 : untouched_copy(item.hash);
+    if (!sent && copy == 0 && item.size > 0) throw Rejection{kChangedMeanwhile};
+    std::string target;
+    if (S_ISLNK(item.mode) && copy != 0) target = volume_.read_link(copy);
+    if (S_ISLNK(item.mode) && sent && !content->second->pieces.empty())
+      target = content->second->pieces.front().literal.view();
+    Inode inode = 0;
+    volume_.change([&] {
+      inode = volume_.make(store_.free_slot(item), item.mode, target);
+      if (S_ISREG(item.mode)) volume_.resize(inode, item.size);
+    });
+    if (S_ISREG(item.mode) && sent) {
+      for (const Piece& piece : content->second->pieces) write_piece(inode, piece);
+    } else if (S_ISREG(item.mode) && copy != 0) {
+      each_chunk(volume_, copy,
+                 [&](uint64_t offset, std::string_view bytes) { write(inode, offset, bytes); });
+    }
+    if (describe(volume_, item.path, inode).hash != item.hash) throw Rejection{kChangedMeanwhile};
+    volume_.change([&] { volume_.set_stamp(inode, item.hash); });
+  }
+
+  void write_piece(Inode file, const Piece& piece) {
+    if (!piece.literal.empty()) return write(file, piece.at, piece.literal.view());
+    const Inode source = piece.source < parcel_.sources.size() ? at(parcel_.sources[piece.source]).inode : 0;
+    for (uint64_t done = 0; done < piece.size; done += kAtOnce) {
+      std::string bytes(std::min<uint64_t>(piece.size - done, kAtOnce), '\0');
+      if (source == 0 || volume_.read(source, piece.from + done, bytes) != bytes.size())
+        throw Rejection{kChangedMeanwhile};
+      write(file, piece.at + done, bytes);
+    }
+  }
+
+  void write(Inode file, uint64_t offset, std::string_view bytes) {
+    for (size_t done = 0; done < bytes.size(); done += kAtOnce)
+      volume_.change([&] { volume_.write(file, offset + done, bytes.substr(done, kAtOnce)); });
+  }
+
+  Volume& volume_;
+  ReleaseStore store_;
+  const Errand& errand_;
+  const Parcel& parcel_;
+  Listing base_;  // The current release.
+  bool base_changed_ = false;
+  std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
+  std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
+  Listing next_;
+  std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.
+  std::map<uint64_t, const Content*> contents_;
+  std::set<std::string> kept_;
+};
+
+}  // namespace
+
+std::string conflict_message(const std::vector<std::string>& conflicts) {
+  std::string paths;
+  for (size_t i = 0; i < std::min(conflicts.size(), kNamedConflicts); ++i)
+    paths.append(i > 0 ? ", " : "").append(conflicts[i]);
+  if (conflicts.size() > kNamedConflicts)
+    paths += " and " + std::to_string(conflicts.size() - kNamedConflicts) + " more";
+  return "the root changes " + paths +
+         ", which the guest has opened for writing and may keep data in. Leave that out of the root, or name "
+         "it as one to overwrite";
+}
+
+void show_release(ReleaseStore& store, const std::string& name, const ReleaseStore::Kept& kept) {
+  if (!store.show(name, kept)) throw Rejection{"the disk no longer has the files of this release"};
+}
+
+std::string run_errand(Volume& volume, const Errand& errand, const std::string& name,
+                       const ReleaseStore::Kept& kept) try {
+  Decoder decoder(errand.parcel);
+  const auto parcel = decoder.next<Parcel>();
+  if (parcel.format != kParcelFormat || !decoder.ok() || decoder.left() != 0)
+    throw Rejection{"the root's differences are damaged, or come from another version of keel"};
+  Staging staging(volume, errand, parcel);
+  if (errand.ask == Ask::inventory) return encode(staging.inventory());
+  if (errand.ask == Ask::compare) return encode(staging.compare());
+  staging.lay(name, kept);
+  return "";
+} catch (const Refusal& refusal) {
+  if (refusal.error != ENOSPC) throw;
+  throw Rejection{
+      "the disk has no room for the new files, beside the guest's data and the releases that it keeps"};
+}
+
+}  // namespace keel::files
