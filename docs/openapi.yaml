@@ -194,9 +194,21 @@ paths:
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - {name: finish_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
+        - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
+        - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *recorded
+  /v1/vms/{vm}/files:
+    parameters: *vm
+    post:
+      operationId: compareFiles
+      summary: List a VM's files, or compare a root with them, in a binary form that is for keel alone
+      parameters: [{name: compare, in: query, schema: {type: boolean, default: false}}]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": {description: The answer, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/move:
     parameters: *vm
     post:
@@ -783,6 +795,7 @@ components:
             outlets: {$ref: "#/components/schemas/Names"}
             restart: {enum: [never, on-failure, always]}
             restarts: {type: integer}
+            root: {type: [string, "null"]}
         primary: {type: [string, "null"]}
         generation: {type: integer}
         protected: {type: boolean}

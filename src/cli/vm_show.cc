@@ -89,6 +89,7 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
       {"program", fmt::format("{}sha256 {}{}", name.empty() ? "" : shell_word(name) + ", ",
                               word(program.at("sha256")), program.at("up") ? "" : ", not up")},
       {"arguments", arguments.empty() ? "none" : fmt::to_string(fmt::join(arguments, " "))}};
+  if (const Json root = program.value("root", Json()); !root.is_null()) rows.push_back({"root", word(root)});
   const Json variables = program.value("env", Json::object());
   for (const auto& [variable, value] : variables.items())
     rows.push_back({"variable", shell_word(variable + "=" + value.get<std::string>())});

@@ -83,7 +83,7 @@ bool is_cache(std::string_view path) { return path.ends_with(".pyc") || path.end
 
 ReleaseStore::ReleaseStore(Volume& volume) : volume_(volume), folder_(volume.hidden_folder()) {
   if (const Inode file = own("state").inode; file != 0) {
-    std::string bytes(kBlockSize, '\0');
+    std::string bytes(volume_.status(file).st_size, '\0');
     volume_.read(file, 0, bytes);
     state_ = decoded<State>(std::move(bytes));
   }
@@ -162,14 +162,33 @@ bool ReleaseStore::show(const std::string& name, const Kept& kept) {
     state_.unfinished.reset();
     change([&] { write_state(); });
   }
-  if (name == state_.shown) return true;
-  if (listing_file(name) == 0) return false;
-  switch_to(name, kept);
+  if (name != state_.shown && listing_file(name) == 0) return false;
+  if (name != state_.shown) switch_to(name, kept);
+  end_loans();
   return true;
+}
+
+void ReleaseStore::borrow(const std::string& path) {
+  state_.loans.push_back({state_.shown, path});
+  change([&] { write_state(); });
+}
+
+void ReleaseStore::end_loans() {
+  const auto is_due = [this](const Loan& loan) { return loan.release == state_.shown; };
+  if (std::ranges::none_of(state_.loans, is_due)) return;
+  change([&] {
+    for (const Loan& loan : state_.loans) {
+      const Inode file = is_due(loan) ? try_locate(volume_, loan.path).value_or(Place{}).inode : 0;
+      if (file != 0) volume_.set_stamp(file, std::nullopt);
+    }
+    std::erase_if(state_.loans, is_due);
+    write_state();
+  });
 }
 
 void ReleaseStore::begin_release(const std::string& name, const Listing& listing, const Names& keep) {
   state_.unfinished = keep;
+  std::erase_if(state_.loans, [&](const Loan& loan) { return std::ranges::count(keep, loan.release) == 0; });
   change([&] { write_state(); });
   write_listing(name, listing);
   Names with_new = keep;

@@ -38,6 +38,10 @@ class ReleaseStore {
   // Whether the disk began with no listing, so that a file of the guest's may once have been a root's.
   bool began_unlisted() const { return state_.began_unlisted; }
 
+  // The guest's file is about to get a stamp, so that it can leave with the shown release. It is the guest's
+  // again once that is next shown.
+  void borrow(const std::string& path);
+
   std::optional<Listing> listing(const std::string& name);
   void write_listing(const std::string& name, const Listing& listing);
 
@@ -54,12 +58,17 @@ class ReleaseStore {
   bool is_untouched(const Place& place, uint64_t hash);
 
  private:
+  struct Loan {
+    std::string release;
+    std::string path;
+  };
   struct State {
     std::string shown;
     std::optional<std::string> toward;  // Any path may have this release's item, the shown one's, or neither.
     std::optional<Names> unfinished;    // A release is being added, beside these.
     int64_t latest_time = INT32_MIN;    // No file that has left had a later one.
     bool began_unlisted = true;
+    std::vector<Loan> loans;
   };
   // Either is null if that release has no such path.
   using VisitPair = std::function<void(const Item* from, const Item* to)>;
@@ -70,6 +79,7 @@ class ReleaseStore {
   void write_state();
   Inode listing_file(const std::string& name);
   void each_pair(Inode from, Inode to, const VisitPair& visit);
+  void end_loans();
   void collect(const Names& keep);
 
   // In switching.cc.

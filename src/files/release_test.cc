@@ -227,6 +227,7 @@ TEST(Release, ItStopsAtTheGuestsDataUnlessToldToOverwrite) {
   EXPECT_FALSE(vm.files().contains("/db-wal"));
   vm.go_back();
   EXPECT_EQ(vm.files(), with_data);
+  EXPECT_THAT(vm.give({{"db", "newest"}}), HasSubstr("changes /db, which"));
 }
 
 TEST(Release, GoingBackKeepsWhatTheGuestHasWritten) {

@@ -90,6 +90,12 @@ class Staging {
     base_changed_ = true;
   }
 
+  void borrow(const std::string& path, Inode inode) {
+    if (!volume_.stamp(inode)) store_.borrow(path);
+    claim(path, inode);
+    kept_.erase(path);
+  }
+
   // Brings the current release's listing up to date. An earlier Keel lays a root's files and lists none. What
   // the guest has removed is dropped, so that a root can bring it again; but an old journal would ruin its
   // database.
@@ -172,12 +178,11 @@ class Staging {
         if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
         continue;
       }
-      claim(path, file);
-      kept_.erase(path);
+      borrow(path, file);
       for (const std::string_view ending : kJournalEndings) {
         const std::string journal = path + std::string(ending);
         if (journal.size() - journal.rfind('/') > NAME_MAX + 1 || file_at(journal) == 0) continue;
-        claim(journal, file_at(journal));
+        borrow(journal, file_at(journal));
         if (!given_.contains(journal)) next_.erase(journal);
       }
     }
