@@ -1,9 +1,11 @@
-# scripts/build-released adds this to a released commit's CMakeLists.txt. The guests, their kernel and their runner
-# are compiled as they were released, since they make up a VM's memory. The other programs store and send the same
-# bytes without the optimizer, so each of their libraries is compiled in the quickest way: plainly, and as one file.
+# scripts/build-released adds this to a released commit's CMakeLists.txt. The guests and their kernel are compiled as they
+# were released, since they make up a VM's memory. The servers, `keel` and its load guest do the same without the
+# optimizer, so each of their libraries is compiled in the quickest way: plainly, and as one file.
+set_target_properties(keel-runner PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+
 function(compile_quickly folder)
   get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
-  list(FILTER targets INCLUDE REGEX "^(keel|keeld|keel-bank|keel_.*)$")
+  list(FILTER targets INCLUDE REGEX "^(keel|keeld|keel-bank|keel_.*|guest_load)$")
   foreach(target ${targets})
     get_target_property(type ${target} TYPE)
     if(type MATCHES "STATIC_LIBRARY|EXECUTABLE")
@@ -13,7 +15,7 @@ function(compile_quickly folder)
   endforeach()
 endfunction()
 
-file(GLOB lists src/*/CMakeLists.txt tools/*/CMakeLists.txt)
+file(GLOB lists guests/load/CMakeLists.txt src/*/CMakeLists.txt tools/*/CMakeLists.txt)
 foreach(list ${lists})
   cmake_path(GET list PARENT_PATH folder)
   compile_quickly(${folder})

@@ -150,9 +150,9 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         assert refusals(cluster) == 0
 
         # These three still have the released kernel.
-        (roots / "update").mkdir()
-        (roots / "update/settle.py").write_text((roots / "python/settle.py").read_text() + "# Changed.\n")
-        operator.restart("python", "--program", "/usr/bin/python3", "--root", roots / "update")
+        with open(roots / "python/settle.py", "a") as source:
+            source.write("# A later release.\n")
+        operator.restart("python", "--program", "/usr/bin/python3", "--root", roots / "python")
         operator.restart("go", "--program", roots / "go/settle")
         operator.restart("teller", "--program", BUILD / "guests/settle")
         operator.crash(H4)
