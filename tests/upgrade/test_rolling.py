@@ -93,6 +93,13 @@ class Operator:
         self.settle()
 
 
+def exported_file(cluster, vm, path, folder):
+    cluster.keel("vm", "export", vm, folder)
+    text = run("/sbin/debugfs", "-R", f"cat {path}", folder / "disk.img")
+    shutil.rmtree(folder)
+    return text
+
+
 def refusals(cluster):
     """A service's swap is refused only if it has forgotten a balance."""
     return sum(entry["kind"] == "applied" and not entry["swapped"] for entry in cluster.audit())
@@ -113,7 +120,7 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         operator.settle()
 
         # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this
-        # build's kernel, which H1 has created and restarted.
+        # build's kernel, which H1 creates.
         operator.install(H1, BUILD)
         with pytest.raises(CommandFailed, match="upgrade or remove"):
             cluster.keel("host", "raise-level")
@@ -123,7 +130,14 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
                                    if not any(host in line for host in (H2, H3, H4))))
         run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go",
             "--program", "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
-        operator.restart("late", "--program", "/settle", "--root", roots / "go")
+        for host in (H1, H2, H1, H2):  # Each build lays a root over what the other has left.
+            cluster.keel("vm", "move", "late", to=host, timeout=120)
+            (roots / "go/version").write_text(version := f"{next(cluster.numbers)}")
+            operator.restart("late", "--program", "/settle", "--root", roots / "go")
+            assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
+        cluster.keel("vm", "move", "late", to=H1, timeout=120)
+        operator.restart("late", "--program", "/settle")
+        assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
         services["late"] = operator.clients["late"] = load.enter_context(Customers(cluster, "late").paying())
         operator.move_all(H2)
         operator.move_all(H1)
