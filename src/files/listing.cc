@@ -80,11 +80,14 @@ void walk(Volume& volume, const std::function<bool(const std::string&, Inode, mo
   }
 }
 
-std::optional<Place> try_locate(Volume& volume, const std::string& path, bool follow) try {
-  return volume.locate(kRoot, path, follow);
-} catch (const Refusal& refusal) {
-  if (refusal.error != ENOENT && refusal.error != ENOTDIR && refusal.error != ELOOP) throw;
-  return std::nullopt;
+Place place_of(Volume& volume, const std::string& path) {
+  Place place{.inode = kRoot};
+  for (size_t start = 1; start < path.size(); start += place.name.size() + 1) {
+    if (place.inode == 0 || !volume.is_folder(place.inode)) return {};
+    const std::string name = path.substr(start, path.find('/', start) - start);
+    place = {place.inode, name, volume.find(place.inode, name)};
+  }
+  return place;
 }
 
 // Each byte shifts the rolling value by one bit, so its top bits depend on the last 64 bytes alone.

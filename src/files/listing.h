@@ -29,8 +29,8 @@ Item describe(Volume& volume, const std::string& path, Inode inode);
 void walk(Volume& volume,
           const std::function<bool(const std::string& path, Inode inode, mode_t type)>& visit);
 
-// Where the path leads, not following a last link. Nothing if a folder on the way is missing.
-std::optional<Place> try_locate(Volume& volume, const std::string& path, bool follow = false);
+// An item's place, with no link followed. Its inode is 0 if nothing is there.
+Place place_of(Volume& volume, const std::string& path);
 
 using VisitBytes = std::function<void(uint64_t offset, std::string_view bytes)>;
 

@@ -178,7 +178,7 @@ void ReleaseStore::end_loans() {
   if (std::ranges::none_of(state_.loans, is_due)) return;
   change([&] {
     for (const Loan& loan : state_.loans) {
-      const Inode file = is_due(loan) ? try_locate(volume_, loan.path).value_or(Place{}).inode : 0;
+      const Inode file = is_due(loan) ? place_of(volume_, loan.path).inode : 0;
       if (file != 0) volume_.set_stamp(file, std::nullopt);
     }
     std::erase_if(state_.loans, is_due);

@@ -182,6 +182,49 @@ TEST(Release, WhereverACrashComesEachKeptReleaseComesBackExactly) {
   }
 }
 
+TEST(Release, WhateverTheGuestDoesItsDataStaysAndGoingBackWorks) {
+  for (unsigned seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Vm vm(random_root(random), seed % 3 == 0 ? Vm::Maker::earlier_keel : Vm::Maker::now, 2 * MiB);
+    const auto any_path = [&] {
+      Files files = vm.files();
+      files.try_emplace("/c");
+      const auto& [path, content] = *std::next(files.begin(), static_cast<int>(random() % files.size()));
+      return content == "/" && random() % 2 == 0 ? path + (random() % 2 == 0 ? "/a" : "/c") : path;
+    };
+    const auto data = [&] {
+      Files files = vm.files();
+      std::erase_if(files, [](const auto& file) { return file.second != "data"; });
+      return files;
+    };
+    for (int step = 0; step < 12 && !HasFailure(); ++step) {
+      const std::string path = any_path();
+      const std::string other = any_path();
+      try {
+        vm.as_guest([&](Volume& volume) {
+          const Place place = volume.locate(kRoot, path, false);
+          const unsigned deed = place.inode == 0 ? 3 + random() % 2 : random() % 3;
+          if (deed == 0) volume.remove(place);
+          if (deed == 1) volume.rename(place, volume.locate(kRoot, other, false));
+          if (deed == 2) volume.remove(place);
+          if (deed == 2 || deed == 3)
+            volume.write(volume.make({place.folder, place.name}, S_IFREG), 0, "data");
+          if (deed == 4) volume.make(place, S_IFLNK, other);
+        });
+      } catch (const Refusal&) {  // As on Linux, not all of these are possible.
+      }
+      const Files before = data();
+      if (vm.previous && random() % 3 == 0) {
+        vm.go_back();
+      } else if (const std::string why = vm.give(random_root(random), {random() % 2 == 0}); !why.empty()) {
+        EXPECT_THAT(why, HasSubstr("opened for writing"));
+      }
+      EXPECT_EQ(data(), before);
+    }
+  }
+}
+
 TEST(Release, APartialRootIsLaidOverAndTakenOffAgain) {
   for (const auto maker : {Vm::Maker::now, Vm::Maker::earlier_keel}) {
     Vm vm({{"usr/lib/x", "old"}, {"usr/lib/y", "stays"}, {"lib", "usr/lib", S_IFLNK}}, maker);
@@ -195,6 +238,15 @@ TEST(Release, APartialRootIsLaidOverAndTakenOffAgain) {
     vm.go_back();
     EXPECT_EQ(vm.files(), before);
   }
+}
+
+TEST(Release, AWholeRootReplacesALinkWithAFolder) {
+  Vm vm{{"usr/lib/x", "old"}, {"lib", "usr/lib", S_IFLNK}};
+  const Files before = vm.files();
+  ASSERT_EQ(vm.give({{"usr/lib/x", "old"}, {"lib/x", "new"}}, {.whole = true}), "");
+  EXPECT_EQ(vm.files()["/usr/lib/x"] + vm.files()["/lib/x"], "oldnew");
+  vm.go_back();
+  EXPECT_EQ(vm.files(), before);
 }
 
 TEST(Release, TheRootOfTheReleaseBeforeCanBringThatBack) {

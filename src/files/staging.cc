@@ -79,14 +79,14 @@ class Staging {
   }
 
  private:
-  Place at(const std::string& path) { return try_locate(volume_, path).value_or(Place{}); }
+  Place at(const std::string& path) { return place_of(volume_, path); }
 
   // Makes the file as it is now a part of the current release, so that going back returns it.
   void claim(const std::string& path, Inode inode) {
     claimed_[inode] = (base_[path] = describe(volume_, path, inode)).hash;
     for (std::string above = parent_of(path); !above.empty() && !base_.contains(above);
          above = parent_of(above))
-      base_[above] = describe(volume_, above, try_locate(volume_, above, true).value().inode);
+      base_[above] = describe(volume_, above, at(above).inode);
     base_changed_ = true;
   }
 
@@ -109,14 +109,17 @@ class Staging {
       const std::optional<uint64_t> stamp = S_ISDIR(type) ? std::nullopt : volume_.stamp(inode);
       if (stamp == Volume::kNoHash) claim(path, inode);
       const auto item = base_.find(path);
-      if (item == base_.end()) return unlisted;
+      if (item == base_.end() || (item->second.is_folder() && !S_ISDIR(type))) return unlisted;
       present.insert(path);
       if (stamp) by_hash_[item->second.hash] = path;
       if (!stamp && !S_ISDIR(type) && !is_cache(path)) kept_.insert(path);
       return true;
     });
     const auto is_gone = [&](const auto& entry) {
-      return !present.contains(entry.first) && !is_journal(entry.first) && at(entry.first).inode == 0;
+      const auto& [path, item] = entry;
+      if (present.contains(path) || is_journal(path)) return false;
+      const Inode inode = at(path).inode;
+      return inode == 0 || (item.is_folder() && !volume_.is_folder(inode));
     };
     if (std::erase_if(base_, is_gone) > 0) base_changed_ = true;
   }
@@ -156,9 +159,13 @@ class Staging {
     const Inode link = at(path).inode;
     if (link == 0 || !S_ISLNK(volume_.status(link).st_mode)) return std::nullopt;
     if (base_.contains(path) && S_ISLNK(base_[path].mode) && !next_.contains(path)) return std::nullopt;
-    const Inode folder = try_locate(volume_, path, true).value_or(Place{}).inode;
-    if (folder == 0 || !volume_.is_folder(folder)) return std::nullopt;
-    return folder == kRoot ? "" : volume_.path_of(folder);
+    try {
+      const Inode folder = volume_.locate(kRoot, path, true).inode;
+      if (folder != 0 && volume_.is_folder(folder)) return folder == kRoot ? "" : volume_.path_of(folder);
+    } catch (const Refusal& refusal) {
+      if (refusal.error != ENOENT && refusal.error != ENOTDIR && refusal.error != ELOOP) throw;
+    }
+    return std::nullopt;
   }
 
   void claim_what_gives_way() {

@@ -55,7 +55,7 @@ void ReleaseStore::move(const Place& from, const Place& to) {
 }
 
 void ReleaseStore::take_away(const Item& item, const Item* next, const Kept& kept) {
-  const Place place = try_locate(volume_, item.path).value_or(Place{});
+  const Place place = place_of(volume_, item.path);
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
   if (!is_untouched(place, item.hash)) {
@@ -70,7 +70,7 @@ void ReleaseStore::take_away(const Item& item, const Item* next, const Kept& kep
 }
 
 void ReleaseStore::take_folder_away(const Item& item) {
-  const Place place = try_locate(volume_, item.path).value_or(Place{});
+  const Place place = place_of(volume_, item.path);
   if (place.inode == 0 || !volume_.is_folder(place.inode)) return;
   clear_caches(place.inode);
   if (is_empty(place.inode)) move(place, free_slot(item));
@@ -104,20 +104,19 @@ bool ReleaseStore::is_empty(Inode folder) {
 // An empty slot means that the guest had removed or written the file, when its release was last shown.
 void ReleaseStore::put_in_place(const Item& item, const Kept& kept) {
   const std::optional<Place> slot = find_slot(item);
-  if (const Place place = try_locate(volume_, item.path).value_or(Place{}); place.inode != 0) {
+  if (const Place place = place_of(volume_, item.path); place.inode != 0) {
     const bool is_folder = volume_.is_folder(place.inode);
     if (item.is_folder() ? is_folder : volume_.stamp(place.inode) == item.hash) return;
     if (is_folder || !is_cache(item.path)) return kept(item.path);
     volume_.remove(place);
   }
   if (!slot && !item.is_folder()) return;
-  Place place;
-  try {
-    place = volume_.make_way(item.path);
-  } catch (const Refusal& refusal) {
-    if (refusal.error != ENOENT && refusal.error != ENOTDIR && refusal.error != ELOOP) throw;
-    return kept(item.path);
+  for (std::string above = parent_of(item.path); !above.empty(); above = parent_of(above)) {
+    const Inode folder = place_of(volume_, above).inode;
+    if (folder != 0 && !volume_.is_folder(folder)) return kept(above);
+    if (folder != 0) break;
   }
+  const Place place = volume_.make_way(item.path);
   if (slot) move(*slot, place);
   const Inode inode = slot ? slot->inode : volume_.make(place, item.mode);
   // A cache that knows its source by time and size must see every change. Some count in whole seconds.
@@ -128,7 +127,7 @@ void ReleaseStore::put_in_place(const Item& item, const Kept& kept) {
 }
 
 void ReleaseStore::set_attributes(const Item& item) {
-  const Inode inode = try_locate(volume_, item.path).value_or(Place{}).inode;
+  const Inode inode = place_of(volume_, item.path).inode;
   if (inode != 0 && (item.is_folder() ? volume_.is_folder(inode) : volume_.stamp(inode) == item.hash))
     volume_.set(inode, {item.mode, item.user, item.group});
 }
