@@ -141,6 +141,7 @@ paths:
         - $ref: "#/components/parameters/health"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
+        - $ref: "#/components/parameters/start_within_ms"
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
         - {name: request, in: query, description: Tells a repeat from a second create, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
@@ -180,7 +181,7 @@ paths:
     post:
       operationId: restartVm
       summary: Start the program in the body afresh, keeping the disk, stream and inbox
-      description: If the program fails before it is up, the answer is 409 and the old one goes on
+      description: If the program fails before it is up, the answer is 409 and the VM keeps its old release
       parameters:
         - $ref: "#/components/parameters/args"
         - $ref: "#/components/parameters/argv"
@@ -193,6 +194,9 @@ paths:
         - $ref: "#/components/parameters/health"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
+        - $ref: "#/components/parameters/start_within_ms"
+        - {name: grace_ms, in: query, description: From SIGTERM until the old program is killed, schema: {type: integer, minimum: 0, maximum: 3600000, default: 30000}}
+        - {name: back, in: query, description: A kept release to start in place of the body, schema: {type: integer}}
         - {name: finish_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
         - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
         - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
@@ -741,6 +745,7 @@ components:
     health: {name: health, in: query, description: "A path, or empty for none", schema: {type: string}}
     restart: {name: restart, in: query, schema: {enum: [never, on-failure, always]}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
+    start_within_ms: {name: start_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
     up_after_ms: {name: up_after_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
   requestBodies:
     Bytes: {content: {application/octet-stream: {}}}
@@ -795,6 +800,10 @@ components:
             outlets: {$ref: "#/components/schemas/Names"}
             restart: {enum: [never, on-failure, always]}
             restarts: {type: integer}
+            release: {type: [integer, "null"]}
+            previous: {type: [integer, "null"]}
+            kept: {type: boolean}
+        restarting: {type: [string, "null"]}
             root: {type: [string, "null"]}
         primary: {type: [string, "null"]}
         generation: {type: integer}

@@ -5,6 +5,7 @@
 #include "kernel/calls.h"
 #include "kernel/clocks.h"
 #include "kernel/file.h"
+#include "kernel/process.h"
 #include "kernel/signal_frames.h"
 #include "kernel/threads.h"
 
@@ -262,6 +263,8 @@ const Calls kCalls{
     {SYS_tkill, handler<sys_tkill>},
     {SYS_tgkill, handler<sys_tgkill>},
 };
+
+const AtStart kAtStart([] { call_runner(vm::KernelCall::set_signaller, &handler<sys_kill>); });
 
 }  // namespace
 

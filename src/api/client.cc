@@ -28,10 +28,20 @@ Result<HttpResponse> after_doubt(const HttpCall& call, HttpResponse response) {
 }
 
 // The same `request` in each attempt tells a repeat from a second call with the same program.
-HttpCall program_call(std::string method, std::string_view target, const VmSpec& spec, Duration timeout) {
+std::string new_request() {
   std::random_device random;
-  std::string query =
-      fmt::format("request={:08x}{:08x}&program={}", random(), random(), url_escape(spec.program_name));
+  return fmt::format("request={:08x}{:08x}", random(), random());
+}
+
+std::string stop_parameters(const RestartOptions& options) {
+  std::string query = options.spare_requests ? "&spare_requests=true" : "";
+  if (options.finish_within) query += fmt::format("&finish_within_ms={}", *options.finish_within / 1ms);
+  if (options.grace) query += fmt::format("&grace_ms={}", *options.grace / 1ms);
+  return query;
+}
+
+HttpCall program_call(std::string method, std::string_view target, const VmSpec& spec, Duration timeout) {
+  std::string query = new_request() + "&program=" + url_escape(spec.program_name);
   if (!spec.environment.empty()) query += "&env=" + url_escape(to_text(spec.environment));
   if (!spec.secrets.empty()) query += "&secrets=" + url_escape(to_text(spec.secrets));
   if (spec.http_port) query += fmt::format("&http={}", *spec.http_port);
@@ -39,6 +49,7 @@ HttpCall program_call(std::string method, std::string_view target, const VmSpec&
   if (spec.restart) query += "&restart=" + url_escape(*spec.restart);
   if (spec.health) query += "&health=" + url_escape(*spec.health);
   if (spec.differences_of) query += "&root=" + *spec.differences_of;
+  if (spec.start_within) query += fmt::format("&start_within_ms={}", *spec.start_within / 1ms);
   if (spec.up_after) query += fmt::format("&up_after_ms={}", *spec.up_after / 1ms);
   return {.method = std::move(method),
           .target = fmt::format("{}?{}", target, query),
@@ -224,12 +235,16 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
 }
 
 Result<Json> ApiClient::restart_vm(const VmSpec& spec, const RestartOptions& options) {
-  const auto& [keep_arguments, finish_within, spare_requests, timeout] = options;
-  HttpCall restart = program_call("POST", vm_target(spec.name) + "/restart", spec, timeout);
-  if (!keep_arguments) restart.target += "&argv=" + argv_parameter(spec.arguments);
-  if (finish_within) restart.target += fmt::format("&finish_within_ms={}", *finish_within / 1ms);
-  if (spare_requests) restart.target += "&spare_requests=true";
+  HttpCall restart = program_call("POST", vm_target(spec.name) + "/restart", spec, options.timeout);
+  if (!options.keep_arguments) restart.target += "&argv=" + argv_parameter(spec.arguments);
+  restart.target += stop_parameters(options);
   return call(restart).and_then(body_json);
+}
+
+Result<Json> ApiClient::restart_back(std::string_view vm, uint64_t release, const RestartOptions& options) {
+  const std::string target =
+      fmt::format("{}/restart?back={}&{}{}", vm_target(vm), release, new_request(), stop_parameters(options));
+  return call({.method = "POST", .target = target, .timeout = options.timeout}).and_then(body_json);
 }
 
 Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,

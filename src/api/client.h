@@ -27,6 +27,7 @@ struct VmSpec {
   Json labels = Json::object();
   std::optional<std::string> health;          // A path, or empty for none.
   std::optional<std::string> differences_of;  // A root's id, if `program` is its parcel (files/parcel.h).
+  std::optional<Duration> start_within;       // For a program with a port to listen there.
 };
 
 struct RestartOptions {
@@ -34,6 +35,7 @@ struct RestartOptions {
   std::optional<Duration> finish_within;
   bool spare_requests = false;  // Errc::busy, in place of abandoning any that are open after that.
   Duration timeout{};
+  std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
 };
 
 struct Reply {
@@ -66,6 +68,8 @@ class ApiClient {
   Result<Json> create_vm(const VmSpec& spec);
   // Returns once the new program is up, or has failed. The sizes, hosts and labels of `spec` are ignored.
   Result<Json> restart_vm(const VmSpec& spec, const RestartOptions& options);
+  // The same for a release that the VM keeps. Nothing is done if it runs that already.
+  Result<Json> restart_back(std::string_view vm, uint64_t release, const RestartOptions& options);
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,

@@ -22,10 +22,12 @@ struct ImageSizes {
   uint32_t memory_pages = 0;
   uint32_t disk_pages = 0;
 
+  // The state image has the devices' journal, and after it a shelf for executables (devices/shelf.h).
   static constexpr uint32_t kStatePages = 64 * MiB / kPageSize;
+  static constexpr uint32_t kShelfPages = 192 * MiB / kPageSize;
 
   uint32_t pages(Space space) const {
-    return std::array{memory_pages, disk_pages, kStatePages}[static_cast<size_t>(space)];
+    return std::array{memory_pages, disk_pages, kStatePages + kShelfPages}[static_cast<size_t>(space)];
   }
   bool operator==(const ImageSizes&) const = default;
 };

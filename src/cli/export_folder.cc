@@ -22,6 +22,11 @@ constexpr size_t kReadBytes = 1 * MiB;
 size_t index_of(Space space) { return static_cast<size_t>(space); }
 off_t offset_of(uint32_t page) { return static_cast<off_t>(page * kPageSize); }
 
+// A state image ends with its journal unless the shelf is in use, so that older releases can import it.
+off_t least_size(const ImageSizes& sizes, Space space) {
+  return offset_of(space == Space::state ? ImageSizes::kStatePages : sizes.pages(space));
+}
+
 bool sync(const fs::path& path) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const bool synced = file >= 0 && fsync(file) == 0;
@@ -81,8 +86,7 @@ tl::unexpected<Error> ExportFolder::io_error() const {
 Result<> ExportFolder::create(const ImageSizes& sizes) {
   for (const Space space : kSpaces) {
     const int file = ::open(image(space).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-    if (file < 0 || ftruncate(files_.emplace_back(file), offset_of(sizes.pages(space))) != 0)
-      return io_error();
+    if (file < 0 || ftruncate(files_.emplace_back(file), least_size(sizes, space)) != 0) return io_error();
   }
   return {};
 }
@@ -113,7 +117,8 @@ Result<Manifest> ExportFolder::open() {
     if (opened < 0)
       return fail(Errc::invalid, "cannot read {}: {}", image(space).string(), std::strerror(errno));
     const off_t size = lseek(files_.emplace_back(opened), 0, SEEK_END);
-    if (const off_t due = offset_of(manifest->sizes().pages(space)); size != due) {
+    if (const off_t due = least_size(manifest->sizes(), space);
+        size < due || size > offset_of(manifest->sizes().pages(space))) {
       return fail(Errc::invalid, "{} is {}: it has {} bytes, and was written with {}", image(space).string(),
                   size < due ? "cut short" : "damaged", size, due);
     }

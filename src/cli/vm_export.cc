@@ -145,6 +145,7 @@ Result<> save_core(const Cli& cli, ApiClient& api, const std::string& vm, const 
   // Its layout is for the size that it was loaded with, and the VM may have grown since.
   const Result<Journal> devices =
       read_file(ExportFolder(options.folder).image(Space::state), SIZE_MAX).and_then([](std::string image) {
+        image.resize(ImageSizes::kStatePages * kPageSize);
         return Journal::load(Bytes(std::move(image)));
       });
   fs::remove_all(options.folder);

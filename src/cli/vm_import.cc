@@ -48,6 +48,7 @@ class Import {
   Result<> read_state() {
     std::string image;
     Result<> read = folder_.read(Space::state, [&](uint32_t page, const char* bytes) {
+      if (page >= ImageSizes::kStatePages) return Result<>();
       image.resize(page * kPageSize);
       image.append(bytes, kPageSize);
       return Result<>();
@@ -70,9 +71,12 @@ class Import {
   }
 
   Result<> each_page(const std::function<Result<>(Space, uint32_t, const char*)>& visit) {
-    return folder_.read(Space::memory, std::bind_front(visit, Space::memory)).and_then([&] {
-      return folder_.read(Space::disk, std::bind_front(visit, Space::disk));
-    });
+    const auto on_shelf = [&](uint32_t page, const char* bytes) {
+      return page < ImageSizes::kStatePages ? Result<>() : visit(Space::state, page, bytes);
+    };
+    return folder_.read(Space::memory, std::bind_front(visit, Space::memory))
+        .and_then([&] { return folder_.read(Space::disk, std::bind_front(visit, Space::disk)); })
+        .and_then([&] { return folder_.read(Space::state, on_shelf); });
   }
 
   Result<> count_page() {

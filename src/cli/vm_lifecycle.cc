@@ -1,5 +1,6 @@
 // keel vm create|restart|grow|stop|start|delete, and the options of keel run
 #include <filesystem>
+#include <set>
 
 #include "cli/root_sender.h"
 #include "cli/run.h"
@@ -20,6 +21,9 @@ struct Options {
   RootOptions root_options;
   RunOptions run;
   std::optional<Duration> finish_within;
+  std::optional<Duration> grace;
+  bool back = false;
+  std::optional<uint64_t> release;
   WaitOptions wait;
 };
 
@@ -92,7 +96,8 @@ tl::unexpected<Error> guest_has_ended(ApiClient& api, const Json& vm) {
 Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, const Options& options,
                 std::string_view wanted, bool and_protected = false) {
   if (!recorded) return pass_on(recorded);
-  const bool loaded = !options.program_file.empty();  // A new program may well finish at once.
+  const bool loaded =
+      !options.program_file.empty() || options.back;  // A new program may well finish at once.
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [&](const Json& now) -> Pending {
     const std::string state = now.at("state");
     if (state == "halted") return fail(Errc::conflict, "{}", describe_state(now));
@@ -103,7 +108,9 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
     if (state != wanted && state != "exited") return describe_state(now);
     const Json& program = now.at("program");
     if (state == "running" && !program.is_null() && !program.at("up"))
-      return "waiting for the program to ask for input";
+      return program.value("http", Json()).is_null()
+                 ? "waiting for the program to ask for input"
+                 : "waiting for the program to listen on port " + word(program.at("http"));
     if (and_protected && !now.at("protected")) return "waiting for three current replicas";
     return kDone;
   });
@@ -144,16 +151,36 @@ Result<Json> send_restart(ApiClient& api, Options& options, const RestartOptions
       });
 }
 
+Result<Json> go_back(ApiClient& api, const Json& vm, const Options& options, const RestartOptions& manner) {
+  if (options.release) return api.restart_back(options.spec.name, *options.release, manner);
+  const Json& program = vm.at("program");
+  if (program.is_null()) return fail(Errc::unavailable, "{}", describe_state(vm));
+  if (program.value("release", Json()).is_null())
+    return fail(Errc::conflict, "VMs keep their releases only after `keel host raise-level`");
+  if (program.at("previous").is_null())
+    return fail(Errc::conflict, "the cluster keeps no earlier release of {}", options.spec.name);
+  return api.restart_back(options.spec.name, program.at("previous"), manner);
+}
+
+Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command, Options& options,
+                        RestartOptions manner) {
+  if (command.count("--program") == 0) return fail(Errc::invalid, "give --program, --back or --release");
+  options.spec.has_root = options.root || has_root(vm);
+  if (Result<> read = read_program(command, options); !read) return pass_on(read);
+  manner.keep_arguments =
+      options.spec.arguments.empty() && std::ranges::count(command.remaining(), "--") == 0;
+  return send_restart(api, options, manner);
+}
+
 Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
   const Result<Json> vm = api.get(vm_target(options.spec.name));
   if (!vm) return pass_on(vm);
-  options.spec.has_root = options.root || has_root(*vm);
-  if (Result<> read = read_program(command, options); !read) return read;
-  const bool keep_arguments =
-      options.spec.arguments.empty() && std::ranges::count(command.remaining(), "--") == 0;
-  const Duration timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h;
+  const RestartOptions manner{.finish_within = options.finish_within,
+                              .timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h,
+                              .grace = options.grace};
+  options.back = options.back || options.release;
   const Result<Json> recorded =
-      send_restart(api, options, {keep_arguments, options.finish_within, false, timeout});
+      options.back ? go_back(api, *vm, options, manner) : go_forward(api, *vm, command, options, manner);
   // The message may quote the new program's console.
   if (!recorded) return fail(recorded.error().code, "{}", printable(recorded.error().message));
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
@@ -265,7 +292,11 @@ CLI::App& add_program_command(Cli& cli, CLI::App& vm, const std::string& name, c
                   "A path that must answer a GET with 2xx before the program counts as serving")
       ->type_name("PATH");
   add_wait_option(command, "--up-after", options->spec.up_after,
-                  "A program that does not ask for input counts as up after this long", kDefaultUpAfter);
+                  "A program without a port that does not ask for input counts as up after this long",
+                  kDefaultUpAfter);
+  add_wait_option(command, "--start-within", options->spec.start_within,
+                  "A restart fails unless a program with a port listens within this long",
+                  kDefaultStartWithin);
   options->wait.add_to(command);
   return command;
 }
@@ -331,6 +362,21 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       ->needs("--root");
   add_wait_option(restarting, "--finish-within", options->finish_within,
                   "How long the old program may take over its open requests", kDefaultFinishWithin);
+  add_wait_option(restarting, "--grace", options->grace,
+                  "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
+  restarting.get_option("--program")->required(false);
+  CLI::Option* back =
+      restarting.add_flag("--back", options->back, "Starts the previous release, exactly as it was");
+  CLI::Option* release = restarting
+                             .add_option("--release", options->release,
+                                         "The same for the release with this number; safe to repeat")
+                             ->type_name("NUMBER")
+                             ->excludes(back);
+  const std::set<std::string> manners{"VM",      "--help",    "--back",   "--release", "--finish-within",
+                                      "--grace", "--timeout", "--no-wait"};
+  for (CLI::Option* option : restarting.get_options()) {
+    if (!manners.contains(option->get_name())) option->excludes(back)->excludes(release);
+  }
 
   CLI::App& growing = *cli.api_command(vm, "grow", "Give a VM more memory or disk, from its next restart on",
                                        [&cli, &vm, options](ApiClient& api) {

@@ -95,6 +95,13 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
     rows.push_back({"variable", shell_word(variable + "=" + value.get<std::string>())});
   for (const Json& secret : program.value("secrets", Json::array()))
     rows.push_back({"secret", shell_word(secret.get<std::string>())});
+  if (const Json release = program.value("release", Json()); !release.is_null()) {
+    const Json& previous = program.at("previous");
+    rows.push_back(
+        {"release",
+         fmt::format("{}{}{}", word(release), program.at("kept") ? "" : ", of which the cluster has no copy",
+                     previous.is_null() ? "" : "; the one before is " + word(previous))});
+  }
   if (program.at("outgrown")) rows.push_back({"outgrown", "it has the old sizes until it is restarted"});
   if (const Json port = program.value("http", Json()); !port.is_null())
     rows.push_back({"HTTP port", word(port)});

@@ -2,14 +2,14 @@ keel_library(keel_protocol
   SOURCES checkpoint.cc directory.cc flow/path.cc life_record.cc guarded_store.cc quorum.cc record.cc salvage.cc status.cc
           stored_json.cc version.cc wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
-          replica/replica_log.cc
+          replica/replica_log.cc replica/replica_snapshots.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/journal.cc devices/replies.cc
           devices/inquiry.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
-          holder/program_trial.cc holder/takeover.cc
+          holder/primary_programs.cc holder/program_trial.cc holder/takeover.cc
           holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
-          holder/activity.cc secrets.cc devices/guest_sizes.cc
+          holder/activity.cc secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/vm_record.cc node/watchdog.cc

@@ -240,6 +240,7 @@ struct CopyDone {
   Route route;
   uint64_t pass = 0;
   uint64_t step = 0;
+  uint32_t shelf_pages = 0;  // That its state image has. A host before version 5 refuses to compare any.
 };
 
 // Finding a VM, and reaching it through another host.
@@ -264,6 +265,11 @@ struct Submitted {
   std::variant<std::string, Error> answer;
 };
 
+// To a host whose Submit waits: the VM is restarting, so the wait may be long.
+struct Restarting {
+  std::string name;
+};
+
 struct Survey {
   uint64_t call = 0;
   std::string only_vm;  // Empty for all.
@@ -284,6 +290,6 @@ struct Surveyed {
 using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
                              Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
                              CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
-                             Submit, Submitted, Survey, Surveyed, Beat>;
+                             Submit, Submitted, Survey, Surveyed, Beat, Restarting>;
 
 }  // namespace keel

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/config.h"
+#include "protocol/devices/releases.h"
 #include "protocol/devices/state.h"
 #include "protocol/holder/activity.h"
 #include "protocol/ports/ports.h"
@@ -26,11 +27,14 @@ struct NewVm {
   // host would take a VM with a lower one for out of date.
   Generation remembered;
   Labels labels;
+  Duration start_within = kDefaultStartWithin;
+  Bytes executable;
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but
   // copying a large image on the core thread would cost the host's VMs their leases.
-  void record_program();
+  void record_program(Version level);
   Bytes recorded;
+  Version recorded_for = 0;  // That level.
 };
 
 struct Answer {
@@ -51,6 +55,7 @@ class Node {
   void replica_damaged(VmId vm, const std::string& why);  // It is repaired from its holder.
 
   // On any host.
+  Version level() const;
   // Gets the guest's committed reply, following the VM through moves and failovers. Safe to repeat.
   void submit(Submission submission, Callback<Answer> done);
   void read_record(const std::string& name, Callback<VmRecord> done);  // From the lease store.
@@ -99,6 +104,8 @@ class Node {
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.
+  Result<Releases> releases(VmId vm) const;
+  void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.
   void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done);

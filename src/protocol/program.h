@@ -10,21 +10,37 @@
 
 namespace keel {
 
-// What an operator gave. The code itself is only in the guest's memory.
+inline constexpr Duration kDefaultUpAfter = 8s;
+inline constexpr Duration kDefaultStartWithin = 60s;
+inline constexpr Duration kDefaultFinishWithin = 5s;
+inline constexpr Duration kDefaultGrace = 30s;
+
+// What an operator gave, apart from the code itself.
 struct Program {
   std::string name;    // Of its file, if the operator said.
   std::string sha256;  // Of that file, in hexadecimal.
   std::vector<std::string> arguments;
   std::vector<std::string> environment;  // Each is NAME=VALUE.
+
+  bool has_root() const { return name.starts_with('/'); }
+  bool operator==(const Program&) const = default;
 };
 
 struct NewProgram {
+  // A machine whose kernel puts files on the disk, says so (Epoch::root_laid), and then starts the program.
+  struct Files {
+    Bytes image;
+    uint32_t memory_pages = 0;
+  };
+
   Program program;
   Bytes image;  // Changes that turn a memory of zeros into the program, about to start.
-  // A program is up when it first asks for an input, exits with 0, or has run for this long.
+  // Without a port, a program is up when it first asks for an input, exits with 0, or has run for this long.
+  // 0 also skips the rehearsal.
   Duration up_after{};
-  // If `image` brings files for the disk: the image to start from once they are there.
-  std::optional<Bytes> after_root;
+  Duration start_within = kDefaultStartWithin;  // With a port, it has failed unless it listens by then.
+  Bytes executable;                             // Without a root: the file that `image` was made from.
+  std::optional<Files> files;                   // If it needs any that the disk may lack.
 };
 
 // Those of an image's patches that are to one space.
@@ -44,6 +60,8 @@ struct RestartRequest {
   std::vector<std::string> old_environment;  // That the new one was made from.
   std::optional<ImageSizes> sizes;           // That it was loaded for, if they may not be the old program's.
   bool spares_requests = false;              // It gives up instead of abandoning any.
+  Duration grace = kDefaultGrace;            // From SIGTERM until the old program is killed. 0 sends none.
+  std::optional<uint64_t> back;              // A kept release to start, in place of `with`.
 };
 
 inline std::string to_string(const GuestExit& exit) {
@@ -51,10 +69,7 @@ inline std::string to_string(const GuestExit& exit) {
                           : fmt::format("exited with code {}", exit.code);
 }
 
-// How the error begins when the new program is what failed.
+// How the error begins when the VM has its old release: untouched, or started afresh.
 inline constexpr std::string_view kKeepsOldProgram = "the VM keeps its old program: ";
-
-inline constexpr Duration kDefaultUpAfter = 8s;
-inline constexpr Duration kDefaultFinishWithin = 5s;
 
 }  // namespace keel

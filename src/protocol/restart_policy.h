@@ -24,4 +24,10 @@ inline uint64_t count_in(const Environment& environment) {
   return std::strtoull(variable_in(environment, kCountVariable).value_or("").c_str(), nullptr, 10);
 }
 
+inline void set_count(Environment& environment, uint64_t count) {
+  const std::string prefix = std::string(kCountVariable) + '=';
+  std::erase_if(environment, [&](const std::string& text) { return text.starts_with(prefix); });
+  if (count > 0) environment.push_back(prefix + std::to_string(count));
+}
+
 }  // namespace keel::restart_policy

@@ -51,6 +51,9 @@ struct ProgramStatus {
   std::vector<std::string> environment;  // Only with the arguments.
   bool outgrown = false;                 // The VM has grown since it was loaded.
   uint64_t restarts = 0;                 // By its policy.
+  uint64_t release = 0;                  // 0 below level 5.
+  uint64_t previous = 0;                 // 0 unless that release is kept.
+  bool kept = false;                     // The cluster could start this release again.
 };
 
 // Who wrote an HTTP service's reply that has a status of 500 or more.
@@ -108,6 +111,7 @@ struct VmStatus {
   std::optional<ProgramStatus> program;  // Nothing during a takeover, or if the VM did not record it.
   std::vector<StreamStatus> streams;     // Those in use. The counts above are of all that it has had.
   Usage usage;
+  std::string restarting;  // The phase, if it is.
 };
 
 // How much a replica's log is worth in a takeover.

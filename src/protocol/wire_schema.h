@@ -53,7 +53,7 @@ KEEL_FIELDS(GuestExit, (1, code), (2, signal));
 KEEL_FIELDS(FollowerStatus, (1, host), (2, member), (3, state), (4, durable), (5, applied), (6, copy_pass),
             (7, copy_share), (8, copied_bytes));
 KEEL_FIELDS(ProgramStatus, (1, name), (2, sha256), (3, arguments), (4, up), (5, environment), (6, outgrown),
-            (7, restarts));
+            (7, restarts), (20, release), (21, previous), (22, kept));
 KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked), (5, trouble));
 KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
@@ -61,7 +61,7 @@ KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms),
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
-            (17, usage));
+            (17, usage), (25, restarting));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record));
@@ -94,11 +94,12 @@ KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, ste
 KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step));
 KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
 KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
-KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step));
+KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
 KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));
 KEEL_FIELDS(Submitted, (1, call), (2, answer));
+KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
@@ -106,6 +107,7 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (6, AskAnswer), (7, Fence), (8, Promise), (9, Refusal), (10, Fetch), (11, Prepare),
              (12, Prepared), (13, Handover), (14, Append), (15, Appended), (16, Rejected), (17, CopyBegin),
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
-             (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat));
+             (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
+             (60, Restarting));
 
 }  // namespace keel

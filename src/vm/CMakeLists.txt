@@ -6,7 +6,7 @@ add_executable(keel-runner
   runner/main.cc runner/memory.cc
   runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/pager.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S
-  runner/system.cc runner/system_calls.cc runner/userfault_mapping.cc
+  runner/system.cc runner/system_calls.cc runner/termination.cc runner/userfault_mapping.cc
   address_space.cc executable.cc ring.cc tracker.cc ../base/changes.cc)
 target_include_directories(keel-runner PRIVATE
   ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_BINARY_DIR})

@@ -55,6 +55,24 @@ ReadPages pages_made_by(const Bytes& changes) {
   };
 }
 
+ReadPages with_snapshot(ReadPages read, std::shared_ptr<const DiskSnapshot> snapshot) {
+  return [read = std::move(read), snapshot = std::move(snapshot)](Space space, uint32_t first, uint32_t count,
+                                                                  const TakePage& take) {
+    if (space != Space::disk) return read(space, first, count, take);
+    std::vector<std::array<char, kPageSize>> blocks(count);
+    const auto keep = [&](uint32_t block, const char* content) {
+      std::memcpy(blocks.at(block - first).data(), content, kPageSize);
+    };
+    return read(space, first, count, keep).map([&](uint32_t) {
+      for (uint32_t i = 0; i < count; ++i) {
+        snapshot->restore(first + i, blocks[i].data());
+        if (!all_zeros(blocks[i].data())) take(first + i, blocks[i].data());
+      }
+      return first + count;
+    });
+  };
+}
+
 Result<std::shared_ptr<ImageServer>> ImageServer::start(std::shared_ptr<PageDesk> desk, ReadPages read,
                                                         ImageSizes sizes, std::optional<Bytes> trial) {
   try {

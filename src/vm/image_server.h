@@ -11,6 +11,7 @@ namespace keel::vm {
 
 // One image, as these changes make it of zeros.
 ReadPages pages_made_by(const Bytes& changes);
+ReadPages with_snapshot(ReadPages read, std::shared_ptr<const DiskSnapshot> snapshot);
 
 class ImageServer {
  public:

@@ -39,6 +39,11 @@ enum class KernelCall : uint32_t {
   root_laid,
   // (Mirror*, count). Replaces the list of mirrors, which is in order of address and must then stay as it is.
   set_mirrors,
+  // (function). Names the handler of kill, an int64_t(const SystemCall&). To send a signal, the runner makes
+  // `run_thread` or `idle` a jump to it. It returns 0, which to their callers means that nothing happened.
+  set_signaller = 0x140,
+  // (). The program listens on its port, and so is up.
+  serving,
 };
 
 // Pages that each checkpoint also writes to blocks of the disk, if they have changed.

@@ -185,6 +185,9 @@ struct GuestState {
   uint64_t spare_address = 0;
   uint64_t spare_size = 0;
   CallProgress call;
+  uint64_t signaller = 0;       // The kernel's function for KernelCall::set_signaller, if it has named one.
+  uint64_t terminated_for = 0;  // The restart that last sent SIGTERM.
+  uint64_t not_serving = 0;     // The program has a port, and has yet to listen there.
 };
 
 // The first page of the image.

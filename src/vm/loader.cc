@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 
+#include "protocol/http_guest.h"
 #include "protocol/limits.h"
 #include "protocol/restart_policy.h"
 #include "vm/address_space.h"
@@ -140,6 +141,7 @@ Result<Bytes> make_image(std::string_view program, const Executable& executable,
   state->page_table.untouched = heap;
   const auto is_setting = [](const std::string& entry) { return entry.starts_with(kSettingPrefix); };
   state->kernel.with_services = std::ranges::any_of(content.environment, is_setting) ? 1 : 0;
+  state->not_serving = http_guest::port_in(content.environment) != 0 ? 1 : 0;
 
   SparseImage image(space);
   image.write(address_of(vdso.first),

@@ -44,13 +44,14 @@ struct Shared {
 class RunnerMachine final : public Machine {
  public:
   RunnerMachine(Shared& shared, VmId vm, const std::string& name, ImageSizes sizes,
-                std::optional<Bytes> trial = {})
+                std::optional<Bytes> trial = {}, std::shared_ptr<const DiskSnapshot> disk = {})
       : shared_(shared),
         start_{.vm = vm,
                .name = name,
                .sizes = sizes,
                .on_failure = [](const Error&) {},
-               .trial = std::move(trial)},
+               .trial = std::move(trial),
+               .disk = std::move(disk)},
         doorbell_(shared.core),
         finish_timer_(shared.core) {
     if (auto launched = launch(); !launched) {
@@ -68,6 +69,7 @@ class RunnerMachine final : public Machine {
     if (!link_) return;
     link_->number_swaps(start_.outlets);
     link_->report_up(start_.report_up);
+    if (start_.terminate) link_->terminate(*start_.terminate);
     // A prepared runner has rung already.
     if (std::exchange(started_, false)) asio::post(shared_.core, lifetime_.guard([this] { note_start(); }));
   }
@@ -118,6 +120,7 @@ class RunnerMachine final : public Machine {
     auto link = RunnerLink::create(setup, *inheritance);
     if (!link) return pass_on(link);
     auto images = shared_.options.open_images(start_.vm).and_then([&](ReadPages read) {
+      if (start_.disk) read = with_snapshot(std::move(read), start_.disk);
       return ImageServer::start({*link, &(*link)->desk()}, std::move(read), start_.sizes, start_.trial);
     });
     if (!images) return pass_on(images);
@@ -228,20 +231,21 @@ class RunnerMachine final : public Machine {
   Lifetime lifetime_;
 };
 
-Result<Bytes> load_from_images(const ReadPages& read, const ImageSizes& sizes, const Program& program) {
-  if (variable_in(program.environment, kRootVariable))
-    return load_from_disk(program.name, program.arguments, sizes.memory_pages, program.environment);
-  const auto read_bytes = [&](uint64_t address, uint64_t size) {
-    std::string bytes(address_of(pages_for(size)), '\0');
-    const auto take = [&](uint32_t page, const char* content) {
-      std::copy_n(content, kPageSize, &bytes.at(address_of(page) - address));
-    };
-    return read(Space::memory, page_of(address), pages_for(size), take).map([&](uint32_t) {
-      return bytes.substr(0, size);
-    });
+Result<std::string> read_bytes(const ReadPages& read, Space space, uint32_t first, uint64_t size) {
+  std::string bytes(address_of(pages_for(size)), '\0');
+  const auto take = [&](uint32_t page, const char* content) {
+    std::copy_n(content, kPageSize, &bytes.at(address_of(page - first)));
   };
-  const Result<std::string> first = read_bytes(0, sizeof(GuestState));
-  if (!first) return pass_on(first);
+  return read(space, first, pages_for(size), take).map([&](uint32_t) {
+    bytes.resize(size);
+    return std::move(bytes);
+  });
+}
+
+// The copy of its file that a program with a restart policy has in its memory.
+Result<std::string> read_spare(const ReadPages& read, const ImageSizes& sizes) {
+  const Result<std::string> first = read_bytes(read, Space::memory, 0, sizeof(GuestState));
+  if (!first) return first;
   GuestState state;
   first->copy(reinterpret_cast<char*>(&state), sizeof state);
   if (state.spare_size > limits::kProgram || state.spare_address % kPageSize != 0 ||
@@ -249,9 +253,18 @@ Result<Bytes> load_from_images(const ReadPages& read, const ImageSizes& sizes, c
       state.spare_size > address_of(sizes.memory_pages) - state.spare_address) {
     return fail(Errc::invalid, "the guest has overwritten its copy of the program");
   }
-  return read_bytes(state.spare_address, state.spare_size).and_then([&](const std::string& file) {
-    return load_program(file, program.arguments, sizes.memory_pages, program.environment);
-  });
+  return read_bytes(read, Space::memory, page_of(state.spare_address), state.spare_size);
+}
+
+Result<Bytes> load_from_images(const ReadPages& read, const ImageSizes& sizes, const Program& program,
+                               std::optional<shelf::Place> executable) {
+  if (variable_in(program.environment, kRootVariable))
+    return load_from_disk(program.name, program.arguments, sizes.memory_pages, program.environment);
+  const Result<std::string> file =
+      executable ? read_bytes(read, Space::state, executable->first_page(), executable->bytes)
+                 : read_spare(read, sizes);
+  if (!file) return pass_on(file);
+  return load_program(*file, program.arguments, sizes.memory_pages, program.environment);
 }
 
 class RunnerMachines final : public Machines {
@@ -274,19 +287,20 @@ class RunnerMachines final : public Machines {
   std::unique_ptr<Machine> start(MachineStart start) override {
     const auto prepared = prepared_.extract(start.vm);
     const auto standby = prepared ? prepared.mapped().lock() : nullptr;
-    Owner machine =
-        standby && (*standby)->can_run(start.sizes) && !start.trial
-            ? std::move(*standby)
-            : std::make_unique<RunnerMachine>(shared_, start.vm, start.name, start.sizes, start.trial);
+    Owner machine = standby && (*standby)->can_run(start.sizes) && !start.trial
+                        ? std::move(*standby)
+                        : std::make_unique<RunnerMachine>(shared_, start.vm, start.name, start.sizes,
+                                                          start.trial, start.disk);
     machine->begin(std::move(start));
     return machine;
   }
 
-  void load_again(VmId vm, ImageSizes sizes, const Program& program, Callback<Bytes> done) override {
+  void load_again(VmId vm, ImageSizes sizes, const Program& program, std::optional<shelf::Place> executable,
+                  Callback<Bytes> done) override {
     asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm), sizes,
-                                 program, done = std::move(done)]() mutable {
-      Result<Bytes> image =
-          images.and_then([&](const ReadPages& read) { return load_from_images(read, sizes, program); });
+                                 program, executable, done = std::move(done)]() mutable {
+      Result<Bytes> image = images.and_then(
+          [&](const ReadPages& read) { return load_from_images(read, sizes, program, executable); });
       asio::post(core, [done = std::move(done), image = std::move(image)] { done(image); });
     });
   }

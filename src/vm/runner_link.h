@@ -29,6 +29,7 @@ class RunnerLink {
   void number_swaps(const std::vector<SwapNumbers>& outlets);
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
   bool started() const { return control_.started != 0; }
+  void terminate(uint64_t restart) { control_.terminate = restart | 1; }
   void lease_until(Time deadline);
   void pace(const Pace& pace);
   void finish();

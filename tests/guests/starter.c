@@ -3,9 +3,11 @@
 //   count       how many requests it has answered
 //   arguments   a hash of its arguments
 //   block       the first byte of its disk
+//   variable V  the number in that variable
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 #include <keel/guest.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -13,10 +15,22 @@
 
 static unsigned char block[KEEL_BLOCK_SIZE];
 
+static long answered;
+static long term_ms = 200;
+
 static int is(const char* step, const char* prefix) { return strncmp(step, prefix, strlen(prefix)) == 0; }
 
 __attribute__((constructor)) static void before_main(int count, char** arguments) {
   if (count > 1 && strcmp(arguments[1], "abort-before-main") == 0) abort();
+}
+
+// Until now the count was only in the memory.
+static void save_count(int signal) {
+  (void)signal;
+  usleep(term_ms * 1000);
+  memset(block, (int)answered, sizeof block);
+  keel_disk_write(0, block, 1);
+  _exit(0);
 }
 
 static void start_with(char* step) {
@@ -36,6 +50,10 @@ static void start_with(char* step) {
   if (is(step, "swap=")) keel_swap(step + 5, strlen(step + 5), NULL, 0, "x", 1);
   if (is(step, "say=")) puts(step + 4);
   if (is(step, "cut=")) step[3] = 0;
+  if (is(step, "abort-on-block=") && keel_disk_read(0, block, 1) == 0 && block[0] == number) abort();
+  if (strcmp(step, "save-on-term") == 0) signal(SIGTERM, save_count);
+  if (strcmp(step, "slow-term") == 0) term_ms = 3000;
+  if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
   if (strcmp(step, "abort") == 0) abort();
   if (strcmp(step, "spin") == 0) {
     for (volatile unsigned long turns = 0;; ++turns) continue;
@@ -45,11 +63,12 @@ static void start_with(char* step) {
 int main(int count, char** arguments) {
   for (int i = 1; i < count; ++i) start_with(arguments[i]);
   static struct keel_event event;
-  for (long answered = 0;;) {
+  for (;;) {
     if (keel_wait(&event, KEEL_FOREVER) != KEEL_REQUEST || strcmp(event.data, "hang") == 0) continue;
     if (is(event.data, "do ")) start_with(event.data + 3);
     unsigned long result = ++answered;
     if (strcmp(event.data, "block") == 0 && keel_disk_read(0, block, 1) == 0) result = block[0];
+    if (is(event.data, "variable ")) result = getenv(event.data + 9) ? atol(getenv(event.data + 9)) : 0;
     if (strcmp(event.data, "arguments") == 0) {
       result = 0;
       for (int i = 1; i < count; ++i) {

@@ -53,11 +53,13 @@ void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vec
   Host& host = world_.host(hosts.front());
   host.run([=, this, &host] {
     world_.sim.trace("operator: create {} on {}", vm, host.name);
+    const NewProgram first = load_program(world_.sim, world_.audit, sizes);
     host.node().create({.name = vm,
                         .sizes = sizes,
                         .hosts = hosts,
-                        .image = load_program(world_.sim, world_.audit, sizes).image,
-                        .program = {.environment = choose_settings()}},
+                        .image = first.image,
+                        .program = {.sha256 = first.program.sha256, .environment = choose_settings()},
+                        .executable = first.executable},
                        kIgnore);
   });
 }
@@ -162,9 +164,16 @@ void Operator::restart(const std::string& vm) {
   if (find(vm) == nullptr) return;
   clients_.excuse(vm);
   Random& random = world_.sim.random;
-  RestartRequest request = restart_request(vm, {.steps = random.between(0U, 12U)});
+  const bool fails = random.chance(0.2);
+  RestartRequest request = restart_request(vm, {.steps = random.between(fails ? 1U : 0U, 12U),
+                                                .crashes = fails ? Crashes::after_rehearsal : Crashes::never,
+                                                .stop_steps = random.one_of<uint8_t>({0, 1, 3, 40}),
+                                                .stop_swaps = random.one_of<uint8_t>({0, 1})});
+  request.grace = random.one_of<Duration>({0ms, 5ms, 1s, 1s});
+  if (random.chance(0.3)) request.with.files = {request.with.image, find(vm)->record().sizes.memory_pages};
+  if (random.chance(0.2)) request.back = random.between(1, 3);
   request.finish_within = random.one_of<Duration>({0ms, 5ms, 1s});
-  request.with.up_after = random.one_of<Duration>({0ms, 2ms, kDefaultUpAfter, kDefaultUpAfter});
+  if (!fails) request.with.up_after = random.one_of<Duration>({0ms, 2ms, kDefaultUpAfter, kDefaultUpAfter});
   send_restart(vm, request, kIgnore);
   world_.sim.after(random.spread(1ms, 2s), [this, vm, request, first = find(vm)] {
     if (find(vm) == first) send_restart(vm, request, kIgnore);
@@ -173,7 +182,8 @@ void Operator::restart(const std::string& vm) {
 
 void Operator::restart_in_vain(const std::string& vm) {
   if (find(vm) == nullptr) return;
-  RestartRequest request = restart_request(vm, {.steps = world_.sim.random.between(1U, 12U), .crashes = 1});
+  RestartRequest request =
+      restart_request(vm, {.steps = world_.sim.random.between(1U, 12U), .crashes = Crashes::always});
   request.finish_within = world_.sim.random.one_of<Duration>({0ms, 200ms});
   send_restart(vm, request, [this](const Result<>& result) {
     if (result) world_.sim.fail("a restart succeeded with a program that crashes");
@@ -184,8 +194,10 @@ void Operator::read_console(const std::string& vm) {
   Host& host = world_.host(find(vm)->record().holder);
   host.run([this, &host, vm] {
     host.node().read_console(vm, [this](const Result<std::string>& text) {
-      if (!text || text->empty()) return;
-      world_.audit.released(text->substr(text->rfind('\n') + 1), "promise 1: the console was read");
+      // The holder's own lines, about a program that it has killed, may follow the guest's last.
+      const size_t last = text ? text->rfind(" was here") : std::string::npos;
+      if (last == std::string::npos) return;
+      world_.audit.released(text->substr(text->rfind('\n', last) + 1), "promise 1: the console was read");
     });
   });
 }

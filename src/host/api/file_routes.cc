@@ -20,7 +20,7 @@ class Question : public std::enable_shared_from_this<Question> {
   Question(const Services& services, Exchange exchange)
       : services_(services), exchange_(std::move(exchange)) {}
 
-  void ask(const VmRecord& record, const ErrandImage& errand) {
+  void ask(const VmRecord& record, const ErrandImage& errand, std::shared_ptr<const DiskSnapshot> disk) {
     machine_ = services_.machines.start({
         .vm = record.id,
         .name = record.name,
@@ -28,6 +28,7 @@ class Question : public std::enable_shared_from_this<Question> {
         .on_epoch = [this](const Epoch& epoch) { on_epoch(epoch); },
         .on_failure = [this](const Error& error) { end(fail(Errc::unavailable, "{}", error.message)); },
         .trial = errand.image,
+        .disk = std::move(disk),
     });
     machine_->pace({.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes = 1 * MiB});
     machine_->lease_until(Time::max());
@@ -69,14 +70,18 @@ void ask_here(const Services& services, const Exchange& exchange, const VmRecord
   if (!program) return exchange.refuse(program.error());
   const Environment current = program->value_or(Program{}).environment;
   if (!has_files(current)) return exchange.refuse(fail(Errc::invalid, "the VM was created without a root"));
-  const Environment previous;
+  const Environment previous =
+      services.node.releases(record.id).value().previous.value_or(Release{}).program.environment;
   services.on_worker([&services, exchange, record, current, previous, compare = *compare] {
     const Result<ErrandImage> errand =
         load_errand(compare ? files::Ask::compare : files::Ask::inventory, exchange.request().body,
                     {.name = "/", .environment = environment_with_files()}, 0, current, previous);
     if (!errand) return exchange.refuse(errand.error());
     services.on_core([&services, exchange, record, errand] {
-      std::make_shared<Question>(services, exchange)->ask(record, *errand);
+      const auto on_disk = [&services, exchange, record, errand](std::shared_ptr<const DiskSnapshot> disk) {
+        std::make_shared<Question>(services, exchange)->ask(record, *errand, std::move(disk));
+      };
+      services.node.snapshot_disk(record.id, exchange.then(on_disk));
     });
   });
 }

@@ -3,6 +3,7 @@
 #include "host/api/import_json.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
+#include "protocol/devices/shelf.h"
 
 namespace keel::host {
 namespace {
@@ -35,7 +36,7 @@ void on_importer(const Services& services, const Exchange& original,
 
 // A page that fails its sum would count as damage on every replica at once.
 bool pages_are_sound(std::string_view changes, const ImageSizes& sizes) {
-  if (!valid_changes(changes, sizes, Author::guest)) return false;
+  if (!shelf::importable(changes, sizes)) return false;
   while (const std::optional<Patch> patch = take_patch(changes)) {
     if (patch->header.kind != PatchKind::whole && patch->header.kind != PatchKind::lz4) return false;
     if (!sound_page(*patch)) return false;
@@ -52,7 +53,7 @@ void take_part(const Services& services, const Exchange& exchange) {
         const Bytes changes{std::string(exchange.request().body)};  // Another attempt may need it.
         if (!pages_are_sound(changes.view(), record.sizes))
           return fail(Errc::invalid,
-                      "a part is whole pages of the VM's memory and disk, each with its checksum");
+                      "a part is whole pages of the VM's memory, disk and shelf, each with its checksum");
         return [&services, record, number, changes](const Callback<Json>& done) {
           const auto stored = [record, done](const Result<>& part) {
             done(part.map([&] { return record_json(record); }));

@@ -46,6 +46,8 @@ Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, u
     return fail(Errc::too_large, "a program's name has at most {} bytes", kMaxFileName);
   const Result<Duration> up_after = read_wait(exchange, "up_after_ms", kDefaultUpAfter);
   if (!up_after) return pass_on(up_after);
+  const Result<Duration> start_within = read_wait(exchange, "start_within_ms", kDefaultStartWithin);
+  if (!start_within) return pass_on(start_within);
   Result<Environment> environment = read_environment(exchange, old_environment);
   if (!environment) return pass_on(environment);
   if (has_files(*environment) != name.starts_with('/')) {
@@ -58,14 +60,15 @@ Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, u
   Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
   if (has_files(program.environment) && !new_disk_pages) {
     Result<NewProgram> loaded = load_later_root(exchange, std::move(program), memory_pages, previous);
-    if (loaded) loaded->up_after = *up_after;
+    if (loaded) std::tie(loaded->up_after, loaded->start_within) = std::pair(*up_after, *start_within);
     return loaded;
   }
   Result<Bytes> image = has_files(program.environment)
                             ? load_first_root(program, file, {memory_pages, *new_disk_pages})
                             : load_program(file, program.arguments, memory_pages, program.environment);
   if (!image) return pass_on(image);
-  return NewProgram{std::move(program), std::move(*image), *up_after};
+  Bytes executable(has_files(program.environment) ? std::string() : file);
+  return NewProgram{std::move(program), std::move(*image), *up_after, *start_within, std::move(executable)};
 }
 
 Json program_json(const ProgramStatus& status) {
@@ -73,7 +76,10 @@ Json program_json(const ProgramStatus& status) {
            {"sha256", status.sha256},
            {"up", status.up},
            {"outgrown", status.outgrown},
-           {"restarts", status.restarts}};
+           {"restarts", status.restarts},
+           {"release", status.release == 0 ? Json() : Json(status.release)},
+           {"previous", status.previous == 0 ? Json() : Json(status.previous)},
+           {"kept", status.kept}};
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));

@@ -52,7 +52,9 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
                .import_after = for_import ? std::optional(Generation{*generation}) : std::nullopt,
                .program = std::move(loaded->program),
                .up_after = loaded->up_after,
-               .labels = std::move(*labels)};
+               .labels = std::move(*labels),
+               .start_within = loaded->start_within,
+               .executable = std::move(loaded->executable)};
 }
 
 // Takes a loaded program to a VM's record: through the host that was asked, and then the chosen primary.
@@ -128,13 +130,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
 template <Source source>
 void create(const Services& services, const Exchange& exchange) {
-  services.on_worker([&services, exchange] {
+  services.on_worker([&services, exchange, level = services.node.level()] {
     Result<NewVm> vm = read_new_vm(exchange, source);
     if (!vm) return exchange.refuse(vm.error());
     if (const Result<> known = check_outlets(vm->program.environment, services.config);
         !known && source != Source::import)
       return exchange.refuse(known.error());
-    vm->record_program();
+    vm->record_program(level);
     services.on_core(
         [creation = std::make_shared<Creation>(services, exchange, std::move(*vm))] { creation->start(); });
   });
@@ -144,8 +146,9 @@ void create(const Services& services, const Exchange& exchange) {
 
 void add_program_routes(Router& router, const Services& services) {
   const decltype(ApiRoute::parameters) parameters{
-      "memory_mib", "disk_mib", "args",   "argv",        "env",   "http",    "outlets", "restart",
-      "program",    "secrets",  "labels", "up_after_ms", "hosts", "request", "health"};
+      "memory_mib",      "disk_mib", "args",    "argv",    "env",    "http",
+      "outlets",         "restart",  "program", "secrets", "labels", "up_after_ms",
+      "start_within_ms", "hosts",    "request", "health"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

@@ -1,6 +1,7 @@
 // Replacing a VM's program.
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "api/client.h"
 #include "base/codec.h"
@@ -54,64 +55,106 @@ uint64_t id_of(const Exchange& exchange, const Program& program) {
                          given("outlets"),
                          given("secrets"),
                          given("restart"),
+                         given("root"),
                          given("health"),
                          {has_files(program.environment) ? program.sha256 + program.name : program.sha256}}));
 }
 
-struct Waits {
-  Duration finish_within;
-  Duration in_all;
-  bool spare_requests;
-};
+// The parts of a request that do not depend on its program. `with` has only its times.
+Result<RestartRequest> read_manner(const Exchange& exchange) {
+  RestartRequest request;
+  for (const auto& [name, wait, fallback] :
+       {std::tuple("finish_within_ms", &request.finish_within, kDefaultFinishWithin),
+        {"grace_ms", &request.grace, kDefaultGrace},
+        {"up_after_ms", &request.with.up_after, kDefaultUpAfter},
+        {"start_within_ms", &request.with.start_within, kDefaultStartWithin}}) {
+    const Result<Duration> given = read_wait(exchange, name, fallback);
+    if (!given) return pass_on(given);
+    *wait = *given;
+  }
+  const Result<bool> spare = exchange.flag("spare_requests");
+  if (!spare) return pass_on(spare);
+  request.spares_requests = *spare;
+  if (!exchange.parameter("back")) return request;
+  const auto is_about_program = [](const auto& parameter) {
+    return !std::set<std::string>{"back", "request", "finish_within_ms", "grace_ms", "spare_requests"}
+                .contains(parameter.first);
+  };
+  if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
+    return fail(Errc::invalid, "back starts a release as it was, so it takes no program and no settings");
+  return exchange.number("back").map([&](uint64_t release) {
+    request.back = release;
+    return request;
+  });
+}
 
-void restart_here(const Services& services, const Exchange& exchange, const VmRecord& record, Waits waits,
-                  Arguments arguments, bool kept) {
+// A rehearsal, a start and the old release's start can each take their time. Any longer, and the caller
+// repeats.
+Duration longest_time(const RestartRequest& request) {
+  return request.finish_within + request.grace +
+         3 * std::max(request.with.up_after, request.with.start_within);
+}
+
+void send(const Services& services, const Exchange& exchange, const VmRecord& record,
+          const RestartRequest& request) {
+  const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
+  services.node.restart(record.id, request, while_holding<void>(services, reply, longest_time(request)));
+}
+
+void go_back(const Services& services, const Exchange& exchange, const VmRecord& record,
+             RestartRequest request) {
+  const Result<Releases> releases = services.node.releases(record.id);
+  if (!releases) return exchange.refuse(releases.error());
+  if (const Release* release = releases->find(*request.back)) {
+    if (const Result<> known = check_outlets(release->program.environment, services.config); !known)
+      return exchange.refuse(known.error());
+  }
+  request.id = hash64(*exchange.parameter("request"), *request.back);
+  send(services, exchange, record, request);
+}
+
+void restart_here(const Services& services, const Exchange& exchange, const VmRecord& record,
+                  RestartRequest request, Arguments arguments) {
   const Result<std::optional<Program>> old = services.node.program(record.id);
   if (!old) return exchange.refuse(old.error());
-  services.on_worker([&services, exchange, record, waits, arguments = std::move(arguments), kept,
-                      environment = old->value_or(Program{}).environment] {
-    Result<NewProgram> with = read_program(exchange, arguments, record.sizes.memory_pages, environment);
+  request.old_environment = old->value_or(Program{}).environment;
+  const Release previous = services.node.releases(record.id).value().previous.value_or(Release{});
+  services.on_worker([&services, exchange, record, request, previous,
+                      arguments = std::move(arguments)]() mutable {
+    Result<NewProgram> with = read_program(exchange, arguments, record.sizes.memory_pages,
+                                           request.old_environment, {}, previous.program.environment);
     if (!with) return exchange.refuse(with.error());
     if (const Result<> known = check_outlets(with->program.environment, services.config); !known)
       return exchange.refuse(known.error());
-    const RestartRequest request{id_of(exchange, with->program),
-                                 *with,
-                                 kept,
-                                 waits.finish_within,
-                                 environment,
-                                 record.sizes,
-                                 waits.spare_requests};
-    services.on_core([&services, exchange, record, waits, request] {
-      const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
-      services.node.restart(record.id, request, while_holding<void>(services, reply, waits.in_all));
-    });
+    request.id = id_of(exchange, with->program);
+    request.with = std::move(*with);
+    services.on_core([&services, exchange, record, request] { send(services, exchange, record, request); });
   });
 }
 
 void restart(const Services& services, const Exchange& original) {
   const auto given = read_arguments(original);
   if (!given) return original.refuse(given.error());
-  const Result<Duration> finish_within = read_wait(original, "finish_within_ms", kDefaultFinishWithin);
-  if (!finish_within) return original.refuse(finish_within.error());
-  const Result<Duration> up_after = read_wait(original, "up_after_ms", kDefaultUpAfter);
-  if (!up_after) return original.refuse(up_after.error());
-  const Result<bool> spare = original.flag("spare_requests");
-  if (!spare) return original.refuse(spare.error());
-  const Waits waits{*finish_within, *finish_within + *up_after, *spare};
+  const Result<RestartRequest> manner = read_manner(original);
+  if (!manner) return original.refuse(manner.error());
   // This host may itself repeat the request, to follow the VM.
   std::random_device random;
   original.request().query.try_emplace("request", fmt::format("{:08x}{:08x}", random(), random()));
 
-  const auto serve = [&services, given = *given, waits](const Exchange& exchange) {
-    const auto with_record = [&services, exchange, given, waits](const VmRecord& record) {
-      const auto with_arguments = [&services, exchange, record, waits, kept = !given](Arguments arguments) {
-        restart_here(services, exchange, record, waits, std::move(arguments), kept);
+  const auto serve = [&services, given = *given, manner = *manner](const Exchange& exchange) {
+    const auto with_record = [&services, exchange, given, manner](const VmRecord& record) {
+      RestartRequest request = manner;
+      request.sizes = record.sizes;
+      request.keeps_arguments = !given;
+      if (request.back) return go_back(services, exchange, record, request);
+      const auto with_arguments = [&services, exchange, record, request](Arguments arguments) {
+        restart_here(services, exchange, record, request, std::move(arguments));
       };
       given ? with_arguments(*given) : find_old_arguments(services, record, exchange.then(with_arguments));
     };
     find_record(services, exchange.names().vm, exchange.then(with_record));
   };
-  on_holder(services, original, serve, waits.in_all);
+  on_holder(services, original, serve, longest_time(*manner));
 }
 
 }  // namespace
@@ -121,8 +164,8 @@ void add_restart_routes(Router& router, const Services& services) {
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
               .parameters = {"args", "argv", "env", "http", "outlets", "restart", "program", "request",
-                             "finish_within_ms", "up_after_ms", "secrets", "spare_requests", "health", "root",
-                             "whole_root"},
+                             "finish_within_ms", "grace_ms", "up_after_ms", "start_within_ms", "back",
+                             "secrets", "spare_requests", "health", "root", "whole_root"},
               .max_body = limits::kRoot});
 }
 

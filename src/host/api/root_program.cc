@@ -101,7 +101,9 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
   }
   return load(program, memory_pages).map([&](Bytes image) {
     if (!staging) return NewProgram{.program = std::move(program), .image = std::move(image)};
-    return NewProgram{.program = std::move(program), .image = staging->image, .after_root = std::move(image)};
+    return NewProgram{.program = std::move(program),
+                      .image = std::move(image),
+                      .files = NewProgram::Files{staging->image, staging->memory_pages}};
   });
 }
 

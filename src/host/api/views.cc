@@ -43,6 +43,7 @@ Json guest_json(const VmStatus& status) {
   return {{"id", to_hex(status.id.value)},
           {"exit", status.exit ? Json{{"code", status.exit->code}, {"signal", status.exit->signal}} : Json()},
           {"program", status.program ? program_json(*status.program) : Json()},
+          {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
           {"open_requests", status.open_requests},
           {"usage", usage_json(status.usage)}};
 }

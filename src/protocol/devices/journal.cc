@@ -1,10 +1,14 @@
 #include "protocol/devices/journal.h"
 
+#include "protocol/devices/shelf.h"
+
 namespace keel {
 namespace {
 
 constexpr uint8_t kFormat = 1;
 constexpr size_t kShortRun = 256 * KiB;
+
+bool to_journal(const PatchHeader& header) { return header.space == Space::state && !shelf::holds(header); }
 
 void put_event(Encoder& encoder, const DeviceEvent& event) {
   encoder.put(kFormat);
@@ -25,7 +29,7 @@ Result<Journal> Journal::replay(const Bytes& image, const std::vector<Checkpoint
     for (const Bytes& part : checkpoint.changes()) {
       std::string_view rest = part.view();
       while (const auto patch = take_patch(rest)) {
-        if (patch->header.space != Space::state || patch->header.kind == PatchKind::clear) continue;
+        if (!to_journal(patch->header) || patch->header.kind == PatchKind::clear) continue;
         const size_t offset = patch->header.page * kPageSize;
         pages.resize(std::max(pages.size(), offset + kPageSize));
         apply_patch(*patch, &pages[offset]);
@@ -61,7 +65,7 @@ Result<> Journal::follow(const Checkpoint& checkpoint) {
     std::string_view rest = part.view();
     while (const auto patch = take_patch(rest)) {
       const PatchHeader& header = patch->header;
-      if (header.space != Space::state) continue;
+      if (!to_journal(header)) continue;
       if (header.page == 0 && header.kind != PatchKind::ranges) *this = {};
       const size_t offset = pages.size();
       if (header.page != (length_ + offset) / kPageSize || header.kind == PatchKind::clear)

@@ -90,7 +90,7 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   if (outbid_since_) return std::nullopt;  // No swap of the record that it holds can succeed.
   for (const auto& to : {record.goal.primary, record.goal.stopover}) {
     if (!to || *to == context_.self() || membership_.changing()) continue;
-    // A hand-over would make a restart begin again.
+    // A hand-over would make a rehearsal begin again, and lose the new files.
     if (primary_->restarting() && !leaving_) continue;
     // Behind a full link an heir is current only now and then, and must not start over each time.
     const ReplicaState state = group_.state_of(*to);

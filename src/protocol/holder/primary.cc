@@ -1,6 +1,8 @@
 // Output commit, and what clients and operators ask of a primary.
 #include "protocol/holder/primary.h"
 
+#include <boost/describe/enum_to_string.hpp>
+
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/limits.h"
 #include "protocol/restart_policy.h"
@@ -37,6 +39,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
     const auto& [name, owner] = Inbox::name_and_owner(taken.key.client);
     activity_.admit(ticket, name, taken.key.number, owner, std::nullopt);
   }
+  resume_restart();
   // The first checkpoint after a forced recovery, so a log that has any later one has this too.
   const Generation last = group.log().last().generation;
   if (last < std::max(group.record().forced, group.record().doubted)) {
@@ -55,6 +58,7 @@ void Primary::advance(bool handing_over) {
   count_leased_time();
   release_committed();
   drive_machine(handing_over);
+  take_snapshots();
 }
 
 void Primary::count_leased_time() {
@@ -92,6 +96,18 @@ void Primary::release_committed() {
     held.action();
   }
   streams_.pump(group_.lease_deadline());
+}
+
+void Primary::snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done) {
+  snapshots_.push_back(
+      {group_.log().last().number, [this, done = std::move(done)] { local_.snapshot_disk(done); }});
+}
+
+void Primary::take_snapshots() {
+  for (; !snapshots_.empty(); snapshots_.pop_front()) {
+    if (local_.images_will_hold() < snapshots_.front().number) return group_.tell_commit();
+    snapshots_.front().action();
+  }
 }
 
 std::string Primary::why_closed() const {
@@ -180,6 +196,13 @@ void Primary::describe(VmStatus& status) const {
                       program->environment,
                       guest_sizes() != local_.meta().sizes,
                       restart_policy::count_in(program->environment)};
+  if (status.program && keeps_releases()) {
+    const Releases all = releases();
+    status.program->release = all.current ? all.current->number : 0;
+    status.program->previous = all.previous && all.previous->kept() ? all.previous->number : 0;
+    status.program->kept = all.current && all.current->kept();
+  }
+  if (restart_) status.restarting = boost::describe::enum_to_string(restart_->phase, "");
   status.usage = activity_.usage();
   const auto set = [&](VmState now, std::string reason) {
     status.state = now;
@@ -188,11 +211,19 @@ void Primary::describe(VmStatus& status) const {
   const bool held_unstarted = state.origin && !group_.record().goal.run;
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);
   if (state.import.open) return set(VmState::starting, "its import is not finished");
+  if (restart_ && restart_->awaits_start)
+    return set(VmState::stopped, "its restart goes on once it is started");
+  if (restart_ && restart_->phase >= RestartPhase::stopping) {
+    status.exit.reset();
+    return set(VmState::starting,
+               restart_->phase == RestartPhase::stopping ? "waiting for its old program to end"
+               : restart_->phase < RestartPhase::failed  ? "waiting for its new program to be up"
+                                                         : "starting its old release afresh");
+  }
   if (state.exit) {
     const std::string next = policy_restarts() ? "; its policy will restart it" + policy_.trouble : "";
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }
-  if (restart_ && restart_->finished) return set(VmState::starting, "waiting for its new program to be up");
   if (machine_ && started_ && failures_ < 2) return set(VmState::running, streams_.trouble());
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
   if (!replicated()) return set(VmState::starting, "making its three replicas");

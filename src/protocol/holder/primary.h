@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/devices/inbox.h"
+#include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/program_trial.h"
@@ -18,8 +19,10 @@ class Primary {
   // Releases what is committed, and starts, paces or stops the guest.
   void advance(bool handing_over);
   // No guest is running, and the log holds all that it did.
-  bool at_rest() const { return !machine_ && !restart_; }
-  bool restarting() const { return restart_.has_value(); }
+  bool at_rest() const { return !machine_ && !(restart_ && restart_->trial); }
+  bool restarting() const { return restart_ != nullptr; }
+  // A restart keeps new requests waiting.
+  bool holds_requests() const { return restart_ && restart_->phase >= RestartPhase::finishing; }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
 
@@ -38,6 +41,9 @@ class Primary {
 
   Generation generation() const { return group_.generation(); }
   const std::optional<Program>& program() const { return journal_.state().program; }
+  Releases releases() const { return releases_in(journal_.state()); }
+  // It has all that the log has now.
+  void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);
   ImageSizes guest_sizes() const;
   const Streams& streams() const { return streams_; }
   void describe(VmStatus& status) const;
@@ -48,13 +54,26 @@ class Primary {
     CheckpointNumber number;
     std::function<void()> action;
   };
-  struct Restart {
-    RestartRequest request;
+  struct Restart : RestartProgress {
+    std::optional<NewProgram> with;  // A later holder has it only once the caller has repeated its request.
     std::vector<Callback<>> waiters;
-    Duration finish_by;               // By `leased_`.
-    bool finished = false;            // The old program has had its time for open requests, and is to stop.
     std::vector<GuestInput> waiting;  // New requests, for whichever program goes on.
+    size_t abandoned = 0;             // Requests that the old program left open.
+    bool awaits_start = false;        // The VM is stopped, and its old program cannot end without a swap.
+
+    // For the present phase.
+    Duration since{};  // By `leased_`.
     std::unique_ptr<ProgramTrial> trial;
+    bool asked = false;  // For a snapshot or an image, which `life` guards.
+    uint32_t pages_stored = 0;
+    CheckpointNumber last_stored = 0;
+    Lifetime life;
+
+    void drop_work() {
+      trial.reset();
+      life.renew();
+      asked = false;
+    }
   };
 
   struct Policy {
@@ -70,20 +89,46 @@ class Primary {
   void cut(Bytes changes, Haste haste = Haste::all);
   void commit_change(Result<> result, Callback<> done);
   void release_committed();
+  void take_snapshots();
   void drive_machine(bool handing_over);
   bool should_run() const;
   bool images_ready();
   MachineStart machine_start(const OutletNames& outlets) const;
   void start_machine();
+
+  // primary_restart.cc
+  bool keeps_releases() const;
+  bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase == phase; }
+  // The old program may run to its end even if the VM is stopped, since its memory can hold confirmed writes.
+  bool runs_to_stop() const { return in_phase(RestartPhase::stopping) && !restart_->awaits_start; }
   bool has_requests_to_finish() const;
+  Result<Release> choose_release(const RestartRequest& request) const;
+  void resume_restart();
   void drive_restart(bool handing_over);
-  void load_program(ProgramTrial::Passed passed);
-  Bytes install(const Program& program, Duration up_after, ProgramTrial::Passed passed, std::string_view why);
+  void enter(RestartPhase phase, Bytes changes = {});
+  void rehearse();
+  void store_executable();
+  void finish_requests();
+  void stop_old_program();
+  bool defers_stop(const Epoch& epoch);
+  void stage();
+  void await_new_program();
+  void load_old_release();
+  void await_old_release();
+  void load(const Release& release, ImageSizes sizes, Callback<Bytes> done);
+  std::optional<std::string> start_verdict(const Release& release);
+  void fail_restart(const std::string& why);
+  void refuse_restart(const Error& error);
+  void settle_restart(const Result<>& result, bool final = true);
+  void end_restart(const Result<>& result);
+
+  // primary_programs.cc
+  Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
+  void kill_program(const std::string& why);
   bool policy_restarts() const;
   void follow_policy();
   void restart_by_policy(const Program& program, const Result<Bytes>& image);
-  void settle_restart(const std::string& failure, Bytes changes);
-  void end_restart(const Result<>& result);
+
   void count_leased_time();
   void offer(GuestInput input);
   void on_epoch(Epoch epoch);
@@ -106,8 +151,9 @@ class Primary {
   Streams streams_;
   Pacer pacer_;
   std::deque<Held> held_;
+  std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
-  std::optional<Restart> restart_;
+  std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
   Policy policy_;
   Lifetime program_life_;

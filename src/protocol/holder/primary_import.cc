@@ -2,12 +2,21 @@
 #include "protocol/holder/primary.h"
 
 namespace keel {
+namespace {
+
+tl::unexpected<Error> too_new() {
+  return fail(Errc::conflict,
+              "the export is from a cluster at a higher level: run `keel host raise-level` first");
+}
+
+}  // namespace
 
 void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
   const device::Import so_far = journal_.state().import;
-  if (!valid_changes(changes.view(), local_.meta().sizes, Author::guest)) {
+  if (!shelf::importable(changes.view(), local_.meta().sizes)) {
     return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
   }
+  if (!keeps_releases() && shelf::touched_by(changes.view())) return done(too_new());
   // A repeat writes nothing, so one that comes late cannot undo what the guest has done since.
   if (number > so_far.parts) {
     if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));
@@ -26,8 +35,10 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
   }
   if (so_far.open) {
+    if (!keeps_releases() && std::ranges::any_of(events, is_about_releases)) return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));
     inbox_.recall_open();
+    resume_restart();
     streams_.start_from_state();
     cut({});
   }

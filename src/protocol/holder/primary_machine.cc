@@ -25,7 +25,7 @@ void Primary::drive_machine(bool handing_over) {
   if (restart_) drive_restart(handing_over);
   handing_over_ = handing_over;
   if (!handing_over) follow_policy();
-  const bool run = should_run() && !handing_over && !(restart_ && restart_->finished);
+  const bool run = should_run() && !handing_over;
   if (!machine_) {
     if (!run || context_.now() < start_after_ || !images_ready()) return;
     start_machine();
@@ -36,7 +36,8 @@ void Primary::drive_machine(bool handing_over) {
   }
   if (!run && !std::exchange(finishing_, true)) machine_->finish();
   if (const auto up_after = journal_.state().up_after;
-      up_after && started_ && leased_ - *started_ >= *up_after) {
+      up_after && started_ && leased_ - *started_ >= *up_after &&
+      (!program() || http_guest::port_in(program()->environment) == 0)) {
     journal_.record(device::Starting{});
     cut({});
   }
@@ -53,8 +54,8 @@ void Primary::drive_machine(bool handing_over) {
 
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
-  return group_.record().goal.run && !state.exit && state.halted.empty() && !state.import.open &&
-         replicated();
+  return (group_.record().goal.run || runs_to_stop()) && !state.exit && state.halted.empty() &&
+         !state.import.open && replicated();
 }
 
 // A machine starts from the image files, so they must hold everything.
@@ -89,12 +90,13 @@ void Primary::start_machine() {
   start.on_started = [this] { started_ = leased_; };
   // After a failure, that also brings forward the epoch which shows that all is well.
   start.report_up = journal_.state().up_after || failures_ > 0;
+  if (in_phase(RestartPhase::stopping)) start.terminate = restart_->id;
   machine_ = context_.ports.machines.start(std::move(start));
   for (const GuestInput& input : untaken_) machine_->deliver(input);
 }
 
 void Primary::offer(GuestInput input) {
-  if (restart_ && std::holds_alternative<GuestRequest>(input))
+  if (holds_requests() && std::holds_alternative<GuestRequest>(input))
     return restart_->waiting.push_back(std::move(input));
   untaken_.push_back(std::move(input));
   if (machine_) machine_->deliver(untaken_.back());
@@ -114,6 +116,7 @@ void Primary::on_epoch(Epoch epoch) {
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
+  if (defers_stop(epoch)) return wake();
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
   record_epoch(epoch);
@@ -174,8 +177,12 @@ void Primary::record_epoch(Epoch& epoch) {
 }
 
 void Primary::record_exit(GuestExit exit) {
-  local_.note(EventKind::guest_exited, group_.generation(),
-              fmt::format("code {}, signal {}", exit.code, exit.signal));
+  if (in_phase(RestartPhase::stopping)) {
+    restart_->abandoned = journal_.state().open.size();
+  } else {
+    local_.note(EventKind::guest_exited, group_.generation(),
+                fmt::format("code {}, signal {}", exit.code, exit.signal));
+  }
   inbox_.abandon_open();
   journal_.record(device::Ended{exit});
 }

@@ -1,114 +1,117 @@
 #include "protocol/holder/program_trial.h"
 
-#include "protocol/limits.h"
+#include "protocol/http_guest.h"
 #include "protocol/secrets.h"
 
 namespace keel {
 namespace {
 
 constexpr Duration kRunnerPatience = 5s;
+constexpr Duration kFilesPatience = 10min;  // Only a damaged file system keeps the kernel this long.
 constexpr size_t kLastWords = 1 * KiB;
 constexpr Pace kFreePace{.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes = 1 * MiB};
 
-void append_within(std::string& text, std::string_view more, size_t most) {
-  text += more;
-  if (text.size() > most) text.erase(0, text.size() - most);
+std::string_view last_words_of(std::string_view console) {
+  return console.substr(console.size() - std::min(console.size(), kLastWords));
 }
 
 }  // namespace
 
-// The checkpoint that carries what is kept must not push a backup out of the holder's log.
+std::string why_not_up(const Program& program, GuestExit exit) {
+  if (exit == GuestExit{} && http_guest::port_in(program.environment) == 0) return "";
+  return to_string(exit) + " before it was up";
+}
+
+std::string why_not_up(const Program& program, Duration waited) {
+  return fmt::format("did not listen on port {} within {:g} s", http_guest::port_in(program.environment),
+                     std::chrono::duration<double>(waited).count());
+}
+
+std::string with_last_words(const std::string& why, std::string_view console) {
+  return console.empty() ? why : fmt::format("{}. Its console ends:\n{}", why, last_words_of(console));
+}
+
 ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgram& program,
-                           std::function<void()> wake)
+                           std::function<void()> wake, Commit commit)
     : program_(program),
-      most_kept_(context.config.retained_bytes / 2),
+      has_port_(http_guest::port_in(program.program.environment) != 0),
       wake_(std::move(wake)),
-      outlets_(start.outlets),
-      awaits_root_(program.after_root.has_value()) {
+      commit_(std::move(commit)),
+      disk_(start.disk),
+      awaits_files_(program.files.has_value()) {
+  KEEL_ASSERT(awaits_files_ || !commit_);
   start.on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); };
-  start.on_failure = [this](Error error) { decide(tl::unexpected(std::move(error))); };
+  start.on_failure = [this](Error error) { decide_and_wake(tl::unexpected(std::move(error))); };
   start.on_started = [this] {
     started_ = true;
-    std::function{wake_}();
+    waiting_since_.reset();
   };
   start.report_up = true;
-  start.trial = program.image;
+  start.trial = program.files ? program.files->image : program.image;
+  if (program.files) start.sizes.memory_pages = program.files->memory_pages;
   machine_ = context.ports.machines.start(std::move(start));
-  machine_->pace(kFreePace);
 }
 
-std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time lease_deadline) {
-  if (verdict_) return std::move(verdict_);
+std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time lease_deadline,
+                                                           const Room& room) {
+  if (verdict_) return verdict_;
   if (std::exchange(lease_, lease_deadline) != lease_deadline) machine_->lease_until(lease_deadline);
-  if (!launched_at_) launched_at_ = leased;
-  if (!started_at_ && started_) started_at_ = leased;
-  if (!started_at_) {
-    if (leased - *launched_at_ > kRunnerPatience) return fail(Errc::io, "the runner does not start");
-  } else if (!awaits_root_ && leased - *started_at_ >= program_.up_after &&
-             !std::exchange(finishing_, true)) {
-    machine_->finish();
-  }
-  return std::nullopt;
-}
+  const Pace pace =
+      commit_ ? Pace{epochs_ + room.epochs, bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes}
+              : kFreePace;
+  if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
 
-bool ProgramTrial::within_limits(const Epoch& epoch) {
-  return std::ranges::all_of(epoch.swaps, [this](const GuestSwap& swap) {
-    if (swap.outlet >= outlets_.size()) return false;
-    ++outlets_[swap.outlet].next;
-    return outlets_[swap.outlet].open() <= open_swaps_each(outlets_.size());
-  });
+  if (!waiting_since_) waiting_since_ = leased;
+  const Duration waited = leased - *waiting_since_;
+  if (!started_) {
+    if (waited > kRunnerPatience) decide(fail(Errc::io, "the runner does not start"));
+  } else if (awaits_files_) {
+    if (waited > kFilesPatience) decide(failure("never had its files"));
+  } else if (has_port_) {
+    if (waited >= program_.start_within) decide(failure(why_not_up(program_.program, program_.start_within)));
+  } else if (waited >= program_.up_after) {
+    decide({});
+  }
+  return verdict_;
 }
 
 void ProgramTrial::on_epoch(Epoch epoch) {
+  ++epochs_;
+  bytes_ += epoch.changes.size();
   // Before it is cut short, which could leave part of a secret.
   last_words_ = without_secrets(last_words_ + epoch.console, program_.program.environment);
-  append_within(last_words_, "", kLastWords);
-  if (!within_limits(epoch))
-    return decide(fail(Errc::conflict, "the new program corrupted its devices before it was up"));
-  if (epoch.exit && *epoch.exit != GuestExit{}) {
-    return decide(fail(Errc::conflict, "the new program {} before it was up{}{}", to_string(*epoch.exit),
-                       last_words_.empty() ? "" : ". Its console ends:\n", last_words_));
+  last_words_ = std::string(last_words_of(last_words_));
+  if (epoch.exit) {
+    const std::string why = awaits_files_ ? to_string(*epoch.exit) + " before it was up"
+                                          : why_not_up(program_.program, *epoch.exit);
+    return decide_and_wake(why.empty() ? Verdict() : failure(why));
   }
-  const bool ready = epoch.up || epoch.exit;
-  bytes_ += epoch.changes.size();
-  const bool kept = bytes_ <= most_kept_;
-  if (awaits_root_) {
-    root_ += changes_to(Space::disk, epoch.changes.view()).view();
-    append_within(root_console_, epoch.console, limits::kConsole);
-    root_kept_ = kept;
-    awaits_root_ = !epoch.root_laid;
-    if (!awaits_root_ && program_.up_after == Duration{}) return decide(unstarted());
+  if (commit_) {
+    commit_(changes_to(Space::disk, epoch.changes.view()),
+            without_secrets(std::move(epoch.console), program_.program.environment));
   }
-  if (kept) keep(epoch);
-  // One that is up only because its time has passed need not wait that long again.
-  if (ready || epoch.last) decide(pass(kept || !ready));
+  if (awaits_files_ && epoch.root_laid) {
+    awaits_files_ = false;
+    waiting_since_.reset();
+    if (commit_ || program_.up_after == Duration{}) return decide_and_wake({});
+  }
+  // A service may wait for a swap's outcome before it listens, and here it would get none.
+  if (!awaits_files_ && (epoch.up || (has_port_ && !epoch.swaps.empty()))) return decide_and_wake({});
+  if (commit_) std::function{wake_}();
 }
 
-void ProgramTrial::keep(Epoch& epoch) {
-  kept_changes_.push_back(std::move(epoch.changes));
-  std::ranges::move(epoch.swaps, std::back_inserter(kept_.swaps));
-  append_within(kept_.console, epoch.console, limits::kConsole);
-  kept_.exit = epoch.exit;
+tl::unexpected<Error> ProgramTrial::failure(const std::string& why) const {
+  return fail(Errc::conflict, "{}", with_last_words("the new program " + why, last_words_));
 }
 
-ProgramTrial::Passed ProgramTrial::unstarted() const {
-  return {.image = program_.after_root.value_or(program_.image),
-          .start = {.changes = Bytes(std::string(root_)), .console = root_console_},
-          .up = program_.up_after == Duration{}};
-}
-
-ProgramTrial::Passed ProgramTrial::pass(bool up) {
-  if (!root_kept_) return unstarted();
-  std::string changes;
-  changes.reserve(std::min(bytes_, most_kept_));
-  for (const Bytes& part : kept_changes_) changes += part.view();
-  kept_.changes = Bytes(std::move(changes));
-  return {program_.image, std::move(kept_), up};
-}
-
+// A failure on a disk that was a mix of checkpoints proves nothing, so the real start must decide.
 void ProgramTrial::decide(Verdict verdict) {
-  verdict_ = std::move(verdict);
+  verdict_ = disk_ && disk_->lapsed() ? Verdict() : std::move(verdict);
   machine_.reset();
+}
+
+void ProgramTrial::decide_and_wake(Verdict verdict) {
+  decide(std::move(verdict));
   std::function{wake_}();
 }
 

@@ -1,55 +1,53 @@
-// Runs a new program until it is up or has failed, beside the old one's images and with no effect on them.
-// It takes no input, and its epochs stay here. Those that are kept can then commit as one checkpoint.
+// Runs a new program on a machine of its own, which takes no input and whose memory is thrown away.
 #pragma once
 
 #include "protocol/context.h"
+#include "protocol/holder/pacer.h"
 #include "protocol/program.h"
 
 namespace keel {
 
+// Why a program that has ended so was never up. Empty if it was: without a port, it may be a job that is
+// done.
+std::string why_not_up(const Program& program, GuestExit exit);
+// The same for one with a port that has had its time.
+std::string why_not_up(const Program& program, Duration waited);
+// Quotes the end of a console after `why`.
+std::string with_last_words(const std::string& why, std::string_view console);
+
 class ProgramTrial {
  public:
-  struct Passed {
-    Bytes image;
-    // The program's first epochs, as one. They may stop short of its being up, if it changed much on the way.
-    Epoch start;
-    bool up = false;
-  };
   // Errc::conflict is the program's failure. Any other error is the host's.
-  using Verdict = Result<Passed>;
+  using Verdict = Result<>;
+  using Commit = std::function<void(Bytes disk_changes, std::string console)>;
 
-  // `start` describes the VM, and has no callbacks. `wake` must lead to `advance`, and may destroy this.
-  ProgramTrial(Context& context, MachineStart start, const NewProgram& program, std::function<void()> wake);
+  // Without `commit` it is a rehearsal, which has no effect and lasts until the program is up. With it, it
+  // lasts until the program's files are on the disk. `start` describes the VM, and has no callbacks. `wake`
+  // must lead to `advance`, and may destroy this.
+  ProgramTrial(Context& context, MachineStart start, const NewProgram& program, std::function<void()> wake,
+               Commit commit = {});
 
-  // `leased` is a clock that runs only while the holder has its lease. It gives one verdict.
-  std::optional<Verdict> advance(Duration leased, Time lease_deadline);
-  // For a program that has passed, and is to start afresh later. Its root is on the disk even so, since the
-  // next restart would take it away with the memory.
-  Passed unstarted() const;
+  // `leased` is a clock that runs only while the holder has its lease.
+  std::optional<Verdict> advance(Duration leased, Time lease_deadline, const Room& room);
 
  private:
   void on_epoch(Epoch epoch);
-  bool within_limits(const Epoch& epoch);
-  void keep(Epoch& epoch);
-  Passed pass(bool up);
   void decide(Verdict verdict);
+  void decide_and_wake(Verdict verdict);
+  tl::unexpected<Error> failure(const std::string& why) const;
 
   const NewProgram program_;
-  const uint64_t most_kept_;
+  const bool has_port_;
   std::function<void()> wake_;
-  std::vector<SwapNumbers> outlets_;
-  bool awaits_root_;
-  bool root_kept_ = true;
-  std::string root_;  // What it has changed on the disk, until its root was there.
-  std::string root_console_;
-  std::optional<Duration> launched_at_;
-  std::optional<Duration> started_at_;
+  Commit commit_;
+  std::shared_ptr<const DiskSnapshot> disk_;
   bool started_ = false;
-  bool finishing_ = false;
+  bool awaits_files_;
+  std::optional<Duration> waiting_since_;  // For the runner, then for the files, and then for the program.
   Time lease_ = kLongAgo;
-  uint64_t bytes_ = 0;  // Of all epochs so far. They are kept while this is at most `most_kept_`.
-  std::vector<Bytes> kept_changes_;
-  Epoch kept_;
+  Pace pace_;
+  uint64_t epochs_ = 0;
+  uint64_t bytes_ = 0;
   std::string last_words_;
   std::optional<Verdict> verdict_;
   std::unique_ptr<Machine> machine_;

@@ -131,16 +131,27 @@ Era Node::era() const { return parts_->context.leases.seal().value_or(Seal{}).er
 
 HostReport Node::report(const std::string& only_vm) const { return parts_->report(only_vm); }
 
-void NewVm::record_program() {
-  if (!recorded.empty()) return;
+void NewVm::record_program(Version level) {
+  if (level <= recorded_for) return;
+  recorded_for = level;
   Journal journal;
   journal.record(program);
   if (!import_after) journal.record(pin(sizes));
-  if (up_after > Duration{}) journal.record(device::Starting{up_after});
+  if (!import_after) journal.record(start_of(program, up_after));
+  Bytes shelved;
+  if (!import_after && level >= kLevelOfReleases) {
+    Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
+    if (executable.size() > 0) {
+      const shelf::Place place{.bytes = static_cast<uint32_t>(executable.size())};
+      releases.current->executable = releases.in_use.emplace_back(place);
+      shelved = shelf::write(place, executable.view());
+    }
+    journal.record(as_event(releases));
+  }
   const Bytes devices = journal.take_changes();
   std::string both;
-  both.reserve(image.size() + devices.size());
-  recorded = Bytes(std::move(both.append(image.view()).append(devices.view())));
+  both.reserve(image.size() + shelved.size() + devices.size());
+  recorded = Bytes(std::move(both.append(image.view()).append(shelved.view()).append(devices.view())));
   image = recorded.slice(0, image.size());
 }
 
@@ -151,8 +162,6 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   if (!valid_changes(vm.image.view(), vm.sizes, Author::guest)) {
     return done(fail(Errc::invalid, "the program does not fit the VM"));
   }
-  vm.record_program();
-  vm.image = vm.recorded;
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
@@ -233,6 +242,19 @@ void Node::assign_client(const std::string& name, const std::string& client, con
 void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
   Primary* primary = parts_->primary(name);
   primary != nullptr ? primary->forget_client(client, std::move(done)) : done(not_yet());
+}
+
+Version Node::level() const { return parts_->context.level(); }
+
+Result<Releases> Node::releases(VmId vm) const {
+  const Primary* primary = parts_->primary(vm);
+  if (primary == nullptr) return not_yet();
+  return primary->releases();
+}
+
+void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done) {
+  Primary* primary = parts_->primary(vm);
+  primary != nullptr ? primary->snapshot_disk(std::move(done)) : done(not_yet());
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {

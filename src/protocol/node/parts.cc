@@ -64,7 +64,9 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
       .fingerprint = vm.fingerprint,
       .buried = old.buried_after_it(),
       .revision = old.revision};
-  add_vm(record).create(record, vm.import_after ? awaiting_import() : vm.image, done);
+  NewVm loaded = vm;  // A host that has just started knows the level only now.
+  loaded.record_program(context.level());
+  add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded, done);
 }
 
 Vm* Node::Parts::find(VmId id) const {
@@ -188,7 +190,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  },
                  [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) { context.directory.learn(m.record); },
-                 [&](OneOf<Submit, Submitted> auto& m) { router.on(from, std::move(m)); },
+                 [&](OneOf<Submit, Submitted, Restarting> auto& m) { router.on(from, std::move(m)); },
                  [&](Survey& m) {
                    surveys.on(
                        from, m,

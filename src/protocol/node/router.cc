@@ -39,7 +39,10 @@ void Router::submit(Submission submission, Callback<Answer> done) {
 }
 
 void Router::on(const HostId& from, Submit submit) {
-  if (origins_.contains({from, submit.call})) return;
+  if (origins_.contains({from, submit.call})) {
+    if (restarts_here(submit.submission.vm)) context_.send(from, Restarting{submit.submission.vm});
+    return;
+  }
   const auto answer = [this, from, call = submit.call](Result<Answer> result) {
     Submitted submitted{call};
     if (result) {
@@ -58,6 +61,16 @@ void Router::on(const HostId& from, Submitted submitted) {
   } else {
     finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
   }
+}
+
+void Router::on(const HostId&, const Restarting& restarting) {
+  if (const auto found = waiting_.find(restarting.name); found != waiting_.end())
+    found->second.restarting_at = context_.now();
+}
+
+bool Router::restarts_here(const std::string& name) const {
+  const Primary* primary = local_primary_(name);
+  return primary != nullptr && primary->holds_requests();
 }
 
 void Router::add(Call call) {
@@ -114,14 +127,25 @@ void Router::reroute(const std::string& name) {
   for (const uint64_t id : calls_for(name)) route(id);
 }
 
+void Router::expire_calls() {
+  const Time now = context_.now();
+  std::vector<std::pair<uint64_t, Error>> expired;
+  for (auto& [name, waiting] : waiting_) {
+    if (restarts_here(name)) waiting.restarting_at = now;
+    for (const uint64_t id : waiting.calls) {
+      const Call& call = calls_.at(id);
+      if (now - std::max(call.began, waiting.restarting_at) <= timing::kSubmit) break;
+      expired.emplace_back(
+          id, Error{call.sent_to ? Errc::unknown : Errc::unavailable,
+                    fmt::format("no reply from VM {} in time; sending the same number again is safe", name)});
+    }
+  }
+  for (auto& [id, error] : expired) finish(id, tl::unexpected(std::move(error)));
+}
+
 void Router::tick() {
   const Time now = context_.now();
-  while (!calls_.empty() && now - calls_.begin()->second.began > timing::kSubmit) {
-    const auto& [id, call] = *calls_.begin();
-    finish(id,
-           fail(call.sent_to ? Errc::unknown : Errc::unavailable,
-                "no reply from VM {} in time; sending the same number again is safe", call.submission.vm));
-  }
+  expire_calls();
   const bool sweep = now - swept_at_ >= timing::kRetry;
   if (sweep) swept_at_ = now;
   std::erase_if(waiting_, [](const auto& waiting) { return waiting.second.calls.empty(); });

@@ -21,6 +21,7 @@ class Router {
   void reroute(const std::string& name);
   void on(const HostId& from, Submit submit);
   void on(const HostId& from, Submitted submitted);
+  void on(const HostId& from, const Restarting& restarting);
 
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
@@ -39,9 +40,12 @@ class Router {
     std::set<uint64_t> calls;
     Time asked_at = kLongAgo;
     Time next_read = kLongAgo;
+    Time restarting_at = kLongAgo;  // The calls' time counts from the end of a restart.
   };
 
   void add(Call call);
+  bool restarts_here(const std::string& name) const;
+  void expire_calls();
   void route(uint64_t id);
   void look_for(const std::string& name, Waiting& waiting);
   void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);

@@ -8,6 +8,8 @@
 #include "base/changes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "protocol/devices/shelf.h"
+#include "protocol/ports/disk_snapshot.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel {
@@ -49,7 +51,7 @@ struct Epoch {
   std::string console;
   std::optional<GuestExit> exit;
   bool last = false;       // The guest runs no more: it exited, or `finish` was called.
-  bool up = false;         // With `report_up`: it has asked for an input, for the first time on this machine.
+  bool up = false;         // With `report_up`: it has asked for an input, or if it has a port, listens there.
   bool root_laid = false;  // Its kernel has put a restart's files on the disk, and done nothing since.
 };
 
@@ -101,8 +103,12 @@ struct MachineStart {
   // The guest's first request for an input ends an epoch, as output does, and sets Epoch::up.
   bool report_up = false;
   // A newly loaded program to run on trial, as changes to a memory of zeros. It takes the place of the memory
-  // image, and reads the local disk image behind its own writes. None of its epochs is ever applied.
+  // image, and reads the local disk image behind its own writes. Its memory is never stored.
   std::optional<Bytes> trial;
+  // For a trial beside a guest that is running: the disk to read instead.
+  std::shared_ptr<const DiskSnapshot> disk;
+  // The program gets SIGTERM, unless an earlier machine has already sent it for the restart with this id.
+  std::optional<uint64_t> terminate;
 };
 
 struct Program;
@@ -121,9 +127,10 @@ class Machines {
   // epochs. It does not run before its first `lease_until`.
   virtual std::unique_ptr<Machine> start(MachineStart start) = 0;
 
-  // Gives the image that starts `program` afresh. It must be the one in the local replica's images, and must
-  // have been loaded with a restart policy.
-  virtual void load_again(VmId vm, ImageSizes sizes, const Program& program, Callback<Bytes> done) = 0;
+  // Gives the image that starts `program` afresh, from the local replica's images. Without a root it needs an
+  // `executable`, or else must be the program in the memory, loaded with a restart policy.
+  virtual void load_again(VmId vm, ImageSizes sizes, const Program& program,
+                          std::optional<shelf::Place> executable, Callback<Bytes> done) = 0;
 };
 
 }  // namespace keel

@@ -99,9 +99,14 @@ void Copier::pump() {
   ask_again();
 }
 
+uint32_t Copier::pages_of(Space space) const {
+  return space == Space::state ? ImageSizes::kStatePages + shelf_pages_
+                               : feed_.local.meta().sizes.pages(space);
+}
+
 std::optional<PageRange> Copier::next_range() {
   for (; space_ < kSpaces.size(); ++space_, page_ = 0) {
-    const uint32_t left = feed_.local.meta().sizes.pages(kSpaces[space_]) - page_;
+    const uint32_t left = pages_of(kSpaces[space_]) - page_;
     if (left == 0) continue;
     const PageRange range{kSpaces[space_], page_, std::min(left, kComparePages)};
     page_ += range.count;
@@ -167,6 +172,7 @@ void Copier::on(const CopyDone& done) {
   if (done.pass != pass_) return;
   if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
     stage_ = Stage::filling;
+    shelf_pages_ = std::min(done.shelf_pages, ImageSizes::kShelfPages);
   } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {
     stage_ = Stage::finished;
     feed_.local.note(EventKind::copy_finished, route_.generation,
@@ -193,7 +199,7 @@ CheckpointNumber Copier::may_apply() const {
 
 void Copier::describe(FollowerStatus& status) const {
   double pages = 0;
-  for (const Space space : kSpaces) pages += feed_.local.meta().sizes.pages(space);
+  for (const Space space : kSpaces) pages += pages_of(space);
   status.copy_share = static_cast<double>(covered_) / pages;
   status.copied_bytes = bytes_;
 }

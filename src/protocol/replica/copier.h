@@ -51,6 +51,7 @@ class Copier {
   bool has_slot();
   void begin();
   void pump();
+  uint32_t pages_of(Space space) const;
   std::optional<PageRange> next_range();
   void compare(PageRange range);
   void send(uint64_t step, Comparison& comparison);
@@ -68,6 +69,7 @@ class Copier {
   flow::Path::Sender sender_;
   Stage stage_ = Stage::queued;
   Position start_;
+  uint32_t shelf_pages_ = 0;  // That the replica has room for.
   CheckpointNumber whole_at_ = 0;
   Time asked_at_;  // Or answered.
 

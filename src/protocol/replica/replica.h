@@ -12,6 +12,7 @@
 
 #include "base/lifetime.h"
 #include "protocol/lease/grants.h"
+#include "protocol/ports/disk_snapshot.h"
 #include "protocol/replica/doubts.h"
 #include "protocol/replica/log.h"
 
@@ -48,6 +49,8 @@ class Replica {
   void retract(CheckpointNumber first);
   // Frees applied checkpoints that have had time to reach every other replica.
   void forget_old();
+  // The disk image as it is now, for as long as the caller holds on to that.
+  void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);
 
   // Leases.
   bool renew(const HostId& from, Life life, const Renewal& renewal, Terms terms);
@@ -102,6 +105,8 @@ class Replica {
   void take_stamp(CheckpointNumber adopted);
   void clear_suspicion();
   void apply_committed();
+  bool snapshots_allow(CheckpointNumber last);
+  void drop_snapshots();
   void on_applied(const Checkpoint& checkpoint);
   void restart_log(Position base);
   bool in_pass(const HostId& from, const Route& route, uint64_t pass);
@@ -122,6 +127,8 @@ class Replica {
   Generation accepted_;  // Whose writes it last took.
   uint64_t work_done_ = 0;
   uint64_t unreported_bytes_ = 0;  // Applied since the last answer.
+  std::vector<std::weak_ptr<DiskSnapshot>> snapshots_;
+  bool saving_ = false;  // Blocks are being read for one of them.
 
   // While it is not whole.
   Doubts doubts_;

@@ -120,7 +120,9 @@ std::optional<CheckpointNumber> Replica::images_will_hold() const {
 
 void Replica::apply_committed() {
   const CheckpointNumber oldest_pages = pages_due_.empty() ? committed_ : *pages_due_.begin();
-  while (takes_log() && applying_ < std::min({committed_, durable_, oldest_pages})) {
+  const CheckpointNumber last = std::min({committed_, durable_, oldest_pages});
+  if (!takes_log() || !snapshots_allow(last)) return;
+  while (takes_log() && applying_ < last) {
     const Checkpoint& checkpoint = log_.at(++applying_);
     if (on_applying) on_applying(checkpoint);
     context_.ports.store.apply(meta_.vm, checkpoint,
@@ -155,6 +157,7 @@ void Replica::restart_log(Position base) {
   last_answer_.reset();
   ++cuts_;
   applies_.renew();
+  drop_snapshots();
 }
 
 }  // namespace keel

@@ -157,7 +157,7 @@ class Migration {
   }
 
   Result<> take_image(const CatalogReplica& replica, Space space, const Vault& vault, Leaves& leaves) {
-    const uint64_t count = replica.meta.sizes.pages(space);
+    const uint64_t count = space == Space::state ? ImageSizes::kStatePages : replica.meta.sizes.pages(space);
     const auto pages =
         open_image(replica, pages_name(replica.meta.vm, replica.images, space), count * kPageSize);
     KEEL_TRY(pages);

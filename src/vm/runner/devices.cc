@@ -9,7 +9,9 @@ namespace {
 
 std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline) {
   if (!guest.memory.allows(address, sizeof(keel_event), PROT_WRITE)) return -EFAULT;
-  guest.link.send_up();
+  // The first kernel does not say when its program listens, but asks for an input then.
+  const bool first_kernel = guest.state.kernel.heap_start != 0 && guest.state.signaller == 0;
+  if (guest.state.not_serving == 0 || first_kernel) guest.link.send_up();
   auto input = guest.link.peek_input();
   if (!input && deadline > 0) {
     const KernelState& kernel = guest.state.kernel;

@@ -62,6 +62,7 @@ void Guest::exit(int code, int signal) {
 }
 
 void Guest::crash(int signal, uint64_t address) {
+  if (signal == SIGTERM && state.terminated_for != 0) return exit(0, signal);  // It was asked to.
   const char* name = sigabbrev_np(signal);
   note("the guest crashed: SIG%s at instruction %#lx, address %#lx", name != nullptr ? name : "RT",
        registers.rip, address);

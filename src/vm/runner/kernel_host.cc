@@ -173,6 +173,13 @@ bool KernelHost::serve_call() {
       result = guest_.mirrors.read(guest_.memory, a, b, guest_.sizes.disk_pages) ? 0 : -EINVAL;
       if (result == 0) std::tie(state_.mirrors, state_.mirror_count) = std::pair(a, b);
       break;
+    case KernelCall::set_signaller:
+      guest_.state.signaller = a;
+      break;
+    case KernelCall::serving:
+      guest_.state.not_serving = 0;
+      guest_.link.send_up();
+      break;
     case KernelCall::crash: {
       const Turn& turn = turn_at(a);
       guest_.registers = turn.registers;

@@ -7,6 +7,7 @@
 #include "vm/runner/devices.h"
 #include "vm/runner/kernel_host.h"
 #include "vm/runner/sandbox.h"
+#include "vm/runner/termination.h"
 
 namespace keel::vm {
 namespace {
@@ -23,6 +24,7 @@ class Runner {
     try {
       // With no instruction to start at, the kernel must find the program among the VM's files.
       if (guest_.state.heap_start == 0 && !kernel_.loaded() && !kernel_.load()) guest_.exit(0, SIGKILL);
+      termination_.begin();
       while (guest_.state.exited == 0) step();
     } catch (const OutOfMemory& error) {
       guest_.note("the guest ran out of memory: no page is free for address %#lx", error.address);
@@ -55,7 +57,7 @@ class Runner {
   }
 
   void on_call(const Trap& trap) {
-    if (kernel_.serve_call()) return;
+    if (termination_.replaces_call() || kernel_.serve_call()) return;
     const uint32_t seen = guest_.link.updates();
     const auto result = serve_call(guest_, scheduler_);
     if (static_cast<uint32_t>(guest_.registers.rdi) == KEEL_CALL_WAIT_UNTIL && result == KEEL_NOTHING) {
@@ -111,6 +113,7 @@ class Runner {
   Scheduler scheduler_{guest_};
   SystemCalls system_calls_{guest_, scheduler_};
   KernelHost kernel_{guest_, scheduler_, system_calls_};
+  Termination termination_{guest_, kernel_, system_calls_};
 };
 
 }  // namespace

@@ -27,6 +27,7 @@ struct GuestState {
   uint64_t disk_digest = 0;
   std::array<uint64_t, kOutlets.size()> swaps_issued{};
   bool never_up = false;  // It is a program that crashes as it starts, so no checkpoint may have it.
+  bool ended = false;     // By itself. A program that is replaced before that loses what only its memory had.
 };
 
 class Lineage {
@@ -36,6 +37,7 @@ class Lineage {
     Duration at{};
     GuestState guest;
     Position guest_from;  // The latest checkpoint, up to this one, in which the guest changed.
+    uint32_t programs_killed = 0;
   };
 
   const Cut* find(Position position) const {

@@ -67,6 +67,7 @@ void VmAudit::add_cut(const HostId& host, const Checkpoint& checkpoint,
       if (cut_as_.contains(guest.epoch) && lineage_.leads_to(cut_as_.at(guest.epoch), parent))
         return sim_.fail("{} loads program {} for the second time", describe(position), guest.epoch);
       cut.guest.disk_digest = before.disk_digest;
+      if (before.previous != 0 && !before.ended) ++cut.programs_killed;
     } else if (guest.previous != before.epoch) {
       return sim_.fail("promise 2: {} has epoch {}, which follows {} and not {}", describe(position),
                        guest.epoch, guest.previous, before.epoch);
@@ -90,7 +91,7 @@ void VmAudit::applying(const HostId& host, Position position) {
   const Lineage::Cut& cut = *lineage_.find(position);
   for (const GuestRun* run : guests_) {
     const bool resumed = run->resumed_from.number > 0;
-    if (run->host == host && resumed && !run->finished && cut.guest_from == position &&
+    if (run->host == host && resumed && !run->rehearses && !run->finished && cut.guest_from == position &&
         !std::ranges::binary_search(run->epochs, cut.guest.epoch)) {
       sim_.fail("promise 2: {} applies {} under a guest that did not cut it", host, describe(position));
     }
@@ -119,7 +120,8 @@ void VmAudit::guest_destroyed(GuestRun& run) { std::erase(guests_, &run); }
 
 void VmAudit::guest_leased(const GuestRun& run) {
   for (const GuestRun* other : guests_) {
-    if (other != &run && std::min(other->may_run_until, run.may_run_until) > sim_.now()) {
+    const bool beside = other->rehearses || run.rehearses;  // A rehearsal has no effect.
+    if (other != &run && !beside && std::min(other->may_run_until, run.may_run_until) > sim_.now()) {
       sim_.fail("promise 4: {} runs on both {} and {}", record_.name, other->host, run.host);
     }
   }
@@ -128,12 +130,16 @@ void VmAudit::guest_leased(const GuestRun& run) {
 void VmAudit::guest_resumed(GuestRun& run, uint64_t memory_digest, uint64_t disk_digest,
                             const std::vector<SwapNumbers>& outlets) {
   ++sim_.counters[Sight::guests_resumed];
-  const Position from = replica(run.host).applied();
+  const Position from = run.rehearses.value_or(replica(run.host).applied());
   const Lineage::Cut* cut = lineage_.find(from);
   if (cut == nullptr || (!run.on_trial && cut->guest.memory_digest != memory_digest) ||
       cut->guest.disk_digest != disk_digest) {
     return sim_.fail("promise 2: {} resumes {} from images that are not those of {}", run.host, record_.name,
                      describe(from));
+  }
+  if (run.rehearses) {
+    run.resumed_from = from;
+    return;
   }
   for (const SwapNumbers& numbers : outlets) {
     const uint64_t issued = cut->guest.swaps_issued.at(index_of_outlet(numbers.outlet));
@@ -223,9 +229,11 @@ GuestState VmAudit::final_guest() const {
   return cut == nullptr ? GuestState{} : cut->guest;
 }
 
+uint32_t VmAudit::programs_killed() const { return lineage_.find(final_)->programs_killed; }
+
 const GuestRun* VmAudit::running_guest() const {
-  const auto found =
-      std::ranges::find_if(guests_, [this](const GuestRun* run) { return run->may_run_until > sim_.now(); });
+  const auto found = std::ranges::find_if(
+      guests_, [this](const GuestRun* run) { return !run->rehearses && run->may_run_until > sim_.now(); });
   return found == guests_.end() ? nullptr : *found;
 }
 

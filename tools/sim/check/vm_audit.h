@@ -13,7 +13,8 @@ struct GuestRun {
   HostId host;
   Duration may_run_until{};  // In true time.
   bool finished = false;
-  bool on_trial = false;  // Its memory is not the replica's.
+  bool on_trial = false;              // Its memory is not the replica's.
+  std::optional<Position> rehearses;  // On the disk as of that checkpoint.
   Position resumed_from;
   std::vector<EpochId> epochs;  // Those that it has cut, in order.
 };
@@ -53,6 +54,7 @@ class VmAudit {
   const VmRecord& record() const { return record_; }
   Position final_position() const { return final_; }  // The latest that was released or applied.
   GuestState final_guest() const;
+  uint32_t programs_killed() const;
   bool in_history(EpochId epoch) const { return lineage_.leads_to(cut_as_.at(epoch), final_); }
   const GuestRun* running_guest() const;
   // Whether the member's replica is still on its host's disk, and has not gone back.

@@ -1,8 +1,11 @@
 // Replacing a VM's program, and hosts that cannot run one.
+#include "base/codec.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
 namespace {
+
+using namespace std::string_view_literals;
 
 class Restart : public Scenario {
  protected:
@@ -24,6 +27,14 @@ class Restart : public Scenario {
     return fail(Errc::unknown, "no holder decided");
   }
 
+  bool reaches(std::string_view phase) {
+    return within(kPromised, [&] { return status().restarting == phase; });
+  }
+  Releases releases() { return holder().node().releases(vm().record().id).value(); }
+  RestartRequest back_to(uint64_t release) {
+    return {.id = world.sim.random.next(), .finish_within = kDefaultFinishWithin, .back = release};
+  }
+
   std::string program() { return holder().node().program(vm().record().id).value().value().name; }
 
  private:
@@ -33,7 +44,7 @@ class Restart : public Scenario {
 TEST_F(Restart, AProgramThatCrashesChangesNothingAndFailsNoRequest) {
   const GuestState before = vm().final_guest();
   const uint64_t applied = applied_at_bank();
-  const RestartRequest request = operate.restart_request("vm", {.steps = 200, .crashes = 1});
+  const RestartRequest request = operate.restart_request("vm", {.steps = 200, .crashes = Crashes::always});
   const Result<> result = insist(request);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, Errc::conflict);
@@ -68,7 +79,7 @@ TEST_F(Restart, ARequestThatCannotFinishIsAbandonedOnlyIfTheNewProgramIsUp) {
   world.bank.down = true;
   const Request& open = settle();
   wait(kPromptly);
-  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 3, .crashes = 1})));
+  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 3, .crashes = Crashes::always})));
   EXPECT_TRUE(open.open());
   clients.excuse("vm");
   EXPECT_TRUE(insist(operate.restart_request("vm", {.steps = 3})));
@@ -80,7 +91,7 @@ TEST_F(Restart, AStoppedVmTriesTheProgramAndPutsNothingOut) {
   operate.set_running("vm", false);
   wait(1s);
   const uint64_t applied = applied_at_bank();
-  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 50, .crashes = 1})));
+  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 50, .crashes = Crashes::always})));
   EXPECT_TRUE(insist(operate.restart_request("vm", {.steps = 50})));
   wait(1s);
   EXPECT_EQ(applied_at_bank(), applied);
@@ -94,6 +105,122 @@ TEST_F(Restart, AnOldRestartIsNotDoneAgainAfterANewerOne) {
   for (const auto* request : {&first, &second, &first}) EXPECT_TRUE(insist(*request));
   EXPECT_EQ(program(), second.with.program.name);
 }
+
+TEST_F(Restart, TheOldProgramServesDuringTheRehearsal) {
+  const auto& result = send(operate.restart_request("vm", {.steps = 3000}));
+  ASSERT_TRUE(reaches("rehearsing"));
+  EXPECT_TRUE(answered(settle({}, 8), kPromptly));
+  EXPECT_EQ(status().restarting, "rehearsing");
+  ASSERT_TRUE(within(20s, [&] { return result.has_value(); }));
+  EXPECT_TRUE(*result);
+  EXPECT_EQ(vm().programs_killed(), 0);
+}
+
+TEST_F(Restart, RequestsOutwaitAProgramThatIgnoresTheSignal) {
+  EXPECT_TRUE(insist(operate.restart_request("vm", {.stop_steps = 0})));
+  const auto& result = send(operate.restart_request("vm", {}));
+  ASSERT_TRUE(reaches("stopping"));
+  std::vector<std::optional<Result<Answer>>> answers(2);
+  for (const uint32_t i : {0, 1}) {
+    Host& host = i == 0 ? A : D;
+    host.run([&, i] {
+      const std::string body = encode(Order{.id = kMaxOrders - 1 - i});
+      host.node().submit({"vm", "patient", i, body}, [&, i](const Result<Answer>& it) { answers[i] = it; });
+    });
+  }
+  wait(kDefaultGrace - 1s);
+  EXPECT_FALSE(result || answers[0] || answers[1]);
+  wait(2s);
+  EXPECT_TRUE(result && *result && answers[0] && *answers[0] && answers[1] && *answers[1]);
+  EXPECT_EQ(vm().programs_killed(), 1);
+}
+
+TEST_F(Restart, GoingBackNeedsNothingAndIsSafeToRepeat) {
+  std::vector<RestartRequest> requests;
+  for (int i = 0; i < 5; ++i) EXPECT_TRUE(insist(requests.emplace_back(operate.restart_request("vm", {}))));
+  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 3, .crashes = Crashes::after_rehearsal})));
+  EXPECT_EQ(program(), requests[4].with.program.name);
+  EXPECT_EQ(releases().in_use.size(), 2);
+  EXPECT_FALSE(insist(back_to(4)));
+  A.lose_power();
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(insist(back_to(5)));
+  EXPECT_EQ(program(), requests[3].with.program.name);
+  EXPECT_EQ(releases().previous->number, 6);
+  EXPECT_EQ(vm().programs_killed(), 0);
+}
+
+TEST_F(Restart, AStoppedProgramThatNeedsASwapEndsOnceTheVmIsStarted) {
+  EXPECT_TRUE(insist(operate.restart_request("vm", {.stop_swaps = 1})));
+  operate.set_running("vm", false);
+  wait(1s);
+  const uint64_t applied = applied_at_bank();
+  const RestartRequest request = operate.restart_request("vm", {});
+  EXPECT_FALSE(insist(request));
+  wait(1s);
+  EXPECT_EQ(applied_at_bank(), applied);
+  operate.set_running("vm", true);
+  EXPECT_TRUE(within(kPromised, [&] { return program() == request.with.program.name; }));
+  wait(1s);
+  EXPECT_EQ(vm().programs_killed(), 0);
+}
+
+TEST_F(Restart, AFailureDoesNotRerunAProgramThatHadEnded) {
+  clients.excuse("vm");
+  clients.send("vm", {.kind = Order::Kind::exit});
+  wait(1s);
+  EXPECT_FALSE(insist(operate.restart_request("vm", {.steps = 3, .crashes = Crashes::after_rehearsal})));
+  wait(1s);
+  EXPECT_EQ(status().exit, GuestExit{.code = 7});
+  EXPECT_EQ(releases().current->number, 1);
+}
+
+enum class Kind : uint8_t { good, bad, with_files };
+enum class Blow : uint8_t { power, runner, repeated };  // The last is a loss of power, and then a repeat.
+
+class RestartInterrupted : public Restart,
+                           public testing::WithParamInterface<std::tuple<const char*, Kind, Blow>> {};
+
+TEST_P(RestartInterrupted, EndsWithOneWholeReleaseAndKillsNoProgram) {
+  const auto [phase, kind, blow] = GetParam();
+  EXPECT_TRUE(insist(operate.restart_request("vm", {.steps = 50, .stop_steps = 50})));
+  const std::string old = program();
+  RestartRequest request = operate.restart_request(
+      "vm", {.steps = 50, .crashes = kind == Kind::bad ? Crashes::after_rehearsal : Crashes::never});
+  if (kind == Kind::with_files) request.with.files = {request.with.image, 32};
+  world.bank.down = true;
+  const Request& open = settle();
+  world.sim.after(500ms, [this] { world.bank.down = false; });
+  wait(kPromptly);
+  send(request);
+  ASSERT_TRUE(reaches(phase));
+  const Request& later = settle({&D});
+  if (phase == "finishing"sv || phase == "stopping"sv) wait(10ms);  // So that it is committed.
+  blow == Blow::runner ? void(A.machines().kill_one()) : A.lose_power();
+  if (blow == Blow::repeated) {
+    EXPECT_EQ(insist(request).has_value(), kind != Kind::bad);
+  }
+
+  EXPECT_TRUE(answered(open, 8s) && answered(later, 8s));
+  EXPECT_TRUE(within(8s, [&] { return status().state == VmState::running && status().restarting.empty(); }));
+  const bool may_lapse = blow != Blow::repeated && (phase == "rehearsing"sv || kind == Kind::with_files);
+  if (kind == Kind::bad || !may_lapse) {
+    EXPECT_EQ(program(), kind == Kind::bad ? old : request.with.program.name);
+  }
+  EXPECT_EQ(releases().current->program.name, program());
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(vm().programs_killed(), 0);
+}
+
+const auto kBlows = testing::Values(Blow::power, Blow::runner, Blow::repeated);
+INSTANTIATE_TEST_SUITE_P(Forwards, RestartInterrupted,
+                         testing::Combine(testing::Values("rehearsing", "finishing", "stopping", "starting"),
+                                          testing::Values(Kind::good, Kind::bad, Kind::with_files), kBlows));
+INSTANTIATE_TEST_SUITE_P(Staging, RestartInterrupted,
+                         testing::Combine(testing::Values("staging"), testing::Values(Kind::with_files),
+                                          kBlows));
+INSTANTIATE_TEST_SUITE_P(Backwards, RestartInterrupted,
+                         testing::Combine(testing::Values("failed", "reverting"), testing::Values(Kind::bad),
+                                          kBlows));
 
 // The parameter is how long after the request the holder loses power, in steps of 1 ms.
 class RestartCutShort : public Restart, public testing::WithParamInterface<int> {};

@@ -14,6 +14,7 @@ class FakeMachines::Runner final : public Machine {
         audit_(host.audit_.vm(start_.vm)),
         guest_(sim_, host.audit_, host.habits_, start_.vm, start_.sizes, start_.outlets),
         run_{.host = host.process_.host(), .on_trial = start_.trial.has_value()} {
+    if (start_.disk) run_.rehearses = start_.disk->as_of;
     host_.runners_.push_back(this);
     audit_.guest_created(run_);
     if (host_.broken) {
@@ -45,7 +46,14 @@ class FakeMachines::Runner final : public Machine {
     deadline_ = deadline;
     run_.may_run_until = host_.process_.when(deadline);
     audit_.guest_leased(run_);
-    if (!resumed() && leased()) resume();
+    if (!resumed() && leased() && !start_.disk) resume();
+    // A rehearsal reads its disk late, so that the old program has had time to change it.
+    if (start_.disk && !std::exchange(resuming_, true)) {
+      sim_.after(sim_.random.spread(100us, 100ms), lifetime_.guard([this] {
+        if (!run_.finished) resume();
+        wake();
+      }));
+    }
     if (has_work() || guest_.has_run()) wake();
   }
 
@@ -76,7 +84,10 @@ class FakeMachines::Runner final : public Machine {
            (!guest_.has_run() || guest_.dirty_bytes() < pace_.epoch_bytes);
   }
 
-  bool has_work() { return !inputs_.empty() || start_.report_up || (resumed() && guest_.in_prelude()); }
+  bool has_work() {
+    return !inputs_.empty() || start_.report_up ||
+           (resumed() && (start_.terminate || guest_.in_prelude() || guest_.stopping()));
+  }
 
   void stop() {
     run_.finished = true;
@@ -96,14 +107,25 @@ class FakeMachines::Runner final : public Machine {
       ++sim_.counters[Sight::guest_met_corrupt_page];
       return die(loaded.error());
     }
+    if (start_.disk && !restore_snapshot()) return die({Errc::io, "the snapshot has lapsed"});
     audit_.guest_resumed(run_, guest_.digest(Space::memory), guest_.digest(Space::disk), start_.outlets);
     stir();
+  }
+
+  bool restore_snapshot() {
+    for (const uint32_t block : start_.disk->saved_blocks()) {
+      std::array<char, kPageSize> content{};
+      start_.disk->restore(block, content.data());
+      guest_.load(Space::disk, block, {content.data(), kPageSize});
+    }
+    return !start_.disk->lapsed();
   }
 
   void stir() {
     const Habits& habits = host_.habits_;
     if (run_.finished || habits.stirs_every == 0ns || habits.quiet_vm == start_.name) return;
-    if (may_run()) {
+    if (may_run() && root_laid_ && !start_.terminate && !guest_.stopping() &&
+        (!start_.trial || start_.disk)) {
       guest_.scribble(sim_.random.between(1, habits.pages));
       if (sim_.random.chance(habits.swaps)) guest_.swap_unasked();
       wake();
@@ -118,7 +140,11 @@ class FakeMachines::Runner final : public Machine {
 
   // It may be stopped with inputs still waiting.
   void take_inputs() {
-    if (may_run() && guest_.in_prelude()) return guest_.step_prelude();
+    if (may_run() && !std::exchange(root_laid_, true)) return guest_.lay_root();
+    if (start_.trial && !start_.disk) return;  // Staging goes no further.
+    if (may_run() && std::exchange(start_.terminate, std::nullopt)) guest_.terminate();
+    if (may_run() && guest_.stopping()) return guest_.step_stop();
+    if (may_run() && guest_.in_prelude()) return guest_.step_prelude(start_.trial.has_value());
     if (may_run() && std::exchange(start_.report_up, false)) guest_.say_up();
     while (!inputs_.empty() && may_run()) {
       guest_.take(inputs_.front());
@@ -168,6 +194,8 @@ class FakeMachines::Runner final : public Machine {
   uint64_t bytes_cut_ = 0;
   Duration told_at_{};
   bool waking_ = false;
+  bool resuming_ = false;
+  bool root_laid_ = !start_.trial;
   Lifetime lifetime_;
 };
 
@@ -175,9 +203,22 @@ std::unique_ptr<Machine> FakeMachines::start(MachineStart start) {
   return std::make_unique<Runner>(*this, std::move(start));
 }
 
-void FakeMachines::load_again(VmId, ImageSizes sizes, const Program&, Callback<Bytes> done) {
-  process_.post(sim_.random.spread(100us, 200ms),
-                [image = load_program(sim_, audit_, sizes).image, done = std::move(done)] { done(image); });
+void FakeMachines::load_again(VmId vm, ImageSizes sizes, const Program& program,
+                              std::optional<shelf::Place> executable, Callback<Bytes> done) {
+  std::optional<Prelude> prelude = Prelude{};
+  Result<> read;
+  if (executable) {
+    std::string file(executable->pages() * kPageSize, '\0');
+    read = read_image(store_, vm, Space::state, [&](uint32_t page, std::string_view bytes) {
+      if (const uint32_t within = page - executable->first_page(); within < executable->pages())
+        file.replace(within * kPageSize, kPageSize, bytes);
+    });
+    prelude = prelude_in(std::string_view(file).substr(0, executable->bytes), program);
+    if (read && !prelude)
+      return sim_.fail("the shelf does not have the executable of program {}", program.name);
+  }
+  const Result<Bytes> image = read.map([&] { return load_program(sim_, audit_, sizes, *prelude).image; });
+  process_.post(sim_.random.spread(100us, 200ms), [image, done = std::move(done)] { done(image); });
 }
 
 bool FakeMachines::kill_one() {

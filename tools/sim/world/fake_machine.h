@@ -19,7 +19,8 @@ class FakeMachines final : public Machines {
 
   Standby prepare(VmId, const std::string&, ImageSizes) override { return nullptr; }
   std::unique_ptr<Machine> start(MachineStart start) override;
-  void load_again(VmId vm, ImageSizes sizes, const Program& program, Callback<Bytes> done) override;
+  void load_again(VmId vm, ImageSizes sizes, const Program& program, std::optional<shelf::Place> executable,
+                  Callback<Bytes> done) override;
   // Kills one of the host's runners from outside, if it has any.
   bool kill_one();
 

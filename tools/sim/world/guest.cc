@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/hash.h"
 
 namespace keel::sim {
 namespace {
@@ -51,7 +52,7 @@ uint32_t some_page(Random& random, uint32_t pages, uint32_t places) {
 }  // namespace
 
 NewProgram load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes, Prelude prelude) {
-  GuestState state{.epoch = audit.open_epoch(), .never_up = prelude.crashes != 0};
+  GuestState state{.epoch = audit.open_epoch(), .never_up = prelude.crashes == Crashes::always};
   std::array<char, kPageSize> home{};
   std::array<char, kPageSize> code{};
   std::memcpy(home.data() + kEpochAt, &state.epoch, sizeof state.epoch);
@@ -64,7 +65,20 @@ NewProgram load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes, 
   std::string changes(2 * kMaxPatchSize, 0);
   char* out = write_page_patch(changes.data(), Space::memory, 0, home.data());
   changes.resize(write_page_patch(out, Space::memory, code_page, code.data()) - changes.data());
-  return {.program = {.name = fmt::to_string(state.epoch)}, .image = Bytes(std::move(changes))};
+  std::string file(sim.random.chance(0.05) ? 100 * kPageSize : sim.random.between(16U, 9000U), '\0');
+  for (size_t at = 0; at < file.size(); at += kPageSize)
+    fill(sim.random, &file[at], std::min(kPageSize, file.size() - at));
+  std::memcpy(file.data(), &prelude, sizeof prelude);
+  return {.program = {.name = fmt::to_string(state.epoch), .sha256 = to_hex(hash64(file))},
+          .image = Bytes(std::move(changes)),
+          .executable = Bytes(std::move(file))};
+}
+
+std::optional<Prelude> prelude_in(std::string_view executable, const Program& program) {
+  if (to_hex(hash64(executable)) != program.sha256) return std::nullopt;
+  Prelude prelude;
+  executable.copy(reinterpret_cast<char*>(&prelude), sizeof prelude);
+  return prelude;
 }
 
 bool has_taken(std::string_view first_block, uint32_t order) {
@@ -159,12 +173,39 @@ void Guest::swap_unasked() {
 
 bool Guest::in_prelude() { return read<Prelude>(kHome, kPreludeAt).steps > 0; }
 
-void Guest::step_prelude() {
+void Guest::step_prelude(bool rehearsal) {
   scribble(sim_.random.between(1, 4));
   if (sim_.random.chance(0.3)) swap_unasked();
   auto prelude = read<Prelude>(kHome, kPreludeAt);
-  if (--prelude.steps == 0 && prelude.crashes != 0) epoch_.exit = GuestExit{.signal = SIGABRT};
+  const bool crashes =
+      prelude.crashes == Crashes::always || (prelude.crashes == Crashes::after_rehearsal && !rehearsal);
+  if (--prelude.steps == 0 && crashes) epoch_.exit = GuestExit{.signal = SIGABRT};
   write(kHome, kPreludeAt, prelude);
+}
+
+void Guest::terminate() {
+  auto prelude = read<Prelude>(kHome, kPreludeAt);
+  if (std::exchange(prelude.terminated, 1) != 0) return;
+  begin_epoch();
+  write(kHome, kPreludeAt, prelude);
+}
+
+bool Guest::stopping() {
+  const auto prelude = read<Prelude>(kHome, kPreludeAt);
+  return prelude.terminated != 0 && prelude.stop_steps > 0;
+}
+
+void Guest::step_stop() {
+  scribble(sim_.random.between(1, 4));
+  auto prelude = read<Prelude>(kHome, kPreludeAt);
+  if (std::exchange(prelude.stop_swaps, 0) != 0) swap_unasked();
+  if (--prelude.stop_steps == 0) epoch_.exit = GuestExit{};
+  write(kHome, kPreludeAt, prelude);
+}
+
+void Guest::lay_root() {
+  begin_epoch();
+  epoch_.root_laid = true;
 }
 
 void Guest::say_up() {
@@ -217,6 +258,7 @@ std::pair<EpochId, Epoch> Guest::cut() {
   }
   epoch_.changes = Bytes(std::move(changes));
   GuestState state{epoch_id_, previous_, digest(Space::memory), digest(Space::disk)};
+  state.ended = exited();
   for (const SwapNumbers& numbers : outlets_)
     state.swaps_issued.at(index_of_outlet(numbers.outlet)) = numbers.next - 1;
   audit_.close_epoch(vm_, state, pages_[kHome].sum);

@@ -31,13 +31,20 @@ struct Habits {
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;
 inline constexpr size_t kMaxOpenSwaps = 126;  // At each outlet.
 
-// What a program does before it takes any input.
+enum class Crashes : uint8_t { never, always, after_rehearsal };
+
+// What a program does before it takes any input, and at its end.
 struct Prelude {
-  uint32_t steps = 0;    // Each writes to memory and disk, and may issue a swap.
-  uint32_t crashes = 0;  // If not 0, it crashes in the last of them.
+  uint32_t steps = 0;                // Each writes to memory and disk, and may issue a swap.
+  Crashes crashes = Crashes::never;  // In the last of them.
+  uint8_t stop_steps = 3;  // It takes these after SIGTERM, and then exits. With 0 it ignores the signal.
+  uint8_t stop_swaps = 0;  // If not 0, the first of them issues a swap.
+  uint8_t terminated = 0;
 };
 
 NewProgram load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes, Prelude prelude = {});
+// Nothing unless the file is the one that `program` came with.
+std::optional<Prelude> prelude_in(std::string_view executable, const Program& program);
 
 // Whether a guest with this first disk block has ever taken the order.
 bool has_taken(std::string_view first_block, uint32_t order);
@@ -56,12 +63,16 @@ class Guest {
   void scribble(uint32_t pages);
   void swap_unasked();
   bool in_prelude();
-  void step_prelude();
+  void step_prelude(bool rehearsal);
+  void terminate();
+  bool stopping();
+  void step_stop();
+  void lay_root();
   void say_up();
 
   bool has_run() const { return epoch_id_ != 0; }
   bool has_output() const {
-    return !epoch_.swaps.empty() || !epoch_.replies.empty() || epoch_.up || exited();
+    return !epoch_.swaps.empty() || !epoch_.replies.empty() || epoch_.up || epoch_.root_laid || exited();
   }
   bool exited() const { return epoch_.exit.has_value(); }
   size_t dirty_bytes() const { return dirty_.size() * kPageSize; }

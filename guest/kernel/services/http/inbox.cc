@@ -44,7 +44,10 @@ void advance(Requests::iterator request) {
 void start_waiting() {
   const Address ipv6{.family = AF_INET6, .port = port, .any = false};
   const Address address = is_listening(ipv6) && !is_listening(loopback(port)) ? ipv6 : loopback(port);
-  if (is_listening(address)) take_events_for_http();
+  if (is_listening(address)) {
+    call_runner(vm::KernelCall::serving);
+    take_events_for_http();
+  }
   while (!waiting.empty()) {
     const auto socket = std::make_shared<Socket>(address.family, 0);
     if (socket->connect(address) != 0) return;

@@ -1,0 +1,89 @@
+#include "protocol/devices/releases.h"
+
+#include "protocol/http_guest.h"
+#include "protocol/restart_policy.h"
+#include "protocol/wire_schema.h"
+
+namespace keel {
+
+KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
+KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
+KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable));
+KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
+KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
+            (4, staging), (5, starting), (6, failed), (7, reverting));
+KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
+            (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure));
+
+namespace {
+
+constexpr uint32_t kReleasesKind = 3;
+constexpr uint32_t kRestartKind = 4;
+
+bool valid(const Release& release) { return !release.executable || release.executable->valid(); }
+
+bool valid(const Releases& releases) {
+  return (!releases.current || valid(*releases.current)) &&
+         (!releases.previous || valid(*releases.previous)) &&
+         std::ranges::all_of(releases.in_use, &shelf::Place::valid);
+}
+
+bool valid(const RestartProgress& restart) {
+  return restart.phase >= RestartPhase::finishing && valid(restart.next) && valid(restart.before);
+}
+
+// An import can bring any state at all.
+template <class T>
+std::optional<T> read(const DeviceState& state, uint32_t kind) {
+  const auto found = state.extensions.find({kind, ""});
+  if (found == state.extensions.end()) return std::nullopt;
+  Result<T> value = protobuf::decode<T>(Bytes(std::string(found->second)));
+  return value && valid(*value) ? std::optional(std::move(*value)) : std::nullopt;
+}
+
+}  // namespace
+
+const Release* Releases::find(uint64_t number) const {
+  for (const auto* release : {&current, &previous}) {
+    if (*release && (*release)->number == number && (*release)->kept()) return &**release;
+  }
+  return nullptr;
+}
+
+bool Releases::needs(shelf::Place place) const {
+  return (current && current->executable == place) || (previous && previous->executable == place);
+}
+
+device::Starting start_of(const Program& program, Duration up_after) {
+  if (up_after == Duration{} && http_guest::port_in(program.environment) == 0) return {};
+  return {up_after};
+}
+
+bool has_releases(const DeviceState& state) { return state.extensions.contains({kReleasesKind, ""}); }
+
+Releases releases_in(const DeviceState& state) {
+  if (auto recorded = read<Releases>(state, kReleasesKind)) return std::move(*recorded);
+  if (!state.program) return {};
+  Release release{.program = *state.program};
+  restart_policy::set_count(release.program.environment, 0);
+  return {.current = std::move(release)};
+}
+
+std::optional<RestartProgress> restart_in(const DeviceState& state) {
+  return read<RestartProgress>(state, kRestartKind);
+}
+
+device::Extension as_event(const Releases& releases) {
+  return {kReleasesKind, "", protobuf::encode(releases)};
+}
+
+device::Extension as_event(const std::optional<RestartProgress>& restart) {
+  return {kRestartKind, "", restart ? protobuf::encode(*restart) : ""};
+}
+
+bool is_about_releases(const DeviceEvent& event) {
+  const auto* extension = std::get_if<device::Extension>(&event);
+  return extension != nullptr && (extension->kind == kReleasesKind || extension->kind == kRestartKind);
+}
+
+}  // namespace keel

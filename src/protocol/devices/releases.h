@@ -1,0 +1,74 @@
+// The releases that a VM keeps, and how far a restart has come. Both are extensions of its state, which are
+// written only from level 5 on: an older holder would replace the program and leave them as they were.
+#pragma once
+
+#include <boost/describe/enum.hpp>
+
+#include "protocol/devices/state.h"
+
+namespace keel {
+
+// All that it takes to start a program afresh. With a root, its environment names its files on the disk.
+struct Release {
+  uint64_t number = 1;
+  Program program;
+  Duration up_after = kDefaultUpAfter;  // These two are as in NewProgram.
+  Duration start_within = kDefaultStartWithin;
+  std::optional<shelf::Place> executable;
+
+  // False for a program without a root that was loaded below level 5.
+  bool kept() const { return executable || program.has_root(); }
+};
+
+struct Releases {
+  std::optional<Release> current;  // Nothing if the VM's program is not recorded at all.
+  std::optional<Release> previous;
+  uint64_t last_number = 1;
+  std::vector<shelf::Place> in_use;  // The rest of the shelf is zeros.
+
+  const Release* find(uint64_t number) const;  // Only one that is kept.
+  bool needs(shelf::Place place) const;
+};
+
+// A restart goes through these in order. It can end early, with nothing changed, until `stopping` begins.
+enum class RestartPhase : uint8_t {
+  rehearsing,  // The new program runs on a copy of the disk, which is thrown away. The old one serves.
+  storing,     // Its executable goes on the shelf.
+  finishing,   // From here on new requests wait, and the phase is committed. The old program answers its own.
+  stopping,    // The old program has SIGTERM, and its grace.
+  staging,     // No program runs. The new one's files go on the disk, and it is loaded.
+  starting,    // It runs for good, and is not up yet. The restart has succeeded once it is.
+  failed,      // No program runs, and the old release is being loaded.
+  reverting,   // That runs afresh, and is not up yet.
+};
+BOOST_DESCRIBE_ENUM(RestartPhase, rehearsing, storing, finishing, stopping, staging, starting, failed,
+                    reverting)
+
+// What a later holder needs to go on with a restart.
+struct RestartProgress {
+  uint64_t id = 0;
+  RestartPhase phase = RestartPhase::rehearsing;
+  Release next;
+  bool brings_files = false;  // They are only in the caller's request.
+  ImageSizes sizes;
+  Duration finish_within{};
+  Duration grace{};
+  bool spares_requests = false;
+  Releases before;                    // From `stopping` on.
+  std::optional<GuestExit> old_exit;  // The old program had ended by itself, so a failure must not rerun it.
+  std::string failure;                // From `failed` on. Empty if the files were lost with a holder.
+};
+
+// For a program that has just been loaded.
+device::Starting start_of(const Program& program, Duration up_after);
+
+bool has_releases(const DeviceState& state);
+// For a VM that has none recorded, its program is its one release.
+Releases releases_in(const DeviceState& state);
+std::optional<RestartProgress> restart_in(const DeviceState& state);
+
+device::Extension as_event(const Releases& releases);
+device::Extension as_event(const std::optional<RestartProgress>& restart);
+bool is_about_releases(const DeviceEvent& event);
+
+}  // namespace keel

@@ -1,0 +1,89 @@
+// Putting a program in the VM's memory and ending one, and doing so again by the program's own policy.
+#include <csignal>
+
+#include "protocol/holder/primary.h"
+#include "protocol/restart_policy.h"
+#include "protocol/secrets.h"
+
+namespace keel {
+namespace {
+
+// A policy's wait doubles between these. A program that has lasted for the longer starts again from the
+// shorter.
+constexpr Duration kFirstBackOff = 100ms;
+constexpr Duration kLongestBackOff = 60s;
+
+}  // namespace
+
+// Records all that goes with the new memory, and gives the changes to cut.
+Bytes Primary::install(const Program& program, Duration up_after, const Bytes& image, std::string_view why) {
+  KEEL_ASSERT(!machine_ && journal_.state().exit);
+  program_life_.renew();
+  std::string changes(sizeof(PatchHeader), '\0');
+  write_clear_patch(changes.data(), Space::memory);
+  changes.append(image.view());
+  local_.note(EventKind::restarted, group_.generation(), fmt::format("sha256 {}; {}", program.sha256, why));
+  activity_.program_changed();
+  if (auto retired = retire_secrets(journal_.state(), program.environment))
+    journal_.record(std::move(*retired));
+  journal_.record(device::Ended{});
+  streams_.change_program(program, untaken_);
+  journal_.record(start_of(program, up_after));
+  const auto withdrawn = [&](const GuestInput& input) {
+    const auto* request = std::get_if<GuestRequest>(&input);
+    if (request == nullptr || inbox_.suits_program(request->body)) return false;
+    inbox_.withdraw(*request, {Errc::unavailable, "the VM's new program has no HTTP port"});
+    return true;
+  };
+  std::erase_if(untaken_, withdrawn);
+  if (restart_) std::erase_if(restart_->waiting, withdrawn);
+  return Bytes(std::move(changes));
+}
+
+// What it did since its last epoch is dropped, which nobody has seen.
+void Primary::kill_program(const std::string& why) {
+  machine_.reset();
+  if (!why.empty()) journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
+  record_exit({.signal = SIGKILL});
+}
+
+bool Primary::policy_restarts() const {
+  const DeviceState& state = journal_.state();
+  if (!state.exit || !state.program || !state.halted.empty() || !group_.record().goal.run) return false;
+  const std::string policy = restart_policy::of(state.program->environment);
+  return policy == restart_policy::kAlways ||
+         (policy == restart_policy::kOnFailure && *state.exit != GuestExit{});
+}
+
+void Primary::follow_policy() {
+  if (holds_requests() || !policy_restarts()) return;
+  const Time now = context_.now();
+  if (!policy_.due) {
+    const bool lasted = now - policy_.restarted_at >= kLongestBackOff;
+    policy_.wait = lasted ? kFirstBackOff : std::min(2 * policy_.wait, kLongestBackOff);
+    policy_.due = now + policy_.wait;
+  }
+  if (now < *policy_.due || !replicated() || !images_ready()) return;
+  policy_.due = Time::max();
+  Program program = *journal_.state().program;
+  restart_policy::set_count(program.environment, restart_policy::count_in(program.environment) + 1);
+  const std::optional<Release> current = releases().current;
+  context_.ports.machines.load_again(local_.meta().vm, guest_sizes(), program,
+                                     current ? current->executable : std::nullopt,
+                                     program_life_.guard([this, program](const Result<Bytes>& image) {
+                                       restart_by_policy(program, image);
+                                     }));
+}
+
+void Primary::restart_by_policy(const Program& program, const Result<Bytes>& image) {
+  policy_ = {.wait = policy_.wait, .restarted_at = context_.now()};
+  if (!image) {
+    policy_.trouble = ", but the last try failed: " + image.error().message;
+    if (image.error().code == Errc::corrupt) local_.mark_damaged(image.error().message);
+  } else if (!holds_requests() && !handing_over_ && policy_restarts()) {
+    cut(install(program, kDefaultUpAfter, *image, "by its policy"));
+  }
+  wake();
+}
+
+}  // namespace keel

@@ -1,0 +1,28 @@
+// Sends a restart's SIGTERM to the program, whichever kernel it has.
+#pragma once
+
+#include "vm/runner/kernel_host.h"
+
+namespace keel::vm {
+
+class Termination {
+ public:
+  Termination(Guest& guest, KernelHost& kernel, SystemCalls& system_calls)
+      : guest_(guest), kernel_(kernel), system_calls_(system_calls) {}
+
+  // For a guest that has just been resumed. Without a kernel, the signal takes effect at once.
+  void begin();
+  // For each call through the gate. True if the signal has taken that call's place.
+  bool replaces_call();
+
+ private:
+  bool due() const { return wanted_ != 0 && guest_.state.terminated_for != wanted_; }
+  uint64_t find_signaller();
+
+  Guest& guest_;
+  KernelHost& kernel_;
+  SystemCalls& system_calls_;
+  const uint64_t wanted_ = channel().control.terminate;
+};
+
+}  // namespace keel::vm

@@ -1,0 +1,49 @@
+"""Guests that release 0.2.0 loaded get SIGTERM too, though the cluster has no copy of their programs."""
+
+import pytest
+
+from harness import BUILD, CommandFailed
+from test_restart import STARTER
+from test_restart_releases import padded
+from upgrade.servers import Site, erase_data, released_build, write_folders
+from upgrade.test_upgrade import ask
+
+# A setting gives a guest the larger of the two kernels.
+VMS = {"small": [], "large": ["--restart", "on-failure"], "same": [], "lost": []}
+
+
+def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
+    directory, released = tmp_path / "prod", released_build("0.2.0")
+    write_folders(released / "bin/keel", directory)
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+            for vm, options in VMS.items():
+                site.keel("vm", "create", vm, "--program", STARTER, "--disk", 1, "--timeout", 120, *options,
+                          "--", "save-on-term")
+                assert ask(site, vm, "count") == "1"
+        numbers = site.cluster.numbers
+        with Site.open(directory, BUILD) as site:
+            site.cluster.numbers = numbers
+            site.start_all()
+
+            def restart(vm, *arguments, program=STARTER):
+                assert ask(site, vm, "count") == "2"
+                site.keel("vm", "restart", vm, "--program", program, "--", *arguments)
+            restart("small")
+            with pytest.raises(CommandFailed, match="raise-level"):
+                site.keel("vm", "restart", "small", "--back")
+            site.keel("host", "raise-level")
+            for vm in VMS:
+                program = site.cluster.wait_for_vm(vm, lambda vm: (vm["program"] or {}).get("release"))["program"]
+                assert (program["kept"], program["previous"]) == (False, None)
+
+            restart("large")
+            with pytest.raises(CommandFailed, match="started afresh"):
+                restart("same", "abort-on-block=2")
+            with pytest.raises(CommandFailed, match="has no copy"):
+                restart("lost", "abort-on-block=2", program=padded(tmp_path, 1))
+            site.keel("vm", "restart", "lost", "--program", STARTER, "--")
+            assert [ask(site, vm, "block") for vm in VMS] == ["2"] * len(VMS)
+    finally:
+        erase_data(directory)
