@@ -100,6 +100,40 @@ paths:
       parameters:
         - {name: owner, in: query, required: true, example: "client:branch-7", schema: {type: string}}
       responses: *done
+  /v1/vms/{vm}/requests:
+    parameters: [{$ref: "#/components/parameters/vm"}]
+    get:
+      operationId: listRequests
+      summary: List the requests that a VM has not answered
+      responses:
+        "200":
+          description: The oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  requests:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        client: {$ref: "#/components/schemas/Name"}
+                        number: {type: integer}
+                        owner: {type: [string, "null"]}
+                        state: {enum: [queued, taken]}
+                        age_ms: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/abandon:
+    parameters: [{$ref: "#/components/parameters/vm"}]
+    post:
+      operationId: abandonRequests
+      summary: End the open requests of a client or an owner
+      parameters:
+        - {name: client, in: query, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: owner, in: query, example: "client:branch-7", schema: {type: string}}
+        - {name: number, in: query, schema: {type: integer}}
+      responses: *done
 
   /v1/vms:
     get:
@@ -813,6 +847,9 @@ components:
         swaps_issued: {type: integer}
         swaps_answered: {type: integer}
         open_requests: {type: integer}
+        queued_requests: {type: integer}
+        stuck_requests: {type: integer}
+        old_kernel: {type: [boolean, "null"]}
         stream_checked: {type: boolean}
         labels: {type: object, additionalProperties: {$ref: "#/components/schemas/Name"}}
         usage:

@@ -9,7 +9,7 @@ import os
 import random
 import shutil
 import sqlite3
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -18,6 +18,7 @@ from urllib.parse import urlencode
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
+from test_clients import issue, put
 from test_hostile_text import on_a_terminal
 from test_languages import GO, RUSTC, SOURCES, output
 from test_restart import REFUSED, STARTER, keel, repeating
@@ -183,16 +184,16 @@ def test_a_program_with_no_port_never_gets_a_method_or_path(start, shared_cluste
     assert shared_cluster.vm(service.name)["open_requests"] == 0
 
 
-def test_requests_that_would_fill_the_memory_are_refused_and_do_not_run(start):
+def test_requests_that_would_fill_the_memory_wait_and_then_run_once(start, shared_cluster):
     service = start("--memory", 32)
     with ThreadPoolExecutor(80) as clients:
         replies = [clients.submit(service.ask, bytes(60000), path="/hold") for _ in range(80)]
-        fit = 4 * 2**20 // 61000
-        wait_for(lambda: sum(reply.done() for reply in replies) >= 80 - fit - 1, "refusals")
-        service.ask(path="/release")
-    errors = Counter(reply.result().headers["Keel-Error"] for reply in replies)
-    assert errors.keys() == {None, "full"} and errors[None] >= fit
-    assert service.json(bytes(60000))["count"] == errors[None] + 2
+        vm = shared_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 80)
+        assert vm["queued_requests"] >= 80 - 4 * 2**20 // 61000
+        issue(shared_cluster, "other")
+        assert put(shared_cluster, "other", service.name, "other", "1?path=/release").startswith("HTTP/1.1 200")
+    assert [reply.result().status for reply in replies] == [200] * 80
+    assert service.json(bytes(60000))["count"] == 82
 
 
 def test_a_swap_is_made_once_for_its_number(start):
@@ -243,18 +244,23 @@ def test_a_forgotten_number_is_refused_and_a_second_counter_goes_on(start):
     assert service.swaps_issued() == 40004
 
 
+def example_program(language, folder):
+    if language == "cpp":
+        shutil.copy(BUILD / "guests/example", folder / "settle")
+    else:
+        output(*{"go": [GO, "build", "-o", "settle", EXAMPLES / "go/settle.go"],
+                 "rust": [RUSTC, "-O", "--edition=2021", "-Ctarget-feature=+crt-static",
+                          EXAMPLES / "rust/settle.rs"]}[language], cwd=folder)
+    return folder / "settle"
+
+
 def start_example(cluster, language, root):
     root.mkdir()
     if language == "python":
         output(EXAMPLES / "python/make-root", root)
         return Service(cluster, "/usr/bin/python3", "--root", root, "--env", "JOURNAL=/journal", "--memory",
                        128, "--up-after", 60, "--", "/settle.py")
-    if language == "cpp":
-        shutil.copy(BUILD / "guests/example", root / "settle")
-    else:
-        output(*{"go": [GO, "build", "-o", "settle", EXAMPLES / "go/settle.go"],
-                 "rust": [RUSTC, "-O", "--edition=2021", "-Ctarget-feature=+crt-static",
-                          EXAMPLES / "rust/settle.rs"]}[language], cwd=root)
+    example_program(language, root)
     return Service(cluster, "/settle", "--root", root, "--env", "JOURNAL=/journal")
 
 

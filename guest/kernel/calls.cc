@@ -1,5 +1,6 @@
 #include "kernel/calls.h"
 
+#include <new>
 #include <set>
 
 namespace keel::kernel {
@@ -26,6 +27,8 @@ int64_t dispatch(const vm::SystemCall& call) {
     return handler != nullptr ? handler(call) : call_runner(vm::KernelCall::forward, &call);
   } catch (const Failure& failure) {
     return -failure.error;
+  } catch (const std::bad_alloc&) {
+    return -ENOMEM;
   }
 }
 

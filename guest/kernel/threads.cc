@@ -22,17 +22,17 @@ int last_id = 0;
 int64_t turn_ends = 0;
 int64_t cpu_time = 0;
 
-std::function<void(const keel_event&)> event_taker;
+uint8_t kernel_wants = vm::kNoInput;
+void (*input_watcher)() = nullptr;
 WaitQueue event_arrived;  // For threads in keel_wait.
-bool thread_wants_event = false;
+uint8_t threads_want = vm::kNoInput;
 
-bool wants_input() { return event_taker || thread_wants_event; }
+uint8_t wants_input() { return kernel_wants | threads_want; }
 
 void on_input() {
-  static keel_event event;
-  thread_wants_event = false;
+  threads_want = vm::kNoInput;
   event_arrived.wake();
-  while (event_taker && keel_poll(&event) > 0) event_taker(event);
+  if (input_watcher != nullptr) input_watcher();
 }
 
 int64_t next_timer() {
@@ -83,7 +83,9 @@ bool run_once(Thread& thread) {
       thread.in_call = true;
       break;
     case Stop::waiting:
-      thread_wants_event = true;
+      threads_want |= static_cast<uint32_t>(thread.turn.registers.rdi) == KEEL_CALL_WAIT_FOR_OUTCOME
+                          ? vm::kOutcomes
+                          : vm::kAnyEvent;
       wake_on(event_arrived);
       thread.timer.set(static_cast<int64_t>(thread.turn.registers.rdx));
       thread.state = Thread::State::blocked;
@@ -147,10 +149,9 @@ void wake(Thread& thread) {
 
 void yield_turn() { turn_ends = 0; }
 
-void take_events(std::function<void(const keel_event&)> take) {
-  static Timer first_look(on_input);
-  event_taker = std::move(take);
-  first_look.set(0);
+void watch_inputs(uint8_t kinds, void (*look)()) {
+  kernel_wants = kinds;
+  input_watcher = look;
 }
 
 void run_threads() {

@@ -54,9 +54,9 @@ void wake(Thread& thread);
 // Ends the current thread's turn when its call returns.
 void yield_turn();
 
-// From now on the kernel takes the VM's events, and gives each to `take` between system calls. The first
-// time that it looks for one, the VM counts as up.
-void take_events(std::function<void(const keel_event&)> take);
+// From now on `look` is called between system calls whenever there is an input of these InputKinds. It must
+// take that input, or stop watching for its kind.
+void watch_inputs(uint8_t kinds, void (*look)());
 
 [[noreturn]] void run_threads();
 

@@ -146,6 +146,10 @@ const std::map<std::string, Number (*)(const Arguments&)> kCommands{
     for (Number i = 0; i < a[0]; ++i) result = keel_swap(data, a[1], nullptr, 0, data, a[2]);
     return result;
   }},
+  {"outcome", [](auto&) {  // Waits for one, ahead of any request.
+    static keel_event event;
+    return keel_wait_for_outcome(&event, INT64_MAX) == KEEL_OUTCOME ? static_cast<Number>(event.number) : -1;
+  }},
   {"outcomes", [](auto&) { return outcomes; }},
   {"flood", [](auto& a) -> Number {  // COUNT SIZE, to a ticket that does not exist
     for (Number i = 0; i < a[0]; ++i) keel_reply(0, data, a[1]);

@@ -12,6 +12,7 @@
 
 #define KEEL_BLOCK_SIZE 4096
 #define KEEL_MAX_CLIENT 63
+#define KEEL_MAX_OWNER 79
 #define KEEL_MAX_REQUEST 65536
 #define KEEL_MAX_REPLY 16384
 #define KEEL_MAX_KEY 256
@@ -36,6 +37,11 @@ struct keel_event {
   char data[KEEL_MAX_REQUEST + 1];  /* Request: its body. Always followed by a zero byte. */
 };
 
+/* The role and name in the certificate that sent a request, such as "client:branch-7". */
+struct keel_owner {
+  char name[KEEL_MAX_OWNER + 1];
+};
+
 /* ---- The calling convention. Programs use the functions after it. ---- */
 
 #define KEEL_GATE_ADDRESS 0x10000
@@ -50,7 +56,9 @@ enum keel_call {
   KEEL_CALL_DISK_BLOCKS,
   KEEL_CALL_MEMORY_SIZE,
   KEEL_CALL_MEMORY_FREE,
-  KEEL_CALL_SWAP_AT
+  KEEL_CALL_SWAP_AT,
+  KEEL_CALL_WAIT_FOR_OUTCOME,
+  KEEL_CALL_WAIT_WITH_OWNER
 };
 
 struct keel_swap_call {
@@ -90,6 +98,24 @@ static inline int keel_wait(struct keel_event* event, int64_t timeout_ns) {
   return keel_wait_until(event, timeout_ns == 0 ? 0 : keel_now() + timeout_ns);
 }
 
+/* As keel_wait_until, but it passes over requests. They stay in the inbox, where they cost the VM no memory
+ * and outlive a crash. A host older than wire version 5 cannot do that, and gives the next event of any type.
+ */
+static inline int keel_wait_for_outcome(struct keel_event* event, int64_t deadline) {
+  const int type = (int)keel_gate(KEEL_CALL_WAIT_FOR_OUTCOME, (uintptr_t)event, (uint64_t)deadline, 0);
+  return type == -ENOSYS ? keel_wait_until(event, deadline) : type;
+}
+
+/* As keel_wait_until, and it says who sent a request. A client chooses its own name, so judge by this. It is
+ * empty for an outcome, and on a host older than wire version 5. */
+static inline int keel_wait_with_owner(struct keel_event* event, int64_t deadline, struct keel_owner* owner) {
+  const int type =
+      (int)keel_gate(KEEL_CALL_WAIT_WITH_OWNER, (uintptr_t)event, (uint64_t)deadline, (uintptr_t)owner);
+  if (type > 0) return type;
+  owner->name[0] = 0;
+  return type == -ENOSYS ? keel_wait_until(event, deadline) : type;
+}
+
 /* Whether a swap was refused because the key holds more than KEEL_MAX_VALUE bytes, which only another program
  * can have stored. `found` is then 1, and `data` is KEEL_TOO_LARGE_TEXT. */
 static inline int keel_too_large(const struct keel_event* event) {
@@ -107,7 +133,7 @@ static inline int keel_reply(uint64_t ticket, const void* body, size_t size) {
  * -EMSGSIZE: the key is empty, or something is too long.
  * -ENODEV: the program has no such outlet.
  * -EAGAIN: the outlet has used its equal share of KEEL_MAX_OPEN_SWAPS, on swaps whose outcomes you have not
- * taken. Go on taking events, keep the requests among them for later, and try again after its next outcome.
+ * taken. Use keel_wait_for_outcome, and try again after that outlet's next one.
  */
 static inline int64_t keel_swap_at(unsigned outlet, const void* key, size_t key_size, const void* expected,
                                    size_t expected_size, const void* value, size_t value_size) {

@@ -34,7 +34,7 @@ void LocalVm::start(const Bytes& image, const OutletNames& outlets) {
 
 void LocalVm::send(std::string body, OnReply on_reply) {
   open_requests_[++requests_] = std::move(on_reply);
-  machine_->deliver(GuestRequest{requests_, "local", requests_, std::move(body)});
+  machine_->deliver(GuestRequest{requests_, "local", requests_, std::move(body), "client:local"});
 }
 
 void LocalVm::apply(std::string_view changes) {

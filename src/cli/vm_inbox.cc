@@ -1,4 +1,4 @@
-// keel vm send|clients|assign|forget
+// keel vm send|requests|abandon|clients|assign|forget
 #include <unistd.h>
 
 #include <algorithm>
@@ -81,6 +81,30 @@ Result<> list_clients(const Cli& cli, ApiClient& api, const std::string& vm) {
   return {};
 }
 
+Result<> list_requests(const Cli& cli, ApiClient& api, const std::string& vm) {
+  return api.get(vm_target(vm) + "/requests").map([&](const Json& listed) {
+    std::vector<std::vector<std::string>> rows{{"CLIENT", "NUMBER", "OWNER", "STATE", "AGE"}};
+    for (const Json& request : listed.at("requests")) {
+      auto& row = rows.emplace_back();
+      for (const char* field : {"client", "number", "owner", "state"})
+        row.push_back(printable(word(request.at(field))));
+      row.push_back(fmt::format("{:.1f} s", request.at("age_ms").get<double>() / 1000));
+    }
+    cli.print({{"vm", vm}, {"requests", listed.at("requests")}}, table(rows));
+  });
+}
+
+Result<> abandon(const Cli& cli, ApiClient& api, const Options& options) {
+  std::string target = vm_target(options.vm) + "/abandon";
+  char separator = '?';
+  for (const auto& [name, value] : options.parameters)
+    target += fmt::format("{}{}={}", std::exchange(separator, '&'), name, url_escape(value));
+  return api.json("POST", target).map([&](const Json& done) {
+    cli.print(done,
+              fmt::format("Requests of {} that were ended: {}\n", options.vm, word(done.at("abandoned"))));
+  });
+}
+
 std::string client_target(const Options& options) {
   return vm_target(options.vm) + "/inbox/" + url_escape(options.client);
 }
@@ -105,6 +129,25 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
         std::tuple{"--content-type", "content_type", "For a VM with --http (default: none)"}}) {
     sending.add_option_function<std::string>(
         flag, [options, name = parameter](const std::string& value) { options->parameters[name] = value; },
+        summary);
+  }
+
+  cli.api_command(vm, "requests", "List the requests that a VM has not answered, the oldest first",
+                  [&cli, options](ApiClient& api) { return list_requests(cli, api, options->vm); })
+      ->add_option("VM", options->vm)
+      ->required();
+
+  CLI::App& abandoning =
+      *cli.api_command(vm, "abandon", "End open requests: their clients get the final answer `abandoned`",
+                       [&cli, options](ApiClient& api) { return abandon(cli, api, *options); });
+  abandoning.add_option("VM", options->vm)->required();
+  for (const auto& [parameter, summary] :
+       {std::pair{"client", "Those sent under this name"},
+        std::pair{"owner", "Those of this certificate's holder, as in client:branch-7"},
+        std::pair{"number", "Only those with this number"}}) {
+    abandoning.add_option_function<std::string>(
+        fmt::format("--{}", parameter),
+        [options, name = parameter](const std::string& value) { options->parameters[name] = value; },
         summary);
   }
 

@@ -42,6 +42,19 @@ std::string program_word(const Json& program) {
   return (name.empty() ? "" : shell_word(name) + " ") + short_digest(program.at("sha256"));
 }
 
+// An older host does not say.
+bool has_old_kernel(const Json& vm) { return vm.value("old_kernel", Json()) == true; }
+
+std::string inbox_text(const Json& vm) {
+  std::string text = word(vm.at("open_requests")) + " open requests";
+  for (const auto& [field, meaning] :
+       {std::pair{"queued_requests", "not yet taken"}, std::pair{"stuck_requests", "stuck"}}) {
+    if (const uint64_t count = vm.value(field, uint64_t{0}); count > 0)
+      text += fmt::format(", {} {}", count, meaning);
+  }
+  return text;
+}
+
 Result<> list(const Cli& cli, ApiClient& api, const std::string& selector) {
   if (cli.json() && selector.empty()) {  // As it comes: parsing thousands of VMs would double the time.
     return api.call({.target = "/v1/vms"}).map([](const HttpResponse& all) { fmt::print("{}", all.body); });
@@ -57,9 +70,13 @@ Result<> list(const Cli& cli, ApiClient& api, const std::string& selector) {
   for (const Json& vm : listed->at("vms")) {
     rows.push_back({word(vm.at("name")), word(vm.at("state")), word(vm.at("primary")),
                     word(vm.at("generation")), word(vm.at("protected")), marked_replicas(vm),
-                    program_word(vm.at("program")), labels_text(vm.at("labels")), word(vm.at("reason"))});
+                    program_word(vm.at("program")) + (has_old_kernel(vm) ? " (old kernel)" : ""),
+                    labels_text(vm.at("labels")), word(vm.at("reason"))});
   }
   cli.print({}, table(rows));
+  if (std::ranges::any_of(listed->at("vms"), has_old_kernel))
+    fmt::print(stderr,
+               "keel: a VM with an old kernel gets this release's fixes to it when it is restarted\n");
   return {};
 }
 
@@ -123,7 +140,8 @@ std::string vm_text(const Json& vm) {
       {"size", fmt::format("{} MiB of memory, {} MiB of disk", field("memory_mib"), field("disk_mib"))},
       {"checkpoint", fmt::format("{}, committed up to {}", field("checkpoint"), field("committed"))},
       {"swaps", fmt::format("{} issued, {} answered", field("swaps_issued"), field("swaps_answered"))},
-      {"inbox", field("open_requests") + " open requests"}};
+      {"inbox", inbox_text(vm)}};
+  if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});
   const auto program = program_rows(vm.at("program"));
   rows.insert(rows.begin() + 2, program.begin(), program.end());
   if (const Json& streams = vm.at("streams");

@@ -8,7 +8,7 @@ keel_library(keel_protocol
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
           holder/primary_programs.cc holder/program_trial.cc holder/takeover.cc
-          holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
+          holder/headroom.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc

@@ -102,6 +102,8 @@ class Node {
   void assign_client(const std::string& name, const std::string& client, const std::string& owner,
                      Callback<> done);
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
+  void list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done);
+  void abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done);
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;

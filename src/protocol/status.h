@@ -111,7 +111,10 @@ struct VmStatus {
   std::optional<ProgramStatus> program;  // Nothing during a takeover, or if the VM did not record it.
   std::vector<StreamStatus> streams;     // Those in use. The counts above are of all that it has had.
   Usage usage;
-  std::string restarting;  // The phase, if it is.
+  std::string restarting;          // The phase, if it is.
+  uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
+  uint64_t stuck_requests = 0;     // and those older than a client's wait.
+  std::optional<bool> old_kernel;  // Nothing until the guest has run on this holder.
 };
 
 // How much a replica's log is worth in a takeover.

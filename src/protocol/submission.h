@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
+
 namespace keel {
 
 // The one name that is nobody's: each owner has its own numbers and replies under it.
@@ -29,6 +31,22 @@ struct Fate {
   State state = State::not_run;
   std::string owner;  // Of the client's name.
   std::optional<std::string> reply;
+};
+
+// One that is admitted and not yet answered.
+struct OpenRequest {
+  std::string client;
+  uint64_t number = 0;
+  std::string owner;
+  bool taken = false;
+  Duration age{};  // On this holder.
+};
+
+// Those that match all that is given.
+struct RequestFilter {
+  std::optional<std::string> client;
+  std::optional<uint64_t> number;
+  std::optional<std::string> owner;
 };
 
 struct ClientStatus {

@@ -2,7 +2,7 @@
 # clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
 add_executable(keel-runner
   runner/burst_tracker.cc runner/cpu.cc runner/cpu_state.cc runner/cpuid.cc runner/daemon_link.cc runner/devices.cc
-  runner/disk.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/kernel_host.cc
+  runner/disk.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/inputs.cc runner/kernel_host.cc
   runner/main.cc runner/memory.cc
   runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/pager.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S

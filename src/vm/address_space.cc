@@ -50,6 +50,7 @@ void AddressSpace::open(const ReadPages& read) {
   for (uint32_t slot = 0; slot < state_.regions; ++slot) {
     const auto region = fetch<Region>(offset_of(slot));
     index_[region.pages.end] = {region, slot};
+    used_pages_ += region.pages.within(direct()).count();
   }
 }
 
@@ -114,6 +115,20 @@ uint32_t AddressSpace::longest_free_run() const {
   return longest;
 }
 
+bool AddressSpace::has_frames(uint32_t count, PageRun without) const {
+  uint32_t found = 0;
+  for (uint32_t page = direct().first; page < direct().end && found < count;) {
+    const Region region = region_at(page);
+    page = region.pages.end;
+    if (region.kind != kUnmapped) continue;
+    for (const PageRun gap : remainders(region.pages.within(direct()), without)) {
+      const uint32_t first = (gap.first + frame_pages_ - 1) / frame_pages_;
+      found += std::max(gap.end / frame_pages_, first) - first;
+    }
+  }
+  return found >= count;
+}
+
 std::optional<PageRun> AddressSpace::find_free(PageRun range, uint32_t count, uint32_t alignment) const {
   for (auto above = index_.lower_bound(range.end);; --above) {
     const uint32_t first = above == index_.begin() ? 0 : std::prev(above)->first;
@@ -133,11 +148,13 @@ void AddressSpace::add(Region region) {
   if (region.pages.empty()) return;
   store(offset_of(state_.regions), region);
   index_[region.pages.end] = {region, state_.regions++};
+  used_pages_ += region.pages.within(direct()).count();
 }
 
 // The last slot fills the hole, so that a change rewrites a few bytes however large the table is.
 void AddressSpace::remove(Index::iterator entry) {
   last_found_ = {};
+  used_pages_ -= entry->second.region.pages.within(direct()).count();
   const size_t last_offset = offset_of(--state_.regions);
   const auto last = fetch<Region>(last_offset);
   store(offset_of(entry->second.slot), last);

@@ -48,6 +48,9 @@ class AddressSpace {
   PageRun leading(PageRun run, uint32_t any_of) const;
   bool all_free(PageRun run) const;
   uint32_t longest_free_run() const;  // Of direct pages.
+  uint32_t free_pages() const { return direct().count() - used_pages_; }
+  // Whether so many frames could be lent, even if `without` were taken.
+  bool has_frames(uint32_t count, PageRun without = {}) const;
   // The highest free place in `range`, which leaves the heap the most room to grow.
   std::optional<PageRun> find_free(PageRun range, uint32_t count, uint32_t alignment = 1) const;
 
@@ -91,6 +94,7 @@ class AddressSpace {
   std::vector<char> table_;                                // As many of its pages as have been in use.
   std::map<uint32_t, std::pair<size_t, size_t>> changed_;  // For a page of the table, a range of its bytes.
   Index index_;
+  uint32_t used_pages_ = 0;  // Of the direct ones.
   std::map<uint32_t, uint32_t> loans_;
   mutable Region last_found_;  // A guest that polls names the same buffer each time.
 };

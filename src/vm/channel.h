@@ -76,6 +76,10 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
+  std::atomic<uint32_t> resumed;  // The next three are the Vitals, from then on.
+  std::atomic<uint32_t> free_pages;
+  std::atomic<uint32_t> old_kernel;
+  std::atomic<uint32_t> idle;
   std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.
   std::array<char, 200> failure_text;
 
@@ -90,7 +94,8 @@ struct Channel {
   std::array<char, 4 * MiB> outputs;
 };
 
-// The bodies of frames. An input is the start of a keel_event, with its data and the zero after it.
+// The bodies of frames. An input is the start of a keel_event, with its data and the zero after it,
+// and then a request's owner. `passed` is a Passing, and `abandoned` a ticket.
 // Changes are whole patches, and console is text. A cut makes an epoch of all frames since the last one.
 inline constexpr size_t kEventHeaderSize = offsetof(keel_event, data);
 

@@ -42,6 +42,19 @@ TEST_P(Devices, SwapsPastTheLimitAreRefusedUntilAnOutcomeIsTaken) {
   EXPECT_EQ(vm->swaps.size(), limits::kOpenSwaps + 1);
 }
 
+TEST_P(Devices, AnOutcomePassesRequestsWhichStayUntaken) {
+  EXPECT_EQ(ask("swap", 2, 1, 1), 2);
+  const std::array first{vm->send("outcome"), vm->send("outcome")};
+  std::vector<uint64_t> behind(20);  // More than the ring holds.
+  for (uint64_t& ticket : behind) ticket = vm->send("outcomes" + std::string(60'000, ' '));
+  vm->deliver(Outcome{1, true});
+  EXPECT_EQ(vm->await_reply(first[0]), "1");
+  vm->resume();
+  vm->deliver(Outcome{2, true});
+  EXPECT_EQ(vm->await_reply(first[1]), "2");
+  for (const uint64_t ticket : behind) EXPECT_EQ(vm->await_reply(ticket), "0");
+}
+
 TEST_P(Devices, TheTextForAValueThatIsTooLargeIsNoValue) {
   constexpr std::string_view kText = KEEL_TOO_LARGE_TEXT;
   const int64_t data = ask("address", 0);

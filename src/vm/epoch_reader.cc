@@ -55,6 +55,8 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
       return {};
     case FrameKind::cut:
       return take_cut(body, epochs);
+    case FrameKind::passed:
+      return take_passing(body);
     case FrameKind::up:
       epoch_.up = true;
       return {};
@@ -100,6 +102,14 @@ Result<> EpochReader::take_reply(std::string_view body) {
     return bad("an invalid reply");
   }
   epoch_.replies.push_back({header->ticket, std::string(body)});
+  return {};
+}
+
+Result<> EpochReader::take_passing(std::string_view body) {
+  constexpr size_t kMostInputs = 2 * (limits::kOpenSwaps + limits::kOpenRequests);
+  const auto passing = take_header<Passing>(body);
+  if (!passing || epoch_.passings.size() >= kMostInputs) return bad("an invalid order of inputs");
+  epoch_.passings.push_back(*passing);
   return {};
 }
 

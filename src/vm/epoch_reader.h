@@ -26,6 +26,7 @@ class EpochReader {
   Result<> take_changes(std::string_view body);
   Result<> take_swap(std::string_view body);
   Result<> take_reply(std::string_view body);
+  Result<> take_passing(std::string_view body);
   Result<> take_cut(std::string_view body, std::vector<Epoch>& epochs);
 
   RingReader ring_;

@@ -19,7 +19,7 @@ enum class KernelCall : uint32_t {
   take_over = 0x100,
   // (Turn*). Runs one of the program's threads until it stops.
   run_thread,
-  // (deadline, for_input). Returns 1 if there is an input.
+  // (deadline, InputKinds). Returns 1 if there is such an input.
   idle,
   // (address, size, PROT_READ or PROT_WRITE). Returns 1 if the program may use the bytes that way.
   allows,
@@ -39,12 +39,24 @@ enum class KernelCall : uint32_t {
   root_laid,
   // (Mirror*, count). Replaces the list of mirrors, which is in order of address and must then stay as it is.
   set_mirrors,
+
+  // A runner older than wire version 5 gives -ENOSYS for these.
+  // (InputKinds). Returns 1 if there is such an input.
+  has_input = 0x120,
+  // (). Returns the ticket of a request that an operator has ended, or 0.
+  take_abandoned,
   // (function). Names the handler of kill, an int64_t(const SystemCall&). To send a signal, the runner makes
   // `run_thread` or `idle` a jump to it. It returns 0, which to their callers means that nothing happened.
   set_signaller = 0x140,
   // (). The program listens on its port, and so is up.
   serving,
 };
+
+// Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
+inline constexpr uint64_t kKernelVersion = 1;
+
+// Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
+enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };
 
 // Pages that each checkpoint also writes to blocks of the disk, if they have changed.
 struct Mirror {

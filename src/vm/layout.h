@@ -139,8 +139,8 @@ inline constexpr int64_t kNever = INT64_MAX;
 // When one of the program's threads must return to the kernel.
 struct TurnLimits {
   int64_t deadline = kNever;
-  uint8_t stop_for_input = 0;
-  uint8_t may_wait = 0;  // No other thread can run, so the runner may wait for this one's next event.
+  uint8_t stop_for_input = 0;  // Bits of InputKind.
+  uint8_t may_wait = 0;        // No other thread can run, so the runner may wait for this one's next event.
 };
 
 struct KernelState {
@@ -188,6 +188,7 @@ struct GuestState {
   uint64_t signaller = 0;       // The kernel's function for KernelCall::set_signaller, if it has named one.
   uint64_t terminated_for = 0;  // The restart that last sent SIGTERM.
   uint64_t not_serving = 0;     // The program has a port, and has yet to listen there.
+  uint64_t kernel_version = 0;
 };
 
 // The first page of the image.

@@ -83,6 +83,12 @@ class RunnerMachine final : public Machine {
     link_->deliver(input);
   }
 
+  void abandon(uint64_t ticket) override {
+    if (link_) link_->abandon(ticket);
+  }
+
+  std::optional<Vitals> vitals() const override { return link_ ? link_->vitals() : std::nullopt; }
+
   void lease_until(Time deadline) override {
     if (link_) link_->lease_until(deadline);
   }

@@ -12,7 +12,19 @@
 
 namespace keel::vm {
 
-enum class FrameKind : uint32_t { skip, input, changes, swap, reply, console, cut, up, root_laid };
+enum class FrameKind : uint32_t {
+  skip,
+  input,
+  changes,
+  swap,
+  reply,
+  console,
+  cut,
+  up,
+  root_laid,
+  passed,
+  abandoned
+};
 
 struct Frame {
   FrameKind kind;

@@ -57,12 +57,14 @@ bool RunnerLink::write_input(const GuestInput& input) {
   keel_event event;  // Only its header is used.
   std::memset(&event, 0, kEventHeaderSize);
   std::string_view data;
+  std::string_view owner;
   if (const auto* request = std::get_if<GuestRequest>(&input)) {
     event.type = KEEL_REQUEST;
     event.number = request->number;
     event.ticket = request->ticket;
     request->client.copy(event.client, KEEL_MAX_CLIENT);
     data = request->body;
+    owner = std::string_view(request->owner).substr(0, KEEL_MAX_OWNER);
   } else {
     const auto& outcome = std::get<Outcome>(input);
     event.type = KEEL_OUTCOME;
@@ -77,13 +79,33 @@ bool RunnerLink::write_input(const GuestInput& input) {
 
   const size_t size = kEventHeaderSize + data.size() + 1;
   inputs_.rewind();
-  const std::span<char> room = inputs_.room(size);
+  const std::span<char> room = inputs_.room(size + owner.size());
   if (room.empty()) return false;
   std::memcpy(room.data(), &event, kEventHeaderSize);
   data.copy(&room[kEventHeaderSize], data.size());
   room[size - 1] = '\0';
-  inputs_.commit(FrameKind::input, size);
+  owner.copy(room.data() + size, owner.size());
+  inputs_.commit(FrameKind::input, size + owner.size());
   return true;
+}
+
+bool RunnerLink::write_abandoned(uint64_t ticket) {
+  const std::span<char> room = inputs_.room(sizeof ticket);
+  if (room.empty()) return false;
+  std::memcpy(room.data(), &ticket, sizeof ticket);
+  inputs_.commit(FrameKind::abandoned, sizeof ticket);
+  return true;
+}
+
+void RunnerLink::abandon(uint64_t ticket) {
+  held_abandoned_.push_back(ticket);
+  deliver_held();
+}
+
+std::optional<Vitals> RunnerLink::vitals() const {
+  if (control_.resumed == 0) return std::nullopt;
+  const bool idle = control_.idle != 0;  // First, so that the memory is no older.
+  return Vitals{uint64_t{control_.free_pages} * kPageSize, control_.old_kernel != 0, idle};
 }
 
 void RunnerLink::deliver(const GuestInput& input) {
@@ -93,12 +115,15 @@ void RunnerLink::deliver(const GuestInput& input) {
 }
 
 bool RunnerLink::deliver_held() {
-  if (held_.empty()) return false;
-  const size_t before = held_.size();
+  const auto held = [this] { return held_.size() + held_abandoned_.size(); };
+  const size_t before = held();
+  if (before == 0) return false;
   while (!held_.empty() && write_input(held_.front())) held_.pop_front();
-  control_.inputs_held = !held_.empty();
+  while (held_.empty() && !held_abandoned_.empty() && write_abandoned(held_abandoned_.front()))
+    held_abandoned_.pop_front();
+  control_.inputs_held = held() > 0;
   notify(kWakeInput);
-  return held_.size() < before;
+  return held() < before;
 }
 
 void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {

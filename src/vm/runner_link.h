@@ -24,12 +24,14 @@ class RunnerLink {
   PageDesk& desk() { return channel_.desk; }
 
   void deliver(const GuestInput& input);
+  void abandon(uint64_t ticket);
   // Moves inputs that did not fit before into the ring, and says whether any went.
   bool deliver_held();
   void number_swaps(const std::vector<SwapNumbers>& outlets);
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
   bool started() const { return control_.started != 0; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }
+  std::optional<Vitals> vitals() const;
   void lease_until(Time deadline);
   void pace(const Pace& pace);
   void finish();
@@ -41,6 +43,7 @@ class RunnerLink {
 
  private:
   bool write_input(const GuestInput& input);
+  bool write_abandoned(uint64_t ticket);
   void notify(Wake reason);
   void end_if_stopped();
 
@@ -50,6 +53,7 @@ class RunnerLink {
   RingWriter inputs_;
   EpochReader outputs_;
   std::deque<GuestInput> held_;  // Bounded by the protocol's limits on untaken inputs.
+  std::deque<uint64_t> held_abandoned_;
   Time next_look_ = kLongAgo;
   int found_stopped_ = 0;  // Times in a row.
 };

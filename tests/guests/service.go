@@ -2,12 +2,14 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 
 var (
 	requests atomic.Int64
+	holding  atomic.Int64
 	listener net.Listener
 	released = make(chan bool)
 )
@@ -87,10 +90,18 @@ func handle(w http.ResponseWriter, r *http.Request) {
 		listener.Close()
 		go serveAfter(500 * time.Millisecond)
 	case "/hold":
-		<-released
+		holding.Add(1)
+		select {
+		case <-released:
+		case <-r.Context().Done():
+		}
+		holding.Add(-1)
+	case "/holding":
+		fmt.Fprint(w, holding.Load())
 	case "/release":
 		close(released)
 	case "/swap":
+		defer runtime.KeepAlive(bytes.Repeat([]byte{1}, 1024*number(query.Get("kib"))))
 		json.NewEncoder(w).Encode(swap(query.Get("outlet"), string(body), time.Duration(number(query.Get("ms")))*time.Millisecond))
 	case "/many":
 		json.NewEncoder(w).Encode(swapMany(number(query.Get("count")), number(query.Get("at_once")),

@@ -105,6 +105,10 @@ def refusals(cluster):
     return sum(entry["kind"] == "applied" and not entry["swapped"] for entry in cluster.audit())
 
 
+def old_kernels(cluster):
+    return {vm["name"] for vm in cluster.keel("vm", "list")["vms"] if vm["old_kernel"]}
+
+
 def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots, tmp_path):
     cluster, old = site.cluster, site.build
     operator = Operator(site)
@@ -164,12 +168,15 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         assert refusals(cluster) == 0
 
         # These three still have the released kernel.
+        assert old_kernels(cluster) >= {"go", "python"} and "late" not in old_kernels(cluster)
+        assert "(old kernel)" in run(BUILD / "bin/keel", "--profile", cluster.profile, "vm", "list")
         with open(roots / "python/settle.py", "a") as source:
             source.write("# A later release.\n")
         operator.restart("python", "--program", "/usr/bin/python3", "--root", roots / "python")
         operator.restart("go", "--program", roots / "go/settle")
         operator.restart("teller", "--program", BUILD / "guests/settle")
         operator.crash(H4)
+        assert old_kernels(cluster) == set()
 
     audit = cluster.audit()
     assert not [entry for entry in audit if entry["kind"] == "resent"]

@@ -188,11 +188,13 @@ void Socket::join(Socket& other) {
 }
 
 SocketPointer Socket::accept() {
-  if (waiting_.empty()) return nullptr;
-  if (waiting_.size() >= backlog_) listeners_changed().wake();
-  SocketPointer next = std::move(waiting_.front());
-  waiting_.pop_front();
-  return next;
+  while (!waiting_.empty()) {
+    if (waiting_.size() >= backlog_) listeners_changed().wake();
+    SocketPointer next = std::move(waiting_.front());
+    waiting_.pop_front();
+    if (next->peer_ == nullptr || next->peer_->on_accept == nullptr || next->peer_->on_accept()) return next;
+  }
+  return nullptr;
 }
 
 int64_t Socket::shutdown(int how) {

@@ -76,6 +76,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   Address local;
   std::optional<Address> remote;
   std::map<std::pair<int, int>, std::string> options;  // By level and name.
+  // Called as the other end is accepted. If it gives false, that end is closed and nobody sees it.
+  bool (*on_accept)() = nullptr;
   bool said_in_progress = false;
   bool peeking = false;  // Reads leave the bytes where they are.
 

@@ -84,6 +84,52 @@ void forget_client(const Services& services, const Exchange& original) {
   });
 }
 
+Json requests_json(const std::vector<OpenRequest>& list) {
+  Json requests = Json::array();
+  for (const OpenRequest& request : list) {
+    requests.push_back({{"client", request.client},
+                        {"number", request.number},
+                        {"owner", request.owner.empty() ? Json() : Json(request.owner)},
+                        {"state", request.taken ? "taken" : "queued"},
+                        {"age_ms", request.age / 1ms}});
+  }
+  return {{"requests", std::move(requests)}};
+}
+
+void list_requests(const Services& services, const Exchange& original) {
+  on_holder(services, original, [&services](const Exchange& exchange) {
+    using List = std::vector<OpenRequest>;
+    const auto reply = exchange.then([exchange](const List& list) { exchange.reply(requests_json(list)); });
+    services.node.list_requests(exchange.names().vm, while_holding<List>(services, reply));
+  });
+}
+
+Result<RequestFilter> read_filter(const Exchange& exchange) {
+  RequestFilter filter{.client = exchange.parameter("client")};
+  if (const auto text = exchange.parameter("owner")) {
+    const Result<Identity> owner = parse_holder(*text);
+    if (!owner) return pass_on(owner);
+    filter.owner = owner->holder();
+  }
+  if (!filter.client && !filter.owner) return fail(Errc::invalid, "name a client or an owner");
+  if (const auto text = exchange.parameter("number")) {
+    const Result<uint64_t> number = parse_number(*text, "a request's number");
+    if (!number) return pass_on(number);
+    filter.number = *number;
+  }
+  return filter;
+}
+
+void abandon_requests(const Services& services, const Exchange& original) {
+  const Result<RequestFilter> filter = read_filter(original);
+  if (!filter) return original.refuse(filter.error());
+  on_holder(services, original, [&services, filter = *filter](const Exchange& exchange) {
+    const std::string& vm = exchange.names().vm;
+    const auto reply = [exchange, vm](size_t count) { exchange.reply({{"vm", vm}, {"abandoned", count}}); };
+    services.node.abandon_requests(vm, filter, while_holding<size_t>(services, exchange.then(reply)));
+  });
+}
+
 }  // namespace
 
 void add_inbox_routes(Router& router, const Services& services) {
@@ -93,6 +139,9 @@ void add_inbox_routes(Router& router, const Services& services) {
               .parameters = {"method", "path", "content_type"},
               .access = Access::clients,
               .max_body = limits::kRequest});
+  router.add({"GET", "/v1/vms/{vm}/requests", on_core(services, list_requests)});
+  router.add(
+      {"POST", "/v1/vms/{vm}/abandon", on_core(services, abandon_requests), {"client", "number", "owner"}});
   router.add({"GET", "/v1/vms/{vm}/inbox", on_core(services, list_clients), {"after"}});
   router.add({"POST", "/v1/vms/{vm}/inbox/{client}", on_core(services, assign_client), {"owner"}});
   router.add({"DELETE", "/v1/vms/{vm}/inbox/{client}", on_core(services, forget_client)});

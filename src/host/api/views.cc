@@ -45,6 +45,9 @@ Json guest_json(const VmStatus& status) {
           {"program", status.program ? program_json(*status.program) : Json()},
           {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
           {"open_requests", status.open_requests},
+          {"queued_requests", status.queued_requests},
+          {"stuck_requests", status.stuck_requests},
+          {"old_kernel", status.old_kernel ? Json(*status.old_kernel) : Json()},
           {"usage", usage_json(status.usage)}};
 }
 

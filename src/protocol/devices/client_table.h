@@ -27,6 +27,7 @@ class ClientTable {
     Floor floor;
     std::optional<uint64_t> last_number;  // The highest that is remembered, or has been since loading.
     size_t replies = 0;                   // How many are remembered.
+    uint64_t answered_last = 0;           // The number of its latest reply.
   };
   struct Owner {
     std::string name;  // The floor of the empty name applies to every owner.

@@ -27,10 +27,11 @@ std::string name_in(const std::string& entry) { return entry.substr(0, entry.fin
 }  // namespace
 
 // No ticket is ever used twice, so a guest's second reply to a request cannot answer a later one.
-Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit)
+Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
-      last_ticket_(generation.value << kTicketBits) {
+      last_ticket_(generation.value << kTicketBits),
+      now_(now) {
   recall_open();
 }
 
@@ -43,8 +44,10 @@ std::pair<std::string, std::string> Inbox::name_and_owner(const std::string& ent
 void Inbox::recall_open() {
   for (const auto& [ticket, taken] : journal_.state().open) {
     const ClientTable::Client* client = clients().find(taken.key.client);
-    const Open& open = open_[taken.key] = {taken.digest, client != nullptr ? client->owner : "", true};
+    const Open& open =
+        open_[taken.key] = {taken.digest, client != nullptr ? client->owner : "", true, {}, ticket, {}, now_};
     ++loads_[open.owner].open;
+    ++loads_[open.owner].unsized;
   }
 }
 
@@ -103,11 +106,65 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   Load& load = loads_[owner];
   ++load.open;
   load.queued_bytes += submission.body.size();
+  load.given_bytes += submission.body.size();
   queued_bytes_ += submission.body.size();
-  wait(open_[key] = {digest, owner}, {digest, std::move(done)});
   queued_[++last_ticket_] = key;
+  wait(open_[key] = {digest, owner, false, {}, last_ticket_, submission.body.size(), now_},
+       {digest, std::move(done)});
   return GuestRequest{last_ticket_, std::move(submission.client), submission.number,
-                      std::move(submission.body)};
+                      std::move(submission.body), owner};
+}
+
+void Inbox::hold(GuestRequest request) {
+  if (!queued_.contains(request.ticket)) return;  // An operator has ended it.
+  Load& load = loads_.at(request.owner);
+  ++load.waiting;
+  load.given_bytes -= request.body.size();
+  ++waiting_count_;
+  auto& line = waiting_[request.owner];
+  const uint64_t ticket = request.ticket;
+  line.emplace(ticket, std::move(request));
+}
+
+std::optional<GuestRequest> Inbox::stop_waiting(const std::string& owner, uint64_t ticket) {
+  const auto line = waiting_.find(owner);
+  if (line == waiting_.end() || !line->second.contains(ticket)) return std::nullopt;
+  GuestRequest request = std::move(line->second.extract(ticket).mapped());
+  if (line->second.empty()) waiting_.erase(line);
+  Load& load = loads_.at(request.owner);
+  --load.waiting;
+  load.given_bytes += request.body.size();
+  --waiting_count_;
+  return request;
+}
+
+std::optional<GuestRequest> Inbox::give(const std::function<bool(const Demand&)>& fits) {
+  if (waiting_.empty()) return std::nullopt;
+  const auto line = std::ranges::min_element(waiting_, {}, [this](const auto& each) {
+    return std::pair(loads_.at(each.first).given(), each.second.begin()->first);
+  });
+  const GuestRequest& next = line->second.begin()->second;
+  if (fits && !fits(demand_with(next))) return std::nullopt;
+  return stop_waiting(line->first, next.ticket);
+}
+
+Demand Inbox::demand_with(const GuestRequest& request) const {
+  const size_t size = request.body.size();
+  const auto demand_of = [&](const Load& load) {
+    return Demand{load.given(), load.given_bytes + load.unsized * size};
+  };
+  Demand all{1, size, open_.size() == waiting_count_};
+  Demand most;  // Of any one owner, in each respect.
+  for (const auto& [owner, load] : loads_) {
+    const Demand one = demand_of(load);
+    all.requests += one.requests;
+    all.bytes += one.bytes;
+    most = {std::max(most.requests, one.requests), std::max(most.bytes, one.bytes)};
+  }
+  const Demand own = demand_of(loads_.at(request.owner));
+  if (own.requests * kReserve < most.requests) all.requests -= most.requests * 3 / 4;
+  if (own.bytes * kReserve < most.bytes) all.bytes -= most.bytes * 3 / 4;
+  return all;
 }
 
 std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_t digest,
@@ -123,7 +180,8 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
   if (const Replies::Reply* reply = replies().find(key)) {
     if (reply->digest != digest) return reused();
     if (reply->text) return *reply->text;
-    return fail(Errc::abandoned, "the guest took this request, and ended or was replaced without replying");
+    return fail(Errc::abandoned,
+                "the guest ended or was replaced without replying to this request, or an operator ended it");
   }
   const Floor floor = clients().floor(key.client, owner);
   if (floor < key.number) return std::nullopt;
@@ -134,12 +192,17 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
 Result<> Inbox::check_room(const Submission& submission) const {
   const auto found = loads_.find(submission.owner);
   const Load own = found == loads_.end() ? Load{} : found->second;
-  const auto fits = [&](size_t all, size_t mine, size_t more, size_t limit) {
+  const auto fits = [&](size_t all, size_t Load::*part, size_t more, size_t limit) {
     const size_t reserve = limit / kReserve;
-    return all + more <= (shared_ && mine + more > reserve ? limit - reserve : limit);
+    if (own.*part + more > reserve) return all + more <= (shared_ ? limit - reserve : limit);
+    if (all + more <= limit) return true;
+    // An owner that was alone may have filled the reserve too, with requests that never end.
+    size_t most = limit - reserve;
+    for (const auto& [owner, load] : loads_) most = std::max(most, load.*part);
+    return all + more <= most + reserve;
   };
-  if (fits(open_requests(), own.open, 1, limits::kOpenRequests) &&
-      fits(queued_bytes_, own.queued_bytes, submission.body.size(), limits::kQueuedRequestBytes)) {
+  if (fits(open_requests(), &Load::open, 1, limits::kOpenRequests) &&
+      fits(queued_bytes_, &Load::queued_bytes, submission.body.size(), limits::kQueuedRequestBytes)) {
     return {};
   }
   return fail(Errc::busy, "the inbox is full");
@@ -184,34 +247,50 @@ bool Inbox::suits_program(std::string_view body) const {
   return !body.starts_with(http_guest::kMark) || (program && http_guest::port_in(program->environment) != 0);
 }
 
-RequestKey Inbox::unqueue(const GuestRequest& request) {
-  RequestKey key = std::move(queued_.extract(request.ticket).mapped());
-  queued_bytes_ -= request.body.size();
-  loads_.at(open_.at(key).owner).queued_bytes -= request.body.size();
+RequestKey Inbox::unqueue(uint64_t ticket) {
+  RequestKey key = std::move(queued_.extract(ticket).mapped());
+  const Open& open = open_.at(key);
+  stop_waiting(open.owner, ticket);
+  queued_bytes_ -= *open.size;
+  loads_.at(open.owner).queued_bytes -= *open.size;
   return key;
 }
 
-void Inbox::unload(const std::string& owner) {
-  if (const auto load = loads_.find(owner); --load->second.open == 0) loads_.erase(load);
+void Inbox::unload(const Open& request) {
+  const auto load = loads_.find(request.owner);
+  request.size ? load->second.given_bytes -= *request.size : --load->second.unsized;
+  if (--load->second.open == 0) loads_.erase(load);
 }
 
-void Inbox::withdraw(const GuestRequest& request, const Error& why) {
-  auto closed = open_.extract(unqueue(request));
-  unload(closed.mapped().owner);
-  for (Waiter& waiter : closed.mapped().waiters) answer(std::move(waiter.done), tl::unexpected(why));
+void Inbox::withdraw_unsuited() {
+  std::vector<uint64_t> unsuited;
+  for (const auto& [owner, line] : waiting_) {
+    for (const auto& [ticket, request] : line) {
+      if (!suits_program(request.body)) unsuited.push_back(ticket);
+    }
+  }
+  for (const uint64_t ticket : unsuited) {
+    auto closed = open_.extract(unqueue(ticket));
+    unload(closed.mapped());
+    for (Waiter& waiter : closed.mapped().waiters)
+      answer(std::move(waiter.done), fail(Errc::unavailable, "the VM's new program has no HTTP port"));
+  }
 }
 
-void Inbox::taken(const GuestRequest& request) {
-  const RequestKey key = unqueue(request);
+void Inbox::taken(const GuestRequest& request) { take(request.ticket); }
+
+void Inbox::take(uint64_t ticket) {
+  if (!queued_.contains(ticket)) return;  // An operator has ended it.
+  const RequestKey key = unqueue(ticket);
   Open& open = open_.at(key);
   open.taken = true;
-  journal_.record(device::Taken{request.ticket, key, open.digest});
+  journal_.record(device::Taken{ticket, key, open.digest});
   answer_waiters(key, open);
 }
 
 void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   auto closed = open_.extract(journal_.state().open.at(ticket).key);
-  unload(closed.mapped().owner);
+  unload(closed.mapped());
   journal_.record(device::Replied{ticket, std::move(reply)});
   answer_waiters(closed.key(), closed.mapped());
 }
@@ -219,6 +298,34 @@ void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
 void Inbox::abandon_open() {
   const auto& open = journal_.state().open;
   while (!open.empty()) replied(open.begin()->first, std::nullopt);
+}
+
+// One that was only refused would come straight back, since clients repeat those.
+std::vector<uint64_t> Inbox::abandon(const RequestFilter& filter) {
+  std::vector<uint64_t> tickets;
+  for (const auto& [key, request] : open_) {
+    const std::string client = name_in(key.client);
+    if (filter.client.value_or(client) == client && filter.number.value_or(key.number) == key.number &&
+        filter.owner.value_or(request.owner) == request.owner)
+      tickets.push_back(request.ticket);
+  }
+  for (const uint64_t ticket : tickets) {
+    take(ticket);
+    replied(ticket, std::nullopt);
+  }
+  return tickets;
+}
+
+std::vector<OpenRequest> Inbox::list_open() const {
+  std::vector<OpenRequest> list;
+  for (const auto& [key, request] : open_)
+    list.push_back({name_in(key.client), key.number, request.owner, request.taken, now_ - request.since});
+  std::ranges::stable_sort(list, std::greater(), &OpenRequest::age);
+  return list;
+}
+
+size_t Inbox::older_than(Duration age) const {
+  return std::ranges::count_if(open_, [&](const auto& each) { return now_ - each.second.since > age; });
 }
 
 Fate Inbox::fate(const Submission& submission) const {

@@ -7,27 +7,46 @@
 
 namespace keel {
 
+// What a guest would have open if it were given one more request. An owner that has little open is not held
+// back by all that the largest has.
+struct Demand {
+  uint64_t requests = 0;
+  uint64_t bytes = 0;  // Of their bodies.
+  bool alone = false;  // The guest has no other.
+};
+
+// A request is waiting (the inbox holds it), given (a machine has it), taken (the journal has it) and then
+// answered. Until it is taken, it can wait again for another machine or program.
+//
 // Any call may record events in the journal, which the caller must soon put in a checkpoint.
 class Inbox {
  public:
   // Runs an action once the journal as it now stands is committed.
   using AfterCommit = std::function<void(std::function<void()>)>;
 
-  Inbox(Journal& journal, Generation generation, AfterCommit after_commit);
+  Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now = {});
+  void tick(Time now) { now_ = now; }
 
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
   std::optional<GuestRequest> submit(Submission submission, Callback<std::string> done,
                                      const std::string& closed);
+  // Keeps a request that `submit` or `give` gave, until it can be given.
+  void hold(GuestRequest request);
+  // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
+  std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
   void recall_open();  // The requests that the journal shows as taken.
   void taken(const GuestRequest& request);
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
   bool suits_program(std::string_view body) const;
-  // For a request that the guest has not taken, and now never will.
-  void withdraw(const GuestRequest& request, const Error& why);
+  // Refuses the waiting requests that it cannot be given.
+  void withdraw_unsuited();
   bool is_open(uint64_t ticket) const { return journal_.state().open.contains(ticket); }
   void replied(uint64_t ticket, std::optional<std::string> reply);
   // The guest has ended, and will reply to nothing that it took.
   void abandon_open();
+  // For an operator: these get their final answer now, taken or not. Gives their tickets.
+  std::vector<uint64_t> abandon(const RequestFilter& filter);
+  std::vector<OpenRequest> list_open() const;  // The oldest first.
 
   Fate fate(const Submission& submission) const;  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
@@ -37,6 +56,10 @@ class Inbox {
   // Of a key's `client`. The owner is empty but for the name that every owner has.
   static std::pair<std::string, std::string> name_and_owner(const std::string& entry);
   size_t open_requests() const { return open_.size(); }
+  size_t untaken_requests() const { return queued_.size(); }
+  bool has_waiting() const { return waiting_count_ > 0; }
+  size_t given_untaken() const { return queued_.size() - waiting_count_; }
+  size_t older_than(Duration age) const;
 
  private:
   struct Waiter {
@@ -50,11 +73,19 @@ class Inbox {
     std::string owner;
     bool taken = false;
     std::vector<Waiter> waiters;
+    uint64_t ticket = 0;
+    std::optional<size_t> size;  // Of its body, unless an earlier holder admitted it.
+    Time since;
   };
 
   struct Load {
     size_t open = 0;
     size_t queued_bytes = 0;  // Of those not yet taken.
+    size_t waiting = 0;
+    size_t given_bytes = 0;  // Of all but those waiting.
+    size_t unsized = 0;
+
+    size_t given() const { return open - waiting; }
   };
 
   const Replies& replies() const { return journal_.state().replies; }
@@ -64,8 +95,11 @@ class Inbox {
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,
                                              const std::string& owner) const;
   Result<> check_room(const Submission& submission) const;
-  RequestKey unqueue(const GuestRequest& request);
-  void unload(const std::string& owner);
+  Demand demand_with(const GuestRequest& request) const;
+  std::optional<GuestRequest> stop_waiting(const std::string& owner, uint64_t ticket);
+  RequestKey unqueue(uint64_t ticket);
+  void take(uint64_t ticket);
+  void unload(const Open& request);
   void claim(const std::string& client, const std::string& owner);
   size_t open_requests_of(const std::string& client) const;
   Result<> check_at_rest(const std::string& client) const;
@@ -79,7 +113,10 @@ class Inbox {
   std::map<RequestKey, Open> open_;
   std::map<uint64_t, RequestKey> queued_;  // Those not yet taken, by ticket.
   size_t queued_bytes_ = 0;
+  std::map<std::string, std::map<uint64_t, GuestRequest>> waiting_;  // By owner and ticket.
+  size_t waiting_count_ = 0;
   std::map<std::string, Load> loads_;  // By owner.
+  Time now_;
   std::string last_owner_;
   bool shared_ = false;  // More than one owner has sent to it.
 };

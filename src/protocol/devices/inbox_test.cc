@@ -233,12 +233,41 @@ TEST_F(InboxTest, OneOwnerCannotKeepAnotherOutByFillingIt) {
       while (!*send_as(kWest, "west", ++number, std::string(size, 'w'))) continue;
     };
     fill();
-    EXPECT_EQ(send_as(kEast, "east", size, std::string(size, 'e'))->value().error().code, Errc::busy);
+    size_t admitted = 0;
+    while (!*send_as(kEast, "east", size * 1000 + 1000 + admitted, std::string(size, 'e'))) ++admitted;
+    EXPECT_EQ(admitted, (size == 1 ? limits::kOpenRequests : limits::kQueuedRequestBytes / size) / 8);
     run();
     fill();
     EXPECT_FALSE(*send_as(kEast, "east", size, std::string(size, 'e')));
     reload();
   }
+}
+
+TEST_F(InboxTest, GivesFirstToTheOwnerThatHasBeenGivenLeast) {
+  for (uint64_t number = 1; number <= 3; ++number) send_as(kWest, "west", number);
+  for (uint64_t number = 4; number <= 5; ++number) send_as(kEast, "east", number);
+  for (GuestRequest& request : queue) inbox->hold(std::move(request));
+  EXPECT_FALSE(inbox->give([](const Demand&) { return false; }));
+  std::vector<uint64_t> order;
+  while (const auto request = inbox->give()) order.push_back(request->number);
+  EXPECT_EQ(order, (std::vector<uint64_t>{1, 4, 2, 5, 3}));
+}
+
+TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
+  const std::array slots{send(1), send(2), send(3)};
+  inbox->taken(queue[0]);
+  inbox->hold(queue[2]);
+  EXPECT_EQ(inbox->abandon({.owner = kWest}).size(), 0);
+  EXPECT_EQ(inbox->abandon({.client = "client"}).size(), 3);
+  inbox->hold(queue[1]);
+  inbox->taken(queue[1]);
+  commit();
+  for (const Slot& slot : slots) EXPECT_EQ(slot->value().error().code, Errc::abandoned);
+  EXPECT_FALSE(inbox->give());
+  reload();
+  const Slot again = send(3);
+  commit();
+  EXPECT_EQ(again->value().error().code, Errc::abandoned);
 }
 
 class ShortLivedNames : public InboxTest {

@@ -76,6 +76,7 @@ void Replies::remember(Record record) {
   if (!index_.try_emplace({record.slot, record.number}, ++last_serial_).second) return;
   ClientTable::Client& client = clients_.at(record.slot);
   client.last_number = std::max(client.last_number, std::optional(record.number));
+  client.answered_last = record.number;
   ++client.replies;
   bytes_ += record.reply.size();
   add_to_share(last_serial_, record);
@@ -89,7 +90,12 @@ void Replies::add(const RequestKey& key, Reply reply) {
   // The last of a share stays, as the share would go with it.
   while (share.serials.size() > 1 &&
          (share.serials.size() > limits::kRememberedReplies || share.bytes > limits::kRememberedReplyBytes)) {
-    forget(*share.serials.begin());
+    // A client that repeats what a full inbox refused is still below the numbers that got in. To forget one
+    // of those would raise its floor past the rest, so they stay for as long as the VM has room.
+    const Serial oldest = *share.serials.begin();
+    const Record& record = records_.at(oldest);
+    record.number > clients_.at(record.slot).answered_last ? remove_from_share(oldest, record)
+                                                           : forget(oldest);
   }
   while (records_.size() > limits::kReplyShares * limits::kRememberedReplies ||
          bytes_ > limits::kReplyShares * limits::kRememberedReplyBytes) {
@@ -103,11 +109,14 @@ void Replies::forget(Serial serial) {
   ClientTable::Client& client = clients_.at(record.slot);
   client.floor = std::max(client.floor, Floor(record.number));
   --client.replies;
-  const size_t size = record.reply.size();
-  bytes_ -= size;
-  const auto share = shares_.find(client.owner);
-  share->second.serials.erase(serial);
-  share->second.bytes -= size;
+  bytes_ -= record.reply.size();
+  remove_from_share(serial, record);
+}
+
+void Replies::remove_from_share(Serial serial, const Record& record) {
+  const auto share = shares_.find(clients_.at(record.slot).owner);
+  if (share == shares_.end() || share->second.serials.erase(serial) == 0) return;
+  share->second.bytes -= record.reply.size();
   if (share->second.serials.empty()) shares_.erase(share);
 }
 

@@ -66,6 +66,7 @@ class Replies {
   void remember(Record record);
   void forget(Serial serial);
   void add_to_share(Serial serial, const Record& record);
+  void remove_from_share(Serial serial, const Record& record);
   void share_anew();
 
   ClientTable clients_;

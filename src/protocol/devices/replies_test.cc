@@ -24,6 +24,18 @@ TEST(Replies, KeepsTheLatestAcrossSavesAndRaisesEachClientsFloor) {
   }
 }
 
+TEST(Replies, ANumberThatGotAheadDoesNotShutOutThoseBelowIt) {
+  Replies replies;
+  const uint64_t ahead = 3 * limits::kRememberedReplies;
+  replies.add({"client", ahead}, {0, "early"});
+  for (uint64_t number = 1; number < ahead; ++number) {
+    ASSERT_LT(replies.clients().find("client")->floor, number);
+    replies.add({"client", number}, {0, "late"});
+    if (number % 5000 == 0) replies = Replies(replies.save());
+  }
+  EXPECT_EQ(replies.find({"client", ahead})->text, "early");
+}
+
 TEST(Replies, ForgetsSoonerWhenRepliesAreLarge) {
   Replies replies;
   const std::string large(limits::kReply, 'r');

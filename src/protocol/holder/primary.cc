@@ -14,6 +14,13 @@ namespace {
 // Retries go on arriving while a VM has no quorum, and their answers wait with the rest.
 constexpr size_t kMaxHeld = 4 * limits::kOpenRequests;
 
+// An outlet's trouble is the likely reason why requests are stuck.
+std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
+  if (!at_outlets.empty() || stuck_requests == 0) return at_outlets;
+  return fmt::format("{} of its requests have had no answer for over {} s; see `keel vm requests`",
+                     stuck_requests, timing::kSubmit / 1s);
+}
+
 }  // namespace
 
 Primary::Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake)
@@ -23,8 +30,9 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
       wake_(std::move(wake)),
       activity_(context.activities[local.meta().vm]),
       journal_(std::move(journal)),
-      inbox_(journal_, group.generation(),
-             [this](std::function<void()> action) { after_commit(std::move(action)); }),
+      inbox_(
+          journal_, group.generation(),
+          [this](std::function<void()> action) { after_commit(std::move(action)); }, context.now()),
       streams_(context, local, group.generation(), journal_,
                {.deliver =
                     [this](Outcome outcome) {
@@ -49,6 +57,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
 }
 
 void Primary::tick() {
+  inbox_.tick(context_.now());
   activity_.tick(context_.now(), [this] { return machine_ ? machine_->cpu_time() : Duration{}; });
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
@@ -58,6 +67,7 @@ void Primary::advance(bool handing_over) {
   count_leased_time();
   release_committed();
   drive_machine(handing_over);
+  give_requests();
   take_snapshots();
 }
 
@@ -170,6 +180,18 @@ void Primary::forget_client(const std::string& client, Callback<> done) {
   commit_change(inbox_.remove_client(client), std::move(done));
 }
 
+void Primary::list_requests(Callback<std::vector<OpenRequest>> done) {
+  after_commit([done = std::move(done), list = inbox_.list_open()] { done(list); });
+}
+
+void Primary::abandon_requests(const RequestFilter& filter, Callback<size_t> done) {
+  const std::vector<uint64_t> tickets = inbox_.abandon(filter);
+  for (const uint64_t ticket : tickets) {
+    if (machine_) machine_->abandon(ticket);
+  }
+  commit_change({}, [done = std::move(done), count = tickets.size()](const Result<>&) { done(count); });
+}
+
 // A refusal waits as well, since it may rest on an earlier change that is not committed yet.
 void Primary::commit_change(Result<> result, Callback<> done) {
   if (journal_.changed()) cut({});
@@ -187,6 +209,9 @@ void Primary::describe(VmStatus& status) const {
   const DeviceState& state = journal_.state();
   streams_.describe(status);
   status.open_requests = inbox_.open_requests();
+  status.queued_requests = inbox_.untaken_requests();
+  status.stuck_requests = inbox_.older_than(timing::kSubmit);
+  if (!state.exit) status.old_kernel = old_kernel_;
   status.exit = state.exit;
   if (const auto& program = state.program)
     status.program = {program->name,
@@ -224,7 +249,8 @@ void Primary::describe(VmStatus& status) const {
     const std::string next = policy_restarts() ? "; its policy will restart it" + policy_.trouble : "";
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }
-  if (machine_ && started_ && failures_ < 2) return set(VmState::running, streams_.trouble());
+  if (machine_ && started_ && failures_ < 2)
+    return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
   if (!replicated()) return set(VmState::starting, "making its three replicas");
   // Its replicas are no protection until some host has shown that it can run the guest.

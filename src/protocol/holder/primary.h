@@ -5,6 +5,7 @@
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
+#include "protocol/holder/headroom.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/program_trial.h"
 
@@ -32,6 +33,8 @@ class Primary {
   void list_clients(const std::string& after, Callback<ClientPage> done);
   void assign_client(const std::string& client, const std::string& owner, Callback<> done);
   void forget_client(const std::string& client, Callback<> done);
+  void list_requests(Callback<std::vector<OpenRequest>> done);
+  void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   void restart(RestartRequest request, Callback<> done);
   // Commits the sizes that the guest has now, so that the VM's may grow.
   void pin_sizes(Callback<> done);
@@ -57,9 +60,8 @@ class Primary {
   struct Restart : RestartProgress {
     std::optional<NewProgram> with;  // A later holder has it only once the caller has repeated its request.
     std::vector<Callback<>> waiters;
-    std::vector<GuestInput> waiting;  // New requests, for whichever program goes on.
-    size_t abandoned = 0;             // Requests that the old program left open.
-    bool awaits_start = false;        // The VM is stopped, and its old program cannot end without a swap.
+    size_t abandoned = 0;       // Requests that the old program left open.
+    bool awaits_start = false;  // The VM is stopped, and its old program cannot end without a swap.
 
     // For the present phase.
     Duration since{};  // By `leased_`.
@@ -131,8 +133,10 @@ class Primary {
 
   void count_leased_time();
   void offer(GuestInput input);
+  bool serves_http() const;
+  void give_requests();
+  void take_back_requests();
   void on_epoch(Epoch epoch);
-  bool plausible(const Epoch& epoch) const;
   void note_activity(const Epoch& epoch);
   void record_epoch(Epoch& epoch);
   void record_exit(GuestExit exit);
@@ -148,11 +152,13 @@ class Primary {
   Activity& activity_;
   Journal journal_;
   Inbox inbox_;
+  Headroom headroom_{journal_};
   Streams streams_;
   Pacer pacer_;
   std::deque<Held> held_;
   std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
+  std::optional<bool> old_kernel_;  // As a runner last said.
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
   Policy policy_;

@@ -13,6 +13,8 @@ namespace {
 // Both leave time for that within a failover's 3 s.
 constexpr int kRunnerTries = 3;
 constexpr Duration kRunnerStart = 1200ms;
+// Enough to keep a service busy for an epoch. The rest wait where another owner's can pass them.
+constexpr size_t kMostUnaccepted = 64;
 
 Haste haste_of(const Epoch& epoch) {
   if (epoch.last) return Haste::all;
@@ -36,8 +38,7 @@ void Primary::drive_machine(bool handing_over) {
   }
   if (!run && !std::exchange(finishing_, true)) machine_->finish();
   if (const auto up_after = journal_.state().up_after;
-      up_after && started_ && leased_ - *started_ >= *up_after &&
-      (!program() || http_guest::port_in(program()->environment) == 0)) {
+      up_after && started_ && leased_ - *started_ >= *up_after && !serves_http()) {
     journal_.record(device::Starting{});
     cut({});
   }
@@ -92,25 +93,49 @@ void Primary::start_machine() {
   start.report_up = journal_.state().up_after || failures_ > 0;
   if (in_phase(RestartPhase::stopping)) start.terminate = restart_->id;
   machine_ = context_.ports.machines.start(std::move(start));
+  take_back_requests();
   for (const GuestInput& input : untaken_) machine_->deliver(input);
 }
 
 void Primary::offer(GuestInput input) {
-  if (holds_requests() && std::holds_alternative<GuestRequest>(input))
-    return restart_->waiting.push_back(std::move(input));
+  if (auto* request = std::get_if<GuestRequest>(&input)) {
+    inbox_.hold(std::move(*request));
+    return give_requests();
+  }
   untaken_.push_back(std::move(input));
   if (machine_) machine_->deliver(untaken_.back());
 }
 
-bool Primary::plausible(const Epoch& epoch) const {
-  return epoch.inputs_taken <= untaken_.size() && streams_.plausible(epoch, untaken_);
+bool Primary::serves_http() const { return program() && http_guest::port_in(program()->environment) != 0; }
+
+// A program with the devices takes requests when it chooses to, so it can be given them all.
+void Primary::give_requests() {
+  if (!machine_) return take_back_requests();
+  const std::optional<Vitals> vitals = machine_->vitals();
+  if (vitals) old_kernel_ = vitals->old_kernel;
+  if (holds_requests() || !inbox_.has_waiting()) return;
+  std::function<bool(const Demand&)> fits;
+  if (serves_http()) {
+    if (vitals) headroom_.observe(*vitals, false, context_.now());
+    fits = [&](const Demand& demand) {
+      return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, context_.now());
+    };
+  }
+  while (auto request = inbox_.give(fits)) machine_->deliver(untaken_.emplace_back(std::move(*request)));
+}
+
+void Primary::take_back_requests() {
+  for (GuestInput& input : std::exchange(untaken_, {})) {
+    auto* request = std::get_if<GuestRequest>(&input);
+    request != nullptr ? inbox_.hold(std::move(*request)) : untaken_.push_back(std::move(input));
+  }
 }
 
 void Primary::on_epoch(Epoch epoch) {
   runner_trouble_.clear();
   failures_ = 0;
   context_.runner_failed_at = kLongAgo;
-  if (!plausible(epoch)) {
+  if (!bring_forward(epoch, untaken_) || !streams_.plausible(epoch, untaken_)) {
     // The guest has overwritten its runner. That is its own crash, so it causes no failover.
     epoch = {.console = "keel: the guest has corrupted its devices\n",
              .exit = GuestExit{.signal = SIGSYS},
@@ -120,6 +145,8 @@ void Primary::on_epoch(Epoch epoch) {
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
   record_epoch(epoch);
+  if (const auto vitals = machine_->vitals(); vitals && serves_http())
+    headroom_.observe(*vitals, !epoch.replies.empty(), context_.now());
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
   cut(std::move(epoch.changes), haste);
@@ -143,7 +170,7 @@ void Primary::note_activity(const Epoch& epoch) {
     }
   };
   // An HTTP service gets its inputs through its kernel, which takes them ahead of it.
-  const bool in_order = epoch.swaps.empty() || !program() || http_guest::port_in(program()->environment) == 0;
+  const bool in_order = epoch.swaps.empty() || !serves_http();
   std::array<uint64_t, limits::kOutlets> issued{};
   for (const GuestSwap& swap : epoch.swaps) {
     take_until(swap.inputs_before);

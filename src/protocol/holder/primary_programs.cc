@@ -29,14 +29,10 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   journal_.record(device::Ended{});
   streams_.change_program(program, untaken_);
   journal_.record(start_of(program, up_after));
-  const auto withdrawn = [&](const GuestInput& input) {
-    const auto* request = std::get_if<GuestRequest>(&input);
-    if (request == nullptr || inbox_.suits_program(request->body)) return false;
-    inbox_.withdraw(*request, {Errc::unavailable, "the VM's new program has no HTTP port"});
-    return true;
-  };
-  std::erase_if(untaken_, withdrawn);
-  if (restart_) std::erase_if(restart_->waiting, withdrawn);
+  take_back_requests();
+  inbox_.withdraw_unsuited();
+  headroom_.reset();
+  old_kernel_ = false;
   return Bytes(std::move(changes));
 }
 

@@ -273,10 +273,7 @@ void Primary::finish_requests() {
   restart.old_exit = journal_.state().exit;
   // The next machine sends SIGTERM, and is not given the requests that this one has yet to take.
   machine_.reset();
-  const auto requests = std::ranges::stable_partition(
-      untaken_, [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); });
-  restart.waiting.insert(restart.waiting.begin(), requests.begin(), requests.end());
-  untaken_.erase(requests.begin(), requests.end());
+  take_back_requests();
   enter(stopping);
 }
 
@@ -443,7 +440,6 @@ void Primary::settle_restart(const Result<>& result, bool final) {
 void Primary::end_restart(const Result<>& result) {
   const std::unique_ptr<Restart> ended = std::move(restart_);
   ended->trial.reset();
-  for (GuestInput& request : ended->waiting) offer(std::move(request));
   for (const Callback<>& done : ended->waiters) done(result);
 }
 

@@ -244,6 +244,16 @@ void Node::forget_client(const std::string& name, const std::string& client, Cal
   primary != nullptr ? primary->forget_client(client, std::move(done)) : done(not_yet());
 }
 
+void Node::list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr ? primary->list_requests(std::move(done)) : done(not_yet());
+}
+
+void Node::abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done) {
+  Primary* primary = parts_->primary(name);
+  primary != nullptr ? primary->abandon_requests(filter, std::move(done)) : done(not_yet());
+}
+
 Version Node::level() const { return parts_->context.level(); }
 
 Result<Releases> Node::releases(VmId vm) const {

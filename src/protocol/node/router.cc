@@ -6,6 +6,7 @@ namespace keel {
 namespace {
 
 constexpr size_t kMaxCallsPerVm = 2 * limits::kOpenRequests;
+constexpr size_t kFewCalls = limits::kOpenRequests / 8;
 constexpr size_t kMaxBytes = 256 * MiB;
 constexpr size_t kCallOverhead = 1 * KiB;
 constexpr Duration kResend = 500ms;
@@ -76,7 +77,10 @@ bool Router::restarts_here(const std::string& name) const {
 void Router::add(Call call) {
   if (const auto valid = check(call.submission); !valid) return call.done(pass_on(valid));
   Waiting& waiting = waiting_[call.submission.vm];
-  if (waiting.calls.size() >= kMaxCallsPerVm || bytes_ >= kMaxBytes) {
+  // One owner's repeats can use up a limit, so an owner with few calls may go a little past it.
+  const auto own = waiting.by_owner.find(call.submission.owner);
+  const size_t eighths = own == waiting.by_owner.end() || own->second < kFewCalls ? 9 : 8;
+  if (waiting.calls.size() >= kMaxCallsPerVm / 8 * eighths || bytes_ >= kMaxBytes / 8 * eighths) {
     return call.done(fail(Errc::busy, "too many requests are waiting on this host"));
   }
   const uint64_t id = ++last_call_;
@@ -84,6 +88,7 @@ void Router::add(Call call) {
   bytes_ += call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.insert(*call.origin);
   waiting.calls.insert(id);
+  ++waiting.by_owner[call.submission.owner];
   calls_.emplace(id, std::move(call));
   route(id);
 }
@@ -195,7 +200,9 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
   auto node = calls_.extract(id);
   if (!node) return std::nullopt;
   Call& call = node.mapped();
-  waiting_[call.submission.vm].calls.erase(id);
+  Waiting& waiting = waiting_[call.submission.vm];
+  waiting.calls.erase(id);
+  if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
   bytes_ -= call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.erase(*call.origin);
   return std::move(call);

@@ -38,6 +38,7 @@ class Router {
   };
   struct Waiting {
     std::set<uint64_t> calls;
+    std::map<std::string, size_t> by_owner;
     Time asked_at = kLongAgo;
     Time next_read = kLongAgo;
     Time restarting_at = kLongAgo;  // The calls' time counts from the end of a restart.

@@ -1,6 +1,8 @@
 // A running guest, as the protocol sees it: inputs go in, and epochs come out.
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <variant>
@@ -19,6 +21,7 @@ struct GuestRequest {
   std::string client;
   uint64_t number = 0;
   std::string body;
+  std::string owner;
 };
 
 // An outcome's number is a packed SwapId.
@@ -41,6 +44,19 @@ struct GuestExit {
   bool operator==(const GuestExit&) const = default;
 };
 
+// The guest took an input ahead of older ones.
+struct Passing {
+  uint32_t place = 0;   // Among its epoch's inputs.
+  uint32_t passed = 0;  // How many older ones were untaken.
+};
+
+// What a runner says of its guest.
+struct Vitals {
+  uint64_t free_bytes = 0;
+  bool old_kernel = false;  // An earlier release loaded it.
+  bool idle = false;        // It has nothing to do.
+};
+
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within
 // its limit. The protocol checks the rest: counts and tickets.
 struct Epoch {
@@ -53,7 +69,22 @@ struct Epoch {
   bool last = false;       // The guest runs no more: it exited, or `finish` was called.
   bool up = false;         // With `report_up`: it has asked for an input, or if it has a port, listens there.
   bool root_laid = false;  // Its kernel has put a restart's files on the disk, and done nothing since.
+  std::vector<Passing> passings;
 };
+
+// Moves the inputs that an epoch took to the front, in the order in which it took them. False, with nothing
+// moved, if it claims any that are not there.
+inline bool bring_forward(const Epoch& epoch, std::deque<GuestInput>& untaken) {
+  const auto known = [&](Passing each) {
+    return each.place < epoch.inputs_taken && size_t{each.place} + each.passed < untaken.size();
+  };
+  if (epoch.inputs_taken > untaken.size() || !std::ranges::all_of(epoch.passings, known)) return false;
+  for (const auto [place, passed] : epoch.passings) {
+    const auto first = untaken.begin() + place;
+    std::rotate(first, first + passed, first + passed + 1);
+  }
+  return true;
+}
 
 // How far a guest may run ahead of its replicas. Epochs and bytes (of `changes`) count from the machine's
 // start. It may cut while it has cut fewer than `epochs` and fewer than `bytes`.
@@ -71,14 +102,19 @@ class Machine {
  public:
   virtual ~Machine() = default;
 
-  // Inputs reach the guest in order. The protocol bounds how many are untaken (limits.h).
+  // Inputs reach the guest in order, except that outcomes may pass requests. The protocol bounds how many are
+  // untaken (limits.h).
   virtual void deliver(const GuestInput& input) = 0;
+  // Nobody waits for this request's reply any more. If it is untaken, it may count as taken and never be
+  // seen.
+  virtual void abandon(uint64_t /*ticket*/) {}
   // The guest runs only before this time, which never falls. The runner enforces it by itself.
   virtual void lease_until(Time deadline) = 0;
   virtual void pace(const Pace& pace) = 0;
   // Stops the guest for good and cuts a last epoch, whatever the pace and the lease.
   virtual void finish() = 0;
-  virtual Duration cpu_time() const { return {}; }  // That it has used so far.
+  virtual Duration cpu_time() const { return {}; }             // That it has used so far.
+  virtual std::optional<Vitals> vitals() const { return {}; }  // Nothing until the guest has been resumed.
 };
 
 struct SwapNumbers {

@@ -27,14 +27,22 @@ bool DaemonLink::interrupt_for(uint32_t seen_updates, uint32_t reasons) {
   return updates() == seen_updates;
 }
 
-std::optional<std::string_view> DaemonLink::peek_input() {
-  if (const auto frame = inputs_.peek()) return frame->body;
+std::optional<Frame> DaemonLink::peek_input() {
+  if (const auto frame = inputs_.peek()) return frame;
   if (control_.inputs_held != 0 && control_.inputs_held.exchange(0) != 0) ring_doorbell();
   return std::nullopt;
 }
 
-void DaemonLink::take_input() {
-  inputs_.pop();
+void DaemonLink::show(const Vitals& vitals) {
+  control_.free_pages = vitals.free_bytes / kPageSize;
+  control_.old_kernel = vitals.old_kernel;
+  control_.idle = vitals.idle;
+  control_.resumed = 1;
+}
+
+void DaemonLink::count_input(size_t passed) {
+  const Passing passing{static_cast<uint32_t>(uncut_.inputs), static_cast<uint32_t>(passed)};
+  if (passed > 0) send(FrameKind::passed, {bytes_of(passing)});
   ++uncut_.inputs;
 }
 

@@ -36,10 +36,12 @@ class DaemonLink {
   bool interrupt_for(uint32_t seen_updates, uint32_t reasons);
   bool interrupts_for_input() const { return (control_.waiting_for & kWakeInput) != 0; }
 
-  std::optional<std::string_view> peek_input();
-  void take_input();
+  std::optional<Frame> peek_input();
+  void pop_input() { inputs_.pop(); }
+  void show(const Vitals& vitals);
 
   // These wait while the ring is full.
+  void count_input(size_t passed);  // The guest has taken one, ahead of so many older ones.
   void send_swap(uint32_t outlet, std::string_view key, std::optional<std::string_view> expected,
                  std::string_view value);
   void send_reply(uint64_t ticket, std::string_view body);

@@ -7,18 +7,26 @@
 namespace keel::vm {
 namespace {
 
-std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline) {
+struct Wanted {
+  bool outcomes_only = false;
+  std::optional<uint64_t> owner;  // Where that goes.
+};
+
+std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline,
+                                  const Wanted& wanted) {
   if (!guest.memory.allows(address, sizeof(keel_event), PROT_WRITE)) return -EFAULT;
+  if (wanted.owner && !guest.memory.allows(*wanted.owner, sizeof(keel_owner), PROT_WRITE)) return -EFAULT;
   // The first kernel does not say when its program listens, but asks for an input then.
   const bool first_kernel = guest.state.kernel.heap_start != 0 && guest.state.signaller == 0;
   if (guest.state.not_serving == 0 || first_kernel) guest.link.send_up();
-  auto input = guest.link.peek_input();
+  auto input = guest.inputs.peek(wanted.outcomes_only);
   if (!input && deadline > 0) {
     const KernelState& kernel = guest.state.kernel;
     const bool thread = kernel.turn != 0;
     if (!thread || kernel.limits.may_wait != 0) {
-      scheduler.wait(thread ? std::min(deadline, kernel.limits.deadline) : deadline, true);
-      input = guest.link.peek_input();
+      scheduler.wait(thread ? std::min(deadline, kernel.limits.deadline) : deadline,
+                     wanted.outcomes_only ? kOutcomes : kAnyEvent);
+      input = guest.inputs.peek(wanted.outcomes_only);
     }
     if (!input && thread && guest.clock() < deadline) return std::nullopt;
   }
@@ -28,14 +36,18 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   }
 
   keel_event event;  // Only its header is used.
-  std::memcpy(&event, input->data(), kEventHeaderSize);
+  std::memcpy(&event, input->event.data(), kEventHeaderSize);
   if (event.type == KEEL_OUTCOME) {
     const auto [outlet, number] = SwapId::unpack(event.number);
     uint64_t& oldest_open = guest.outlets.at(outlet).oldest_open;
     oldest_open = std::max(oldest_open, number + 1);
   }
-  input->copy(guest.memory.writable(address, input->size()), input->size());
-  guest.link.take_input();
+  input->event.copy(guest.memory.writable(address, input->event.size()), input->event.size());
+  if (wanted.owner) {
+    char* name = guest.memory.writable(*wanted.owner, sizeof(keel_owner));
+    name[input->owner.copy(name, KEEL_MAX_OWNER)] = '\0';
+  }
+  guest.inputs.take(wanted.outcomes_only);
   return event.type;
 }
 
@@ -100,7 +112,11 @@ std::optional<int64_t> serve_call(Guest& guest, Scheduler& scheduler) {
   const uint64_t c = guest.registers.rcx;
   switch (call) {
     case KEEL_CALL_WAIT_UNTIL:
-      return next_event(guest, scheduler, a, static_cast<int64_t>(b));
+      return next_event(guest, scheduler, a, static_cast<int64_t>(b), {});
+    case KEEL_CALL_WAIT_FOR_OUTCOME:
+      return next_event(guest, scheduler, a, static_cast<int64_t>(b), {.outcomes_only = true});
+    case KEEL_CALL_WAIT_WITH_OWNER:
+      return next_event(guest, scheduler, a, static_cast<int64_t>(b), {.owner = c});
     case KEEL_CALL_REPLY:
       return reply(guest, a, b, c);
     case KEEL_CALL_SWAP:
@@ -119,7 +135,7 @@ std::optional<int64_t> serve_call(Guest& guest, Scheduler& scheduler) {
     case KEEL_CALL_MEMORY_SIZE:
       return static_cast<int64_t>(address_of(guest.sizes.memory_pages));
     case KEEL_CALL_MEMORY_FREE:
-      return static_cast<int64_t>(address_of(guest.memory.space().longest_free_run()));
+      return static_cast<int64_t>(address_of(guest.largest_mapping()));
     default:
       return -ENOSYS;
   }

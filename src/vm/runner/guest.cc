@@ -11,6 +11,8 @@ namespace keel::vm {
 namespace {
 
 constexpr size_t kFewPages = 128;
+constexpr uint32_t kReservedFrames = 16;
+constexpr uint32_t kMostReservedShare = 16;
 
 }  // namespace
 
@@ -44,6 +46,26 @@ void Guest::resume() {
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
+  show_vitals();
+}
+
+uint32_t Guest::reserved_frames() const {
+  if (state.kernel.heap_start == 0 && state.kernel.with_services == 0) return 0;
+  return std::min(kReservedFrames, sizes.memory_pages / kMostReservedShare / space_.frame_size());
+}
+
+uint32_t Guest::largest_mapping() const {
+  const uint32_t longest = space_.longest_free_run();
+  const auto place = space_.find_free(space_.direct(), longest);
+  if (!place || space_.has_frames(reserved_frames(), *place)) return longest;
+  return longest - std::min(longest, (reserved_frames() + 1) * space_.frame_size());
+}
+
+void Guest::show_vitals(bool idle) {
+  const uint32_t free = space_.free_pages();
+  link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
+             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion,
+             .idle = idle});
 }
 
 void Guest::note(const char* format, ...) {
@@ -98,6 +120,7 @@ void Guest::cut(bool last) {
   memory.send_changes(link, packer,
                       [this](uint32_t place, const char* content) { mirrors.copy(place, content, disk); });
   disk.send_changes(link, packer);
+  show_vitals();
   link.send_cut({.last = last,
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,

@@ -3,6 +3,7 @@
 
 #include "vm/runner/cpu.h"
 #include "vm/runner/disk.h"
+#include "vm/runner/inputs.h"
 #include "vm/runner/memory.h"
 #include "vm/runner/mirrors.h"
 
@@ -31,6 +32,11 @@ class Guest {
   bool uses_much_memory() const;
   // Gives that back. For when the guest has not run since the last cut.
   void trim();
+  // Frames that the program cannot ask for. They are for the kernel, and for stacks that grow.
+  uint32_t reserved_frames() const;
+  // The most pages that the program could map in one piece.
+  uint32_t largest_mapping() const;
+  void show_vitals(bool idle = false);
 
  private:
   StatePage state_page_;
@@ -46,6 +52,7 @@ class Guest {
   GuestState& state = state_page_.state;
   Registers& registers = state.registers;
   DaemonLink link;
+  Inputs inputs{link};
   Packer packer;
   Cpu cpu{registers};
   Memory memory;

@@ -61,6 +61,7 @@ bool KernelHost::load() {
   state_.resting = guest_.registers;
   guest_.registers = {.rsp = address_of(kStack.end) - stack.size(), .rip = kernel.entry};
   guest_.state.asked_for_path = 0;
+  guest_.state.kernel_version = kKernelVersion;
   trap_cpuid();
   return true;
 }
@@ -91,7 +92,7 @@ void KernelHost::run_thread(uint64_t address) {
 
 void KernelHost::check_turn() {
   if (!thread_running()) return;
-  if (state_.limits.stop_for_input != 0 && guest_.link.peek_input()) return stop_thread(Stop::input);
+  if (guest_.inputs.has(state_.limits.stop_for_input)) return stop_thread(Stop::input);
   if (state_.limits.deadline != kNever && guest_.clock() >= state_.limits.deadline)
     stop_thread(Stop::deadline);
 }
@@ -139,8 +140,14 @@ bool KernelHost::serve_call() {
       run_thread(a);
       return true;
     case KernelCall::idle:
-      scheduler_.wait(static_cast<int64_t>(a), b != 0);
-      result = b != 0 && guest_.link.peek_input() ? 1 : 0;
+      scheduler_.wait(static_cast<int64_t>(a), b);
+      result = guest_.inputs.has(b) ? 1 : 0;
+      break;
+    case KernelCall::has_input:
+      result = guest_.inputs.has(a) ? 1 : 0;
+      break;
+    case KernelCall::take_abandoned:
+      result = static_cast<int64_t>(guest_.inputs.take_abandoned());
       break;
     case KernelCall::allows:
       result = guest_.memory.allows(a, b, guest_.registers.rcx) ? 1 : 0;
@@ -167,7 +174,7 @@ bool KernelHost::serve_call() {
     case KernelCall::root_laid:
       guest_.link.send_root_laid();
       while (guest_.link.uncut().output_bytes > 0)
-        scheduler_.wait(guest_.clock() + Duration(1ms).count(), false);
+        scheduler_.wait(guest_.clock() + Duration(1ms).count(), kNoInput);
       break;
     case KernelCall::set_mirrors:
       result = guest_.mirrors.read(guest_.memory, a, b, guest_.sizes.disk_pages) ? 0 : -EINVAL;

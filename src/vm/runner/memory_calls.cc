@@ -98,6 +98,15 @@ void MemoryCalls::free_frames() {
   run = {};
 }
 
+// The kernel's heap is sparse, and the guest ends if it touches a page for which no frame is free. So the
+// program is refused before it takes the last frames, and the kernel before it outgrows them.
+bool MemoryCalls::affordable(PageRun run) const {
+  const uint32_t reserve = guest_.reserved_frames();
+  if (kKernelPages.contains(run)) return space_.has_frames(run.count() / space_.frame_size() + reserve / 4);
+  const bool takes_nothing = space_.sparse().contains(run) || space_.leading(run, kMapped) == run;
+  return takes_nothing || space_.has_frames(reserve, run);
+}
+
 bool MemoryCalls::may_replace(PageRun run) const {
   bool withheld = false;
   space_.for_each(run, [&](Region region) { withheld |= region.kind == kWithheld; });
@@ -115,7 +124,7 @@ int64_t MemoryCalls::brk(uint64_t end, uint64_t heap_start, uint64_t& heap_end) 
     const PageRun more{pages_for(heap_end), pages_for(end)};
     if (more.empty()) {
       if (unmap({more.end, more.first})) heap_end = end;
-    } else if (space_.all_free(more) && !space_.full()) {
+    } else if (space_.all_free(more) && !space_.full() && affordable(more)) {
       map(more, kReadWrite);
       heap_end = end;
     }
@@ -151,7 +160,7 @@ int64_t MemoryCalls::mmap(uint64_t address, uint64_t size, uint64_t protection, 
   } else {
     run = find_place(count, reservation);
   }
-  if (!run) return -ENOMEM;
+  if (!run || !affordable(*run)) return -ENOMEM;
   map(*run, kind);
   return start_of(*run);
 }
@@ -178,6 +187,10 @@ int64_t MemoryCalls::mprotect(uint64_t address, uint64_t size, uint64_t protecti
   const bool whole_regions = space_.region_at(run.first).pages.first == run.first &&
                              space_.region_at(run.end - 1).pages.end == run.end;
   if (space_.full() && !whole_regions) return -ENOMEM;
+  // This is how a thread's heap grows, and how its stack is made.
+  const bool commits = (protection & PROT_WRITE) != 0 && space_.region_at(run.first).kind == kMapped &&
+                       !space_.image_page(run.end - 1) && !kKernelPages.contains(run);
+  if (commits && !run.empty() && !space_.has_frames(guest_.reserved_frames())) return -ENOMEM;
   space_.for_each(run, [&](Region region) {
     memory_.set(region.pages, (region.kind & ~kAnyAccess) | (protection & kAnyAccess));
   });
@@ -208,14 +221,15 @@ int64_t MemoryCalls::mremap(uint64_t address, uint64_t size, uint64_t new_size, 
 
   if (fixed) {
     const PageRun to = pages_of(target, new_size);
-    return may_replace(to) ? move(old, to, region.kind) : -ENOMEM;
+    return may_replace(to) && affordable(to) ? move(old, to, region.kind) : -ENOMEM;
   }
-  if (const PageRun more{old.end, old.first + count}; !more.empty() && space_.all_free(more)) {
+  if (const PageRun more{old.end, old.first + count};
+      !more.empty() && space_.all_free(more) && affordable(more)) {
     map(more, region.kind);
     return start_of(old);
   }
   const auto to = may_move ? find_place(count, space_.sparse().contains(old)) : std::nullopt;
-  return to ? move(old, *to, region.kind) : -ENOMEM;
+  return to && affordable(*to) ? move(old, *to, region.kind) : -ENOMEM;
 }
 
 int64_t MemoryCalls::move(PageRun from, PageRun to, uint32_t kind) {

@@ -28,6 +28,7 @@ class MemoryCalls {
   }
 
  private:
+  bool affordable(PageRun run) const;
   bool may_replace(PageRun run) const;
   std::optional<PageRun> find_place(uint32_t count, bool sparse) const;
   template <class Use>

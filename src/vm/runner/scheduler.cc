@@ -43,7 +43,7 @@ bool Scheduler::epoch_quiet() const {
 void Scheduler::yield() {
   guest_.memory.between_steps();
   const bool first_output = output_ == Output::none && guest_.link.uncut().output_bytes > 0;
-  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full()) wait(0, false);
+  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full()) wait(0, kNoInput);
 }
 
 void Scheduler::hurry() {
@@ -78,7 +78,7 @@ Pace Scheduler::look_around(Time now) {
   return pace;
 }
 
-void Scheduler::wait(int64_t deadline, bool for_input) {
+void Scheduler::wait(int64_t deadline, uint32_t inputs) {
   DaemonLink& link = guest_.link;
   const Time until = guest_.host_time(deadline);
   for (;;) {
@@ -87,7 +87,7 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
     if (link.finishing()) cut_last();
     const Time now = host_now();
     const Pace pace = look_around(now);
-    const bool parked = now < until && !(for_input && link.peek_input());
+    const bool parked = now < until && !guest_.inputs.has(inputs);
     const bool full = epoch_full();
     const bool cut_wanted = full || now >= cut_due_ || (parked && output_ != Output::none);
     if (cut_wanted && link.may_cut(pace)) {
@@ -103,7 +103,7 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
     const bool dozing = parked && !cut_wanted && epoch_quiet();
     Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : cut_due_;
     if (parked) {
-      reasons |= for_input ? kWakeInput : kWakeNothing;
+      reasons |= inputs != kNoInput ? kWakeInput : kWakeNothing;
       wake = std::min({wake, until, chores_due()});
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;
@@ -115,7 +115,9 @@ void Scheduler::wait(int64_t deadline, bool for_input) {
       continue;
     }
     guest_.cpu.no_interrupt_before(wake);
+    if (parked) guest_.show_vitals(true);
     link.sleep(seen, reasons, wake);
+    if (parked) guest_.show_vitals(false);
     if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
     if (!full) continue;
     const Duration held = host_now() - now;

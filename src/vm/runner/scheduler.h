@@ -21,8 +21,8 @@ class Scheduler {
 
   // Returns when the guest may take another step. Nearly free when there is nothing to do.
   void yield();
-  // The same, once the guest's clock has reached `deadline` or, if wanted, there is an input.
-  void wait(int64_t deadline, bool for_input);
+  // The same, once the guest's clock has reached `deadline` or there is an input of these InputKinds.
+  void wait(int64_t deadline, uint32_t inputs);
   // The guest has looked for an input and found none, so no more output is likely to follow.
   void hurry();
   // The kernel has just let a thread run, whose limits now count too.

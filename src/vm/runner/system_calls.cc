@@ -101,7 +101,7 @@ std::optional<int64_t> SystemCalls::serve(const SystemCall& call) {
     case SYS_sysinfo: {  // qsort asks how much memory there is.
       struct sysinfo info {};
       info.totalram = guest_.sizes.memory_pages;
-      info.freeram = guest_.memory.space().longest_free_run();
+      info.freeram = guest_.largest_mapping();
       info.mem_unit = kPageSize;
       return put(a, info);
     }
@@ -272,7 +272,7 @@ int64_t SystemCalls::sleep(uint64_t clock, uint64_t flags, uint64_t address) {
     if ((flags & TIMER_ABSTIME) != 0) duration -= *now;
     deadline = guest_.clock() + std::max<int64_t>(duration, 1);
   }
-  scheduler_.wait(deadline, false);
+  scheduler_.wait(deadline, kNoInput);
   deadline = 0;
   return 0;
 }

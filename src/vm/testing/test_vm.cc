@@ -144,6 +144,7 @@ void TestVm::apply_pending() {
   for (; !pending.empty(); pending.pop_front()) {
     Epoch& epoch = pending.front();
     if (patching) apply(epoch.changes.view());
+    KEEL_ASSERT(bring_forward(epoch, untaken_));
     for (uint32_t i = 0; i < epoch.inputs_taken; ++i, untaken_.pop_front()) {
       if (std::holds_alternative<Outcome>(untaken_.front())) ++oldest_open_swap_;
     }
@@ -158,7 +159,7 @@ void TestVm::apply_pending() {
 
 uint64_t TestVm::send(std::string body) {
   ++tickets_;
-  deliver(GuestRequest{tickets_, "test", tickets_, std::move(body)});
+  deliver(GuestRequest{tickets_, "test", tickets_, std::move(body), "client:test"});
   return tickets_;
 }
 

@@ -1,5 +1,9 @@
 // Each request gets a connection of its own. One that was kept open could be closed by the program just as
 // the next request is sent, and then nobody would know whether that request had run.
+//
+// The host's inbox is the listener's backlog. While a request waits there, the kernel offers the program one
+// empty connection, and takes the request only as the program accepts that. So a request that the program has
+// not accepted costs the VM no memory, and outlives a crash.
 #include <list>
 
 #include "kernel/process.h"
@@ -10,77 +14,137 @@
 namespace keel::kernel {
 namespace {
 
-// Open requests may fill this part of the VM's memory. Outcomes come behind requests, so the kernel cannot
-// leave requests untaken.
-constexpr size_t kMemoryShare = 8;
+using vm::KernelCall;
+
+// Each open request may need more descriptors than its own, for the outlet or for files.
+constexpr size_t kDescriptorsEach = 4;
+constexpr size_t kEarlyShare = 8;  // Of the VM's memory.
 
 struct Request {
   uint64_t ticket = 0;
   std::string text;
+};
+struct Running {
+  uint64_t ticket = 0;
   std::optional<HttpConnection<false>> connection;
 };
-using Requests = std::list<Request>;
+struct Offer {
+  SocketPointer socket;
+  std::optional<Reaction> on_change;
+};
 
 uint16_t port = 0;
-Requests waiting;
-Requests running;
-size_t held_bytes = 0;
-std::optional<Reaction> on_listeners_changed;
-
-size_t cost_of(const std::string& text) { return sizeof(Request) + text.size(); }
+bool started = false;  // It takes inputs.
+bool serving = false;
+keel_event event;
+std::optional<Offer> offer;
+std::list<Running> running;
+std::optional<Reaction> on_change;
+// A VM can move to a host that is not upgraded yet, whose runner cannot let outcomes pass requests.
+std::deque<Request> early;
+size_t early_bytes = 0;
 
 void reply(uint64_t ticket, std::string_view text) { keel_reply(ticket, text.data(), text.size()); }
 
-void advance(Requests::iterator request) {
+// Deals with an event, unless it is a request for the program.
+std::optional<Request> request_in_event(std::string_view owner) {
+  if (event.type != KEEL_REQUEST) {
+    on_outcome(event);
+  } else if (const auto request = http_guest::unwrap({event.data, event.size})) {
+    return Request{event.ticket, request_text(*request, port, event.client, event.number, owner)};
+  } else {
+    reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
+  }
+  return std::nullopt;
+}
+
+void keep_early(Request request) {
+  if (early_bytes + request.text.size() > keel_memory_size() / kEarlyShare) {
+    return reply(request.ticket,
+                 error_reply(http::status::service_unavailable, "full",
+                             "the request did not run: waiting requests fill an eighth of the VM's memory"));
+  }
+  early_bytes += request.text.size();
+  early.push_back(std::move(request));
+}
+
+std::optional<Request> take_request() {
+  if (!early.empty()) {
+    Request request = std::move(early.front());
+    early.pop_front();
+    early_bytes -= request.text.size();
+    return request;
+  }
+  for (keel_owner owner; keel_wait_with_owner(&event, 0, &owner) > 0;) {
+    if (auto request = request_in_event(owner.name)) return request;
+  }
+  return std::nullopt;
+}
+
+void advance(std::list<Running>::iterator request) {
   HttpConnection<false>& connection = *request->connection;
   connection.send();
   const Progress progress = connection.receive();
   if (progress == Progress::waiting) return;
   reply(request->ticket, reply_for(progress, connection.reader));
-  held_bytes -= cost_of(request->text);
   running.erase(request);
+  on_change->soon();
 }
 
-void start_waiting() {
+// False if the request has gone, as it does in a failover until its client has sent it again.
+bool on_accept() {
+  const SocketPointer socket = offer->socket;
+  offer.reset();
+  on_change->soon();
+  const std::optional<Request> request = take_request();
+  if (!request) return false;
+  const auto added = running.emplace(running.end());
+  added->ticket = request->ticket;
+  added->connection.emplace(socket, KEEL_MAX_REPLY, request->text.starts_with("HEAD "),
+                            [added] { advance(added); });
+  added->connection->send(request->text);
+  return true;
+}
+
+Address program_address() {
   const Address ipv6{.family = AF_INET6, .port = port, .any = false};
-  const Address address = is_listening(ipv6) && !is_listening(loopback(port)) ? ipv6 : loopback(port);
-  if (is_listening(address)) {
-    call_runner(vm::KernelCall::serving);
-    take_events_for_http();
-  }
-  while (!waiting.empty()) {
-    const auto socket = std::make_shared<Socket>(address.family, 0);
-    if (socket->connect(address) != 0) return;
-    const auto request = waiting.begin();
-    running.splice(running.end(), waiting, request);
-    request->connection.emplace(socket, KEEL_MAX_REPLY, request->text.starts_with("HEAD "),
-                                [request] { advance(request); });
-    request->connection->send(request->text);
-  }
+  return is_listening(ipv6) && !is_listening(loopback(port)) ? ipv6 : loopback(port);
 }
 
-void on_request(const keel_event& event) {
-  const auto request = http_guest::unwrap({event.data, event.size});
-  if (!request)
-    return reply(event.ticket,
-                 error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
-  std::string text = request_text(*request, port, event.client, event.number);
-  if (held_bytes + cost_of(text) > keel_memory_size() / kMemoryShare) {
-    return reply(event.ticket,
-                 error_reply(http::status::service_unavailable, "full",
-                             "the request did not run: open requests fill an eighth of the VM's memory"));
+void make_offer() {
+  if (running.size() * kDescriptorsEach >= limit_of(RLIMIT_NOFILE).rlim_cur) return;
+  const Address address = program_address();
+  const auto socket = std::make_shared<Socket>(address.family, 0);
+  if (socket->connect(address) != 0) return;
+  socket->on_accept = on_accept;
+  offer.emplace().socket = socket;
+  offer->on_change.emplace(socket->changed, [] { on_change->soon(); });
+}
+
+void look() {
+  while (keel_wait_for_outcome(&event, 0) > 0) {
+    if (auto request = request_in_event("")) keep_early(std::move(*request));
   }
-  held_bytes += cost_of(text);
-  Request& added = waiting.emplace_back();
-  added.ticket = event.ticket;
-  added.text = std::move(text);
-  start_waiting();
+  for (int64_t ticket = 0; (ticket = call_runner(KernelCall::take_abandoned)) > 0;)
+    running.remove_if([&](const Running& request) { return request.ticket == as_word(ticket); });
+
+  if (offer && (*offer->socket->events() & (POLLHUP | POLLRDHUP)) != 0)
+    offer.reset();  // Its listener closed.
+  const bool waits = offer || !early.empty() || call_runner(KernelCall::has_input, vm::kRequests) > 0;
+  if (waits && !offer) make_offer();
+  watch_inputs(vm::kOutcomes | vm::kAbandonments | (waits ? 0 : vm::kRequests), look);
 }
 
 void start_http() {
   port = http_guest::port_in(launch().environment);
   if (port == 0) return;
-  on_listeners_changed.emplace(Socket::listeners_changed(), start_waiting);
+  on_change.emplace(Socket::listeners_changed(), [] {
+    if (!serving && is_listening(program_address())) {
+      call_runner(KernelCall::serving);
+      serving = started = true;
+    }
+    if (started) look();
+  });
   open_outlet();
 }
 
@@ -89,10 +153,7 @@ const AtStart kAtStart(start_http);
 }  // namespace
 
 void take_events_for_http() {
-  static bool taking = false;
-  if (std::exchange(taking, true)) return;
-  take_events(
-      [](const keel_event& event) { event.type == KEEL_REQUEST ? on_request(event) : on_outcome(event); });
+  if (!std::exchange(started, true)) on_change->soon();
 }
 
 }  // namespace keel::kernel

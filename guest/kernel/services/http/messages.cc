@@ -42,11 +42,12 @@ std::string reply_field(const HttpField& field, bool bodiless) {
 }  // namespace
 
 std::string request_text(const http_guest::Request& request, uint16_t port, std::string_view client,
-                         uint64_t number) {
+                         uint64_t number, std::string_view owner) {
   std::string text = request.method + ' ' + request.path + " HTTP/1.1\r\n" +
                      header("Host", "localhost:" + std::to_string(port)) + header("Connection", "close") +
                      header("Keel-Client", client) + header("Keel-Number", std::to_string(number)) +
                      header("Content-Length", std::to_string(request.body.size()));
+  if (!owner.empty()) text += header("Keel-Owner", owner);
   if (!request.content_type.empty()) text += header("Content-Type", request.content_type);
   return text.append("\r\n").append(request.body);
 }

@@ -11,7 +11,7 @@ namespace keel::kernel {
 namespace http = boost::beast::http;
 
 std::string request_text(const http_guest::Request& request, uint16_t port, std::string_view client,
-                         uint64_t number);
+                         uint64_t number, std::string_view owner = "");
 // `headers` are whole lines.
 std::string response_text(http::status status, std::string_view body, std::string_view headers = "");
 // The reply for a request that has no response from the program.

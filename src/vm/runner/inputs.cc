@@ -1,0 +1,70 @@
+#include "vm/runner/inputs.h"
+
+#include <cstring>
+
+namespace keel::vm {
+namespace {
+
+template <class T>
+T field(std::string_view bytes, size_t offset) {
+  T value;
+  std::memcpy(&value, bytes.data() + offset, sizeof value);
+  return value;
+}
+
+Inputs::Input split(std::string_view body) {
+  const size_t size = kEventHeaderSize + field<uint32_t>(body, offsetof(keel_event, size)) + 1;
+  return {body.substr(0, size), body.substr(size)};
+}
+
+}  // namespace
+
+bool Inputs::has(uint32_t kinds) {
+  if (kinds == 0) return false;
+  if ((kinds & kAnyEvent) != 0) return peek(false).has_value();
+  const bool outcome = peek(true).has_value();
+  return ((kinds & kOutcomes) != 0 && outcome) || ((kinds & kRequests) != 0 && !passed_.empty()) ||
+         ((kinds & kAbandonments) != 0 && !abandoned_.empty());
+}
+
+std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {
+  if (!outcomes_only && !passed_.empty()) return split(passed_.front());
+  for (; const auto frame = link_.peek_input(); link_.pop_input()) {
+    if (frame->kind == FrameKind::abandoned) {
+      abandon(field<uint64_t>(frame->body, 0));
+    } else if (outcomes_only && field<uint32_t>(frame->body, offsetof(keel_event, type)) == KEEL_REQUEST) {
+      passed_.emplace_back(frame->body);
+    } else {
+      return split(frame->body);
+    }
+  }
+  return std::nullopt;
+}
+
+void Inputs::take(bool outcomes_only) {
+  if (!outcomes_only && !passed_.empty()) {
+    passed_.pop_front();
+    return link_.count_input(0);
+  }
+  link_.pop_input();
+  link_.count_input(passed_.size());
+}
+
+void Inputs::abandon(uint64_t ticket) {
+  abandoned_.push_back(ticket);
+  const auto found = std::ranges::find(passed_, ticket, [](const std::string& request) {
+    return field<uint64_t>(request, offsetof(keel_event, ticket));
+  });
+  if (found == passed_.end()) return;
+  link_.count_input(found - passed_.begin());
+  passed_.erase(found);
+}
+
+uint64_t Inputs::take_abandoned() {
+  if (abandoned_.empty()) return 0;
+  const uint64_t ticket = abandoned_.back();
+  abandoned_.pop_back();
+  return ticket;
+}
+
+}  // namespace keel::vm

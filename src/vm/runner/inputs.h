@@ -1,0 +1,39 @@
+// The inputs that the daemon has delivered and the guest has not taken. A guest may take outcomes ahead of
+// requests. The requests that it passes stay here, outside its memory, so they cost it nothing and the daemon
+// can give them to a later program.
+#pragma once
+
+#include <deque>
+
+#include "vm/kernel_interface.h"
+#include "vm/runner/daemon_link.h"
+
+namespace keel::vm {
+
+class Inputs {
+ public:
+  struct Input {
+    std::string_view event;  // The start of a keel_event, up to the zero after its data.
+    std::string_view owner;
+  };
+
+  explicit Inputs(DaemonLink& link) : link_(link) {}
+
+  // `kinds` are bits of InputKind.
+  bool has(uint32_t kinds);
+  // The oldest event, or else the oldest outcome. It stays valid until the next call.
+  std::optional<Input> peek(bool outcomes_only);
+  // Takes what `peek` has just given.
+  void take(bool outcomes_only);
+  // The ticket of a request that an operator has ended, or 0.
+  uint64_t take_abandoned();
+
+ private:
+  void abandon(uint64_t ticket);
+
+  DaemonLink& link_;
+  std::deque<std::string> passed_;  // All are older than what the link holds.
+  std::vector<uint64_t> abandoned_;
+};
+
+}  // namespace keel::vm

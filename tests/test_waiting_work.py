@@ -1,0 +1,248 @@
+"""No amount of waiting work ends a service. KEEL_STALL_SECONDS=60 gives the bank its full stall."""
+
+import base64
+import itertools
+import json
+import os
+import shutil
+import time
+from collections import defaultdict
+from concurrent.futures import Future
+from contextlib import contextmanager
+from subprocess import PIPE, Popen
+from threading import Thread
+
+import pytest
+
+from harness import BUILD, wait_for
+from test_clients import issue, put
+from test_languages import GO, SOURCES, output
+from test_restart import keel
+from test_services import Service, example_program, parsed, start_example
+
+STALL_SECONDS = float(os.environ.get("KEEL_STALL_SECONDS", 4))
+INBOX = 2048
+ONE_THREAD = BUILD / "guests/one_thread"
+
+
+class Crowd:
+    """Thousands of requests at once, under one name. Each gives a future of its status and answer."""
+
+    def __init__(self, service, process):
+        self.service, self.process = service, process
+        self.futures = {}
+        self.refusals = 0
+
+    def send(self, number, body, query=""):
+        target = f"/v1/vms/{self.service.name}/inbox/crowd/{number}{query}"
+        future = self.futures[target] = Future()
+        print(target, base64.b64encode(body).decode(), file=self.process.stdin, flush=True)
+        return future
+
+    def kill(self, host):
+        self.service.cluster.dev("kill", host)
+        print("dead", self.service.cluster.servers[host]["address"], file=self.process.stdin, flush=True)
+
+    def read_answers(self):
+        for line in self.process.stdout:
+            target, status, answer = line.split(" ")
+            self.refusals += status == "429"
+            self.futures.pop(target).set_result((int(status), base64.b64decode(answer)))
+
+
+@pytest.fixture(scope="module")
+def crowd_of(tmp_path_factory):
+    path = tmp_path_factory.mktemp("crowd") / "crowd"
+    output(GO, "build", "-o", path, SOURCES / "crowd.go")
+
+    @contextmanager
+    def start(service, holder=""):
+        cluster = service.cluster
+        folder = cluster.directory / "clients" / holder if holder else cluster.directory
+        with Popen([path, folder, *(cluster.servers[host]["address"] for host in cluster.hosts)], stdin=PIPE,
+                   stdout=PIPE, text=True) as process:
+            crowd = Crowd(service, process)
+            reader = Thread(target=crowd.read_answers)
+            reader.start()
+            try:
+                yield crowd
+            finally:
+                process.stdin.close()
+                reader.join()
+    return start
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    path = tmp_path_factory.mktemp("go") / "service"
+    output(GO, "build", "-o", path, SOURCES / "service.go")
+    return path
+
+
+@pytest.fixture
+def service(shared_cluster, program):
+    return Service(shared_cluster, program, "--env", "LISTEN=:8080")
+
+
+@contextmanager
+def stalled_bank(cluster):
+    cluster.bank("stall", seconds=3600)
+    try:
+        yield
+    finally:
+        cluster.bank("stall", seconds=0)
+
+
+def body_of(future):
+    status, answer = future.result(300)
+    assert status == 200, answer
+    reply = parsed(answer)
+    assert reply.status == 200, reply.body
+    return reply.body
+
+
+def open_requests(service, count):
+    return service.cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == count)
+
+
+@pytest.mark.parametrize("language", ["go", "rust", "cpp", "python"])
+def test_an_example_outlasts_a_stall_of_the_bank_and_a_failover(start_cluster, crowd_of, language, tmp_path):
+    cluster = start_cluster(stand_ins=True)
+    if language == "python":
+        service = start_example(cluster, language, tmp_path / "root")
+    else:
+        service = Service(cluster, example_program(language, tmp_path))
+    before = cluster.wait_until_protected(service.name)
+    sent, live = {}, list(cluster.hosts)
+
+    def send(number):
+        sent[number] = crowd.send(number, f"a{number % 1500} {number}".encode())
+
+    def fill(seconds):
+        """Sends 1,000 a second for this long, and until the inbox is at its limit and refuses."""
+        began, first, refusals = time.monotonic(), len(sent), crowd.refusals
+        while True:
+            while len(sent) < first + (time.monotonic() - began) * 1000:
+                send(len(sent) + 1)
+            time.sleep(0.01)
+            if (elapsed := time.monotonic() - began) > seconds:
+                vm = cluster.vm(service.name, live)
+                assert vm["exit"] is None and vm["open_requests"] <= INBOX and elapsed < seconds + 60, vm
+                if vm["open_requests"] == INBOX and crowd.refusals > refusals:
+                    return
+
+    def check_bank(numbers):
+        """It has made exactly these credits, and each reply was the balance after its own."""
+        at_bank, credits = defaultdict(list), defaultdict(list)
+        for number in numbers:
+            credits[f"a{number % 1500}"].append((int(body_of(sent[number])), number))
+        for entry in cluster.audit():
+            assert entry["kind"] != "resent"
+            if entry["kind"] == "applied":
+                assert entry["swapped"]
+                at_bank[base64.b64decode(entry["key"]).decode()].append(int(base64.b64decode(entry["value"])))
+        assert at_bank.keys() == credits.keys()
+        for account, replies in credits.items():
+            balances, amounts = zip(*sorted(replies))
+            assert at_bank[account] == list(balances) == list(itertools.accumulate(amounts))
+
+    with crowd_of(service) as crowd:
+        with stalled_bank(cluster):
+            fill(STALL_SECONDS / 2)
+            killed = cluster.vm(service.name)["primary"]
+            crowd.kill(killed)
+            live.remove(killed)
+            fill(STALL_SECONDS / 2)
+            assert cluster.vm(service.name, live)["generation"] > before["generation"]
+        refused = {number for number, future in sent.items() if future.result(300)[0] == 429}
+        assert refused and len(sent) - len(refused) >= INBOX
+        check_bank(sent.keys() - refused)
+        print(f"{language}: {len(sent)} sent, {len(refused)} refused")
+
+        again = sorted(refused)
+        for first in range(0, len(again), 500):
+            for number in (batch := again[first:first + 500]):
+                send(number)
+            for number in batch:
+                sent[number].result(300)
+        check_bank(sent)
+    cluster.dev("restart", killed)
+
+
+def test_requests_that_a_program_has_not_accepted_go_to_the_next(shared_cluster, crowd_of):
+    service = Service(shared_cluster, ONE_THREAD, "--restart", "on-failure")
+    with crowd_of(service) as crowd:
+        with stalled_bank(shared_cluster):
+            fatal = crowd.send(1, b"crash")
+            shared_cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 1)
+            waiting = [crowd.send(number, b"count") for number in range(2, 22)]
+            open_requests(service, 21)
+        assert json.loads(fatal.result(60)[1])["error"] == "abandoned"
+        assert sorted(int(body_of(future)) for future in waiting) == list(range(1, 21))
+
+
+@pytest.mark.parametrize("count, size", [(141, 60000), (INBOX, 1)])
+def test_stuck_requests_keep_nobody_else_out_and_can_be_ended(service, crowd_of, count, size):
+    c = service.cluster
+    issue(c, "stuck")
+    with crowd_of(service, "stuck") as crowd:
+        stuck = [crowd.send(number, bytes(size), "?path=/hold") for number in range(1, count + 1)]
+        open_requests(service, count)
+        c.wait_for_vm(service.name, lambda vm: vm["queued_requests"] < count - 16)
+        assert all(service.json(bytes(60000))["size"] == 60000 for _ in range(20))
+        if size > 1:
+            c.wait_for_vm(service.name, lambda vm: vm["stuck_requests"] == count)
+            reasons = {one["vm"]: one["reason"] for one in c.keel("status")["problems"]}
+            assert "keel vm requests" in reasons[service.name]
+            assert f"{count} open requests" in keel(c, "vm", "show", service.name).stdout
+        listed = c.keel("vm", "requests", service.name)["requests"]
+        assert {one["owner"] for one in listed} == {"client:stuck"}
+        assert {one["state"] for one in listed} == {"taken", "queued"}
+        assert c.call("POST", f"/v1/vms/{service.name}/abandon").status == 400
+        assert c.keel("vm", "abandon", service.name, client="crowd", number=count)["abandoned"] == 1
+        assert c.keel("vm", "abandon", service.name, owner="client:stuck")["abandoned"] == count - 1
+        assert {json.loads(future.result(60)[1])["error"] for future in stuck} == {"abandoned"}
+        assert crowd.send(1, bytes(size), "?path=/hold").result(60) == stuck[0].result()
+    assert (c.vm(service.name)["open_requests"], c.vm(service.name)["reason"]) == (0, "")
+    wait_for(lambda: service.json(path="/holding") == 0, "the program to see its connections close")
+    assert service.json()["count"] < 100 + count // 2
+
+
+def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, program, crowd_of):
+    service = Service(cluster, program, "--env", "LISTEN=:8080")
+    primary = cluster.wait_until_protected(service.name)["primary"]
+    with crowd_of(service) as crowd:
+        with stalled_bank(cluster):
+            heavy = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?kib=1024")
+                     for n in range(1, 301)]
+            open_requests(service, 300)
+            time.sleep(2)  # In which it would die.
+            crowd.kill(primary)
+            cluster.dev("restart", primary)
+            open_requests(service, 300)
+            time.sleep(2)
+        assert all(json.loads(body_of(future))["status"] == 200 for future in heavy)
+
+
+def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
+    with crowd_of(service) as crowd:
+        held = [crowd.send(number, b"", "?path=/hold") for number in range(1, 401)]
+        open_requests(service, 400)
+        assert service.ask(path="/release").status == 200
+        assert all(body_of(future) == b"" for future in held)
+
+
+def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(shared_cluster, tmp_path):
+    shutil.copy(ONE_THREAD, tmp_path)
+    service = Service(shared_cluster, "/one_thread", "--root", tmp_path, "--memory", 32)
+    assert int(service.ask(b"fill").body) == 4 * 2**20
+    assert service.ask(bytes(2000)).body == b"2"
+
+
+def test_a_service_is_told_whose_certificate_sent_a_request(shared_cluster, service):
+    issue(shared_cluster, "branch-7")
+    for number, host in enumerate(shared_cluster.hosts, 1):
+        reply = put(shared_cluster, "branch-7", service.name, "head-office", number, via=[host])
+        headers = json.loads(parsed(reply.encode()).body)["headers"]
+        assert (headers["Keel-Client"], headers["Keel-Owner"]) == (["head-office"], ["client:branch-7"])
+    assert shared_cluster.vm(service.name)["old_kernel"] is False
