@@ -81,6 +81,13 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 
 bool is_cache(std::string_view path) { return path.ends_with(".pyc") || path.ends_with(".jsa"); }
 
+std::optional<std::string> database_of(const std::string& path) {
+  for (const std::string_view ending : kJournalEndings) {
+    if (path.ends_with(ending)) return path.substr(0, path.size() - ending.size());
+  }
+  return std::nullopt;
+}
+
 ReleaseStore::ReleaseStore(Volume& volume) : volume_(volume), folder_(volume.hidden_folder()) {
   if (const Inode file = own("state").inode; file != 0) {
     std::string bytes(volume_.status(file).st_size, '\0');

@@ -20,6 +20,8 @@ bool is_cache(std::string_view path);
 
 // A database's file is nothing without these, which have its name and one of the endings.
 inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
+// Nothing if the path is not a journal's.
+std::optional<std::string> database_of(const std::string& path);
 
 class ReleaseStore {
  public:

@@ -290,6 +290,16 @@ TEST(Release, GoingBackKeepsWhatTheGuestHasWritten) {
   EXPECT_EQ(vm.files()["/x"] + vm.files()["/new/db"], "1rows");
 }
 
+TEST(Release, NoJournalReturnsToAnotherDatabase) {
+  Vm vm{{"db", "seed"}};
+  vm.write("/db-wal", "rows");
+  vm.give({{"db", "newer"}}, {.overwrite = {"/db"}});
+  vm.write("/db", "other rows");
+  vm.go_back();
+  EXPECT_EQ(vm.files()["/db"], "other rows");
+  EXPECT_FALSE(vm.files().contains("/db-wal"));
+}
+
 TEST(Release, ARemovedFileReturnsButNoOldJournal) {
   const std::vector<TarEntry> root{{"job", "run"}, {"db", "seed"}, {"db-wal", "stale"}};
   Vm vm(root, Vm::Maker::now);

@@ -14,10 +14,6 @@ constexpr size_t kAtOnce = 1 * MiB;
 constexpr size_t kNamedConflicts = 5;
 constexpr const char* kChangedMeanwhile = "the VM's files changed while the root was on its way: try again";
 
-bool is_journal(std::string_view path) {
-  return std::ranges::any_of(kJournalEndings, [path](std::string_view end) { return path.ends_with(end); });
-}
-
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel)
@@ -117,7 +113,7 @@ class Staging {
     });
     const auto is_gone = [&](const auto& entry) {
       const auto& [path, item] = entry;
-      if (present.contains(path) || is_journal(path)) return false;
+      if (present.contains(path) || database_of(path)) return false;
       const Inode inode = at(path).inode;
       return inode == 0 || (item.is_folder() && !volume_.is_folder(inode));
     };

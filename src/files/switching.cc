@@ -111,6 +111,11 @@ void ReleaseStore::put_in_place(const Item& item, const Kept& kept) {
     volume_.remove(place);
   }
   if (!slot && !item.is_folder()) return;
+  // It would be replayed into a database that it was not written for.
+  if (const auto path = database_of(item.path); path && S_ISREG(item.mode)) {
+    const Inode database = place_of(volume_, *path).inode;
+    if (database != 0 && !volume_.is_folder(database) && !volume_.stamp(database)) return kept(*path);
+  }
   for (std::string above = parent_of(item.path); !above.empty(); above = parent_of(above)) {
     const Inode folder = place_of(volume_, above).inode;
     if (folder != 0 && !volume_.is_folder(folder)) return kept(above);

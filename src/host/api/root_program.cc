@@ -76,9 +76,7 @@ Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const P
                              previous.empty() ? std::nullopt : std::optional(release_in(previous)),
                              Bytes(nullptr, parcel)};
   const size_t memory = size_t{memory_pages} * kPageSize + (parcel.size() / MiB + 1) * MiB + kErrandRoom;
-  const auto pages = ask == files::Ask::lay
-                         ? memory_pages
-                         : static_cast<uint32_t>(std::min(memory, limits::kMemory) / kPageSize);
+  const auto pages = static_cast<uint32_t>(std::min(memory, limits::kMemory) / kPageSize);
   return load(program, pages, encode(errand)).map([pages](Bytes image) {
     return ErrandImage{std::move(image), pages};
   });
@@ -100,10 +98,7 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
     staging = std::move(*loaded);
   }
   return load(program, memory_pages).map([&](Bytes image) {
-    if (!staging) return NewProgram{.program = std::move(program), .image = std::move(image)};
-    return NewProgram{.program = std::move(program),
-                      .image = std::move(image),
-                      .files = NewProgram::Files{staging->image, staging->memory_pages}};
+    return NewProgram{.program = std::move(program), .image = std::move(image), .files = staging};
   });
 }
 

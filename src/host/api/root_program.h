@@ -14,10 +14,7 @@ namespace keel::host {
 Result<Bytes> load_first_root(Program& program, std::string_view tar, const ImageSizes& sizes);
 
 // A machine that is thrown away, and whose kernel runs an errand. Its memory has room for that.
-struct ErrandImage {
-  Bytes image;
-  uint32_t memory_pages = 0;
-};
+using ErrandImage = NewProgram::Files;
 // `current` and `previous` are the environments of the VM's two releases. The second is empty if it has none.
 Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,
                                 uint32_t memory_pages, const Environment& current,
