@@ -13,6 +13,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A VM with a replica on {{ $labels.instance }} lacks a quorum, and cannot run. See `keel status`."
+      - alert: KeelServiceFailing
+        expr: keel_vms_failing > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "An HTTP service on {{ $labels.instance }} answers most requests with an error. See `keel status`."
       - alert: KeelVmExited
         expr: keel_vms{state="exited"} > 0
         for: 1m

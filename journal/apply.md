@@ -10,6 +10,8 @@ Changing the program of 4,000 VMs meant a shell loop over `keel vm restart`, wit
 | **The command** | Chosen. It compares the file with what it finds, so a repeat goes on where the last one stopped |
 
 ## The way back
+This was the first design. [rollouts.md](rollouts.md) says why the cluster now keeps the release instead.
+
 A restart already keeps the old program if the new one fails before it is up. The hard case is a crash at the first request, when the old code is gone with the memory.
 
 | Design | Why not |

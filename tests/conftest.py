@@ -21,6 +21,7 @@ def pytest_addoption(parser):
     parser.addoption("--fault-seed", type=int, default=1, help="chooses its faults and its requests")
     parser.addoption("--fault", action="append", default=[], help="limits it to the faults of these names")
     parser.addoption("--stand-ins", action="store_true", help="leaves stand-ins on in its cluster")
+    parser.addoption("--rollouts", type=int, default=2, help="how many good and bad ones Java goes through")
 
 
 def pytest_configure(config):

@@ -21,6 +21,7 @@ from harness import BUILD, keel, wait_for
 from harness.etcd_chaos.history import History
 from keel_client import Client, Profile
 from test_disks import OwnDisk
+from test_languages import GO, SOURCES, output
 
 RULES = Path(__file__).parents[1] / "docs/alerts.yml"
 ALERTS = [rule["alert"] for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]]
@@ -126,6 +127,13 @@ def the_lease_store_is_emptied(c):
 def a_guest_aborts(c):
     c.create_vm("probe", guest="probe")
     send_in_vain(c, "probe", "abort")
+
+
+@fault("KeelServiceFailing")
+def a_handler_panics(c):
+    output(GO, "build", "-o", c.directory / "flawed", SOURCES / "flawed.go")
+    c.keel("vm", "create", "shop", program=c.directory / "flawed", http=8080, env="FLAW=panics")
+    c.send("shop", "pay")
 
 
 @fault("KeelVmStuckStarting")

@@ -25,6 +25,17 @@ def c(shared_cluster):
         shared_cluster.keel("vm", "delete", "name=*", yes=True)
 
 
+def write_vms(folder, **keys):
+    def toml(value):
+        if isinstance(value, dict):
+            return "{" + ", ".join(f"{toml(key)} = {toml(item)}" for key, item in value.items()) + "}"
+        return json.dumps(value)
+
+    lines = "".join(f"{key} = {toml(value)}\n" for key, value in keys.items())
+    (folder / "vms.toml").write_text("[[vm]]\n" + lines)
+    return folder / "vms.toml"
+
+
 @pytest.fixture
 def declare(tmp_path):
     """declare(name="teller", count=3) writes the file. `settle2` differs from `settle` only as a file."""
@@ -32,16 +43,8 @@ def declare(tmp_path):
         shutil.copy(BUILD / "guests" / guest, tmp_path)
     (tmp_path / "settle2").write_bytes((tmp_path / "settle").read_bytes() + b"2")
 
-    def toml(value):
-        if isinstance(value, dict):
-            return "{" + ", ".join(f"{key} = {toml(item)}" for key, item in value.items()) + "}"
-        return json.dumps(value)
-
     def write(**keys):
-        keys = {"name": "teller", "program": "settle", "memory": 16} | keys
-        lines = "".join(f"{key} = {toml(value)}\n" for key, value in keys.items())
-        (tmp_path / "vms.toml").write_text("[[vm]]\n" + lines)
-        return tmp_path / "vms.toml"
+        return write_vms(tmp_path, **{"name": "teller", "program": "settle", "memory": 16} | keys)
     return write
 
 
@@ -102,7 +105,9 @@ def test_nothing_is_deleted_or_restarted_unasked(c, declare):
     ({"memroy": 16}, "memroy"), ({"memory": "16 apples"}, "memory must be a size"), ({"memory": 1}, "from 8"),
     ({"program": "missing"}, "missing"), ({"program": "vms.toml"}, "cannot run"), ({"count": -1}, "count"),
     ({"labels": {"app": "a b"}}, "labels"), ({"env": {"KEEL_X": "1"}}, "KEEL_"), ({"env": {"N": 1}}, "env.N"),
-    ({"secrets": {"TOKEN": "hunter2"}}, "secrets.TOKEN")], ids=str)
+    ({"secrets": {"TOKEN": "hunter2"}}, "secrets.TOKEN"), ({"health": "/ok"}, "needs an HTTP port"),
+    ({"http": 80, "health": "ok"}, "begins with /"),
+    ({"labels": {"keel.rollout": "1"}}, "a rollout sets")], ids=str)
 def test_a_mistake_in_the_file_is_named_and_changes_nothing(c, declare, keys, complaint):
     code, message = refusal(c, "apply", declare(**keys))
     assert code == USAGE and complaint in message and "vms.toml:" in message and "hunter2" not in message
@@ -168,12 +173,14 @@ def test_a_crash_counts_although_a_policy_restarts_the_program(c, declare):
     assert c.vm("teller")["program"]["restart"] == "never"
 
 
-def test_a_program_that_could_not_be_put_back_is_not_replaced_unasked(c, declare, tmp_path):
+def test_a_program_that_was_never_applied_is_put_back_too(c, declare):
     c.create_vm("teller")
-    file = declare(program="settle2")
-    assert "--previous" in refusal(c, "apply", file, yes=True)[1]
-    c.keel("apply", file, yes=True, watch=0, previous=tmp_path / "settle")
-    assert programs(c) == {"teller": ("settle2", "running")}
+    command = [BUILD / "bin/keel", "--profile", c.profile, "apply", "--yes", "--watch", "600",
+               declare(program="tenant", args=["fragile"])]
+    with subprocess.Popen(command) as applying:
+        c.wait_for_vm("teller", lambda vm: vm["program"]["args"] and not vm["restarting"])
+        c.call("PUT", "/v1/vms/teller/inbox/a/1", b"sum")
+    assert (applying.returncode, c.send("teller", "count")) == (REFUSED, "settled 0 refused 0")
 
 
 def test_a_restart_that_may_abandon_nothing_leaves_an_open_request_open(c):

@@ -50,7 +50,7 @@ def test_a_secret_is_in_no_listing_log_or_record(cluster, tmp_path):
             shown.append(cluster.call("GET", f"/v1/hosts/{host}/{route}").body.decode())
     assert not [text for text in shown if "hunter2" in text]
     data = [Path(cluster.servers[host]["data"]) for host in cluster.hosts]
-    for path in [*cluster.directory.rglob("*"), *(tmp_path / ".keel-apply").rglob("*")]:
+    for path in cluster.directory.rglob("*"):
         if path.is_file() and not any(path.is_relative_to(folder) for folder in data):
             assert b"hunter2" not in path.read_bytes(), path
 

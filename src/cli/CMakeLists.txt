@@ -5,9 +5,12 @@ keel_program(keel
     apply/apply.cc
     apply/crew.cc
     apply/declaration.cc
+    apply/mark.cc
     apply/plan.cc
     apply/rollout.cc
-    apply/way_back.cc
+    apply/errors.cc
+    apply/serving.cc
+    apply/vm_json.cc
     audit.cc
     bench.cc
     cli.cc
@@ -19,6 +22,7 @@ keel_program(keel
     events.cc
     every_host.cc
     export_folder.cc
+    health.cc
     host.cc
     init.cc
     local_http.cc
@@ -54,4 +58,4 @@ keel_program(keel
     CLI11::CLI11)
 target_compile_definitions(keel PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 
-keel_test(cli_test SOURCES encryption.cc encryption_test.cc DEPS keel_base)
+keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc encryption.cc encryption_test.cc DEPS keel_protocol)

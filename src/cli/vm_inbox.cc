@@ -6,6 +6,7 @@
 
 #include "cli/cli.h"
 #include "cli/text.h"
+#include "cli/vm_inputs.h"
 #include "config/files.h"
 #include "outlet/bank_json.h"
 #include "protocol/limits.h"
@@ -22,10 +23,6 @@ struct Options {
   uint64_t number = 0;
   HttpFields parameters;
 };
-
-// The time in nanoseconds, as the Python client has it, so that the two can share a name. Whole microseconds
-// have few enough digits for a JSON reader that keeps numbers as doubles to print them back unchanged.
-uint64_t number_from_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1us * 1000; }
 
 // The request may be on its way, and sending it again under a new number would run it twice.
 void say_if_interrupted(std::string text) {

@@ -2,6 +2,7 @@
 #include <filesystem>
 #include <set>
 
+#include "cli/health.h"
 #include "cli/root_sender.h"
 #include "cli/run.h"
 #include "cli/text.h"
@@ -115,6 +116,14 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
     return kDone;
   });
   if (!vm) return pass_on(vm);
+  if (loaded && !options.wait.no_wait) {
+    const Result<> healthy = await_health(api, *vm, options.spec.start_within.value_or(kDefaultStartWithin));
+    if (!healthy)
+      return fail(healthy.error().code, "{}\nSee `keel vm logs`{}", healthy.error().message,
+                  vm->at("program").value("previous", Json()).is_null()
+                      ? ""
+                      : "; `keel vm restart --back` starts the release before");
+  }
   cli.print(*vm, options.wait.no_wait ? options.spec.name + ": recorded\n" : describe_state(*vm) + "\n");
   return {};
 }

@@ -71,5 +71,6 @@ inline std::string to_string(const GuestExit& exit) {
 
 // How the error begins when the VM has its old release: untouched, or started afresh.
 inline constexpr std::string_view kKeepsOldProgram = "the VM keeps its old program: ";
+inline constexpr std::string_view kAlreadyRestarting = "the VM is already restarting";
 
 }  // namespace keel

@@ -71,7 +71,7 @@ void Goal::keep_stand_in() {
 }
 
 Result<> check_labels(const Labels& labels) {
-  if (labels.size() > limits::kLabels)
+  if (labels.size() - labels.count(kRolloutLabel) > limits::kLabels)
     return fail(Errc::too_large, "a VM has at most {} labels", limits::kLabels);
   if (labels.contains("name"))
     return fail(Errc::invalid, "no label may be called name, which in a selector means the VM's");

@@ -35,6 +35,8 @@ struct Spare {
 };
 
 using Labels = std::map<std::string, std::string>;
+// `keel apply` sets it for the time of a rollout, so it does not count towards the limit.
+inline constexpr const char* kRolloutLabel = "keel.rollout";
 Result<> check_labels(const Labels& labels);
 
 // What operators and the controller want. The holder works towards it, so no operation depends on the

@@ -4,12 +4,13 @@
 
 #include <iostream>
 
+#include "cli/apply/mark.h"
 #include "cli/apply/rollout.h"
+#include "cli/apply/serving.h"
+#include "cli/apply/vm_json.h"
 #include "cli/selector.h"
 #include "cli/text.h"
-#include "cli/vm_inputs.h"
 #include "cli/wait.h"
-#include "protocol/limits.h"
 
 namespace keel::cli {
 namespace {
@@ -20,47 +21,22 @@ constexpr double kStartWaitS = 600;
 
 struct Options {
   fs::path file;
-  fs::path state;
   std::string prune;
-  std::vector<fs::path> previous;
   bool only_plan = false;
   bool yes = false;
   bool no_way_back = false;
   RolloutOptions rollout;
 };
 
-Result<> keep_programs(const WayBack& way_back, const std::vector<Declaration>& declarations,
-                       const Options& options) {
-  for (const fs::path& file : options.previous) {
-    const Result<> kept = read_root(file, limits::kRoot).and_then([&](const std::string& program) {
-      return way_back.keep_program(program);
-    });
-    if (!kept) return fail(Errc::invalid, "{}", kept.error().message);
-  }
-  for (const Declaration& declared : declarations) {
-    if (Result<> kept = way_back.keep_program(declared.spec.program); !kept) return kept;
-  }
-  return {};
-}
-
-Result<> check_way_back(const Plan& plan, const WayBack& way_back) {
-  std::set<std::string> found;
-  for (const Step& step : plan.steps) {
-    if (step.replaces.empty() || has_exited_badly(step.now) || way_back.touched().contains(step.id()))
-      continue;
-    const std::string digest =
-        step.now.at("program").is_null() ? "" : step.now.at("program").value("sha256", "");
-    if (found.contains(digest) || (!digest.empty() && way_back.has_program(digest))) {
-      found.insert(digest);
-      continue;
-    }
-    return fail(
-        Errc::conflict,
-        "if the new program fails, {} could not go back: the one that it runs now was not applied from here. "
-        "Give its file with --previous, or add --no-way-back",
-        step.name);
-  }
-  return {};
+Result<> check_way_back(const Plan& plan) {
+  const auto without = plan.those(
+      [](const Step& step) { return !step.replaces.empty() && Mark::describing(step.now).release == 0; });
+  if (without.empty()) return {};
+  return fail(Errc::conflict,
+              "if the new program fails, {} could not go back: the cluster does not keep the release that it "
+              "runs now, "
+              "which is from before the upgrade. To restart it anyway, add --no-way-back",
+              without[0]->name);
 }
 
 Result<> get_consent(const Cli& cli, const Plan& plan) {
@@ -84,49 +60,69 @@ Result<> get_consent(const Cli& cli, const Plan& plan) {
 Result<> relabel(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) { return !step.labels.empty(); });
   return crew.run("labelling", steps.size(), [&](ApiClient& api, size_t index) {
-    const Step& step = *steps[index];
-    return api.json("POST", vm_target(step.name) + "/labels?labels=" + url_escape(to_text(step.labels)))
-        .map([](const Json&) {});
+    return change_labels(api, steps[index]->name, steps[index]->labels);
   });
 }
 
-Result<> create(Crew& crew, const std::vector<const Step*>& steps) {
+Result<> await_protection(Crew& crew, const std::vector<const Step*>& steps) {
+  std::set<std::string> waiting;
+  for (const Step* step : steps) waiting.insert(step->name);
+  const auto look = [&](const Json& listing) -> Pending {
+    for (const Json& vm : listing.at("vms")) {
+      if (is_settled(vm) && (vm.at("protected") || vm.at("state") != "running")) waiting.erase(vm.at("name"));
+    }
+    return waiting.empty() ? Pending(kDone) : fmt::format("waiting for {} to be protected", some_of(waiting));
+  };
+  return wait_for({.timeout_s = kStartWaitS},
+                  [&] { return select_vms(crew.api(), "name=*").and_then(look); });
+}
+
+Result<> all_serve(Watch& watch) {
+  return watch.run().map_error([](Error error) {
+    if (error.code == Errc::conflict)
+      error.message = fmt::format("not every VM serves. {}\nSee `keel vm logs`", error.message);
+    return error;
+  });
+}
+
+Result<> create(Crew& crew, const std::vector<const Step*>& steps, double watch_s) {
   if (steps.empty()) return {};
   const auto create_one = [&](ApiClient& api, size_t index) {
-    VmSpec spec = steps[index]->declared->spec;
+    const Declaration& declared = *steps[index]->declared;
+    VmSpec spec = declared.spec;
     spec.name = steps[index]->name;
+    if (declared.root) spec.program = declared.root->tar().view();
     return api.create_vm(spec).map([](const Json&) {}).map_error([&](const Error& error) {
       return Error{error.code, spec.name + ": " + error.message};
     });
   };
-  std::set<std::string> starting;
-  for (const Step* step : steps) starting.insert(step->name);
-  const auto look = [&](const Json& listing) -> Pending {
-    for (const Json& vm : listing.at("vms")) {
-      if (!starting.contains(vm.at("name"))) continue;
-      if (has_crashed(vm))
-        return fail(Errc::conflict, "the program of {0} has crashed. See `keel vm logs {0}`",
-                    word(vm.at("name")));
-      const bool up =
-          vm.at("state") == "running" && vm.at("protected") && vm.at("program").value("up", false);
-      if (up || vm.at("state") == "exited" || vm.at("state") == "stopped") starting.erase(vm.at("name"));
-    }
-    return starting.empty() ? Pending(kDone)
-                            : fmt::format("waiting for {} to be up and protected", some_of(starting));
-  };
-  return crew.run("creating", steps.size(), create_one).and_then([&] {
-    return wait_for({.timeout_s = kStartWaitS},
-                    [&] { return select_vms(crew.api(), "name=*").and_then(look); });
-  });
+  Watch watch(crew, watch_s);
+  for (const Step* step : steps) watch.add_new(*step, {});
+  return crew.run("creating", steps.size(), create_one)
+      .and_then([&] { return await_protection(crew, steps); })
+      .and_then([&] { return all_serve(watch); });
 }
 
-// A declaration's first VM shows that its program starts, before there are thousands.
-Result<> create_all(Crew& crew, const Plan& plan) {
+// A declaration's first VM shows that its program serves, before there are thousands.
+Result<> create_all(Crew& crew, const Plan& plan, double watch_s) {
   std::vector<const Step*> first;
   std::vector<const Step*> rest;
   for (const Step* step : plan.those(&Step::creates))
     (first.empty() || first.back()->declared != step->declared ? first : rest).push_back(step);
-  return create(crew, first).and_then([&] { return create(crew, rest); });
+  return create(crew, first, watch_s).and_then([&] { return create(crew, rest, watch_s); });
+}
+
+// A repeated command must not call a fleet well that the first one left down.
+Result<> check_all(Crew& crew, const Plan& plan) {
+  Watch watch(crew, 0);
+  std::vector<std::string> stopped;
+  for (const Step* step : plan.those(std::not_fn(&Step::deletes))) {
+    if (!step->creates() && step->now.at("state") == "stopped") stopped.push_back(step->name);
+    if (!step->creates() && step->replaces.empty()) watch.add_old(*step);
+  }
+  if (!stopped.empty())
+    fmt::print(stderr, "keel: stopped by an operator, and so not checked: {}\n", some_of(stopped));
+  return all_serve(watch);
 }
 
 Result<> prune(Crew& crew, const Plan& plan) {
@@ -138,21 +134,17 @@ Result<> prune(Crew& crew, const Plan& plan) {
   });
 }
 
-Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const std::vector<Declaration>& declarations,
-                   const Options& options) {
+Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
   if (const auto stuck = plan.those([](const Step& step) { return !step.obstacle.empty(); }); !stuck.empty())
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (options.only_plan) return {};
-  Result<WayBack> way_back = WayBack::open(
-      options.state.empty() ? options.file.parent_path() / ".keel-apply" : options.state, options.file);
-  if (!way_back) return pass_on(way_back);
-  return keep_programs(*way_back, declarations, options)
-      .and_then([&] { return options.no_way_back ? Result<>() : check_way_back(plan, *way_back); })
+  return (options.no_way_back ? Result<>() : check_way_back(plan))
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })
       .and_then([&] { return relabel(crew, plan); })
-      .and_then([&] { return roll_out(crew, plan, *way_back, options.rollout); })
-      .and_then([&] { return create_all(crew, plan); })
+      .and_then([&] { return roll_out(crew, plan, options.rollout); })
+      .and_then([&] { return create_all(crew, plan, options.rollout.watch_s); })
+      .and_then([&] { return check_all(crew, plan); })
       .and_then([&] { return prune(crew, plan); });
 }
 
@@ -163,7 +155,7 @@ Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   const Result<Plan> plan = make_plan(crew, *declarations, options.prune);
   if (!plan) return pass_on(plan);
   if (!cli.json()) cli.print({}, plan->text());
-  const Result<> done = carry_out(cli, crew, *plan, *declarations, options);
+  const Result<> done = carry_out(cli, crew, *plan, options);
   if (!done && done.error().code != Errc::conflict) {
     // Whatever this call did, earlier ones may have changed something.
     return fail(done.error().code == Errc::unavailable ? Errc::unknown : done.error().code,
@@ -188,7 +180,8 @@ void add_apply_command(Cli& cli) {
       ->type_name("SELECTOR");
   command.add_option("--batch", options->rollout.batch,
                      "How many VMs to restart between watches (default: a tenth)");
-  command.add_option("--watch", options->rollout.watch_s, "How long to watch each batch for a crash")
+  command
+      .add_option("--watch", options->rollout.watch_s, "How long to watch each batch for crashes and errors")
       ->type_name("SECONDS")
       ->check(a_wait)
       ->capture_default_str();
@@ -197,15 +190,8 @@ void add_apply_command(Cli& cli) {
                   "Abandon the requests that an old program has not answered by then")
       ->type_name("SECONDS")
       ->check(a_wait);
-  command.add_option("--previous", options->previous, "A program or root that VMs run now, to go back to")
-      ->type_name("FILE")
-      ->allow_extra_args(false);
   command.add_flag("--no-way-back", options->no_way_back,
-                   "Restart VMs even if their present programs are not at hand");
-  command
-      .add_option("--state", options->state,
-                  "Where to keep the way back (default: .keel-apply, beside the file)")
-      ->type_name("FOLDER");
+                   "Restart VMs even if the cluster does not keep their present release");
 }
 
 }  // namespace keel::cli

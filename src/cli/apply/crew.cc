@@ -29,8 +29,8 @@ Result<> Crew::run(std::string_view doing, size_t count,
   const auto goes_on = [&] { return !failed && !interrupted(); };
   const auto work = [&](ApiClient& api) -> Result<> {
     for (size_t index = 0; goes_on() && (index = next++) < count; ++done) {
-      const Time deadline = steady_now() + kPatience;
       Result<> result = job(api, index);
+      const Time deadline = steady_now() + kPatience;
       while (!result && result.error().code == Errc::unavailable && goes_on() && steady_now() < deadline) {
         std::this_thread::sleep_for(kPause);
         result = job(api, index);

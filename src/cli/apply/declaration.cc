@@ -8,6 +8,7 @@
 #include "config/toml_reader.h"
 #include "host/api/environment.h"
 #include "protocol/limits.h"
+#include "protocol/program.h"
 #include "protocol/record.h"
 #include "protocol/restart_policy.h"
 #include "vm/loader.h"
@@ -53,17 +54,32 @@ std::vector<std::string> read_names(const TomlTable& in) {
   return names;
 }
 
-void read_program(const TomlTable& in, VmSpec& spec) {
-  spec.has_root = in.has("root");
-  const char* key = spec.has_root ? "root" : "program";
-  const auto file = in.get<fs::path>(key);
-  spec.program_name = spec.has_root ? in.get<std::string>("program") : file.filename().string();
-  if (spec.has_root && !spec.program_name.starts_with('/'))
+void read_executable(const TomlTable& in, Declaration& declared) {
+  const auto file = in.get<fs::path>("program");
+  Result<std::string> executable = read_file(file, limits::kProgram);
+  if (!executable) return in.reject("program", "cannot be used: " + executable.error().message);
+  declared.digest = sha256(*executable);
+  declared.spec.program = std::move(*executable);
+  declared.spec.program_name = file.filename().string();
+}
+
+// A root may be the folder of the declarations, and a new label there is no reason for a restart.
+void read_files(const TomlTable& in, const fs::path& declarations, Declaration& declared) {
+  declared.spec.has_root = true;
+  declared.spec.program_name = in.get<std::string>("program");
+  if (!declared.spec.program_name.starts_with('/'))
     in.reject("program", "must be a path in the root, such as /app");
-  Result<std::string> body =
-      spec.has_root ? read_root(file, limits::kRoot) : read_file(file, limits::kProgram);
-  if (!body) return in.reject(key, "cannot be used: " + body.error().message);
-  spec.program = std::move(*body);
+  declared.root_options = {.whole = in.get<bool>("whole_root", false),
+                           .whole_if_known = true,
+                           .overwrite = in.get<std::vector<std::string>>("overwrite", {})};
+  const auto tree = read_tree(in.get<fs::path>("root"), {declarations});
+  if (!tree) return in.reject("root", "cannot be used: " + tree.error().message);
+  declared.root = *tree;
+  declared.digest = declared.root->id();
+}
+
+Duration read_wait(const TomlTable& in, std::string_view key, Duration fallback) {
+  return in.has(key) ? seconds(in.within<double>(key, 0, 3600)) : fallback;
 }
 
 // As a host would, so that a mistake stops the command before it has changed anything.
@@ -76,11 +92,10 @@ Result<> check_settings(const VmSpec& spec) {
       });
 }
 
-Declaration read_declaration(const TomlTable& in) {
+Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   Declaration declared{read_names(in)};
   VmSpec& spec = declared.spec;
-  read_program(in, spec);
-  declared.sha256 = sha256(spec.program);
+  in.has("root") ? read_files(in, file, declared) : read_executable(in, declared);
   spec.memory_mib = read_size(in, "memory", kDefaultMemoryMib, kMinMemory, limits::kMemory);
   spec.disk_mib = read_size(in, "disk", spec.has_root ? kRootDiskMib : 0, 0, limits::kDisk);
   spec.arguments = in.get<std::vector<std::string>>("args", {});
@@ -91,7 +106,12 @@ Declaration read_declaration(const TomlTable& in) {
   spec.outlets =
       fmt::to_string(fmt::join(in.get<std::vector<std::string>>("outlets", {kDefaultOutlet}), ","));
   spec.restart = in.get<std::string>("restart", std::string(restart_policy::kNever));
-  if (in.has("up_after_s")) spec.up_after = seconds(in.within<double>("up_after_s", 0, 3600));
+  spec.health = in.get<std::string>("health", "");
+  spec.up_after = read_wait(in, "up_after_s", kDefaultUpAfter);
+  declared.grace = read_wait(in, "grace_s", kDefaultGrace);
+  spec.start_within = read_wait(in, "start_within_s", kDefaultStartWithin);
+  if (spec.labels.contains(kRolloutLabel))
+    in.reject("labels", fmt::format("must not have {}, which a rollout sets", kRolloutLabel));
   if (const Result<> valid = check_labels(spec.labels.get<Labels>()); !valid)
     in.reject("labels", "are wrong: " + valid.error().message);
   if (const Result<> valid = check_settings(spec); !valid)
@@ -102,11 +122,11 @@ Declaration read_declaration(const TomlTable& in) {
 }  // namespace
 
 Result<std::vector<Declaration>> read_declarations(const fs::path& file) {
-  const auto read = [](const TomlTable& in) {
+  const auto read = [&](const TomlTable& in) {
     std::vector<Declaration> all;
     std::set<std::string> names;
     for (const TomlTable& table : in.tables("vm")) {
-      for (const std::string& name : all.emplace_back(read_declaration(table)).names) {
+      for (const std::string& name : all.emplace_back(read_declaration(table, file)).names) {
         if (!names.insert(name).second) table.reject("name", fmt::format("declares {} a second time", name));
       }
     }

@@ -4,14 +4,18 @@
 #include <filesystem>
 
 #include "api/client.h"
+#include "files/tree.h"
 
 namespace keel::cli {
 
 // One [[vm]] table.
 struct Declaration {
   std::vector<std::string> names;
-  VmSpec spec;  // Without a name.
-  std::string sha256;
+  VmSpec spec;         // Without a name, and without a root's files.
+  std::string digest;  // Of the executable, or of what the root holds.
+  std::shared_ptr<const files::Tree> root;
+  files::RootOptions root_options;
+  Duration grace{};
 };
 
 // It reads the programs and secrets too.

@@ -3,6 +3,9 @@
 #include <random>
 #include <set>
 
+#include "cli/apply/mark.h"
+#include "cli/apply/vm_json.h"
+#include "cli/root_sender.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "host/api/environment.h"
@@ -10,8 +13,14 @@
 namespace keel::cli {
 namespace {
 
+// What a root holds, or an executable. A root's own archive differs with its files' times.
+std::string digest_of(const Json& program) {
+  const Json root = program.value("root", Json());
+  return root.is_null() ? program.at("sha256") : root;
+}
+
 std::string program_text(const Json& program) {
-  return fmt::format("{} ({})", word(program.at("name")), short_digest(program.at("sha256")));
+  return fmt::format("{} ({})", word(program.at("name")), short_digest(digest_of(program)));
 }
 
 // The field `program` of a VM that is as declared.
@@ -20,7 +29,7 @@ Json program_of(const Declaration& declared, const std::string& salt) {
   const Environment environment = host::change_environment({}, host::settings_of(spec)).value();
   Json program = host::environment_json(environment);
   program.update({{"name", spec.program_name},
-                  {"sha256", declared.sha256},
+                  {"sha256", declared.digest},
                   {"argv", argv_parameter(spec.arguments)},
                   {"secrets_sha256", host::secrets_digest(environment, salt)}});
   return program;
@@ -29,7 +38,7 @@ Json program_of(const Declaration& declared, const std::string& salt) {
 Json label_changes(const Json& from, const Json& to) {
   Json changes = Json::object();
   for (const auto& [key, value] : from.items()) {
-    if (!to.contains(key)) changes[key] = nullptr;
+    if (!to.contains(key) && key != kRolloutLabel) changes[key] = nullptr;
   }
   for (const auto& [key, value] : to.items()) {
     if (from.value(key, Json()) != value) changes[key] = value;
@@ -51,50 +60,53 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
   return "";
 }
 
-Result<> compare(ApiClient& api, Step& step, const Json& wanted, const std::string& salt) {
-  Result<Json> now = api.get(vm_target(step.name) + "?salt=" + salt);
+Result<bool> has_other_files(ApiClient& api, Step& step) {
+  const Declaration& declared = *step.declared;
+  const Json& program = step.now.at("program");
+  if (digest_of(program) == declared.digest && !declared.root_options.whole) return false;
+  if (!declared.root) return true;
+  const Result<RootCheck> check = check_root(api, step.name, *declared.root, declared.root_options);
+  // A host that is yet to be upgraded cannot compare files.
+  if (!check) return check.error().code == Errc::not_found ? Result<bool>(true) : pass_on(check);
+  if (!check->conflicts.empty()) step.obstacle = conflict_message(check->conflicts);
+  return check->changes > 0;
+}
+
+Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
+  const Json& program = step.now.at("program");
+  if (program.is_null()) {
+    step.replaces = {"a program that is not known -> " + program_text(wanted)};
+    return {};
+  }
+  return has_other_files(api, step).map([&](bool other_files) {
+    // A file's name is only shown, but a path in a root says what runs.
+    if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
+      step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
+    if (program.at("argv") != wanted.at("argv")) step.replaces.emplace_back("args");
+    for (const char* setting : {"env", "http", "health", "outlets", "restart"}) {
+      if (program.value(setting, Json()) != wanted.at(setting)) step.replaces.emplace_back(setting);
+    }
+    if (program.at("secrets_sha256") != wanted.at("secrets_sha256")) step.replaces.emplace_back("secrets");
+    if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
+  });
+}
+
+}  // namespace
+
+Result<> compare(ApiClient& api, Step& step) {
+  std::random_device random;
+  const std::string salt = fmt::format("{:08x}{:08x}", random(), random());
+  Result<Json> now = settled_vm(api, step.name, "?salt=" + salt);
   if (!now) return pass_on(now);
-  // Nothing is known of its program just now, or only what an earlier restart is about to replace.
-  const std::string state = now->at("state");
-  if (now->at("goal").is_null() || state == "unknown" || state == "paused" || state == "starting")
-    return fail(Errc::unavailable, "{} cannot be compared while it is {}: {}", step.name, state,
-                word(now->at("reason")));
+  if (!step.now.is_null() && now->at("id") != step.id())
+    return fail(Errc::not_found, "{} was deleted meanwhile", step.name);
   step.now = std::move(*now);
   const VmSpec& spec = step.declared->spec;
   step.obstacle = obstacle_to(step.now, spec);
   step.labels = label_changes(step.now.at("labels"), spec.labels);
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
-  step.replaces = differences(step.now.at("program"), wanted);
-  if (step.now.at("program").is_null()) return {};
-  if (step.now.at("program").at("secrets_sha256") != wanted.at("secrets_sha256"))
-    step.replaces.emplace_back("secrets");
-  if (step.grows || step.now.at("program").at("outgrown")) step.replaces.emplace_back("new sizes");
-  return {};
-}
-
-}  // namespace
-
-bool has_exited_badly(const Json& vm) {
-  const Json& exit = vm.at("exit");
-  return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
-}
-
-bool has_crashed(const Json& vm) {
-  return has_exited_badly(vm) || (!vm.at("program").is_null() && vm.at("program").at("restarts") > 0);
-}
-
-std::vector<std::string> differences(const Json& from, const Json& to) {
-  if (from.is_null()) return {"a program that is not known -> " + program_text(to)};
-  std::vector<std::string> found;
-  // A file's name is only shown, but a path in a root says what runs.
-  if (from.at("sha256") != to.at("sha256") ||
-      (word(to.at("name")).starts_with('/') && from.at("name") != to.at("name")))
-    found.push_back(program_text(from) + " -> " + program_text(to));
-  if (from.at("argv") != to.at("argv")) found.emplace_back("args");
-  for (const char* setting : {"env", "http", "outlets", "restart"}) {
-    if (from.at(setting) != to.at(setting)) found.emplace_back(setting);
-  }
-  return found;
+  step.replaces.clear();
+  return step.obstacle.empty() ? compare_programs(api, step, program_of(*step.declared, salt)) : Result<>();
 }
 
 std::vector<std::string> Step::changes() const {
@@ -105,11 +117,13 @@ std::vector<std::string> Step::changes() const {
       fmt::format("{} MiB of memory and {} MiB of disk", spec.memory_mib, spec.disk_mib);
   if (creates())
     return {fmt::format("create with {}, {}",
-                        program_text({{"name", spec.program_name}, {"sha256", declared->sha256}}), sizes)};
+                        program_text({{"name", spec.program_name}, {"sha256", declared->digest}}), sizes)};
   std::vector<std::string> all;
   if (!labels.empty()) all.push_back("label " + labels_text(spec.labels));
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
+  if (replaces.empty() && Mark::on(now))
+    all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
   return all;
 }
 
@@ -151,13 +165,9 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
   std::set<std::string> others;
   for (const Json& vm : listing->at("vms")) others.insert(vm.value("name", ""));
 
-  std::random_device random;
-  const std::string salt = fmt::format("{:08x}{:08x}", random(), random());
   Plan plan;
-  std::map<const Declaration*, Json> wanted;
   std::vector<size_t> existing;
   for (const Declaration& declared : declarations) {
-    wanted[&declared] = program_of(declared, salt);
     for (const std::string& name : declared.names) {
       if (others.erase(name) > 0) existing.push_back(plan.steps.size());
       plan.steps.push_back({name, &declared});
@@ -173,8 +183,7 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
   }
   plan.undeclared = others.size();
   const auto compare_one = [&](ApiClient& api, size_t index) {
-    Step& step = plan.steps[existing[index]];
-    return compare(api, step, wanted.at(step.declared), salt);
+    return compare(api, plan.steps[existing[index]]);
   };
   return crew.run("comparing", existing.size(), compare_one).map([&] { return std::move(plan); });
 }

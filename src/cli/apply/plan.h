@@ -33,10 +33,7 @@ struct Plan {
 
 // With `prune`, a selector, it deletes the VMs that match and are not declared.
 Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune);
-// Between two values of a VM's field `program`.
-std::vector<std::string> differences(const Json& from, const Json& to);
-// Of a VM as the API shows it.
-bool has_exited_badly(const Json& vm);
-bool has_crashed(const Json& vm);  // Also if its policy has restarted it since.
+// Looks at the step's VM, and works out what it needs now.
+Result<> compare(ApiClient& api, Step& step);
 
 }  // namespace keel::cli

@@ -1,8 +1,7 @@
-// Replaces VMs' programs a batch at a time, and puts the old ones back if a new one fails.
+// Replaces VMs' programs a batch at a time, and puts the old ones back if a new one does not serve.
 #pragma once
 
 #include "cli/apply/plan.h"
-#include "cli/apply/way_back.h"
 
 namespace keel::cli {
 
@@ -12,7 +11,7 @@ struct RolloutOptions {
   std::optional<double> finish_within_s;  // Without it, no request is ever abandoned.
 };
 
-// It goes on with one that `way_back` shows to be unfinished.
-Result<> roll_out(Crew& crew, const Plan& plan, WayBack& way_back, const RolloutOptions& options);
+// It goes on with one that the VMs' marks show to be unfinished.
+Result<> roll_out(Crew& crew, const Plan& plan, const RolloutOptions& options);
 
 }  // namespace keel::cli

@@ -70,7 +70,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
     restart_->waiters.push_back(std::move(done));
     return wake();
   }
-  if (restart_ && !restart_->awaits_start) return done(fail(Errc::conflict, "the VM is already restarting"));
+  if (restart_ && !restart_->awaits_start) return done(fail(Errc::conflict, "{}", kAlreadyRestarting));
   if (!holds(local_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));

@@ -1,0 +1,173 @@
+#include "cli/apply/serving.h"
+
+#include "cli/apply/errors.h"
+#include "cli/apply/vm_json.h"
+#include "cli/selector.h"
+#include "cli/text.h"
+#include "cli/vm_inputs.h"
+#include "net/timer.h"
+#include "protocol/restart_policy.h"
+
+namespace keel::cli {
+namespace {
+
+// For a VM to run again after a failover, or to answer a request that it has.
+constexpr Duration kPatience = 30s;
+// For a health path that should pass already.
+constexpr Duration kHealthPatience = 5s;
+
+tl::unexpected<Error> does_not_serve(const Json& vm, const std::string& why) {
+  return fail(Errc::conflict, "{}: {}", word(vm.at("name")), printable(why));
+}
+
+// A health check's reply is in the rate, but not in the count.
+bool sits_on_requests(const Json& vm) {
+  return vm.at("open_requests") > 0 &&
+         (latest_replies(vm).count == 0 || vm.at("usage").at("requests_per_s") == 0);
+}
+
+// A program cannot be blamed for a silent bank.
+tl::unexpected<Error> unless_waiting_for_outlet(ApiClient& api, const std::string& name, const Error& fault) {
+  const Result<Json> vm = api.get(vm_target(name));
+  if (vm && vm->at("swaps_issued") == vm->at("swaps_answered")) return tl::unexpected(fault);
+  return fail(Errc::busy, "{}, but it may be waiting for an outlet", fault.message);
+}
+
+}  // namespace
+
+std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& before, size_t vms) {
+  if (has_exited_badly(vm)) return word(vm.at("reason"));
+  if (!vm.at("program").is_null() && vm.at("program").at("restarts") > 0)
+    return "its policy had to restart it";
+  const LatestReplies now = latest_replies(vm);
+  return errors_have_risen(before, now, vms) ? std::optional(to_string(now)) : std::nullopt;
+}
+
+Watch::Watch(Crew& crew, double watch_s) : crew_(crew), watch_(seconds(watch_s)) {}
+
+void Watch::Vm::enter(Stage next) {
+  stage = next;
+  since = steady_now();
+  unhealthy = health ? std::optional("waiting for its health path") : std::nullopt;
+}
+
+void Watch::add_new(const Step& step, const LatestReplies& before) { add(step, true, before); }
+
+void Watch::add_old(const Step& step) { add(step, false, {}); }
+
+void Watch::add(const Step& step, bool is_new, const LatestReplies& before) {
+  Vm& vm = vms_.insert_or_assign(step.name, Vm{&step, is_new, before}).first->second;
+  if (const std::string path = step.declared->spec.health.value_or(""); !path.empty())
+    vm.health.emplace(step.name, path);
+}
+
+Result<> Watch::run() {
+  if (vms_.empty()) return {};
+  for (auto& [name, vm] : vms_) vm.enter(vm.stage == Stage::serves ? Stage::answering : Stage::starting);
+  Time heard = steady_now();
+  return wait_for({.timeout_s = 0},
+                  [&]() -> Pending {
+                    const Result<Json> listing = select_vms(crew_.api(), "name=*");
+                    if (listing) heard = steady_now();
+                    if (listing) return look(*listing);
+                    if (steady_now() - heard < kPatience) return pass_on(listing);
+                    return fail(Errc::busy, "{}", listing.error().message);
+                  })
+      .map_error([](const Error& error) {
+        return Error{error.code == Errc::busy ? Errc::unknown : error.code, error.message};
+      });
+}
+
+// Errc::busy ends the wait with no verdict.
+Pending Watch::look(const Json& listing) {
+  std::optional<std::string> waiting;
+  size_t found = 0;
+  for (const Json& now : listing.at("vms")) {
+    const auto vm = vms_.find(now.at("name"));
+    if (vm == vms_.end()) continue;
+    ++found;
+    Pending pending = judge(vm->second, now);
+    if (!pending) return pending;
+    if (*pending && !waiting) waiting = fmt::format("{}: {}", vm->first, printable(**pending));
+  }
+  if (found < vms_.size()) return fail(Errc::busy, "a VM was deleted meanwhile");
+  return check_health().map([&] { return waiting; });
+}
+
+Pending Watch::judge(Vm& vm, const Json& now) {
+  vm.check_due = false;
+  // Some VM of a large fleet may always be on the move, so that alone undoes no verdict.
+  if (!is_settled(now)) {
+    if (vm.stage == Stage::serves) return kDone;
+    if (std::exchange(vm.generation, 0) != 0) vm.enter(Stage::starting);
+    if (steady_now() - vm.since < kPatience) return describe_state(now);
+    return fail(Errc::busy, "{}", describe_state(now));
+  }
+  // A new primary counts the replies afresh.
+  const uint64_t generation = now.at("generation");
+  if (std::exchange(vm.generation, generation) != generation && vm.stage != Stage::serves)
+    vm.enter(Stage::starting);
+  if (const auto fault = vm.is_new ? fault_of_new(now, vm.before, vms_.size()) : std::nullopt)
+    return does_not_serve(now, *fault);
+  if (now.at("state") == "running") return advance(vm, now);
+  // An operator has stopped it, or it was a job with an end.
+  const bool finished =
+      now.at("state") == "exited" && !has_exited_badly(now) && vm.step->declared->spec.http_port == 0;
+  if (now.at("state") == "stopped" || finished) return kDone;
+  // Its policy may be about to restart it.
+  if (!vm.is_new && vm.step->declared->spec.restart != restart_policy::kNever &&
+      steady_now() - vm.since < kHealthPatience)
+    return describe_state(now);
+  return does_not_serve(now, word(now.at("reason")));
+}
+
+Pending Watch::advance(Vm& vm, const Json& now) {
+  const VmSpec& spec = vm.step->declared->spec;
+  const bool has_port = spec.http_port != 0;
+  const auto wait = [&](Duration patience, const std::string& why) -> Pending {
+    if (steady_now() - vm.since < patience) return why;
+    return does_not_serve(now, why);
+  };
+  if (vm.stage == Stage::starting) {
+    if (!is_up(now) && !has_port) return "its program is not up yet";
+    if (!is_up(now))
+      return wait(*spec.start_within, fmt::format("nothing listens on port {}", *spec.http_port));
+    vm.check_due = vm.is_new && vm.unhealthy;
+    if (vm.check_due) return wait(*spec.start_within, *vm.unhealthy);
+    vm.enter(Stage::watched);
+  }
+  if (vm.stage == Stage::watched) {
+    if (vm.is_new && steady_now() - vm.since < watch_) return "watching its new program";
+    vm.enter(Stage::answering);
+  }
+  if (vm.stage == Stage::answering) {
+    if (mostly_fails(vm.before, latest_replies(now)))
+      return does_not_serve(now, to_string(latest_replies(now)));
+    if (has_port && sits_on_requests(now)) {
+      Pending pending = wait(
+          kPatience, fmt::format("it answers none of its {} open requests", word(now.at("open_requests"))));
+      if (pending) return pending;
+      return unless_waiting_for_outlet(crew_.api(), vm.step->name, pending.error());
+    }
+    vm.enter(Stage::healthy);
+  }
+  if (vm.stage == Stage::healthy) {
+    vm.check_due = vm.unhealthy.has_value();
+    if (vm.check_due) return wait(kHealthPatience, *vm.unhealthy);
+    vm.enter(Stage::serves);
+  }
+  return kDone;
+}
+
+Result<> Watch::check_health() {
+  std::vector<Vm*> due;
+  for (auto& [name, vm] : vms_) {
+    if (vm.check_due) due.push_back(&vm);
+  }
+  return crew_.run("asking health paths", due.size(), [&](ApiClient& api, size_t index) {
+    due[index]->unhealthy = due[index]->health->ask(api);
+    return Result<>();
+  });
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,60 @@
+// Whether VMs serve. docs/apply.md says what that means.
+#pragma once
+
+#include "cli/apply/plan.h"
+#include "cli/health.h"
+#include "protocol/status.h"
+
+namespace keel::cli {
+
+class Watch {
+ public:
+  Watch(Crew& crew, double watch_s);
+
+  // For a program that has just been started in place of one that gave `before`. It may take a while to
+  // become healthy, and is then watched. A crash counts against it even if its policy has restarted it.
+  void add_new(const Step& step, const LatestReplies& before);
+  // For one that only has to serve now.
+  void add_old(const Step& step);
+  // Returns once all of them serve. Errc::conflict, with its name and why, for the first that does not. VMs
+  // of an earlier call are judged again, since a fault can take a while to show.
+  Result<> run();
+
+ private:
+  // Each VM goes through these in order. One that stops running, as in a failover, goes back to the first.
+  enum class Stage : uint8_t {
+    starting,   // Until it is up, and its health path passes.
+    watched,    // While requests come.
+    answering,  // Until it is seen not to sit on its open requests.
+    healthy,    // Until its health path passes once more.
+    serves,
+  };
+  struct Vm {
+    const Step* step;
+    bool is_new;
+    LatestReplies before;
+    std::optional<HealthCheck> health;
+    Stage stage = Stage::starting;
+    Time since;  // In this stage.
+    uint64_t generation = 0;
+    bool check_due = false;
+    std::optional<std::string> unhealthy;  // Why its health path has not passed in this stage.
+
+    void enter(Stage next);
+  };
+
+  void add(const Step& step, bool is_new, const LatestReplies& before);
+  Pending look(const Json& listing);
+  Pending judge(Vm& vm, const Json& now);
+  Pending advance(Vm& vm, const Json& now);
+  Result<> check_health();
+
+  Crew& crew_;
+  Duration watch_;
+  std::map<std::string, Vm> vms_;  // By name.
+};
+
+// Why a new program is to be withdrawn, as far as one look at its VM shows.
+std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& before, size_t vms = 1);
+
+}  // namespace keel::cli

@@ -1,0 +1,58 @@
+#include "cli/apply/vm_json.h"
+
+#include <thread>
+
+#include "cli/cli.h"
+#include "cli/text.h"
+
+namespace keel::cli {
+namespace {
+
+// A stopped VM's restart may wait for it to be started.
+bool is_restarting(const Json& vm) {
+  return !vm.value("restarting", Json()).is_null() && vm.at("state") != "stopped";
+}
+
+}  // namespace
+
+bool has_exited_badly(const Json& vm) {
+  const Json& exit = vm.at("exit");
+  return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
+}
+
+bool is_up(const Json& vm) { return vm.at("program").is_null() || vm.at("program").at("up"); }
+
+bool is_settled(const Json& vm) {
+  const std::string state = vm.at("state");
+  return state != "unknown" && state != "paused" && state != "starting" && !is_restarting(vm);
+}
+
+uint64_t release_of(const Json& vm) {
+  const Json& program = vm.at("program");
+  return !program.is_null() && program.value("kept", false) && program.at("release").is_number()
+             ? program.at("release").get<uint64_t>()
+             : 0;
+}
+
+LatestReplies latest_replies(const Json& vm) {
+  if (!vm.at("usage").contains("latest_replies")) return {};
+  const Json& latest = vm.at("usage").at("latest_replies");
+  return {latest.at("count"), latest.at("errors"), latest.at("by_keel"), latest.at("since_error")};
+}
+
+// Each phase of a restart has a time limit, so this wait needs none.
+Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query) {
+  Result<Json> vm = api.get(vm_target(name) + query);
+  for (; vm && is_restarting(*vm) && vm->at("state") != "paused" && !interrupted();
+       vm = api.get(vm_target(name) + query))
+    std::this_thread::sleep_for(100ms);
+  if (!vm || (is_settled(*vm) && !vm->at("goal").is_null())) return vm;
+  return fail(Errc::unavailable, "{} is {}: {}", name, word(vm->at("state")), word(vm->at("reason")));
+}
+
+Result<> change_labels(ApiClient& api, const std::string& name, const Json& changes) {
+  return api.json("POST", vm_target(name) + "/labels?labels=" + url_escape(to_text(changes)))
+      .map([](const Json&) {});
+}
+
+}  // namespace keel::cli

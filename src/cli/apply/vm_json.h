@@ -1,0 +1,20 @@
+// What `keel apply` reads from a VM as the API shows it, and asks of one.
+#pragma once
+
+#include "api/client.h"
+#include "protocol/status.h"
+
+namespace keel::cli {
+
+bool has_exited_badly(const Json& vm);
+bool is_up(const Json& vm);
+// Its program is known, and no takeover or restart is under way.
+bool is_settled(const Json& vm);
+uint64_t release_of(const Json& vm);  // 0 if the cluster does not keep it.
+LatestReplies latest_replies(const Json& vm);
+
+// The VM, once any restart has ended. Errc::unavailable if it is still not settled then.
+Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query = "");
+Result<> change_labels(ApiClient& api, const std::string& name, const Json& changes);
+
+}  // namespace keel::cli

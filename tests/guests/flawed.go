@@ -1,0 +1,49 @@
+// A service that goes wrong as the variable FLAW says, and otherwise tells which release it is.
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+func main() {
+	flaw := os.Getenv("FLAW")
+	if _, err := os.Stat("/app/broken"); err == nil {
+		flaw = "exits"
+	}
+	began := time.Now()
+	var requests atomic.Int64
+	http.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		switch {
+		case flaw == "panics":
+			panic(http.ErrAbortHandler)
+		case flaw == "exits":
+			os.Exit(1)
+		case flaw == "hangs":
+			time.Sleep(time.Hour)
+		case flaw == "some 500s" && requests.Add(1)%4 == 0:
+			w.WriteHeader(500)
+		}
+		fee, _ := os.ReadFile("/app/fee")
+		fmt.Fprintf(w, "fee=%s TOKEN=%s KEY=%s", fee, os.Getenv("TOKEN"), os.Getenv("KEY"))
+	})
+	http.HandleFunc("/health", func(w http.ResponseWriter, _ *http.Request) {
+		if flaw == "unhealthy" || flaw == "warms up" && time.Since(began) < time.Second {
+			w.WriteHeader(503)
+		}
+	})
+	http.HandleFunc("/write", func(_ http.ResponseWriter, r *http.Request) {
+		if err := os.WriteFile("/app/fee", []byte(r.URL.RawQuery), 0o644); err != nil {
+			log.Fatal(err)
+		}
+	})
+	address := ":8080"
+	if flaw == "wrong port" {
+		address = ":8081"
+	}
+	log.Fatal(http.ListenAndServe(address, nil))
+}

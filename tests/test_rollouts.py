@@ -1,0 +1,217 @@
+"""`keel apply` on HTTP services: it stops at the first VM that does not serve, and goes back exactly."""
+
+import itertools
+import os
+import re
+import shutil
+import subprocess
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+
+import pytest
+
+from harness import BUILD, wait_for
+from harness.cluster import run
+from test_apply import REFUSED, refusal, write_vms
+from test_languages import GO, SOURCES, output
+from test_services import parsed
+
+VMS = ["shop-1", "shop-2", "shop-3"]
+
+
+@pytest.fixture(scope="module")
+def program(tmp_path_factory):
+    path = tmp_path_factory.mktemp("go") / "flawed"
+    output(GO, "build", "-o", path, SOURCES / "flawed.go")
+    return path
+
+
+@pytest.fixture
+def c(shared_cluster):
+    yield shared_cluster
+    if shared_cluster.keel("vm", "list")["vms"]:
+        shared_cluster.keel("vm", "delete", "name=*", yes=True)
+
+
+@pytest.fixture
+def declare(tmp_path, program):
+    """Each file is in a folder of its own, as if it were on another machine."""
+    numbers = itertools.count()
+
+    def write(flaw="", files=None, **keys):
+        folder = tmp_path / str(next(numbers))
+        (folder / "root/app").mkdir(parents=True)
+        for name, content in (files or {}).items():
+            (folder / "root/app" / name).write_bytes(content)
+            (folder / "root/app" / name).chmod(0o755)
+        for name in ("old", "new"):
+            (folder / name).write_text(name)
+        where = {"program": str(program)} if files is None else {"root": "root", "program": "/app/shop"}
+        return write_vms(folder, **{"name": "shop", "count": len(VMS), "http": 8080, "env": {"FLAW": flaw}}
+                         | where | keys)
+    return write
+
+
+def ask(c, vm, path="/"):
+    return parsed(c.call("PUT", f"/v1/vms/{vm}/inbox/a/{next(c.numbers)}?path={path}").body).body.decode()
+
+
+@contextmanager
+def traffic(c):
+    """Gives the number of requests to each VM that did not get 200."""
+    failed, stop = Counter(), threading.Event()
+
+    def send(vm):
+        with closing(c.api(patience=2)) as api:
+            while not stop.wait(0.01):
+                answer = api.call("PUT", f"/v1/vms/{vm}/inbox/load/{next(c.numbers)}", timeout=120)
+                failed[vm] += answer.status != 200 or parsed(answer.body).status != 200
+
+    with ThreadPoolExecutor(len(VMS)) as pool:
+        senders = [pool.submit(send, vm) for vm in VMS]
+        try:
+            wait_for(lambda: len(failed) == len(VMS), "the first replies")
+            yield failed
+        finally:
+            stop.set()
+        for sender in senders:
+            sender.result()
+
+
+def settings(c):
+    """Labels too, since a rollout must leave none behind."""
+    return [(vm["program"]["env"], vm["state"], vm["labels"]) for vm in map(c.vm, VMS)]
+
+
+def kill_apply_at_its_first_vm(c, file):
+    command = [BUILD / "bin/keel", "--profile", c.profile, "apply", file, "--yes", "--watch", "600"]
+    with subprocess.Popen(command) as applying:
+        try:
+            c.wait_for_vm(VMS[0], lambda vm: vm["program"] and vm["program"]["env"]["FLAW"])
+        finally:
+            applying.kill()
+
+
+@pytest.mark.parametrize("flaw, keys, complaint", [
+    ("wrong port", {"start_within_s": 2}, "listen"), ("panics", {}, "no usable response"),
+    ("some 500s", {}, "were errors"), ("hangs", {}, "answers none"),
+    ("unhealthy", {"start_within_s": 5, "health": "/health"}, "/health answers 503")
+], ids=lambda p: str(p)[:10])
+def test_a_rollout_stops_at_the_first_vm_that_does_not_serve(c, declare, flaw, keys, complaint):
+    c.keel("apply", declare(), watch=0)
+    before = settings(c)
+    with traffic(c) as failed:
+        code, message = refusal(c, "apply", declare(flaw, **keys), yes=True)
+    assert code == REFUSED and re.search(f"failed at shop-1: .*{complaint}", message), message
+    assert settings(c) == before
+    assert [failed[vm] for vm in VMS[1:]] == [0, 0]
+    assert {event["vm"] for event in c.events(kind="restarted") if event["vm_id"] in
+            [c.vm(vm)["id"] for vm in VMS]} <= {"shop-1"}
+
+
+def test_errors_that_the_old_program_gave_too_or_a_slow_health_path_stop_nothing(c, declare):
+    c.keel("apply", declare("some 500s"), watch=0)
+    with traffic(c) as failed:
+        wait_for(lambda: min(failed.values()) >= 20, "a baseline")
+        c.keel("apply", declare(env={"FLAW": "some 500s", "KEY": "1"}), yes=True, watch=1, batch=2)
+    c.keel("apply", declare("warms up", health="/health"), yes=True, watch=0, batch=2)
+    assert settings(c) == [({"FLAW": "warms up"}, "running", {})] * len(VMS)
+    assert c.keel("status")["problems"] == []
+
+
+@pytest.mark.parametrize("flaw, complaint", [("wrong port", "listens"), ("unhealthy", "503")])
+def test_a_new_vm_that_does_not_serve_fails_the_command_each_time(c, declare, flaw, complaint):
+    file = declare(flaw, health="/health", start_within_s=2, count=1)
+    for _ in range(2):
+        code, message = refusal(c, "apply", file)
+        assert code == REFUSED and complaint in message
+    c.keel("apply", declare(health="/health"), yes=True, watch=0)
+
+
+def test_errors_show_everywhere_and_fail_a_repeated_apply(c, declare):
+    def by_keel():
+        return sum(c.metric(host, 'keel_service_errors_total{by="keel"}') for host in c.hosts)
+
+    file, earlier = declare("panics"), by_keel()
+    c.keel("apply", file, watch=0)
+    with traffic(c) as failed:
+        wait_for(lambda: all(vm["usage"]["errors_per_s"] for vm in c.keel("top", sort="errors")["vms"]),
+                 "errors in `top`")
+    assert by_keel() - earlier == failed.total()
+    assert sum(c.metric(host, "keel_vms_failing") for host in c.hosts) == len(VMS)
+    status = run(BUILD / "bin/keel", "--profile", c.profile, "status")
+    assert "3 FAILING" in status and f"{failed['shop-2']} of its latest" in status
+    code, message = refusal(c, "apply", file)
+    assert code == REFUSED and "not every VM serves" in message
+
+
+def test_create_and_restart_wait_for_a_health_path(c, program):
+    c.keel("vm", "create", "shop", program=program, http=8080, health="/health", env="FLAW=warms up")
+    assert parsed(c.call("PUT", "/v1/vms/shop/inbox/a/1?path=/health").body).status == 200
+    code, message = refusal(c, "vm", "restart", "shop", program=program, env="FLAW=unhealthy", start_within=3)
+    assert code == REFUSED and "/health answers 503" in message
+    c.keel("vm", "restart", "shop", program=program, health="")
+    assert c.vm("shop")["program"]["health"] is None
+
+
+@pytest.mark.parametrize("then", ["panics", "exits", "warms up"])
+def test_a_killed_rollout_is_settled_by_the_next_from_any_machine(c, declare, then):
+    """The next one has the same bad release, another bad one, or a good one."""
+    c.keel("apply", declare(), watch=0)
+    kill_apply_at_its_first_vm(c, declare("panics"))
+    with traffic(c) as failed:
+        wait_for(lambda: failed["shop-1"], "an error")
+        if then == "warms up":
+            c.keel("apply", declare(then), yes=True, watch=0)
+        else:
+            assert refusal(c, "apply", declare(then), yes=True)[0] == REFUSED
+    assert settings(c) == [({"FLAW": then if then == "warms up" else ""}, "running", {})] * len(VMS)
+
+
+@pytest.mark.parametrize("bad", ["adds a file", "renames a secret", "holds only the changed file"])
+def test_going_back_is_exact(c, declare, program, bad):
+    good = {"shop": program.read_bytes(), "fee": b"5"}
+    c.keel("apply", declare(files=good, secrets={"TOKEN": "old"}), watch=0)
+    file = {"adds a file": lambda: declare(files=good | {"broken": b""}, secrets={"TOKEN": "new"}),
+            "renames a secret": lambda: declare("exits", files=good, secrets={"KEY": "new"}),
+            "holds only the changed file": lambda: declare("exits", files={"fee": b"7"})}[bad]()
+    with traffic(c):
+        assert refusal(c, "apply", file, yes=True)[0] == REFUSED
+    assert [ask(c, vm) for vm in VMS] == ["fee=5 TOKEN=old KEY="] * len(VMS)
+    assert c.keel("apply", declare(files=good, secrets={"TOKEN": "old"}))["changes"] == []
+
+
+def test_a_large_root_rolls_out_and_back(c, declare, program):
+    files = {"shop": program.read_bytes(), "fee": b"5", "large": os.urandom(70 << 20)}
+    c.keel("apply", declare(files=files, count=1), watch=0)
+    c.keel("apply", declare(files=files, count=1, env={"KEY": "1"}), yes=True, watch=0)
+    bad = declare("unhealthy", files=files | {"fee": b"7"}, count=1, health="/health", start_within_s=3)
+    assert "503" in refusal(c, "apply", bad, yes=True)[1]
+    assert ask(c, "shop-1") == "fee=5 TOKEN= KEY=1"
+
+
+def test_a_fresh_copy_of_the_folder_changes_nothing(c, program, tmp_path):
+    first = tmp_path / "first"
+    first.mkdir()
+    shutil.copy(program, first / "shop")
+    file = write_vms(first, name="shop", root=".", program="/shop", http=8080)
+    c.keel("apply", file, watch=0)
+    copy = shutil.copytree(first, tmp_path / "second", copy_function=shutil.copy)
+    os.utime(copy / "shop", (1, 1))
+    (copy / "vms.toml").write_text(file.read_text() + "# A remark.\n")
+    assert [c.keel("apply", again)["changes"] for again in (file, copy / "vms.toml")] == [[], []]
+    assert sorted(os.listdir(first)) == ["shop", "vms.toml"]
+
+
+def test_the_plan_stops_at_a_file_that_the_guest_has_written(c, declare, program):
+    files = {"shop": program.read_bytes(), "fee": b"5"}
+    c.keel("apply", declare(files=files), watch=0)
+    ask(c, "shop-3", "/write?6")
+    for only_plan in (True, False):
+        code, message = refusal(c, "apply", declare(files=files | {"fee": b"7"}), yes=True, plan=only_plan)
+        assert code == REFUSED and "shop-3" in message and "/app/fee" in message
+    assert [ask(c, vm)[:5] for vm in VMS] == ["fee=5", "fee=5", "fee=6"]
+    c.keel("apply", declare(files=files | {"fee": b"7"}, overwrite=["/app/fee"]), yes=True, watch=0, batch=2)
+    assert [ask(c, vm)[:5] for vm in VMS] == ["fee=7"] * 3
