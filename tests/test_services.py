@@ -191,7 +191,8 @@ def test_requests_that_would_fill_the_memory_wait_and_then_run_once(start, share
         vm = shared_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 80)
         assert vm["queued_requests"] >= 80 - 4 * 2**20 // 61000
         issue(shared_cluster, "other")
-        assert put(shared_cluster, "other", service.name, "other", "1?path=/release").startswith("HTTP/1.1 200")
+        released = put(shared_cluster, "other", service.name, "other", "1?path=/release")
+        assert parsed(released.encode()).status == 200
     assert [reply.result().status for reply in replies] == [200] * 80
     assert service.json(bytes(60000))["count"] == 82
 

@@ -81,7 +81,10 @@ int main() {
   std::puts("ready to settle");
   static keel_event event;
   for (;;) {
-    if (keel_wait(&event, KEEL_FOREVER) == KEEL_REQUEST) {
+    // While a swap must wait, further requests stay in the inbox, where they take none of this memory.
+    const int type =
+        backlog.empty() ? keel_wait(&event, KEEL_FOREVER) : keel_wait_for_outcome(&event, INT64_MAX);
+    if (type == KEEL_REQUEST) {
       on_request(event);
     } else {
       on_outcome(event);

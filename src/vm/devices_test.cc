@@ -31,6 +31,18 @@ TEST_P(Devices, SettleExampleAnswersEachInstructionWithItsOutcome) {
   EXPECT_EQ(vm->console, "ready to settle\n");
 }
 
+TEST_P(Devices, SettleExampleLeavesABacklogInTheInbox) {
+  start({.guest = "settle", .memory = 8 * MiB});
+  const std::string instruction = fmt::format("settle key {0} {0}", std::string(limits::kValue, 'v'));
+  uint64_t last = 0;
+  for (size_t sent = 0; sent < limits::kOpenRequests; ++sent) last = vm->send(instruction);
+  for (uint64_t number = 1; number <= limits::kOpenRequests; ++number) {
+    ASSERT_TRUE(vm->run_until([&] { return vm->stopped || vm->swaps.size() >= number; }));
+    vm->deliver(Outcome{number, true});
+  }
+  EXPECT_EQ(vm->await_reply(last), fmt::format("settled {}", limits::kOpenRequests));
+}
+
 TEST_P(Devices, SwapsPastTheLimitAreRefusedUntilAnOutcomeIsTaken) {
   EXPECT_EQ(ask("swap", limits::kOpenSwaps, limits::kKey, limits::kValue), limits::kOpenSwaps);
   EXPECT_EQ(ask("swap", 1, 1, 1), -EAGAIN);

@@ -318,6 +318,7 @@ std::vector<uint64_t> Inbox::abandon(const RequestFilter& filter) {
 
 std::vector<OpenRequest> Inbox::list_open() const {
   std::vector<OpenRequest> list;
+  list.reserve(open_.size());
   for (const auto& [key, request] : open_)
     list.push_back({name_in(key.client), key.number, request.owner, request.taken, now_ - request.since});
   std::ranges::stable_sort(list, std::greater(), &OpenRequest::age);
