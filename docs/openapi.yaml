@@ -837,8 +837,8 @@ components:
             release: {type: [integer, "null"]}
             previous: {type: [integer, "null"]}
             kept: {type: boolean}
-        restarting: {type: [string, "null"]}
             root: {type: [string, "null"]}
+        restarting: {type: [string, "null"]}
         primary: {type: [string, "null"]}
         generation: {type: integer}
         protected: {type: boolean}
