@@ -25,12 +25,18 @@ Room Pacer::room() const {
   // well.
   const VmRecord& record = group_.record();
   const auto well = [&](const Member& member) { return group_.fitness(member.host) == Fitness::well; };
-  const bool members_suffice = record.goal.stand_in && std::ranges::all_of(record.members, well);
+  const auto members_well = static_cast<size_t>(std::ranges::count_if(record.members, well));
+  const auto needed = [&](const HostId& host) {
+    if (!record.goal.stand_in || group_.is_member(host)) return true;
+    // A backup that has lost its seat for being slow must not hold back a guest that has just lost a member.
+    return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
+                                              : members_well < record.members.size();
+  };
   size_t waiting = 0;
   size_t flowing = 0;
   for (const auto& [host, follower] : group_.followers()) {
     const Feeder* feeder = follower.feeder.get();
-    if (feeder == nullptr || (members_suffice && !group_.is_member(host))) continue;
+    if (feeder == nullptr || !needed(host)) continue;
     if (feeder->state() == Feeder::State::following) ++(feeder->waits_for_turn() ? waiting : flowing);
     const auto credit = feeder->credit();
     if (!credit) continue;

@@ -10,6 +10,7 @@
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
+#include "protocol/secrets.h"
 
 namespace keel {
 namespace {
@@ -368,7 +369,8 @@ void Primary::await_new_program() {
   const std::optional<std::string> why = start_verdict(restart_->next);
   if (!why) return;
   why->empty() ? settle_restart({})
-               : fail_restart(with_last_words("the new program " + *why, journal_.state().console));
+               : fail_restart(with_last_words("the new program " + *why,
+                                              without_secrets(journal_.state().console, journal_.state())));
 }
 
 void Primary::fail_restart(const std::string& why) {
