@@ -72,8 +72,9 @@ class ApiClient {
   Result<Json> restart_back(std::string_view vm, uint64_t release, const RestartOptions& options);
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
+  // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
-                       Duration timeout = 20s, const HttpFields& parameters = {});
+                       Duration timeout = 300s, const HttpFields& parameters = {});
 
   const Tls& tls() const { return tls_; }
 

@@ -44,7 +44,7 @@ Result<> send(const Cli& cli, ApiClient& api, const Options& options, bool numbe
   const std::string advice =
       fmt::format("To learn the outcome, send it again with --client {} --number {}", options.client, number);
   say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
-  const Result<Reply> reply = api.submit(options.vm, options.client, number, *body, 20s, options.parameters);
+  const Result<Reply> reply = api.submit(options.vm, options.client, number, *body, 300s, options.parameters);
   if (!reply && reply.error().code == Errc::unknown)
     return fail(Errc::unknown, "{}\n{}", reply.error().message, advice);
   if (!reply) return pass_on(reply);

@@ -15,6 +15,9 @@
 namespace keel::cli {
 namespace {
 
+// Longer than a restart takes with the default times, if each runs out.
+constexpr double kRestartTimeoutS = 300;
+
 struct Options {
   VmSpec spec{.memory_mib = kDefaultMemoryMib};
   std::string program_file;
@@ -184,6 +187,7 @@ Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command,
 Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
   const Result<Json> vm = api.get(vm_target(options.spec.name));
   if (!vm) return pass_on(vm);
+  if (command.count("--timeout") == 0) options.wait.timeout_s = kRestartTimeoutS;
   const RestartOptions manner{.finish_within = options.finish_within,
                               .timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h,
                               .grace = options.grace};
@@ -374,6 +378,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   add_wait_option(restarting, "--grace", options->grace,
                   "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
   restarting.get_option("--program")->required(false);
+  restarting.get_option("--timeout")->default_str(fmt::to_string(kRestartTimeoutS));
   CLI::Option* back =
       restarting.add_flag("--back", options->back, "Starts the previous release, exactly as it was");
   CLI::Option* release = restarting

@@ -65,9 +65,10 @@ NewProgram load_program(Simulation& sim, Audit& audit, const ImageSizes& sizes, 
   std::string changes(2 * kMaxPatchSize, 0);
   char* out = write_page_patch(changes.data(), Space::memory, 0, home.data());
   changes.resize(write_page_patch(out, Space::memory, code_page, code.data()) - changes.data());
-  std::string file(sim.random.chance(0.05) ? 100 * kPageSize : sim.random.between(16U, 9000U), '\0');
+  Random random(page_sum(code.data()));
+  std::string file(random.chance(0.05) ? 100 * kPageSize : random.between(16U, 9000U), '\0');
   for (size_t at = 0; at < file.size(); at += kPageSize)
-    fill(sim.random, &file[at], std::min(kPageSize, file.size() - at));
+    fill(random, &file[at], std::min(kPageSize, file.size() - at));
   std::memcpy(file.data(), &prelude, sizeof prelude);
   return {.program = {.name = fmt::to_string(state.epoch), .sha256 = to_hex(hash64(file))},
           .image = Bytes(std::move(changes)),
