@@ -1,54 +1,78 @@
-# Replacing a program without risking the old one
+# Replacing a program without losing a confirmed write
 
-## The problem
-`vm restart` stopped the guest, and cut one checkpoint that cleared its memory and loaded the new program. With a program
-that aborts before `main`, the command exited with 0 whenever its poll came between the runner's launch and the crash,
-and the old memory was gone either way. Requests that waited for the bank got 409 although their swaps were applied.
-`tests/test_restart.py` shows each of these on the first release.
+## The problem, twice
+At first `vm restart` cut one checkpoint that cleared the memory and loaded the new program. A program that aborted before
+`main` destroyed the old memory, and the command could still exit with 0. The second design suspended the old program, ran the new
+one on trial, and committed its first 32 MiB of epochs with the load. If it failed, the old one resumed as it was.
 
-## What "up" means
-The first request for an input, an exit with 0, or 8 s of running under a lease.
+That rested on a wrong guess: that a disk format which survives a crash is enough. Ordinary databases confirm a write and flush it
+later, and count on `SIGTERM`. A Java service on H2 confirmed 865 payments, was restarted, and had 837 in its ledger. Once the
+old program has handled the signal it cannot be resumed, so the promise to resume it had to go.
 
-- The first request for an input is the last moment at which the program has had no effect that anyone waits for, so a
-  trial can hold everything back until then. For a service that listens on a socket, `listen` can call the same
-  `DaemonLink::send_up`, and nothing above the runner changes.
-- "It answers a request" would prove more, but no request is harmless to every guest, and a guest's answer may need a
-  swap, which cannot be taken back.
-- A fixed time alone would add that time to every restart, and so to every batch of a rolling change.
-- A sleep does not count, or `sleep(1); abort()` would pass.
-- A program that never asks for input is legal, so time must count in the end. 8 s, with 5 s for open requests, fits in
-  the 15 s for which a host holds a new request. A `static_assert` keeps it so.
+## Options
+| Option | Verdict |
+|---|---|
+| Stop, start, and start the old release afresh on failure, as systemd would | Every bad release costs the service its memory and two starts |
+| Hold back the old program's shutdown too, and commit it only with the new program | Its swaps and replies could not go out, and a shutdown that waits for one never ends |
+| Stop, then run the new one on trial as before | A Java start changes far more than 32 MiB, so it would run twice while requests wait |
+| Rehearse with the old program suspended | Needs no snapshot, but requests wait through two starts, and through all 60 s of a wrong port |
+| **Rehearse beside the old program, throw that away, stop, start for good** | Built |
 
-## Where the new program runs until then
-Only the last of these was built; the others were ruled out on paper.
+Only the last was built. Its old objections were that both programs share a disk and the stream's numbers, and that a program
+which fails only sometimes passes. The rehearsal gets a snapshot, and its swaps go nowhere. A program that passes and then fails
+costs the old one its memory, but after a clean stop. The price is the new program's memory on the host, and a start run twice.
+
+## The snapshot
+The store can pin a view, as it does for an export, but then the whole host reuses no space until the program is up. So the replica
+reads each block before it first changes it. Past 256 MiB of those the snapshot lapses, and the rehearsal counts as passed, since
+a failure on a mixed disk proves nothing. The first version took the snapshot at whatever had been applied. On a stopped VM that
+could be before the last restart's files.
+
+## The signal
+A kernel is part of its guest's memory, and the released one has no way in for a signal from outside.
 
 | Option | Why not |
 |---|---|
-| Commit as before, and keep a copy of the old memory and of each block overwritten, to roll back | A second image on three replicas, in copies and exports too, and swaps cannot be rolled back |
-| Run the new program beside the old one, which goes on serving | They share a disk and the stream's numbers |
-| Rehearse, throw the result away, and then restart as before | A program that fails only sometimes passes the rehearsal and then destroys the old memory |
-| Run on trial, and hold all of its epochs | A start that fills 2 GiB would need that much of the daemon's RAM, and one checkpoint as large |
-| **Run on trial, and commit its first 32 MiB of epochs with the load** | |
+| A new kind of input, or a new result of `idle` | Only new kernels would understand it |
+| Make a thread call `kill` | All threads may be blocked, and only the kernel can wake one |
+| Call the kernel's function at a known address | The address depends on who compiled the release |
+| **Turn the kernel's next `idle` or `run_thread` into a jump to its handler of `kill`** | Built |
 
-The trial's memory image is a sealed file in RAM, and its disk is the replica's, behind the overlay that a runner keeps
-anyway. Any run of first epochs is a valid state, so a larger start is cut short and goes on from there, as after a
-failover. What remains: a program that changes over 32 MiB, passes, and fails when it does the rest again. That is the
-same to its users as one that crashes just after it is up, which no definition prevents.
+The handler returns 0, which both callers take for "nothing happened". A new kernel names the handler. In a released one the runner finds
+the table of system calls by its shape. The signal is sent by a new machine, which is also how the requests that the old one had not
+taken are kept from it. The guest's state notes the restart's id, so a failover sends no second signal, which many programs take for "stop now".
 
-Nothing about a restart is stored before its one checkpoint, so a crash needs no recovery: the old program is simply
-still there. The checkpoint carries the restart's id and result, failures too, so a repeat on any later holder gets the
-same answer.
+## Where executables rest
+| Option | Why not |
+|---|---|
+| In the device state | Its image has 64 MiB, and holders keep it in RAM |
+| In the guest's memory, as for a restart policy | Two programs need not fit, and the guest's own memory is what gets replaced |
+| Files on each host | Copies, repair, exports and encryption would each need a second path |
+| **Pages of the state image after the journal** | Built |
 
-`create` has no trial, as it has no old program to keep, and a long computation should commit its work from the start.
-It records that the program is not up yet, and the command waits for that.
+No host reads those pages except to start a release, and all that handles pages handles them. There are three slots, so that a failed release
+does not push out the one before. The cost is the files' size on three disks, and 24 more comparisons in a copy. A released host refuses
+to compare such pages, so the replica says in `CopyDone` whether it has them. Asking the level would be wrong, since hosts learn of it at different times.
 
-The trial costs little. These are the times from `POST /restart` to the new program's first reply, each on a new TLS
-connection, for a small program on a busy 32-core machine. The builds ran alternately, with 21 restarts a run.
+An older holder would replace the program and leave the record as it was. So below level 5 the same phases run in the holder's memory only.
 
-| | Median, ms | Worst, ms |
-|---|---|---|
-| Before | 58, 54, 57 | 81, 81, 74 |
-| With the trial | 66, 70, 60 | 87, 95, 76 |
+## What "up" means
+With a port: listening on it. Time counted too at first, and a program on the wrong port was rolled out to 100 VMs.
+
+Without one: the first request for an input, an exit with 0, or 8 s of running under a lease.
+
+- "It answers a request" would prove more, but no request is harmless to every guest.
+- A fixed time alone would add that time to every restart.
+- A sleep does not count, or `sleep(1); abort()` would pass.
+- A program that never asks for input is legal, so time must count in the end.
+
+## Stopped and ended programs
+A stopped guest's memory can hold confirmed writes, so it runs for its `SIGTERM`. But an operator may have stopped it for paying wrongly. So an
+epoch with a swap is dropped, and the restart waits for `vm start`. A program that had ended by itself is loaded again after a failure, but not run: it may be a job that has paid.
+
+## Requests that wait
+A host held a request for 15 s, and a `static_assert` kept a restart's default times within that. A grace period and a Java start do not fit.
+The 15 s now count from the restart's end, and the holder tells a relaying host so whenever that repeats its request.
 
 ## Arguments
 They are in the state image, not the record: 64 KiB for each VM is too much for etcd's reads, and they must change in the
