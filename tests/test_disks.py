@@ -1,6 +1,7 @@
-"""Real disks that rot or fill up."""
+"""Real disks that rot, cannot read or fill up."""
 
 import shutil
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -48,6 +49,72 @@ def test_the_scrub_finds_rot_and_a_peer_repairs_it(start_cluster, host, space):
     cluster.keel("vm", "move", "vm", to=host)
     assert cluster.send("vm", "read 0 100 100") == "0"
     assert [int(cluster.send("vm", f"digest {first} 100")) for first in (0, 100)] == [digest, digest]
+
+
+def spoil(cluster, host, file, offset):
+    """Makes a block give EIO until it is rewritten, through the preloaded library's DiskQueue."""
+    with (Path(cluster.servers[host]["data"]).parent / "disk-queue").open("r+b") as queue:
+        queue.seek(24)
+        queue.write(struct.pack("<Qq", file.stat().st_ino, offset))
+
+
+@pytest.mark.parametrize("host, found_by", [("h2", "scrub"), ("h1", "guest"), ("h2", "start")])
+def test_an_unreadable_block_is_repaired_and_costs_no_other_vm_anything(start_cluster, host, found_by):
+    cluster = start_cluster(hosts=3, racks=3)
+    for vm in ("other", "vm"):
+        cluster.create_vm(vm, guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
+    cluster.send("other", "write 0 0 100")
+    kept = cluster.send("other", "digest 0 100")
+    cluster.send("vm", "scribble 0 100 1 4096 1")
+    wait_for(lambda: replicas_are_equal(cluster, "vm") and replicas_are_equal(cluster, "other"), "the images")
+    data = Path(cluster.servers[host]["data"]) / "data"
+    before = data.read_bytes()
+    cluster.send("vm", "write 0 0 100")
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    written = changed_blocks(before, data.read_bytes())
+    digest = cluster.send("vm", "digest 0 100")
+    if found_by == "guest":  # So that its runner has no copy of the block.
+        cluster.keel("vm", "move", "vm", to="h3")
+        cluster.keel("vm", "move", "vm", to=host)
+    if found_by == "start":
+        cluster.dev("kill", host)
+
+    spoil(cluster, host, data, written[len(written) // 2])
+    if found_by == "start":
+        cluster.dev("restart", host)
+    if found_by == "guest":
+        assert cluster.send("vm", "read 0 100 100") == "0"
+    damaged = wait_for(lambda: cluster.events(kind="replica_damaged", host=host), "the damage", timeout=90)
+    assert {event["vm"] for event in damaged} == {"vm"}
+    cluster.wait_until_protected("vm")
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the repair")
+    assert not cluster.events(kind="disk_failed")
+    assert [event["detail"] for event in cluster.events(kind="disk_renewed", host=host)] == ["the disk is empty"]
+
+    cluster.dev("kill", "h1")
+    assert cluster.send("other", "digest 0 100") == kept
+    assert cluster.send("vm", "read 0 100 100") == "0"
+    assert cluster.send("vm", "digest 100 100") == digest
+
+
+def test_an_unreadable_block_of_the_event_log_hides_only_its_own_events(cluster):
+    log = next(Path(cluster.servers["h1"]["data"]).parent.rglob("events.jsonl"))
+    names = (f"vm{number}" for number in range(100))
+    while log.stat().st_size < 3 * 4096:
+        cluster.create_vm(next(names), guest="probe", memory_mib=8, hosts=MEMBERS)
+    before = cluster.events(host="h1")
+    spoil(cluster, "h1", log, 4096)
+    after = cluster.events(host="h1")
+    spoil(cluster, "h1", log, 1 << 40)
+    assert before[0] in after and before[-1] in after
+    assert 0 < len([event for event in before if event not in after]) < len(before) * 0.6
+
+
+def test_a_new_cluster_stores_nothing_in_the_older_format(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3)
+    for host in MEMBERS:
+        cluster.get("/readyz", via=[host])
+        assert (Path(cluster.servers[host]["data"]) / "root-a").read_bytes()[:16] == b"KEELROOT" + struct.pack("<Q", 3)
 
 
 def test_only_the_owner_can_read_a_hosts_data(cluster):

@@ -19,6 +19,10 @@ struct DiskQueue {
   std::atomic<bool> slow;
   std::atomic<int64_t> bytes_per_s;
   std::atomic<int64_t> busy_until_ns;  // When the writes so far will be done, on the monotonic clock.
+  // Tests set these, to make one 4 KiB block unreadable until all of it is written. An inode of 0 is for
+  // none.
+  std::atomic<uint64_t> bad_inode;
+  std::atomic<int64_t> bad_offset;
 
   // Creates the file if it is missing. Null on failure.
   static DiskQueue* map(const char* path) {

@@ -1,7 +1,7 @@
 // Preloaded into a local cluster's servers to imitate a slow disk. Every write to a file joins one queue,
 // which drains at the disk's rate. A sync or a direct write waits for all that is ahead of it; a buffered
 // write waits only while the queue is long, as it would for the kernel's writeback. While the disk is
-// healthy a call costs one more load from memory.
+// healthy a call costs one more load from memory. It can also imitate one unreadable block.
 #undef _FORTIFY_SOURCE
 
 #include <dlfcn.h>
@@ -9,6 +9,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <numeric>
 #include <thread>
@@ -65,6 +66,23 @@ void take_turn(int fd, size_t bytes, bool durable) {
   }
 }
 
+// As in Linux, a write to a part of the bad block fails too, and one to all of it mends it.
+bool meets_bad_block(int fd, off_t at, size_t size, bool writing) {
+  constexpr off_t kBlock = 4096;
+  if (queue == nullptr || queue->bad_inode.load(std::memory_order_relaxed) == 0) return false;
+  const off_t bad = queue->bad_offset;
+  const off_t end = at + static_cast<off_t>(size);
+  struct stat file {};
+  if (end <= bad || at >= bad + kBlock || fstat(fd, &file) != 0 || file.st_ino != queue->bad_inode)
+    return false;
+  if (writing && at <= bad && end >= bad + kBlock) {
+    queue->bad_inode = 0;
+    return false;
+  }
+  errno = EIO;
+  return true;
+}
+
 size_t total(const iovec* parts, int count) {
   return std::transform_reduce(parts, parts + std::max(count, 0), size_t{0}, std::plus(),
                                [](const iovec& part) { return part.iov_len; });
@@ -73,6 +91,7 @@ size_t total(const iovec* parts, int count) {
 }  // namespace
 }  // namespace keel::cluster
 
+using keel::cluster::meets_bad_block;
 using keel::cluster::take_turn;
 using keel::cluster::total;
 
@@ -83,13 +102,19 @@ using keel::cluster::total;
     take_turn(fd, bytes, durable);                                                  \
     return next arguments;                                                          \
   }
+#define KEEL_WRAP_AT(name, Data, writing)                                           \
+  extern "C" ssize_t name(int fd, Data data, size_t size, off_t at) {               \
+    static auto* next = reinterpret_cast<decltype(&name)>(dlsym(RTLD_NEXT, #name)); \
+    if (writing) take_turn(fd, size, false);                                        \
+    return meets_bad_block(fd, at, size, writing) ? -1 : next(fd, data, size, at);  \
+  }
 // NOLINTEND(bugprone-macro-parentheses)
 
 KEEL_WRAP(ssize_t, write, (int fd, const void* data, size_t size), (fd, data, size), size, false)
-KEEL_WRAP(ssize_t, pwrite, (int fd, const void* data, size_t size, off_t at), (fd, data, size, at), size,
-          false)
-KEEL_WRAP(ssize_t, pwrite64, (int fd, const void* data, size_t size, off_t at), (fd, data, size, at), size,
-          false)
+KEEL_WRAP_AT(pwrite, const void*, true)
+KEEL_WRAP_AT(pwrite64, const void*, true)
+KEEL_WRAP_AT(pread, void*, false)
+KEEL_WRAP_AT(pread64, void*, false)
 KEEL_WRAP(ssize_t, writev, (int fd, const iovec* parts, int count), (fd, parts, count), total(parts, count),
           false)
 KEEL_WRAP(ssize_t, pwritev, (int fd, const iovec* parts, int count, off_t at), (fd, parts, count, at),

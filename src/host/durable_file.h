@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -13,5 +14,13 @@ namespace keel::host {
 // would leave a gap.
 Result<uint64_t> append_durably(const std::filesystem::path& file, std::string_view bytes,
                                 std::optional<uint64_t> offset = {});
+
+// The whole lines in a range of a file, less any that have a part in a block that the disk cannot read.
+struct Lines {
+  std::string text;
+  uint64_t end = 0;  // The offset after the last.
+};
+Result<Lines> read_lines_at(int descriptor, uint64_t offset, size_t size);
+Result<std::string> read_all_lines(const std::filesystem::path& file, size_t most_bytes);
 
 }  // namespace keel::host

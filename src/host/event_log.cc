@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "api/json.h"
+#include "host/durable_file.h"
 
 namespace keel::host {
 namespace {
@@ -37,13 +38,9 @@ class Reader {
 
   Result<EventPage> page(uint64_t offset) const {
     if (!exists()) return EventPage{"", "0-0"};
-    std::string lines(std::min<uint64_t>(size() - offset, EventLog::kMaxPage), '\0');
-    const ssize_t count = pread(descriptor_, lines.data(), lines.size(), static_cast<off_t>(offset));
-    if (count < 0) return fail(Errc::io, "cannot read the event log: {}", std::strerror(errno));
-    lines.resize(count);
-    lines.resize(lines.rfind('\n') + 1);
-    std::string cursor = fmt::format("{}-{}", status_.st_ino, offset + lines.size());
-    return EventPage{std::move(lines), std::move(cursor)};
+    auto lines = read_lines_at(descriptor_, offset, std::min<uint64_t>(size() - offset, EventLog::kMaxPage));
+    if (!lines) return fail(Errc::io, "cannot read the event log: {}", lines.error().message);
+    return EventPage{std::move(lines->text), fmt::format("{}-{}", status_.st_ino, lines->end)};
   }
 
  private:

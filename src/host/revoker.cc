@@ -6,7 +6,6 @@
 #include <sstream>
 
 #include "api/sha256.h"
-#include "config/files.h"
 #include "host/api/deadline.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
@@ -96,7 +95,7 @@ Revoker::Revoker(const Services& services, Executor disk)
     : services_(services),
       disk_(std::move(disk)),
       revoked_(services.tls.revocations()),
-      saved_(read_lines(read_file(services.config.log_dir / kFileName, kMostBytes).value_or(""))),
+      saved_(read_lines(read_all_lines(services.config.log_dir / kFileName, kMostBytes).value_or(""))),
       poller_(services.core),
       patience_(services.core) {
   revoked_.add(saved_);

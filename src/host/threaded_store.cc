@@ -29,6 +29,9 @@ class ThreadedStore final : public DiskStore {
     });
   }
 
+  void allow_level(Version level) override {
+    boost::asio::post(thread_.executor(), [this, level] { store_->allow_level(level); });
+  }
   void save_identity(const DiskIdentity& identity, Done done) override {
     pass(&Store::save_identity, std::move(done), identity);
   }

@@ -46,7 +46,8 @@ bool change(Catalog& catalog, const MetaRecord& record) {
   const auto found =
       catalog.replicas.try_emplace(record.meta.vm, CatalogReplica{record.meta, record.images}).first;
   CatalogReplica& replica = found->second;
-  if (replica.images != record.images || !holds(record.meta.sizes, replica.meta.sizes)) return false;
+  const bool same_life = record.images == 0 || record.images == replica.images;
+  if (!same_life || !holds(record.meta.sizes, replica.meta.sizes)) return false;
   if (replica.meta.copying_over) replica.mixed_until = replica.last();
   replica.meta = record.meta;
   return true;
@@ -75,7 +76,7 @@ bool Catalog::add(const Record& record) {
 Recovered Catalog::describe() const {
   Recovered recovered{.identity = identity, .damage = damage};
   for (const auto& [vm, replica] : replicas) {
-    RecoveredReplica described{replica.meta, replica.applied};
+    RecoveredReplica described{replica.meta, replica.applied, {}, replica.damage};
     for (const LogEntry& entry : replica.log) described.log.push_back(entry.checkpoint);
     recovered.replicas.push_back(std::move(described));
   }

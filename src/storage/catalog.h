@@ -19,6 +19,7 @@ struct CatalogReplica {
   CheckpointNumber mixed_until =
       0;                       // A crash or a copy may have left parts of the log this far in the images.
   bool images_synced = false;  // For recovery: the files must be there.
+  std::string damage;          // What this start found.
 
   CheckpointNumber last() const { return applied.number + log.size(); }
   // Whether the images may hold more than `applied`.

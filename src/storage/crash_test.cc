@@ -1,5 +1,5 @@
-// Random calls, crashes, power losses, failed syncs, full disks and rot, judged against a model.
-// KEEL_CRASH_SEEDS=N runs more seeds.
+// Random calls, crashes, power losses, failed syncs, full disks, rot and unreadable blocks, judged against a
+// model. KEEL_CRASH_SEEDS=N runs more seeds.
 #include <cstdlib>
 
 #include "storage/test_host.h"
@@ -48,9 +48,17 @@ struct ModelVm {
   bool settling = false;            // Waiting for a copy or a removal.
 };
 
+enum class Variant : uint8_t {
+  newest_format,
+  older_format,
+  upgraded_and_unreadable,  // The level rises at any moment, and blocks become unreadable where they would
+                            // rot.
+};
+
 class CrashRun {
  public:
-  explicit CrashRun(uint64_t seed) : host_(seed), random_(seed * 31 + 5) {
+  CrashRun(uint64_t seed, Variant variant) : host_(seed), random_(seed * 31 + 5), variant_(variant) {
+    if (variant != Variant::newest_format) host_.level = kFirstLevel;
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
     host_.options.settings.longest_chain = 1 + random_() % 8;
     host_.options.settings.frames = 1 + random_() % 4;
@@ -80,6 +88,8 @@ class CrashRun {
     host_.failures.clear();
     for (size_t calls = random_() % 150; calls > 0 && host_.failures.empty(); --calls) {
       if (chance(300)) host_.files->fail_next_sync();
+      if (variant_ == Variant::upgraded_and_unreadable && chance(200))
+        host_.store->allow_level(kLevelOfReleases);
       if (chance(20)) host_.files->set_full(chance(4));
       call(vms_[random_() % kVms]);
       for (size_t steps = random_() % 16; steps > 0; --steps) host_.step(chance(10) ? 1min : 10ms);
@@ -93,11 +103,12 @@ class CrashRun {
     for (const ModelVm& vm : vms_) EXPECT_EQ(vm.versions.size(), 1) << "a call never finished";
   }
 
-  // Says whether a bit was flipped.
+  // Says whether it damaged a block.
   bool stop() {
     host_.close();
-    const bool rot = chance(12);
-    if (rot) host_.files->rot(segments::kDataName);
+    const bool unreadable = variant_ == Variant::upgraded_and_unreadable;
+    const bool rot = chance(unreadable ? 3 : 12);
+    if (rot) unreadable ? host_.files->spoil_any(segments::kDataName) : host_.files->rot(segments::kDataName);
     chance(3) ? host_.files->restart() : host_.files->lose_power();
     return rot;
   }
@@ -193,6 +204,11 @@ class CrashRun {
     const auto found =
         std::ranges::find(replicas, vm.id, [](const auto& replica) { return replica.meta.vm; });
     const RecoveredReplica* replica = found == replicas.end() ? nullptr : &*found;
+    // One that has lost its log must still know every vote, and how long that log was.
+    for (Version& version : vm.versions) {
+      if (rotted_ && replica && replica->meta.copying_over && version.meta && !version.meta->copying_over)
+        version.meta->copying_over = version.last();
+    }
     // Two lives of a replica can look alike from their logs, so any version that fits the images will do.
     std::erase_if(vm.versions, [&](const Version& version) { return !version.matches(replica); });
     ASSERT_FALSE(vm.versions.empty()) << "VM " << vm.id.value << " lost or gained something";
@@ -227,22 +243,26 @@ class CrashRun {
 
   TestHost host_;
   std::mt19937_64 random_;
+  const Variant variant_;
   std::array<ModelVm, kVms> vms_;
   uint64_t position_ = 0;
   bool rotted_ = false;  // Then a page may be refused, though none may be wrong.
 };
 
 // A stop tears the write of `acknowledged`, and one of the last frames rots.
-TEST(Crash, ATornMarkHidesNoDamage) { CrashRun(9553).run(); }
+TEST(Crash, ATornMarkHidesNoDamage) { CrashRun(9553, Variant::older_format).run(); }
 
-TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) {
+void run_seeds(Variant variant) {
   const char* wanted = std::getenv("KEEL_CRASH_SEEDS");
   const uint64_t seeds = wanted ? std::stoull(wanted) : 400;
-  for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    CrashRun(seed).run();
+    CrashRun(seed, variant).run();
   }
 }
+
+TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_format); }
+TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }
 
 }  // namespace
 }  // namespace keel::storage

@@ -35,7 +35,7 @@ Result<> copy_contents(File& from, File& to) {
     if (!data) return unreadable(data);
     if (!*data) break;
     offset = **data / kBlockSize * kBlockSize;
-    if (const auto read = from.read(offset, piece); !read) return unreadable(read);
+    if (const auto read = from.read_what_is_left(offset, piece); !read) return unreadable(read);
     for (size_t first = 0, end = 0; first < kCopyPiece; first = end += kBlockSize) {
       while (end < kCopyPiece && !all_zeros(piece.data() + end)) end += kBlockSize;
       if (end > first) KEEL_TRY(to.write(offset + first, {piece.data() + first, end - first}));

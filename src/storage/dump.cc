@@ -58,7 +58,7 @@ Result<std::string> dump_directory(const std::filesystem::path& path) {
   if (!survey->found && survey->damage.empty()) {
     return fail(Errc::not_found, "{} is not a Keel data directory", path.native());
   }
-  return describe(segments::kFormatVersion, survey->contents.catalog, survey->damage);
+  return describe(survey->pool.format, survey->contents.catalog, survey->damage);
 }
 
 }  // namespace keel::storage

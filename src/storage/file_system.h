@@ -1,6 +1,6 @@
 // The seam between the store and a disk: one flat directory of sparse files.
 // A call that finds no room, or no free descriptor, fails with Errc::busy and may be repeated. Other failures
-// are Errc::io.
+// are Errc::io, except that a read gives Errc::corrupt if the device cannot read one of its blocks.
 #pragma once
 
 #include <memory>
@@ -27,8 +27,15 @@ class File {
 
   // Holes, and whatever lies past the end, read as zeros.
   virtual Result<> read(uint64_t offset, std::span<char> out) = 0;
+  // The same, but blocks that cannot be read give zeros, for a checksum to find. Says whether there were
+  // none.
+  Result<bool> read_what_is_left(uint64_t offset, std::span<char> out);
+  // Writing all of an unreadable block mends it. Writing a part fails, since the kernel must read the rest.
   virtual Result<> write(uint64_t offset, std::span<const std::string_view> pieces) = 0;
   Result<> write(uint64_t offset, std::string_view bytes) { return write(offset, {&bytes, 1}); }
+
+  // From the start of the file, and with zeros up to the end of a block.
+  Result<> write_whole_blocks(std::string bytes);
 
   // Writes and syncs. Several threads may do so at once, and each hears of any failure of its own bytes.
   virtual Result<> write_durably(uint64_t offset, std::string_view bytes) {

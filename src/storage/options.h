@@ -15,7 +15,7 @@ struct Options {
   uint64_t scrub_bytes_per_s = 2 * MiB;  // 0 for no scrub.
   // Both run on the core. A sync or a write failed: it runs once, and no later write is confirmed.
   std::function<void(const std::string& why)> on_failure;
-  // The scrub found a page that fails its checksum or cannot be read.
+  // The scrub or a sweep found a page that fails its checksum or cannot be read.
   std::function<void(VmId vm, const std::string& why)> on_corrupt;
   // If set, it runs on a worker twice a second, and its failure is the disk's.
   std::function<Result<>()> check;

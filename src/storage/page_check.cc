@@ -5,7 +5,8 @@
 namespace keel::storage {
 
 tl::unexpected<Error> corrupt_page(Space space, uint32_t page) {
-  return fail(Errc::corrupt, "page {} of the {} image fails its checksum", page, space_name(space));
+  return fail(Errc::corrupt, "page {} of the {} image fails its checksum, or cannot be read", page,
+              space_name(space));
 }
 
 Result<> PageCheck::operator()(uint32_t page, const char* content, uint64_t true_sum, uint64_t recorded_sum) {

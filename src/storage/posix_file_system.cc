@@ -31,6 +31,12 @@ constexpr Duration kLockWait = 2s;
 constexpr int kWriteAndWait =
     SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
 
+// Buffered reads give EIO. Direct ones, and file systems with checksums of their own, may be more exact.
+tl::unexpected<Error> read_error(const std::filesystem::path& path) {
+  const bool bad_block = errno == EIO || errno == ENODATA || errno == EILSEQ || errno == EBADMSG;
+  return os_error(bad_block ? Errc::corrupt : Errc::io, "read", path);
+}
+
 tl::unexpected<Error> write_error(std::string_view action, const std::filesystem::path& path) {
   const bool passing = errno == ENOSPC || errno == EDQUOT || errno == EMFILE || errno == ENFILE;
   return os_error(passing ? Errc::busy : Errc::io, action, path);
@@ -90,7 +96,7 @@ class PosixFile final : public File {
   Result<> read(uint64_t offset, std::span<char> out) override {
     while (!out.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(pread(fd_.get(), out.data(), out.size(), offset));
-      if (count < 0) return os_error(Errc::io, "read", path_);
+      if (count < 0) return read_error(path_);
       if (count == 0) break;
       offset += count;
       out = out.subspan(count);

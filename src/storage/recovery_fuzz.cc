@@ -49,21 +49,22 @@ void plant_format_1(FileSystem& files, uint8_t mode, std::string_view input) {
 void plant(FileSystem& files, uint8_t mode, std::string_view input) {
   using namespace segments;
   const Key key{1};
-  KEEL_ASSERT(save_key(files, key));
+  KEEL_ASSERT(save_key(files, 1, key));
   Contents contents;
-  KEEL_ASSERT(contents.add(MetaRecord{{.name = "vm", .sizes = {8, 8}}, key_id(key)}, {}));
+  KEEL_ASSERT(contents.add(MetaRecord{{.name = "vm", .sizes = {8, 8}}, 1}, {}));
   stored::Root root = contents.root(1, kSalt, {});
   stored::Frame records;
   if (mode == 0) root.MergeFromString(std::string(input));
   if (mode == 1) records.MergeFromString(std::string(input));
   root.set_segment_size(Settings::tiny(0).segment);
-  KEEL_ASSERT(write_root(files, root));
+  KEEL_ASSERT(write_root(files, root, segments::kFormatVersion));
 
   // Extents in the input can name the input itself, as a body or as a leaf.
   std::string frame = std::string(sizeof(FrameHead), '\0').append(input);
   char* const payload = frame.data() + sizeof(FrameHead);
-  Vault(nullptr, key).crypt(sizeof(FrameHead), {payload, input.size()}, payload);
-  finish_frame(frame, records, {.sequence = 1}, kSalt);
+  Vault(nullptr, std::make_shared<Nonces>(root.segment_size()), key)
+      .crypt(sizeof(FrameHead), {payload, input.size()}, payload);
+  finish_frame(frame, 0, records, {}, {.sequence = 1}, kSalt);
   put(files, kDataName, frame);
   if (mode != 2) return;
   for (const char* name : {kDataName, kAcknowledgedName, kRootNames[0]}) put(files, name, input);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "storage/format.h"
 #include "storage/segments/survey.h"
 #include "storage/snapshot_files.h"
 #include "storage/test_host.h"
@@ -29,6 +30,14 @@ class Recovery : public testing::Test, public TestHost {
   }
 
   CheckpointNumber recovered_last() { return last_of(recovered.replicas.at(0)); }
+
+  // Of the disk, or of its one replica.
+  std::string damage() { return recovered.damage + recovered.replicas.at(0).damage; }
+
+  // Then damage to the newest frames is of nobody that a start can name.
+  void forget_echoes() {
+    ASSERT_TRUE(files->open(kAcknowledgedName, Access::write).value()->resize(2 * kMarkSize));
+  }
 
   void overwrite(const std::string& name, uint64_t offset, std::string_view bytes) {
     ASSERT_TRUE(files->open(name, Access::write).value()->write(offset, bytes));
@@ -69,7 +78,8 @@ TEST_F(FramesInFlight, OneThatOutlivedItsPredecessorIsCutAndNeverComesBack) {
     ASSERT_TRUE(host.files->open(kAcknowledgedName, Access::write).value()->write(0, mark.view()));
     host.flip_bit(kDataName, first + 100);
     host.open();
-    if (!host.recovered.damage.empty()) return;  // The second was begun once the first was durable.
+    if (host.recovered.replicas.at(0).meta.copying_over)
+      return;  // The second was begun once the first was durable.
     ++cut;
     ASSERT_EQ(last_of(host.recovered.replicas.at(0)), 0);
     ASSERT_TRUE(host.append(filling(1, 0, 1, 'c')));
@@ -220,7 +230,7 @@ TEST_F(FailedSync, NoFrameFollowsItThoughItsTaskWasAlreadyQueued) {
   });
 }
 
-TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsReported) {
+TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsMendedOrReported) {
   use_large_segments();
   const uint64_t start = log_end();
   for (CheckpointNumber number = 1; number <= 3; ++number) ASSERT_TRUE(append(filling(number, 0, 1, 'a')));
@@ -228,12 +238,28 @@ TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsReported) {
   const auto sound = files->copy();
   for (uint64_t frame = 0; frame < 3; ++frame) {
     for (const uint64_t within : {0, 5, 9, 17, 30, 40, 4000}) {
-      files->restore(sound);
-      flip_bit(kDataName, start + frame * 2 * kBlockSize + within);
-      open();
-      EXPECT_THAT(recovered.damage, HasSubstr("damaged or missing")) << frame << " " << within;
-      EXPECT_EQ(recovered.replicas.at(0).meta.copying_over, frame);
-      close();
+      SCOPED_TRACE(fmt::format("frame {} at {}", frame, within));
+      const auto open_damaged = [&](bool with_echoes) {
+        close();
+        files->restore(sound);
+        flip_bit(kDataName, start + frame * 2 * kBlockSize + within);
+        if (!with_echoes) forget_echoes();
+        open();
+        return recovered.replicas.at(0);
+      };
+      // The echo makes up for a head, and otherwise tells all that the replica had acknowledged.
+      const RecoveredReplica replica = open_damaged(true);
+      EXPECT_EQ(recovered.damage, "");
+      if (within < sizeof(FrameHead)) {
+        ASSERT_EQ(replica.log.size(), 3);
+        EXPECT_EQ(replica.log[frame].guest, filling(frame + 1, 0, 1, 'a').guest);
+      } else {
+        EXPECT_THAT(replica.damage, HasSubstr("fails its checksum"));
+        EXPECT_EQ(replica.meta.copying_over, 3);
+      }
+      if (frame < 2) continue;
+      EXPECT_EQ(open_damaged(false).meta.copying_over, frame);
+      EXPECT_THAT(recovered.damage, HasSubstr("damaged or missing"));
     }
   }
 }
@@ -260,8 +286,9 @@ TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsOld) {
   for (const uint64_t address : {second - 2 * kBlockSize, second, second + 2 * kBlockSize}) {
     files->restore(sound);
     flip_bit(kDataName, address);
+    flip_bit(kDataName, address + 100);
     open();
-    EXPECT_NE(recovered.damage, "");
+    EXPECT_NE(damage(), "");
     close();
   }
 }
@@ -291,7 +318,7 @@ TEST_F(MixedAges, FilesOfDifferentMomentsAreReportedOrMakeOneMoment) {
     }
     host.open();
     const RecoveredReplica& replica = host.recovered.replicas.at(0);
-    if (!host.recovered.damage.empty()) {
+    if (!host.recovered.damage.empty() || !replica.damage.empty()) {
       EXPECT_TRUE(replica.meta.copying_over);
       ++reported;
       return;
@@ -314,7 +341,7 @@ TEST_F(Recovery, AnyMissingFileIsReportedOrHarmless) {
     files->restore(sound);
     ASSERT_TRUE(files->remove(name));
     open();
-    if (recovered.damage.empty()) {
+    if (damage().empty()) {
       EXPECT_FALSE(name == kDataName || name.starts_with(kKeyPrefix)) << name;
       EXPECT_EQ(recovered_last(), last + 2) << name;
     } else {
@@ -333,6 +360,7 @@ TEST_F(Recovery, DamageIsRememberedUntilTheDiskHasANewId) {
   ASSERT_TRUE(append(filling(2, 0, 1, 'a')));
   close();
   flip_bit(kDataName, start + 100);
+  forget_echoes();
   open();
   ASSERT_THAT(recovered.damage, HasSubstr("damaged or missing"));
   ASSERT_TRUE(completes([&](auto done) { store->save_identity({DiskId{5}, 2}, done); }));
@@ -357,7 +385,8 @@ TEST_F(Recovery, ACrashDuringRecoveryDoesNotHideDamage) {
       files->stop_after(operations);
       std::ignore = try_open();
       reopen_after_power_loss();
-      EXPECT_NE(recovered.damage, "") << operations;
+      EXPECT_EQ(recovered.damage.empty(), lost == key) << operations;
+      EXPECT_TRUE(recovered.replicas.at(0).meta.copying_over) << operations;
       close();
     }
   }
@@ -380,15 +409,15 @@ TEST_F(Recovery, EitherCopyOfTheRootIsEnough) {
 
 TEST_F(Recovery, AnotherFormatVersionIsRefusedAndLeftAlone) {
   close();
-  const std::string body = "whatever version 3 holds";
-  const std::array<uint64_t, 3> fields{3, body.size(), hash64(body, 3)};
+  const std::string body = "whatever version 4 holds";
+  const std::array<uint64_t, 3> fields{4, body.size(), hash64(body, 4)};
   const std::string newer =
       "KEELROOT" + std::string(reinterpret_cast<const char*>(&fields), sizeof fields) + body;
   overwrite(kRootNames[0], 0, newer);
   files->stop_after(0);
   const auto opened = try_open();
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, HasSubstr("format version 3"));
+  EXPECT_THAT(opened.error().message, HasSubstr("format version 4"));
   EXPECT_FALSE(files->stopped());
 }
 

@@ -107,6 +107,7 @@ Result<> TestHost::try_open() {
   return open_store(files, std::move(workers), options, random_()).map([this](OpenedStore opened) {
     store = std::move(opened.store);
     recovered = std::move(opened.recovered);
+    store->allow_level(level);
   });
 }
 

@@ -137,7 +137,9 @@ Result<Watch::Findings> Watch::compare(File& file) {
     const Sample& sample = samples[index];
     if (sample.serial == 0) continue;
     const size_t within = sample.offset % kBlockSize;
-    KEEL_TRY(file.read(sample.offset - within, block));
+    const auto readable = file.read_what_is_left(sample.offset - within, block);
+    KEEL_TRY(readable);
+    if (!*readable) continue;  // That is no other writer's doing, and the store repairs it.
     const bool right = hash64({block.data() + within, sample.size}) == sample.sum;
     const std::lock_guard held(mutex_);
     if (samples_[index].serial != sample.serial) continue;

@@ -20,7 +20,8 @@ BOOST_DEFINE_ENUM_CLASS(Fault,
                         // A disk.
                         slow_disk, slow_crew, failed_sync, full_disk,
                         // Something is lost, old or cloned.
-                        wipe, rollback, corrupt_page, corrupt_file, clone, declared_lost, lease_restore,
+                        wipe, rollback, corrupt_page, corrupt_file, unreadable_page, unreadable_file, clone,
+                        declared_lost, lease_restore,
                         // The services.
                         lease_outage, lease_cut, lease_flaky, lease_slow, bank_outage, bank_cut, bank_flaky,
                         // Operations. From `stop_start` on, they interrupt a VM by design.

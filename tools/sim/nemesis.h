@@ -31,7 +31,7 @@ class Nemesis {
 
   Action block(std::function<bool(const Packet&)> affected);
   Action stop(Host& victim, bool power_too);
-  Action rot(Host& victim, bool page);
+  Action rot(Host& victim, Fault fault);
   Action roll_back(Host& victim);
   Action drain(Host& victim);
   Action clone(Host& victim);

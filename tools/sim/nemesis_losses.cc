@@ -16,7 +16,7 @@ Action Nemesis::cause_loss(Fault fault, Host& victim) {
   if (!begin_loss(victim)) return nullptr;
   if (fault == Fault::clone) return clone(victim);
   if (fault == Fault::declared_lost) return declare_lost(victim);
-  if (fault != Fault::wipe) return rot(victim, fault == Fault::corrupt_page);
+  if (fault != Fault::wipe) return rot(victim, fault);
   victim.wipe();
   return [&victim] { victim.start(); };
 }
@@ -50,14 +50,20 @@ bool Nemesis::may_destroy(const Host* victim) {
 }
 
 // A page rots while its host runs; any file may while it is down.
-Action Nemesis::rot(Host& victim, bool page) {
+Action Nemesis::rot(Host& victim, Fault fault) {
+  const bool page = fault == Fault::corrupt_page || fault == Fault::unreadable_page;
   // A damaged replica is no source, so the VM needs two others that are current.
   const auto protect = [this](const std::string& name) {
     return world_.fully_protected(*operator_.find(name));
   };
   if (!victim.up() || !std::ranges::all_of(vms_, protect)) return nullptr;
   if (!page) victim.crash();
-  world_.sim.trace("a bit flips in '{}'", victim.disk.files->rot(page ? storage::segments::kDataName : ""));
+  const std::string_view prefix = page ? storage::segments::kDataName : "";
+  if (fault == Fault::unreadable_page || fault == Fault::unreadable_file) {
+    world_.sim.trace("a block of '{}' becomes unreadable", victim.disk.files->spoil_any(prefix));
+  } else {
+    world_.sim.trace("a bit flips in '{}'", victim.disk.files->rot(prefix));
+  }
   world_.audit.rotten = victim.name;
   victim.start();
   return [] {};

@@ -73,7 +73,9 @@ Setup draw_setup(uint64_t seed, Random& random, bool storm, const std::vector<Fa
                   .padding = random.chance(0.08) ? 16000U : 0U};
   setup.outlets = random.chance(0.4) ? kOutlets.size() : 1;
   setup.store.settings = storage::segments::Settings::tiny(1);
-  if (std::ranges::count(faults, Fault::corrupt_page) + std::ranges::count(faults, Fault::corrupt_file) > 0)
+  if (std::ranges::any_of(faults, [](Fault fault) {
+        return fault >= Fault::corrupt_page && fault <= Fault::unreadable_file;
+      }))
     setup.store.scrub_bytes_per_s = 4 * MiB;
   return setup;
 }

@@ -89,6 +89,7 @@ void Lives::on_checked() {
   }
   if (const Result<> admitted = seal.admits(own_versions()); !admitted && reason_to_exit_.empty())
     return exit(admitted.error().message);
+  if (reason_to_exit_.empty()) context_.ports.store.allow_level(seal.level);
   if (stage_ >= Stage::stopping || !has_no_rival(stored)) return;
   // A rebuild needs its address, although it cannot begin a life.
   if (std::exchange(introduced_in_, seal.state) != seal.state && seal.state != Seal::State::intact)

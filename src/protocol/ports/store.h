@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "protocol/checkpoint.h"
 #include "protocol/seating.h"
+#include "protocol/version.h"
 
 namespace keel {
 
@@ -38,13 +39,15 @@ struct RecoveredReplica {
   ReplicaMeta meta;
   Position applied;             // The images hold this checkpoint, and perhaps parts of later ones.
   std::vector<Checkpoint> log;  // Those after `applied`, without gaps.
+  // Not empty if this start found its log or key damaged. Its votes are intact, and `copying_over` is set.
+  std::string damage;
 };
 
 struct Recovered {
   DiskIdentity identity;
   std::vector<RecoveredReplica> replicas;
-  // Not empty if something acknowledged was damaged or is missing. The replicas are then what could be
-  // saved, and vote only under new ids.
+  // Not empty if something acknowledged was lost that may have been any replica's. They are then what could
+  // be saved, and vote only under new ids.
   std::string damage;
 };
 
@@ -63,6 +66,9 @@ class Store {
   using Done = std::function<void()>;
 
   virtual ~Store() = default;
+
+  // No release that lacks this level will open the store again, so later calls may be stored in its format.
+  virtual void allow_level(Version level) = 0;
 
   // The log. `done` runs once the call, and every earlier one of these for the same VM, is durable.
   virtual void save_identity(const DiskIdentity& identity, Done done) = 0;

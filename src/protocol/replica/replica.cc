@@ -10,6 +10,7 @@ Replica::Replica(Context& context, RecoveredReplica recovered)
   for (Checkpoint& checkpoint : recovered.log) log_.push(std::move(checkpoint), context_.now());
   durable_ = mixed_until_ = log_.last().number;
   if (!whole()) doubts_.add_all();
+  if (!recovered.damage.empty()) note(EventKind::replica_damaged, meta_.promised, recovered.damage);
   grants_.assume_longest();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <set>
 #include <utility>
 
 namespace keel::storage {
@@ -24,6 +25,7 @@ struct FakeFileSystem::Inode {
   uint64_t durable_size = 0;
   std::map<uint64_t, Version> really;  // For each block whose sync failed, what the disk holds instead.
   bool direct = false;                 // Then it is the device's own cache that shows such blocks.
+  std::set<uint64_t> unreadable;
 
   Version at(uint64_t index) const {
     const auto found = blocks.find(index);
@@ -39,6 +41,7 @@ struct FakeFileSystem::Inode {
   }
 
   void set(uint64_t index, Version version) {
+    unreadable.erase(index);
     if (const auto held = really.extract(index)) earlier[index].push_back(held.mapped());
     earlier[index].push_back(at(index));
     show(index, std::move(version));
@@ -74,6 +77,8 @@ class FakeFileSystem::OpenFile final : public File {
     while (!out.empty()) {
       const size_t within = offset % kBlockSize;
       const size_t count = std::min(out.size(), kBlockSize - within);
+      if (disk_.reads_fail_ || inode_->unreadable.contains(offset / kBlockSize))
+        return fail(Errc::corrupt, "read: Input/output error");
       if (const Version version = inode_->at(offset / kBlockSize)) {
         std::memcpy(out.data(), version->data() + within, count);
       } else {
@@ -161,6 +166,8 @@ class FakeFileSystem::OpenFile final : public File {
       const size_t count = std::min(bytes.size(), kBlockSize - within);
       const Version before = inode_->at(offset / kBlockSize);
       if (!before && disk_.full_) return fail(Errc::busy, "write: No space left on device");
+      if (count < kBlockSize && inode_->unreadable.contains(offset / kBlockSize))
+        return fail(Errc::io, "write: Input/output error");
       auto block = before ? std::make_shared<Block>(*before) : std::make_shared<Block>();
       std::memcpy(block->data() + within, bytes.data(), count);
       inode_->set(offset / kBlockSize, std::move(block));
@@ -271,7 +278,7 @@ void FakeFileSystem::lose_power() {
   files_ = durable_files_ = std::move(left);
 }
 
-std::string FakeFileSystem::rot(std::string_view prefix) {
+std::pair<std::string, uint64_t> FakeFileSystem::settled_block(std::string_view prefix) {
   std::vector<std::string> names;
   for (const auto& [name, inode] : files_) {
     inode->make_durable();
@@ -281,9 +288,25 @@ std::string FakeFileSystem::rot(std::string_view prefix) {
   if (names.empty()) return {};
 
   const std::string& name = names[random_() % names.size()];
+  const auto& blocks = files_[name]->blocks;
+  return {name, std::next(blocks.begin(), static_cast<ptrdiff_t>(random_() % blocks.size()))->first};
+}
+
+void FakeFileSystem::spoil(const std::string& name, uint64_t offset) {
+  files_.at(name)->unreadable.insert(offset / kBlockSize);
+}
+
+std::string FakeFileSystem::spoil_any(std::string_view prefix) {
+  const auto [name, index] = settled_block(prefix);
+  if (!name.empty()) spoil(name, index * kBlockSize);
+  return name;
+}
+
+std::string FakeFileSystem::rot(std::string_view prefix) {
+  const auto [name, index] = settled_block(prefix);
+  if (name.empty()) return name;
   Inode& inode = *files_[name];
-  auto& [index, version] =
-      *std::next(inode.blocks.begin(), static_cast<ptrdiff_t>(random_() % inode.blocks.size()));
+  Version& version = inode.blocks.at(index);
   auto block = std::make_shared<Block>(*version);
   const uint64_t bit = random_() % (8 * std::min<uint64_t>(kBlockSize, inode.size - index * kBlockSize));
   (*block)[bit / 8] = static_cast<char>((*block)[bit / 8] ^ (1 << bit % 8));

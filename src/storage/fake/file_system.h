@@ -47,6 +47,11 @@ class FakeFileSystem final : public FileSystem {
   // Rot takes time, so everything is written back first. The store detects it if it strikes before a power
   // loss or after the next open; in between, see "What cannot be detected" in docs/storage-format.md.
   std::string rot(std::string_view prefix = {});
+  // The block that holds this offset cannot be read, or written in part, until it is written whole or freed.
+  void spoil(const std::string& name, uint64_t offset);
+  // The same for a block that is drawn as for `rot`.
+  std::string spoil_any(std::string_view prefix = {});
+  void fail_all_reads(bool failing) { reads_fail_ = failing; }
 
   uint64_t bytes_read() const { return bytes_read_; }
 
@@ -57,6 +62,7 @@ class FakeFileSystem final : public FileSystem {
   class OpenFile;
 
   Result<> begin_change();
+  std::pair<std::string, uint64_t> settled_block(std::string_view prefix);  // A file's name, and an index.
   bool coin() { return (random_() & 1) != 0; }
   void lose_unsynced(Inode& inode);
   void lose_unsynced_behind_cache(Inode& inode);
@@ -69,6 +75,7 @@ class FakeFileSystem final : public FileSystem {
   bool stopped_ = false;
   bool fail_sync_ = false;
   bool full_ = false;
+  bool reads_fail_ = false;
 };
 
 }  // namespace keel::storage

@@ -77,17 +77,17 @@ class Migration {
     root.MergeFrom(rest);
     root.set_segment_size(settings_.segment);
     for (size_t number = 0; number < filler_.segments().size(); ++number) {
-      add_segment(root, number, filler_.segments()[number]);
+      add_segment(root, number, filler_.segments()[number], *no_nonces_);
     }
-    KEEL_TRY(write_root(files_, root));
+    KEEL_TRY(write_root(files_, root, kFormatWithoutNonces));
     return files_.sync();
   }
 
  private:
   Result<> take(CatalogReplica& replica, bool damaged, stored::Root& root) {
     const Key key = settings_.new_key();
-    KEEL_TRY(save_key(files_, key));
-    const Vault vault(filler_.data(), key);
+    KEEL_TRY(save_key(files_, checksum_of(key), key));
+    const Vault vault(filler_.data(), no_nonces_, key);
     const VmId vm = replica.meta.vm;
     Leaves leaves;
     stored::Root log;
@@ -102,7 +102,7 @@ class Migration {
       replica.meta.copying_over = replica.meta.copying_over.value_or(replica.last());
       log.Clear();
     }
-    *root.add_records() = to_stored(MetaRecord{replica.meta, key_id(key)});
+    *root.add_records() = to_stored(MetaRecord{replica.meta, checksum_of(key)});
     *root.add_records() = to_stored(ResetRecord{vm, replica.applied, true});
     root.MergeFrom(log);
     add_leaves(root, vm, leaves);
@@ -175,7 +175,7 @@ class Migration {
       }
       if (next >= count) return {};
       first = next / kLeafPages * kLeafPages;
-      if (*pages) KEEL_TRY((*pages)->read(first * kPageSize, contents));
+      if (*pages) KEEL_TRY((*pages)->read_what_is_left(first * kPageSize, contents));
       if (*sums)
         KEEL_TRY(
             (*sums)->read(first * sizeof(uint64_t), {reinterpret_cast<char*>(&recorded), sizeof recorded}));
@@ -210,6 +210,7 @@ class Migration {
   const Settings& settings_;
   Scan scan_;
   Filler filler_;
+  const std::shared_ptr<const Nonces> no_nonces_ = std::make_shared<Nonces>(settings_.segment);
 };
 
 // An earlier process may have left pages in the cache that never reached the disk, and never will.
@@ -275,11 +276,11 @@ Result<> migrate(FileSystem& files, Workers& workers, const Settings& settings, 
 }
 
 Result<> retire_format_1(FileSystem& files) {
-  const std::string stub = encode_snapshot({}, segments::kFormatVersion);
+  const std::string stub = encode_snapshot({}, kFormatWithoutNonces);
   for (const char* name : kSnapshotNames) {
     const auto file = files.open(name, Access::write);
     KEEL_TRY(file);
-    KEEL_TRY((*file)->write(0, stub));
+    KEEL_TRY((*file)->write_whole_blocks(stub));
     KEEL_TRY((*file)->resize(stub.size()));
     KEEL_TRY((*file)->sync());
   }

@@ -48,7 +48,7 @@ class LogReader {
       const auto file = files_.open(segment_name(number), Access::read);
       KEEL_TRY(file);
       std::string bytes(sizeof(FrameHeader), '\0');
-      KEEL_TRY((*file)->read(0, bytes));
+      KEEL_TRY((*file)->read_what_is_left(0, bytes));
       first_headers_[number] = decode_frame_header(bytes, salt_);
     }
     return {};

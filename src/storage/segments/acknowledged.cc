@@ -4,26 +4,45 @@
 #include "storage/try.h"
 
 namespace keel::storage::segments {
+namespace {
 
-std::string encode_acknowledged(uint64_t next, uint64_t salt) {
-  const std::string mark = encode_mark(next, salt);
-  return mark + mark;
+// The size of the echoes is stored like a mark, with their checksum for its salt.
+constexpr size_t kEchoesAt = 3 * kMarkSize;
+
+std::string_view part_of(std::string_view bytes, size_t at, size_t size) {
+  return bytes.substr(std::min(at, bytes.size()), size);
 }
 
-uint64_t decode_acknowledged(std::string_view bytes, uint64_t salt) {
-  const size_t size = encode_mark(0, salt).size();
-  return std::max(decode_mark(bytes.substr(0, size), salt),
-                  decode_mark(bytes.substr(std::min(size, bytes.size()), size), salt));
+}  // namespace
+
+std::string encode_acknowledged(const Mark& mark, uint64_t salt) {
+  const std::string next = encode_mark(mark.next, salt);
+  if (kEchoesAt + mark.echoes.size() > kBlockSize) return next + next;
+  return next + next + encode_mark(mark.echoes.size(), hash64(mark.echoes, salt)) + mark.echoes;
 }
 
-Result<> Acknowledged::add(uint64_t sequence, bool first_in_segment) {
+Mark decode_acknowledged(std::string_view bytes, uint64_t salt) {
+  const auto mark = [&](size_t index) { return part_of(bytes, index * kMarkSize, kMarkSize); };
+  uint64_t size = 0;
+  mark(2).copy(reinterpret_cast<char*>(&size), sizeof size);
+  const std::string_view echoes = part_of(bytes, kEchoesAt, size);
+  return {std::max(decode_mark(mark(0), salt), decode_mark(mark(1), salt)),
+          std::string(decode_mark(mark(2), hash64(echoes, salt)) == size ? echoes : "")};
+}
+
+Result<> Acknowledged::add(const FrameHead& head, bool first_in_segment, std::string echo) {
   const std::lock_guard lock(mutex_);
-  if (sequence >= next_) early_[sequence] = first_in_segment;
-  if (sequence > next_) return {};
+  frames_.erase(frames_.begin(), frames_.lower_bound(head.acknowledged));
+  frames_[head.sequence] = {first_in_segment, std::move(echo)};
+  if (head.sequence > next_) return {};
   // A start finds the later frames of a segment only through its first, so they cannot prove that one
   // damaged.
-  for (; const auto frame = early_.extract(next_); ++next_) must_sync_ = must_sync_ || frame.mapped();
-  KEEL_TRY(file_.write(0, encode_acknowledged(next_, salt_)));
+  for (; frames_.contains(next_); ++next_) must_sync_ = must_sync_ || frames_.at(next_).first_in_segment;
+  Mark mark{next_};
+  for (const auto& [sequence, frame] : frames_) {
+    if (sequence < next_) mark.echoes += frame.echo;
+  }
+  KEEL_TRY(file_.write(0, encode_acknowledged(mark, salt_)));
   if (must_sync_) KEEL_TRY(file_.sync());
   must_sync_ = false;
   return {};

@@ -4,13 +4,18 @@
 #include <map>
 #include <mutex>
 
-#include "storage/file_system.h"
+#include "storage/segments/layout.h"
 
 namespace keel::storage::segments {
 
-// The file holds the number twice, so that a write that is cut short leaves the new one or the old.
-std::string encode_acknowledged(uint64_t next, uint64_t salt);
-uint64_t decode_acknowledged(std::string_view bytes, uint64_t salt);  // 0 if neither is intact.
+// The file holds the number twice, so that a write that is cut short leaves the new one or the old. Then come
+// the echoes of the newest frames, which no later frame has yet, if they fit in its one block.
+struct Mark {
+  uint64_t next = 0;  // 0 if neither is intact.
+  std::string echoes;
+};
+std::string encode_acknowledged(const Mark& mark, uint64_t salt);
+Mark decode_acknowledged(std::string_view bytes, uint64_t salt);
 
 // For any thread.
 class Acknowledged {
@@ -19,14 +24,19 @@ class Acknowledged {
 
   // Takes note of a durable frame. Once this has succeeded for a frame and for all before it, the file covers
   // them. It may be repeated after a failure.
-  Result<> add(uint64_t sequence, bool first_in_segment);
+  Result<> add(const FrameHead& head, bool first_in_segment, std::string echo);
 
  private:
+  struct Frame {
+    bool first_in_segment = false;
+    std::string echo;
+  };
+
   File& file_;
   std::mutex mutex_;
   uint64_t next_;
   const uint64_t salt_;
-  std::map<uint64_t, bool> early_;  // Frames after `next_`, and whether each is the first in its segment.
+  std::map<uint64_t, Frame> frames_;  // The durable ones whose echoes are in no durable frame.
   bool must_sync_ = false;
 };
 

@@ -53,7 +53,7 @@ void add_leaves(stored::Root& root, VmId vm, const Leaves& leaves) {
   }
 }
 
-void add_segment(stored::Root& root, uint64_t number, const Segment& segment) {
+void add_segment(stored::Root& root, uint64_t number, const Segment& segment, const Nonces& nonces) {
   if (!segment.written) return;
   stored::Root::Segment& stored = *root.add_segments();
   stored.set_number(number);
@@ -61,6 +61,11 @@ void add_segment(stored::Root& root, uint64_t number, const Segment& segment) {
   stored.set_first_sum(segment.first_sum);
   stored.set_last_address(segment.last_address);
   stored.set_last_sum(segment.last_sum);
+  for (const Stretch& stretch : nonces.in_segment(number)) {
+    stored::Root::Stretch& added = *stored.add_stretches();
+    added.set_address(stretch.address);
+    added.set_nonce(stretch.nonce);
+  }
 }
 
 std::shared_ptr<const Leaves> leaves_of(const stored::Root::Replica& replica) {

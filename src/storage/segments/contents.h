@@ -28,7 +28,7 @@ struct Contents {
 };
 
 void add_leaves(stored::Root& root, VmId vm, const Leaves& leaves);
-void add_segment(stored::Root& root, uint64_t number, const Segment& segment);
+void add_segment(stored::Root& root, uint64_t number, const Segment& segment, const Nonces& nonces);
 std::shared_ptr<const Leaves> leaves_of(const stored::Root::Replica& replica);
 
 }  // namespace keel::storage::segments

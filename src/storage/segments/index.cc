@@ -102,14 +102,14 @@ bool View::changed(uint64_t leaf) const {
   });
 }
 
-Result<std::vector<Page>> View::find(PageKey first, PageKey end) const {
+Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadable) const {
   std::vector<Page> pages(end - first);
   const auto reset = [&](uint64_t sum) {
     for (PageKey key = first; key < end; ++key) pages[key - first] = {key, sum};
   };
   reset(0);
   if (const auto place = leaves->places.find(first / kLeafPages); place != leaves->places.end()) {
-    const auto bytes = vault->read(place->second.extents);
+    const auto bytes = vault->read(place->second.extents, unreadable);
     KEEL_TRY(bytes);
     if (hash64(*bytes) != place->second.sum || !decode_leaf(*bytes, first, end, pages)) reset(kLostSum);
   }
@@ -138,13 +138,13 @@ void PatchReader::prefetch() {
 Result<std::string_view> PatchReader::read(Extent extent) {
   const auto after = runs_.upper_bound(extent.address);
   if (after == runs_.begin() || std::prev(after)->second.end < extent.address + extent.size) {
-    return view_.vault->read({&extent, 1}).map([this](std::string bytes) -> std::string_view {
+    return view_.vault->read({&extent, 1}, &unreadable_).map([this](std::string bytes) -> std::string_view {
       return patch_ = std::move(bytes);
     });
   }
   auto& [start, run] = *std::prev(after);
   if (run.bytes.empty()) {
-    auto bytes = view_.vault->read({{Extent{start, static_cast<uint32_t>(run.end - start)}}});
+    auto bytes = view_.vault->read({{Extent{start, static_cast<uint32_t>(run.end - start)}}}, &unreadable_);
     KEEL_TRY(bytes);
     run.bytes = std::move(*bytes);
   }

@@ -48,8 +48,8 @@ struct View {
   // The first leaf from this one on that may have pages.
   std::optional<uint64_t> next_leaf(uint64_t leaf) const;
   bool changed(uint64_t leaf) const;
-  // Those from `first` up to `end`, within one leaf, that may not be zeros.
-  Result<std::vector<Page>> find(PageKey first, PageKey end) const;
+  // Those from `first` up to `end`, within one leaf, that may not be zeros. `unreadable` is the Vault's.
+  Result<std::vector<Page>> find(PageKey first, PageKey end, bool* unreadable = nullptr) const;
 
   using Visitor = std::function<Result<>(const Page& page, const char* content)>;
   // Reads each page from `first` up to `end` that may not be zeros.
@@ -76,6 +76,8 @@ class PatchReader {
   // Prefetches the pages, and reads each.
   Result<> visit(std::span<const Page> pages, const View::Visitor& visitor);
 
+  bool met_unreadable() const { return unreadable_; }
+
  private:
   struct Run {
     uint64_t end = 0;
@@ -90,6 +92,7 @@ class PatchReader {
   std::string patch_;
   std::string block_;
   uint64_t block_address_ = 0;
+  bool unreadable_ = false;
 };
 
 // The core thread changes it, and any thread may take a view.

@@ -10,7 +10,7 @@ namespace {
 
 struct RootHead {
   std::array<char, 8> magic{'K', 'E', 'E', 'L', 'R', 'O', 'O', 'T'};
-  uint64_t version = kFormatVersion;
+  uint64_t version = 0;
   uint64_t size = 0;
   uint64_t sum = 0;  // Of the body, seeded with the version.
 };
@@ -127,34 +127,49 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
           meta.key()};
 }
 
-Result<std::optional<stored::Root>> read_copy(FileSystem& files, const char* name) {
+Result<std::optional<FoundRoot>> read_copy(FileSystem& files, size_t copy, bool& unreadable) {
+  const char* const name = kRootNames[copy];
   const auto file = files.open(name, Access::read);
   if (!file && file.error().code == Errc::not_found) return std::nullopt;
   KEEL_TRY(file);
   (*file)->drop_cache();  // After a failed sync, the cache shows a root that the disk does not have.
-  const auto bytes = read_whole(files, name);
+  const auto bytes = read_whole(files, name, &unreadable);
   KEEL_TRY(bytes);
   const auto head = head_of<RootHead>(bytes->view());
   if (!head || head->magic != RootHead().magic) return std::nullopt;
   const std::string_view body = bytes->view().substr(sizeof *head, head->size);
   if (hash64(body, head->version) != head->sum) return std::nullopt;
-  if (head->version != kFormatVersion) {
+  if (head->version < kFormatWithoutNonces || head->version > kFormatVersion) {
     return fail(Errc::invalid, "the data directory is of format version {}, and this release reads {}",
                 head->version, kFormatVersion);
   }
-  return parse<stored::Root>(body);
+  auto root = parse<stored::Root>(body);
+  if (!root) return std::nullopt;
+  return FoundRoot{std::move(*root), copy, static_cast<uint32_t>(head->version)};
 }
 
 }  // namespace
 
-void finish_frame(std::string& frame, const stored::Frame& records, FrameHead head, uint64_t salt) {
+std::string finish_frame(std::string& frame, uint64_t address, const stored::Frame& records,
+                         std::string_view echoes, FrameHead head, uint64_t salt) {
   head.payload_size = frame.size() - sizeof head;
-  records.AppendToString(&frame);
+  std::string own = records.SerializeAsString();
+  frame.append(own).append(echoes);
   head.records_size = frame.size() - sizeof head - head.payload_size;
   head.body_sum = hash64(std::string_view(frame).substr(sizeof head));
   head.head_sum = sum_of(head, salt);
   std::memcpy(frame.data(), &head, sizeof head);
   frame.resize(head.frame_size());
+  return encode_echo(address, frame, std::move(own));
+}
+
+std::string encode_echo(uint64_t address, std::string_view frame, std::string records) {
+  stored::Frame wrapper;
+  stored::Frame::Echo& echo = *wrapper.add_echoes();
+  echo.set_address(address);
+  echo.set_head(frame.data(), sizeof(FrameHead));
+  echo.set_frame(std::move(records));
+  return wrapper.SerializeAsString();
 }
 
 std::optional<FrameHead> decode_head(std::string_view bytes, uint64_t salt) {
@@ -216,24 +231,33 @@ Extents extents_of(const StoredExtents& stored) {
 }
 
 Result<std::optional<FoundRoot>> read_root(FileSystem& files) {
+  const auto age = [](const FoundRoot& found) { return std::pair(found.root.serial(), found.format); };
   std::optional<FoundRoot> newest;
+  bool unreadable = false;
   for (size_t copy = 0; copy < kRootNames.size(); ++copy) {
-    auto root = read_copy(files, kRootNames[copy]);
-    KEEL_TRY(root);
-    if (*root && (!newest || (*root)->serial() > newest->root.serial())) newest = {std::move(**root), copy};
+    auto found = read_copy(files, copy, unreadable);
+    KEEL_TRY(found);
+    if (*found && (!newest || age(**found) > age(*newest))) newest = std::move(*found);
   }
+  if (!newest && unreadable) return fail(Errc::io, "the disk cannot read either root of the store");
   return newest;
 }
 
-Result<> write_root(FileSystem& files, const stored::Root& root, size_t last) {
+Result<> write_root(FileSystem& files, const stored::Root& root, uint32_t format, size_t last) {
   const std::string body = root.SerializeAsString();
-  const RootHead head{.size = body.size(), .sum = hash64(body, kFormatVersion)};
+  const RootHead head{.version = format, .size = body.size(), .sum = hash64(body, format)};
   for (const size_t copy : {1 - last, last}) {
     const auto file = files.open(kRootNames[copy], Access::write);
     KEEL_TRY(file);
     // Room to grow into once the disk is full. Without it the write may still fit.
     std::ignore = (*file)->reserve(0, round_up_to_block(2 * (sizeof head + body.size())));
-    KEEL_TRY((*file)->write(0, std::array{bytes_of(head), std::string_view(body)}));
+    // Zeros cover what is left of a longer root, which may name a key that is gone.
+    std::string bytes(sizeof head, '\0');
+    KEEL_TRY((*file)->read_what_is_left(0, bytes));
+    const uint64_t before =
+        std::min(sizeof head + head_of<RootHead>(bytes)->size, (*file)->size().value_or(0));
+    bytes.assign(bytes_of(head)).append(body).resize(std::max(before, sizeof head + body.size()));
+    KEEL_TRY((*file)->write_whole_blocks(std::move(bytes)));
     KEEL_TRY((*file)->sync());
   }
   return {};

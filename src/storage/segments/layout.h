@@ -7,8 +7,6 @@
 
 namespace keel::storage::segments {
 
-inline constexpr uint32_t kFormatVersion = 2;
-
 inline constexpr const char* kAcknowledgedName = "acknowledged";
 inline constexpr std::array kRootNames{"root-a", "root-b"};
 
@@ -30,7 +28,12 @@ struct FrameHead {
 
 // Completes a frame that so far has room for its header, and its payloads. It adds the sizes and
 // the checksums to `head`.
-void finish_frame(std::string& frame, const stored::Frame& records, FrameHead head, uint64_t salt);
+//
+// It returns the frame's echo, which tells a start what the frame said even if it is lost. Echoes are stored
+// once their frames are acknowledged. Any number of them in a row are a stored::Frame.
+std::string finish_frame(std::string& frame, uint64_t address, const stored::Frame& records,
+                         std::string_view echoes, FrameHead head, uint64_t salt);
+std::string encode_echo(uint64_t address, std::string_view frame, std::string records);
 // Each reads from the start of `bytes`, and gives nothing unless that part is intact.
 std::optional<FrameHead> decode_head(std::string_view bytes, uint64_t salt);
 std::optional<stored::Frame> decode_records(const FrameHead& head, std::string_view bytes);
@@ -51,10 +54,13 @@ Extents extents_of(const StoredExtents& stored);
 struct FoundRoot {
   stored::Root root;
   size_t copy = 0;
+  uint32_t format = kFormatWithoutNonces;
 };
-// The newer intact copy, as the device holds it. Errc::invalid if either is of another version.
+// The newer intact copy, as the device holds it. Errc::invalid if either is of an unknown version. Errc::io
+// if none is intact and one is unreadable: the whole disk may be out of reach, and come back with nothing
+// lost.
 Result<std::optional<FoundRoot>> read_root(FileSystem& files);
 // Writes and syncs one copy and then the other, so that one is always intact if `last` was.
-Result<> write_root(FileSystem& files, const stored::Root& root, size_t last = 1);
+Result<> write_root(FileSystem& files, const stored::Root& root, uint32_t format, size_t last = 1);
 
 }  // namespace keel::storage::segments

@@ -38,6 +38,13 @@ void Pool::take(uint64_t number) {
   adjust();
 }
 
+uint64_t Pool::begin_stretch(uint64_t address) {
+  if (format() == kFormatWithoutNonces) return 0;
+  const uint64_t nonce = settings_.new_nonce();
+  open_.nonces->begin({address, nonce});
+  return nonce;
+}
+
 void Pool::keep_written(bool wanted) {
   keeping_written_ = wanted;
   adjust();

@@ -30,6 +30,8 @@ struct Segment {
 struct OpenPool {
   std::shared_ptr<File> data;
   uint64_t segment_size = 0;
+  uint32_t format = kFormatWithoutNonces;
+  std::shared_ptr<Nonces> nonces;
   std::map<uint64_t, Segment> used;
   std::set<uint64_t> free;  // The disk has set their blocks aside. Any other segment is a hole.
 };
@@ -41,13 +43,24 @@ class Pool {
   Pool(Disk& disk, OpenPool open, const Settings& settings, std::function<void()> on_room)
       : disk_(disk),
         open_(std::move(open)),
+        settings_(settings),
         limit_(settings.limit / open_.segment_size),
         zeros_size_(settings.write / 4),
         on_room_(std::move(on_room)) {}
 
+  std::shared_ptr<const Vault> vault(const Key& key) const {
+    return std::make_shared<Vault>(open_.data, open_.nonces, key);
+  }
   const std::shared_ptr<File>& data() const { return open_.data; }
   uint64_t segment_size() const { return open_.segment_size; }
   std::map<uint64_t, Segment>& used() { return open_.used; }
+
+  uint32_t format() const { return open_.format; }
+  void raise_format() { open_.format = kFormatVersion; }
+  const Nonces& nonces() const { return *open_.nonces; }
+  // Must come before a process's first write to a segment that it has taken, or goes on in. Returns the
+  // nonce.
+  uint64_t begin_stretch(uint64_t address);
 
   // Each counts segments.
   uint64_t free() const { return open_.free.size(); }
@@ -99,6 +112,7 @@ class Pool {
 
   Disk& disk_;
   OpenPool open_;
+  const Settings& settings_;
   const uint64_t limit_;
   const uint64_t zeros_size_;  // Of each write of zeros, which a commit may find ahead of it.
   const std::function<void()> on_room_;

@@ -61,14 +61,17 @@ void Replica::log_in_turn(Kind kind, std::function<Record()> make_record, Done d
 
 void Replica::save(const ReplicaMeta& meta, Done done) {
   if (exists()) {
+    // The id of a key from format 2 must not spread any further.
+    const uint64_t key = parts_.pool.format() == kFormatWithoutNonces ? life_->key : 0;
     return log_in_turn(
-        Kind::log, [record = MetaRecord{meta, life_->key}] { return record; }, std::move(done));
+        Kind::log, [record = MetaRecord{meta, key}] { return record; }, std::move(done));
   }
   const Key key = parts_.settings.new_key();
-  life_ = std::make_shared<Life>(Life{key_id(key), std::make_shared<Vault>(parts_.pool.data(), key)});
+  life_ = std::make_shared<Life>(
+      Life{parts_.settings.new_key_id(key, parts_.pool.format()), parts_.pool.vault(key)});
   order_.add(Kind::alone, [this, key, meta, life = life_, then = finishing(Kind::alone, std::move(done))] {
     parts_.disk.run(
-        Crew::images, [this, key] { return save_key(parts_.disk.files(), key); },
+        Crew::images, [this, id = life->key, key] { return save_key(parts_.disk.files(), id, key); },
         [this, meta, life, then] {
           log(life, MetaRecord{meta, life->key}, then);
         });

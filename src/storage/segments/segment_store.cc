@@ -29,13 +29,22 @@ class SegmentStore final : public DiskStore {
         writer_(disk_, pool_, std::move(started.log), settings_,
                 {[this](VmId vm, uint64_t bytes) { return sweeper_.has_room(vm, bytes); },
                  [this] { return sweeper_.may_take_segment(); }, [this] { sweeper_.go_on(); }}),
-        sweeper_(disk_, pool_, writer_, contents_, settings_, started.root_serial),
+        sweeper_(disk_, pool_, writer_, contents_, settings_, std::move(started.root),
+                 [this](VmId vm) { report_damage(vm, "the disk cannot read some of its pages"); }),
         first_sequence_(writer_.end().sequence),
         workers_(std::move(workers)) {
     for (const auto& [vm, held] : contents_.replicas) any_replica(vm);
     sweeper_.go_on();
     if (options_.check) keep_checking();
     if (options_.scrub_bytes_per_s > 0 && options_.on_corrupt) keep_scrubbing({}, 0);
+  }
+
+  // The release before must refuse the store, and not take its new frames for damage. So the root goes first.
+  void allow_level(Version level) override {
+    if (level < kLevelOfReleases || pool_.format() == kFormatVersion) return;
+    writer_.pause();
+    pool_.raise_format();
+    sweeper_.raise_format([this] { writer_.resume(); });
   }
 
   void save_identity(const DiskIdentity& identity, Done done) override {
@@ -185,11 +194,14 @@ class SegmentStore final : public DiskStore {
     };
     disk_.run(Crew::images, check, [this, vm, end](const Result<>& checked) {
       checked ? keep_scrubbing(vm, end) : keep_scrubbing(VmId{vm.value + 1}, 0);
-      const auto found = replicas_.find(vm);
-      if (!checked && found != replicas_.end() && found->second.exists()) {
-        options_.on_corrupt(vm, checked.error().message);
-      }
+      if (!checked) report_damage(vm, checked.error().message);
     });
+  }
+
+  void report_damage(VmId vm, const std::string& why) {
+    const auto found = replicas_.find(vm);
+    if (options_.on_corrupt && found != replicas_.end() && found->second.exists())
+      options_.on_corrupt(vm, why);
   }
 
   void read_instant(VmId vm, PageSink sink, Callback<Position> done) {

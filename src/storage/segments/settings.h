@@ -1,11 +1,17 @@
 #pragma once
 
+#include <bit>
+
 #include "base/bytes.h"
 #include "storage/segments/vault.h"
 
 namespace keel::storage::segments {
 
 inline constexpr const char* kDataName = "data";
+
+inline constexpr uint32_t kFormatVersion = 3;
+// A store has this one until its cluster's level allows the newer, so that its host can go back a release.
+inline constexpr uint32_t kFormatWithoutNonces = 2;
 
 struct Settings {
   // The unit in which space is taken and reused. A store keeps the size that it was formatted with.
@@ -28,6 +34,12 @@ struct Settings {
   // The most patches that are read to make one page.
   size_t longest_chain = 16;
   std::function<Key()> new_key = random_key;
+
+  // Random, and never 0.
+  uint64_t new_nonce() const { return std::bit_cast<std::array<uint64_t, 2>>(new_key())[0] | 1; }
+  uint64_t new_key_id(const Key& key, uint32_t format) const {
+    return format == kFormatWithoutNonces ? checksum_of(key) : new_nonce();
+  }
 
   // Makes a few dozen pages exercise every path, the same way for the same seed: for tests and the simulator.
   static Settings tiny(uint64_t seed);

@@ -8,8 +8,10 @@ namespace keel::storage::segments {
 namespace {
 
 Result<Checkpoint> load(const Vault& vault, const Unread& unread, const ImageSizes& sizes) {
-  auto bytes = vault.read(unread.body);
+  bool unreadable = false;
+  auto bytes = vault.read(unread.body, &unreadable);
   KEEL_TRY(bytes);
+  if (unreadable) return fail(Errc::corrupt, "the disk cannot read a logged checkpoint");
   const Bytes body(std::move(*bytes));
   Checkpoint checkpoint = unread.checkpoint.value_or(Checkpoint::seal({}, body, {}));
   if (unread.checkpoint && unread.guest_size <= body.size()) {
@@ -28,51 +30,61 @@ class Starter {
   Result<Started> run() && {
     if (survey_.found) {
       // Either copy may be stale, or in the device's own cache alone.
-      KEEL_TRY(write_root(files_, survey_.found->root, survey_.found->copy));
-      serial_ = survey_.found->root.serial();
-      salt_ = survey_.found->root.salt();
+      root_ = std::move(survey_.found->root);
+      salt_ = root_.salt();
+      KEEL_TRY(write_root(files_, root_, survey_.pool.format, survey_.found->copy));
     } else {
-      KEEL_TRY(start_new_log());
+      start_new_log();
+      KEEL_TRY(replace_root());
     }
     KEEL_TRY(files_.sync());
     auto data = files_.open(kDataName, Access::write);
     KEEL_TRY(data);
     survey_.pool.data = std::move(*data);
     if (survey_.damage.empty()) {
-      KEEL_TRY(rewrite_unsure_frames());
+      // The host will now vote with them, although their syncs may have failed or never been made. After a
+      // failed one a frame is in a cache alone, where another sync need not find it. No other unsynced write
+      // is ever named.
+      KEEL_TRY(rewrite(survey_.unsure));
       KEEL_TRY(replay_all());
     }
-    if (!survey_.damage.empty() && survey_.found) KEEL_TRY(record_damage());
+    if (survey_.found && found_damage()) KEEL_TRY(record_damage());
     KEEL_TRY(destroy_stray_keys());
 
     auto acknowledged = files_.open(kAcknowledgedName, Access::write);
     KEEL_TRY(acknowledged);
-    KEEL_TRY((*acknowledged)->write(0, encode_acknowledged(survey_.end.sequence, salt_)));
+    Mark mark{survey_.end.sequence};
+    for (const FoundFrame& frame : survey_.unsure) mark.echoes += frame.echo;
+    KEEL_TRY((*acknowledged)->write_whole_blocks(encode_acknowledged(mark, salt_)));
     KEEL_TRY((*acknowledged)->sync());
     KEEL_TRY(files_.sync());
-    return Started{
-        std::move(survey_.contents),
-        std::move(survey_.pool),
-        {survey_.end, salt_, static_cast<uint32_t>(random_), std::move(*acknowledged), survey_.replayed},
-        serial_};
+    return Started{std::move(survey_.contents),
+                   std::move(survey_.pool),
+                   {survey_.end, salt_, static_cast<uint32_t>(random_), std::move(*acknowledged),
+                    survey_.replayed, std::move(mark.echoes)},
+                   std::move(root_)};
   }
 
  private:
   Catalog& catalog() { return survey_.contents.catalog; }
 
-  // The host will now vote with them, although their syncs may have failed or never been made. After a failed
-  // one a frame is in a cache alone, where another sync need not find it. No other unsynced write is ever
-  // named.
-  Result<> rewrite_unsure_frames() {
+  Result<> rewrite(const std::deque<FoundFrame>& frames) {
     File& data = *survey_.pool.data;
-    for (const Unsure& frame : survey_.unsure) KEEL_TRY(data.write(frame.address, frame.bytes.view()));
+    for (const FoundFrame& frame : frames) KEEL_TRY(data.write(frame.address, frame.bytes.view()));
     return data.sync();
+  }
+
+  bool in_mended_frame(const Extents& body) const {
+    return std::ranges::any_of(survey_.mended, [&](const FoundFrame& frame) {
+      return std::ranges::any_of(
+          body, [&](const Extent& at) { return at.address - frame.address < frame.bytes.size(); });
+    });
   }
 
   std::shared_ptr<Index> new_index(const Key& key, const ReplicaMeta& meta,
                                    std::shared_ptr<const Leaves> leaves) const {
-    return std::make_shared<Index>(
-        View{std::make_shared<Vault>(survey_.pool.data, key), meta.sizes, std::move(leaves)});
+    return std::make_shared<Index>(View{std::make_shared<Vault>(survey_.pool.data, survey_.pool.nonces, key),
+                                        meta.sizes, std::move(leaves)});
   }
 
   // Errc::corrupt if the replica is damaged.
@@ -84,6 +96,9 @@ class Starter {
     Held& held = survey_.contents.replicas.at(vm);
     held.index = new_index(**key, replica.meta, replay.leaves);
     for (const Unread& unread : replay.committed) {
+      // Only their frames vouch for the pages of a copy.
+      if (!unread.checkpoint && in_mended_frame(unread.body))
+        return fail(Errc::corrupt, "copied pages are damaged");
       const auto checkpoint = load(held.index->vault(), unread, replica.meta.sizes);
       KEEL_TRY(checkpoint);
       held.index->add(*checkpoint, unread.body);
@@ -110,42 +125,79 @@ class Starter {
     for (const auto& [vm, result] : results) {
       if (result) continue;
       if (result.error().code != Errc::corrupt) return result;
-      survey_.damage = fmt::format("{}: {}", catalog().replicas.at(vm).meta.name, result.error().message);
+      catalog().replicas.at(vm).damage = result.error().message;
     }
     return {};
   }
 
-  // The log is dropped, so each replica keeps only the root's pages, for a copy to compare with its source.
-  Result<> record_damage() {
-    for (auto& [vm, replica] : catalog().replicas) {
-      if (!replica.meta.copying_over) replica.meta.copying_over = replica.last();
-      replica.log.clear();
-      replica.committed = replica.applied.number;
-      auto key = load_key(files_, replica.images);
-      KEEL_TRY(key);
-      Replay& replay = survey_.replays.at(vm);
-      if (!*key) {
-        replica.images = key_id(key->emplace(settings_.new_key()));
-        KEEL_TRY(save_key(files_, **key));
-        replay = {};
-      }
-      survey_.contents.replicas.at(vm) = {new_index(**key, replica.meta, replay.leaves)};
-    }
-    KEEL_TRY(survey_.pool.data->sync());
-    return start_new_log();
+  bool found_damage() {
+    const auto damaged = [](const auto& entry) { return !entry.second.damage.empty(); };
+    return !survey_.damage.empty() || !survey_.mended.empty() ||
+           std::ranges::any_of(catalog().replicas, damaged);
   }
 
-  // Formats, or records damage. The new salt voids every frame that lies beyond the damage.
-  Result<> start_new_log() {
+  bool keeps_its_log(VmId vm) {
+    const auto replica = catalog().replicas.find(vm);
+    return survey_.damage.empty() && replica != catalog().replicas.end() && replica->second.damage.empty();
+  }
+
+  Result<> record_damage() {
+    KEEL_TRY(read_root(files_));  // A disk that reads nothing at all has failed, and may come back whole.
+    for (auto& [vm, replica] : catalog().replicas) {
+      if (!keeps_its_log(vm)) KEEL_TRY(drop_log(vm, replica));
+    }
+    KEEL_TRY(rewrite(survey_.mended));  // The root will look for their heads.
+    if (survey_.damage.empty()) {
+      survey_.replayed = settings_.replay;  // So that a sweep soon makes the root small again.
+    } else {
+      start_new_log();
+    }
+    return replace_root();
+  }
+
+  // The replica keeps its votes, and the root's pages for a copy to compare with its source.
+  Result<> drop_log(VmId vm, CatalogReplica& replica) {
+    if (!replica.meta.copying_over) replica.meta.copying_over = replica.last();
+    replica.log.clear();
+    replica.committed = replica.mixed_until = replica.applied.number;
+    auto key = load_key(files_, replica.images);
+    KEEL_TRY(key);
+    Replay& replay = survey_.replays.at(vm);
+    if (!*key) {
+      replica.images = settings_.new_key_id(key->emplace(settings_.new_key()), survey_.pool.format);
+      KEEL_TRY(save_key(files_, replica.images, **key));
+      replay = {};
+    }
+    survey_.contents.replicas.at(vm) = {new_index(**key, replica.meta, replay.leaves)};
+    return {};
+  }
+
+  // The new salt voids every frame that lies beyond any damage.
+  void start_new_log() {
     if (!survey_.damage.empty()) catalog().damage = survey_.damage;
     salt_ = hash64(std::to_string(salt_), random_);
     survey_.end = {};
     survey_.replayed = 0;
-    stored::Root root = survey_.contents.root(++serial_, salt_, survey_.end);
-    root.set_segment_size(survey_.pool.segment_size);
-    for (const auto& [vm, replay] : survey_.replays) add_leaves(root, vm, *replay.leaves);
-    for (const auto& [number, segment] : survey_.pool.used) add_segment(root, number, segment);
-    return write_root(files_, root);
+    survey_.unsure.clear();
+  }
+
+  // The new root stands for all of the log, but has the old one's leaves. So a replica that keeps its log
+  // needs all of its records since.
+  Result<> replace_root() {
+    root_ = survey_.contents.root(root_.serial() + 1, salt_, survey_.end);
+    const auto kept = [this](const stored::Record& record) {
+      return !record.has_identity() && keeps_its_log(VmId{record.vm()});
+    };
+    auto& records = *root_.mutable_records();
+    records.erase(std::remove_if(records.begin(), records.end(), kept), records.end());
+    for (const stored::Record& record : survey_.records) {
+      if (kept(record)) *records.Add() = record;
+    }
+    root_.set_segment_size(survey_.pool.segment_size);
+    for (const auto& [vm, replay] : survey_.replays) add_leaves(root_, vm, *replay.leaves);
+    for (const auto& [number, segment] : survey_.pool.used)
+      add_segment(root_, number, segment, *survey_.pool.nonces);
+    return write_root(files_, root_, survey_.pool.format);
   }
 
   // Left by a creation that was never logged, or by a removal that was.
@@ -166,7 +218,7 @@ class Starter {
   const Settings& settings_;
   const uint64_t random_;
   Survey survey_;
-  uint64_t serial_ = 0;
+  stored::Root root_;  // As last written.
   uint64_t salt_ = 0;
 };
 

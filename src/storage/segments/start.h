@@ -10,7 +10,7 @@ struct Started {
   Contents contents;
   OpenPool pool;
   OpenLog log;
-  uint64_t root_serial = 0;
+  stored::Root root;
 };
 
 Result<Started> start(FileSystem& files, Workers& workers, const Settings& settings, uint64_t random);

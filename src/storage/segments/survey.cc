@@ -37,6 +37,8 @@ class Surveyor {
     std::array<char, kWitnessSize> bytes{};
     uint64_t last_address = UINT64_MAX;  // Of the last write that the root knows.
     uint64_t last_sum = 0;
+    bool readable = true;
+    bool last_readable = true;
 
     std::string_view view() const { return {bytes.data(), bytes.size()}; }
   };
@@ -47,10 +49,12 @@ class Surveyor {
 
   Result<> read_head(uint64_t number) {
     Head& head = heads_[number];
-    KEEL_TRY(data_->read(number * size_, head.bytes));
+    KEEL_TRY(
+        data_->read_what_is_left(number * size_, head.bytes).map([&](bool whole) { head.readable = whole; }));
     if (head.last_address / size_ != number) return {};
     std::array<char, kWitnessSize> last;
-    return data_->read(head.last_address, last).map([&] {
+    return data_->read_what_is_left(head.last_address, last).map([&](bool whole) {
+      head.last_readable = whole;
       head.last_sum = witness({last.data(), last.size()});
     });
   }
@@ -93,12 +97,19 @@ class Surveyor {
         continue;
       }
       const Head& head = heads_[number];
-      if (witness(head.view()) != stored.first_sum() || head.last_sum != stored.last_sum()) {
+      // An unreadable block says nothing of the file's age. Any pages in it are found out when they are read.
+      const uint64_t first_sum = head.readable ? witness(head.view()) : stored.first_sum();
+      const uint64_t last_sum = head.last_readable ? head.last_sum : stored.last_sum();
+      if (first_sum != stored.first_sum() || last_sum != stored.last_sum()) {
         damaged(fmt::format("segment {} is damaged, or of another age than the root", number));
       }
       const uint64_t last = head.last_address / size_ == number ? head.last_address : number * size_;
-      survey_.pool.used[number] = {stored.live(), true, witness(head.view()), last,
-                                   last == head.last_address ? head.last_sum : witness(head.view())};
+      survey_.pool.used[number] = {stored.live(), true, first_sum, last,
+                                   last == head.last_address ? last_sum : first_sum};
+      for (const stored::Root::Stretch& stretch : stored.stretches()) {
+        if (stretch.address() / size_ == number)
+          survey_.pool.nonces->begin({stretch.address(), stretch.nonce()});
+      }
     }
     for (const stored::Record& record : root_.records()) {
       if (!add(record)) damaged("the root contradicts itself");
@@ -139,6 +150,7 @@ class Surveyor {
     const VmId vm{stored.vm()};
     const Extents body = extents_of(stored.body());
     if (!in_place(stored.body())) return false;
+    survey_.records.push_back(stored);
     if (stored.has_pages()) {
       const auto replay = survey_.replays.find(vm);
       if (replay != survey_.replays.end()) replay->second.committed.push_back({.body = body});
@@ -161,65 +173,114 @@ class Surveyor {
     return true;
   }
 
+  bool is_next(const std::optional<FrameHead>& head) const {
+    return head && head->sequence == survey_.end.sequence && head->run_before == survey_.end.run;
+  }
+
+  void take(const FrameHead& head, const stored::Frame& frame, uint64_t address, const Bytes& bytes) {
+    for (const stored::Record& record : frame.records()) {
+      if (!add(record))
+        damaged(fmt::format("frame {} of the log contradicts the ones before it", head.sequence));
+    }
+    if (frame.nonce() != 0) survey_.pool.nonces->begin({address, frame.nonce()});
+    survey_.pool.used[address / size_].note_write(address, witness(bytes.view()));
+    survey_.end = {head.sequence + 1, address + head.frame_size(), head.run};
+    survey_.replayed += head.frame_size();
+  }
+
   // Takes the frame at `address` if it is the next one. `rest` is its segment from there on.
   bool take_frame(uint64_t address, const Bytes& rest) {
     const auto head = decode_head(rest.view(), root_.salt());
-    if (!head || head->sequence != survey_.end.sequence || head->run_before != survey_.end.run) return false;
-    const auto frame = decode_records(*head, rest.view());
+    auto frame = is_next(head) ? decode_records(*head, rest.view()) : std::nullopt;
     if (!frame) return false;
-    for (const stored::Record& record : frame->records()) {
-      if (!add(record))
-        damaged(fmt::format("frame {} of the log contradicts the ones before it", head->sequence));
-    }
-    Segment& segment = survey_.pool.used[address / size_];
-    segment.note_write(address, witness(rest.view()));
-    survey_.end = {head->sequence + 1, address + head->frame_size(), head->run};
-    survey_.replayed += head->frame_size();
-    survey_.unsure.push_back({address, rest.slice(0, head->frame_size())});
+    take(*head, *frame, address, rest);
+    frame->clear_echoes();
+    survey_.unsure.push_back({address, rest.slice(0, head->frame_size()),
+                              encode_echo(address, rest.view(), frame->SerializeAsString())});
     while (survey_.unsure.size() - 1 > head->sequence - head->acknowledged) survey_.unsure.pop_front();
     return true;
   }
 
-  // Follows the log from `address` for as long as it goes on in that segment.
+  // Takes the next frame from its echo, if there is one.
+  Result<bool> take_echo() {
+    const auto echo = echoes_.extract(survey_.end.sequence);
+    if (!echo || !survey_.damage.empty()) return false;
+    const uint64_t address = echo.mapped().address();
+    const auto head = decode_head(echo.mapped().head(), root_.salt());
+    stored::Frame frame;
+    if (!is_next(head) || !frame.ParseFromString(echo.mapped().frame())) return false;
+    const bool follows = address == survey_.end.address || address % size_ == 0;
+    if (!follows || address / size_ >= data_size_ / size_ || address % size_ + head->frame_size() > size_)
+      return false;
+    std::string bytes(head->frame_size(), '\0');
+    KEEL_TRY(data_->read_what_is_left(address, bytes));
+    echo.mapped().head().copy(bytes.data(), sizeof *head);
+    take(*head, frame, address,
+         survey_.mended.emplace_back(FoundFrame{address, Bytes(std::move(bytes))}).bytes);
+    return true;
+  }
+
+  void hear_echoes(const stored::Frame& frame) {
+    for (const stored::Frame::Echo& echo : frame.echoes()) {
+      const auto head = decode_head(echo.head(), root_.salt());
+      if (head && head->sequence >= survey_.end.sequence) echoes_.emplace(head->sequence, echo);
+    }
+  }
+
+  // Follows the log from `address` for as long as it goes on in that segment, and looks at what lies beyond.
   Result<> follow_segment(uint64_t address) {
     std::string bytes(size_ - address % size_, '\0');
-    KEEL_TRY(data_->read(address, bytes));
+    KEEL_TRY(data_->read_what_is_left(address, bytes));
     Bytes rest(std::move(bytes));
     for (; survey_.damage.empty() && take_frame(address, rest); address = survey_.end.address) {
       rest = rest.slice(survey_.end.address - address);
     }
     for (std::string_view blocks = rest.view(); !blocks.empty(); blocks.remove_prefix(kBlockSize)) {
-      if (const auto head = decode_head(blocks, root_.salt()))
-        reached_ = std::max(reached_, head->acknowledged);
+      const auto head = decode_head(blocks, root_.salt());
+      if (!head || head->acknowledged <= survey_.end.sequence) continue;
+      reached_ = std::max(reached_, head->acknowledged);
+      if (const auto frame = decode_records(*head, blocks)) hear_echoes(*frame);
     }
     return {};
   }
 
+  // Several segments may start with one number, since each crash can leave a torn attempt.
+  using SegmentsByFrame = std::multimap<uint64_t, uint64_t>;
+
   // Each frame is next in its segment, or first in another.
+  Result<> follow_intact_frames(SegmentsByFrame& starting_with) {
+    if (survey_.end.address % size_ != 0) KEEL_TRY(follow_segment(survey_.end.address));
+    while (const auto next = starting_with.extract(survey_.end.sequence)) {
+      KEEL_TRY(follow_segment(next.mapped() * size_));
+    }
+    // Any frame of a later segment may show that the log went further.
+    for (auto later = starting_with.upper_bound(survey_.end.sequence); later != starting_with.end();
+         ++later) {
+      if (!echoes_.contains(survey_.end.sequence)) KEEL_TRY(follow_segment(later->second * size_));
+    }
+    return {};
+  }
+
   Result<> follow_log() {
-    // Several segments may start with one number, since each crash can leave a torn attempt.
-    std::multimap<uint64_t, uint64_t> starting_with;
+    SegmentsByFrame starting_with;
     for (uint64_t number = 0; number < heads_.size(); ++number) {
+      if (!heads_[number].readable) starting_with.emplace(UINT64_MAX, number);  // It may be any later one.
       const auto head = decode_head(heads_[number].view(), root_.salt());
       if (!head) continue;
       starting_with.emplace(head->sequence, number);
       reached_ = std::max(reached_, head->acknowledged);
     }
-    if (survey_.end.address % size_ != 0) KEEL_TRY(follow_segment(survey_.end.address));
-    while (const auto next = starting_with.extract(survey_.end.sequence)) {
-      KEEL_TRY(follow_segment(next.mapped() * size_));
+    if (const auto file = read_whole(files_, kAcknowledgedName)) {
+      const Mark mark = decode_acknowledged(file->view(), root_.salt());
+      reached_ = std::max(reached_, mark.next);
+      if (stored::Frame frame; frame.ParseFromString(mark.echoes)) hear_echoes(frame);
     }
-
-    // Any frame of a later segment may show that the log went further.
-    for (auto later = starting_with.upper_bound(survey_.end.sequence); later != starting_with.end();
-         ++later) {
-      if (reached_ <= survey_.end.sequence) KEEL_TRY(follow_segment(later->second * size_));
+    for (Result<bool> mended = true; *mended;) {
+      KEEL_TRY(follow_intact_frames(starting_with));
+      KEEL_TRY(mended = take_echo());
     }
 
     // The next frame is not there. That is a torn tail unless something proves that it was once durable.
-    if (const auto mark = read_whole(files_, kAcknowledgedName)) {
-      reached_ = std::max(reached_, decode_acknowledged(mark->view(), root_.salt()));
-    }
     if (reached_ > survey_.end.sequence) {
       damaged(fmt::format("frame {} of the log is damaged or missing, and {} had been acknowledged",
                           survey_.end.sequence, reached_ - 1));
@@ -235,7 +296,8 @@ class Surveyor {
   std::unique_ptr<File> data_;
   uint64_t data_size_ = 0;
   std::vector<Head> heads_;
-  uint64_t reached_ = 0;  // Every frame before this one was acknowledged.
+  uint64_t reached_ = 0;                            // Every frame before this one was acknowledged.
+  std::map<uint64_t, stored::Frame::Echo> echoes_;  // Of frames that are yet to be taken, by sequence.
 };
 
 }  // namespace
@@ -250,7 +312,9 @@ Result<Survey> survey(FileSystem& files, size_t new_segment_size, Workers* worke
     return fail(Errc::invalid, "a segment must be a whole number of blocks, from 16 KiB to 1 GiB");
   }
   survey.pool.segment_size = size;
+  survey.pool.nonces = std::make_shared<Nonces>(size);
   if (survey.found) {
+    survey.pool.format = survey.found->format;
     KEEL_TRY(Surveyor(files, workers, survey).run());
     return survey;
   }

@@ -18,10 +18,10 @@ struct Replay {
   std::deque<Unread> logged;      // One for each checkpoint of the catalog's log.
 };
 
-// One of the last frames, which no later one proves to be durable.
-struct Unsure {
+struct FoundFrame {
   uint64_t address = 0;
   Bytes bytes;
+  std::string echo;
 };
 
 struct Survey {
@@ -31,8 +31,10 @@ struct Survey {
   OpenPool pool;  // Without the file.
   LogEnd end;
   uint64_t replayed = 0;
-  std::deque<Unsure> unsure;
-  std::string damage;  // Found now.
+  std::vector<stored::Record> records;  // Of the root and of the log.
+  std::deque<FoundFrame> unsure;        // The last frames, which no later one proves to be durable.
+  std::deque<FoundFrame> mended;        // Known from their echoes. Some of their payloads may be wrong.
+  std::string damage;                   // Found now, and of no one replica.
 };
 
 // It changes nothing. With `workers`, it makes several reads at once.

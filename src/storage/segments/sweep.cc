@@ -20,7 +20,8 @@ void Sweep::give_segment(uint64_t number) {
 }
 
 Result<Sweep::Step> Sweep::step(size_t write_size, bool frugal) {
-  frugal_ = frugal;
+  // What was planned for the leaf in hand may be more than the room that is left.
+  if (std::exchange(frugal_, frugal) != frugal && frugal && open_) KEEL_TRY(open_leaf());
   for (size_t opened = 0; opened < kLeavesInStep;) {
     if (buffer_.size() >= std::max(write_size, kBlockSize)) return flush(false);
     if (!unplaced_.empty()) {
@@ -60,16 +61,26 @@ Result<bool> Sweep::open_next_leaf() {
     leaves_.push_back(std::make_shared<Leaves>());
     leaf_ = view().next_leaf(0);
   }
-  auto pages = view().find(*leaf_ * kLeafPages, (*leaf_ + 1) * kLeafPages);
+  return open_leaf().map([] { return true; });
+}
+
+Result<> Sweep::open_leaf() {
+  unplaced_.clear();
+  new_place_ = {};
+  bool unreadable = false;
+  auto pages = view().find(*leaf_ * kLeafPages, (*leaf_ + 1) * kLeafPages, &unreadable);
   KEEL_TRY(pages);
   pages_ = std::move(*pages);
   open_ = true;
-  changed_ = view().changed(*leaf_) ||
+  // A repair may have replaced every page since.
+  if (unreadable && std::ranges::count(pages_, kLostSum, &Page::sum) > 0) harmed_.insert(leaves_.size() - 1);
+  // An unreadable leaf must go. Its pages' segments may now be freed, and it could become readable again.
+  changed_ = unreadable || view().changed(*leaf_) ||
              std::ranges::any_of(view().leaves->places.at(*leaf_).extents,
                                  [this](const Extent& at) { return in_cleaned(at.address); });
   KEEL_TRY(rewrite_pages());
   changed_ = changed_ || !unplaced_.empty();
-  return true;
+  return {};
 }
 
 Result<> Sweep::rewrite_pages() {
@@ -91,6 +102,7 @@ Result<> Sweep::rewrite_pages() {
                                       : fold(page, reader));
     ++how;
   }
+  if (reader.met_unreadable()) harmed_.insert(leaves_.size() - 1);
   return {};
 }
 

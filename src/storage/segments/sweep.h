@@ -40,6 +40,8 @@ class Sweep {
   // Once it has finished: the new leaves for each view, and the bytes that they name in each segment.
   const std::vector<std::shared_ptr<Leaves>>& leaves() const { return leaves_; }
   const std::map<uint64_t, uint64_t>& live() const { return live_; }
+  // The views that have lost pages to blocks that cannot be read. Those pages go on, and fail their sums.
+  const std::set<size_t>& harmed() const { return harmed_; }
 
  private:
   enum class Rewrite : uint8_t {
@@ -60,6 +62,7 @@ class Sweep {
     return !frugal_ && plan_.to_clean.contains(address / plan_.segment_size);
   }
   Result<bool> open_next_leaf();
+  Result<> open_leaf();
   Result<> rewrite_pages();
   Rewrite choose(const Page& page);
   Result<> move_links(Page& page, PatchReader& reader);
@@ -76,6 +79,7 @@ class Sweep {
   const size_t longest_chain_;
   std::vector<std::shared_ptr<Leaves>> leaves_;
   std::map<uint64_t, uint64_t> live_;
+  std::set<size_t> harmed_;
 
   bool frugal_ = false;
 

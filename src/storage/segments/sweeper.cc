@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/try.h"
+
 namespace keel::storage::segments {
 namespace {
 
@@ -33,14 +35,21 @@ double gain_from_waiting(uint64_t live, uint64_t size, uint64_t age) {
 }  // namespace
 
 Sweeper::Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, const Settings& settings,
-                 uint64_t root_serial)
+                 stored::Root root, std::function<void(VmId)> on_harm)
     : disk_(disk),
       pool_(pool),
       writer_(writer),
       contents_(contents),
       settings_(settings),
-      root_serial_(root_serial) {
+      on_harm_(std::move(on_harm)),
+      root_serial_(root.serial()),
+      saved_root_(std::move(root)) {
   for (auto& [vm, held] : contents_.replicas) held.index->enter_era(era_);
+}
+
+void Sweeper::raise_format(std::function<void()> done) {
+  const auto save = [this] { return write_root(disk_.files(), saved_root_, saved_format_ = kFormatVersion); };
+  disk_.run(Crew::background, save, std::move(done));
 }
 
 // What a sweep can put in a segment, since a patch may not fit at its end.
@@ -101,6 +110,7 @@ void Sweeper::go_on() {
       ++round_->taken;
       const uint64_t number = pool_.next(false);
       pool_.take(number);
+      pool_.begin_stretch(number * pool_.segment_size());
       round_->sweep->give_segment(number);
       step();
     }
@@ -184,8 +194,12 @@ void Sweeper::start() {
 void Sweeper::step() {
   disk_.run(
       Crew::background,
-      [this, size = writer_.write_size(), frugal = pool_.room() < owed_] {
-        return round_->sweep->step(size, frugal);
+      [this, size = writer_.write_size(), frugal = pool_.room() < owed_]() -> Result<Sweep::Step> {
+        const size_t harmed = round_->sweep->harmed().size();
+        auto step = round_->sweep->step(size, frugal);
+        // A disk that reads nothing at all has failed, and may come back whole. No page is given up then.
+        if (round_->sweep->harmed().size() > harmed) KEEL_TRY(read_root(disk_.files()));
+        return step;
       },
       [this](Sweep::Step step) { stepped(std::move(step)); });
 }
@@ -222,7 +236,7 @@ void Sweeper::save_root() {
     if (counted == live.end() && round.may_free.contains(number)) {
       round.freed.push_back(number);
     } else {
-      add_segment(round.root, number, segment);
+      add_segment(round.root, number, segment, pool_.nonces());
     }
   }
   const auto save = [this, &round] {
@@ -230,7 +244,9 @@ void Sweeper::save_root() {
     for (size_t at = 0; at < round.replicas.size(); ++at) {
       add_leaves(round.root, round.replicas[at].first, *round.sweep->leaves()[at]);
     }
-    return write_root(disk_.files(), round.root);
+    return write_root(disk_.files(), round.root, saved_format_).map([&] {
+      saved_root_ = std::move(round.root);
+    });
   };
   disk_.run(Crew::background, save, [this] { finish(); });
 }
@@ -241,8 +257,10 @@ void Sweeper::finish() {
     const auto& [vm, swept] = round.replicas[at];
     swept.index->replace(round.sweep->views()[at], round.sweep->leaves()[at]);
     const auto held = contents_.replicas.find(vm);
-    if (held != contents_.replicas.end() && held->second.index == swept.index)
-      held->second.unswept -= swept.unswept;
+    if (held == contents_.replicas.end() || held->second.index != swept.index) continue;
+    held->second.unswept -= swept.unswept;
+    // Only now would a repair see what is lost.
+    if (round.sweep->harmed().contains(at)) disk_.after({}, [this, harmed = vm] { on_harm_(harmed); });
   }
   const std::weak_ptr<const void> ended = std::exchange(era_, std::make_shared<char>());
   for (auto& [vm, held] : contents_.replicas) held.index->enter_era(era_);

@@ -9,8 +9,12 @@ namespace keel::storage::segments {
 // For the core thread. A sweep ends with a new root, and only then frees the segments that it does not name.
 class Sweeper {
  public:
+  // `root` is the one on the disk. `on_harm` hears of a replica whose pages a sweep could not read.
   Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, const Settings& settings,
-          uint64_t root_serial);
+          stored::Root root, std::function<void(VmId)> on_harm);
+
+  // Writes the root again, and all later ones, in the newest format.
+  void raise_format(std::function<void()> done);
 
   // What a new index starts from.
   const std::shared_ptr<const void>& era() const { return era_; }
@@ -65,7 +69,11 @@ class Sweeper {
   Writer& writer_;
   Contents& contents_;
   const Settings& settings_;
+  const std::function<void(VmId)> on_harm_;
   uint64_t root_serial_;
+  // For the tasks of Crew::background.
+  stored::Root saved_root_;
+  uint32_t saved_format_ = pool_.format();
   std::shared_ptr<const void> era_ = std::make_shared<char>();
   std::optional<Round> round_;
   uint64_t written_bytes_ = 0;

@@ -17,10 +17,16 @@ std::string key_name(uint64_t id) { return fmt::format("{}{}", kKeyPrefix, id); 
 
 const unsigned char* as_bytes(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 
-Result<> write_key(FileSystem& files, uint64_t id, const Key& key) {
+// Format 2 has only the key. What is missing reads as 0, which is right for its ids.
+struct KeyFile {
+  Key key{};
+  uint64_t checksum = 0;  // XORed with the id.
+};
+
+Result<> write_key_file(FileSystem& files, uint64_t id, std::string_view bytes) {
   const auto file = files.open(key_name(id), Access::write);
   KEEL_TRY(file);
-  KEEL_TRY((*file)->write(0, {key.data(), key.size()}));
+  KEEL_TRY((*file)->write(0, bytes));
   return (*file)->sync();
 }
 
@@ -32,16 +38,18 @@ Key random_key() {
   return key;
 }
 
-uint64_t key_id(const Key& key) { return hash64({key.data(), key.size()}); }
+uint64_t checksum_of(const Key& key) { return hash64({key.data(), key.size()}); }
 
-Result<> save_key(FileSystem& files, const Key& key) {
-  KEEL_TRY(write_key(files, key_id(key), key));
+Result<> save_key(FileSystem& files, uint64_t id, const Key& key) {
+  const KeyFile stored{key, checksum_of(key) ^ id};
+  const size_t size = id == checksum_of(key) ? sizeof key : sizeof stored;
+  KEEL_TRY(write_key_file(files, id, {reinterpret_cast<const char*>(&stored), size}));
   return files.sync();
 }
 
 Result<> destroy_key(FileSystem& files, uint64_t id) {
   // A full disk may refuse to overwrite it, which must not keep a VM from being deleted.
-  auto wiped = write_key(files, id, {});
+  auto wiped = write_key_file(files, id, std::string(kBlockSize, '\0'));
   if (!wiped && wiped.error().code != Errc::busy) return wiped;
   KEEL_TRY(files.remove(key_name(id)));
   return files.sync();
@@ -51,13 +59,25 @@ Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id) {
   const auto file = files.open(key_name(id), Access::read);
   if (!file && file.error().code == Errc::not_found) return std::nullopt;
   KEEL_TRY(file);
-  Key key;
-  KEEL_TRY((*file)->read(0, key));
-  return key_id(key) == id ? std::optional(key) : std::nullopt;
+  KeyFile stored;
+  KEEL_TRY((*file)->read_what_is_left(0, {reinterpret_cast<char*>(&stored), sizeof stored}));
+  return (checksum_of(stored.key) ^ id) == stored.checksum ? std::optional(stored.key) : std::nullopt;
 }
 
-// AES-128 in counter mode, counting from the start of the file.
+// One read may cover the end of a segment and the start of the next.
 void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
+  while (!bytes.empty()) {
+    const auto [nonce, end] = nonces_->at(address);
+    const std::string_view part = bytes.substr(0, end - address);
+    crypt({address, nonce}, part, out);
+    address += part.size();
+    out += part.size();
+    bytes.remove_prefix(part.size());
+  }
+}
+
+// AES-128 in counter mode. The counter is the nonce, and then the place in the file.
+void Vault::crypt(Stretch from, std::string_view bytes, char* out) const {
   constexpr size_t kCipherBlock = 16;
   thread_local const auto context = [] {
     std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> made(EVP_CIPHER_CTX_new(),
@@ -70,11 +90,11 @@ void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
     KEEL_ASSERT(EVP_EncryptUpdate(context.get(), static_cast<unsigned char*>(to), &done, as_bytes(from),
                                   static_cast<int>(size)) == 1);
   };
-  const std::array<uint64_t, 2> counter{0, htobe64(address / kCipherBlock)};
+  const std::array<uint64_t, 2> counter{from.nonce, htobe64(from.address / kCipherBlock)};
   KEEL_ASSERT(EVP_EncryptInit_ex2(context.get(), nullptr, as_bytes(key_.data()), as_bytes(counter.data()),
                                   nullptr) == 1);
   std::array<char, kCipherBlock> skipped{};
-  run(skipped.data(), address % kCipherBlock, skipped.data());
+  run(skipped.data(), from.address % kCipherBlock, skipped.data());
   run(bytes.data(), bytes.size(), out);
 }
 
@@ -91,12 +111,14 @@ void Vault::prefetch(std::span<const Extent> extents) const {
   }
 }
 
-Result<std::string> Vault::read(std::span<const Extent> extents) const {
+Result<std::string> Vault::read(std::span<const Extent> extents, bool* unreadable) const {
   std::string bytes;
   for (const Extent& extent : extents) {
     bytes.resize(bytes.size() + extent.size);
     char* const start = bytes.data() + bytes.size() - extent.size;
-    KEEL_TRY(data_->read(extent.address, {start, extent.size}));
+    const auto whole = data_->read_what_is_left(extent.address, {start, extent.size});
+    KEEL_TRY(whole);
+    if (unreadable != nullptr && !*whole) *unreadable = true;
     crypt(extent.address, {start, extent.size}, start);
   }
   return bytes;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/file_system.h"
+#include "storage/segments/nonces.h"
 
 namespace keel::storage::segments {
 
@@ -21,26 +22,32 @@ struct Extent {
 using Extents = std::vector<Extent>;
 
 Key random_key();
-uint64_t key_id(const Key& key);
+// How format 2 names a key. That gives half of it away, so format 3 draws the id at random.
+uint64_t checksum_of(const Key& key);
 
 // Both are durable when they return, and safe to repeat.
-Result<> save_key(FileSystem& files, const Key& key);
+Result<> save_key(FileSystem& files, uint64_t id, const Key& key);
 Result<> destroy_key(FileSystem& files, uint64_t id);
-// Nothing if it is missing or damaged.
+// Nothing if it is missing, damaged or unreadable.
 Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id);
 
 // The data file as one replica sees it. For any thread.
 class Vault {
  public:
-  Vault(std::shared_ptr<File> data, const Key& key) : data_(std::move(data)), key_(key) {}
+  Vault(std::shared_ptr<File> data, std::shared_ptr<const Nonces> nonces, const Key& key)
+      : data_(std::move(data)), nonces_(std::move(nonces)), key_(key) {}
 
   // Gives the bytes to store at `address`. It is its own inverse, and `out` may be `bytes`.
   void crypt(uint64_t address, std::string_view bytes, char* out) const;
   void prefetch(std::span<const Extent> extents) const;  // They must be in the order of their addresses.
-  Result<std::string> read(std::span<const Extent> extents) const;
+  // A block that cannot be read gives wrong bytes, as one that has rotted would, and sets `unreadable`.
+  Result<std::string> read(std::span<const Extent> extents, bool* unreadable = nullptr) const;
 
  private:
+  void crypt(Stretch from, std::string_view bytes, char* out) const;
+
   std::shared_ptr<File> data_;
+  std::shared_ptr<const Nonces> nonces_;
   Key key_;
 };
 

@@ -5,6 +5,10 @@
 namespace keel::storage::segments {
 namespace {
 
+constexpr uint64_t kNonceBound = 9;
+// Echoes that would take more than this share of a segment are left out, so that a frame always has room.
+constexpr uint64_t kEchoesShare = 8;
+
 // No less than the record takes in a frame, if the rest of its body is one more extent.
 uint64_t record_bound(const Writer::Entry& entry) {
   constexpr uint64_t kExtentBound = 20;
@@ -57,8 +61,18 @@ void Writer::go_on() {
   });
 }
 
+void Writer::pause() {
+  paused_ = true;
+  in_stretch_ = false;
+}
+
+void Writer::resume() {
+  paused_ = false;
+  go_on();
+}
+
 void Writer::begin_frames() {
-  while (in_flight_.size() < settings_.frames && begin_frame()) {
+  while (!paused_ && in_flight_.size() < settings_.frames && begin_frame()) {
   }
   if (waiting_) hooks_.on_change();
 }
@@ -66,6 +80,7 @@ void Writer::begin_frames() {
 bool Writer::begin_frame() {
   const uint64_t size = pool_.segment_size();
   waiting_ = false;
+  if (open_.echoes.size() > size / kEchoesShare) open_.echoes.clear();
   const bool more = fill(next_.address, (size - next_.address % size) % size);
   if (frame_.empty() && more) {
     if (!hooks_.may_take_segment()) {
@@ -76,6 +91,7 @@ bool Writer::begin_frame() {
     fill(number * size, size);
     if (frame_.empty()) return false;
     pool_.take(number);
+    in_stretch_ = false;
     pool_.keep_written(std::exchange(frames_in_segment_, 0) > size / settings_.small_frame);
   }
   if (frame_.empty()) return false;
@@ -85,7 +101,8 @@ bool Writer::begin_frame() {
 
 // Says whether more would have gone into a larger frame.
 bool Writer::fill(uint64_t address, uint64_t room) {
-  frame_ = {.address = address, .left = room - std::min(room, sizeof(FrameHead))};
+  frame_ = {.address = address,
+            .left = room - std::min(room, sizeof(FrameHead) + kNonceBound + open_.echoes.size())};
   std::erase_if(queues_, [](const auto& queue) { return queue.second.empty(); });
   // The shortest queues go first, and leave what they do not need of their shares to the rest.
   std::vector<std::pair<uint64_t, VmId>> by_size;
@@ -146,26 +163,29 @@ void Writer::place(Entry& entry, uint64_t size) {
   }
 }
 
-void Writer::encode(const Frame& frame, const FrameHead& head, std::string& bytes) const {
+void Writer::encode(Frame& frame, const FrameHead& head, std::string& bytes) const {
   size_t at = sizeof(FrameHead);
   bytes.resize(at + frame.payload_size);
   for (const Piece& piece : frame.pieces) {
     piece.vault->crypt(frame.address + at, piece.bytes.view(), bytes.data() + at);
     at += piece.bytes.size();
   }
-  finish_frame(bytes, frame.records, head, open_.salt);
+  frame.echo = finish_frame(bytes, frame.address, frame.records, frame.echoes, head, open_.salt);
 }
 
 void Writer::write() {
   Frame& frame = in_flight_.emplace_back(std::exchange(frame_, {}));
-  frame.size = round_up_to_block(sizeof(FrameHead) + frame.payload_size + frame.records.ByteSizeLong());
+  if (!std::exchange(in_stretch_, true)) frame.records.set_nonce(pool_.begin_stretch(frame.address));
+  frame.echoes = std::exchange(open_.echoes, {});
+  frame.size = round_up_to_block(sizeof(FrameHead) + frame.payload_size + frame.records.ByteSizeLong() +
+                                 frame.echoes.size());
   const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run};
   next_ = {next_.sequence + 1, frame.address + frame.size, open_.run};
   ++frames_in_segment_;
   pool_.write(
       frame.address, [this, &frame, head](std::string& bytes) { encode(frame, head, bytes); },
-      [this, head, first = frame.address % pool_.segment_size() == 0] {
-        return acknowledged_.add(head.sequence, first);
+      [this, &frame, head, first = frame.address % pool_.segment_size() == 0] {
+        return acknowledged_.add(head, first, frame.echo);
       },
       [this, &frame, began = disk_.now()](Pool::Written written) {
         write_size_.took(disk_.now() - began);
@@ -181,6 +201,7 @@ void Writer::acknowledge() {
     in_flight_.pop_front();
     pool_.note(*frame.written);
     open_.end = {open_.end.sequence + 1, frame.address + frame.size, open_.run};
+    open_.echoes += frame.echo;
     logged_ += frame.size;
     for (const Entry& entry : frame.finished) entry.enter(entry.placed);
     for (const Entry& entry : frame.finished) entry.done();

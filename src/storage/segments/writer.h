@@ -21,6 +21,7 @@ struct OpenLog {
   uint32_t run = 0;
   std::unique_ptr<File> acknowledged;
   uint64_t replayed = 0;  // The bytes that the start had to read.
+  std::string echoes;     // Of the acknowledged frames, those that no frame has yet.
 };
 
 // For the core thread. Each VM's records keep their order. A frame gives each VM an equal share, so a large
@@ -54,6 +55,9 @@ class Writer {
   // Takes back all of the VM's entries that no frame has finished, except removals, and returns their `done`.
   std::vector<std::function<void()>> abandon(VmId vm);
   void go_on();
+  // Between these it begins no frame, and the next one begins a stretch.
+  void pause();
+  void resume();
 
   LogEnd end() const { return open_.end; }  // Of what has been acknowledged.
   uint64_t salt() const { return open_.salt; }
@@ -77,6 +81,8 @@ class Writer {
     uint64_t left = 0;  // Of its segment, allowing for the records.
     std::vector<Piece> pieces;
     stored::Frame records;
+    std::string echoes;  // Of earlier frames.
+    std::string echo;    // Its own, from the worker.
     std::vector<Entry> finished;
     std::optional<Pool::Written> written;
 
@@ -88,7 +94,7 @@ class Writer {
   bool fill(uint64_t address, uint64_t room);
   bool fill_from(VmId vm, std::deque<Entry>& queue, uint64_t share);
   void place(Entry& entry, uint64_t size);
-  void encode(const Frame& frame, const FrameHead& head, std::string& bytes) const;
+  void encode(Frame& frame, const FrameHead& head, std::string& bytes) const;
   void write();
   void acknowledge();
 
@@ -104,6 +110,8 @@ class Writer {
   LogEnd next_ = open_.end;      // After those.
   WriteSize write_size_{settings_.write};
   uint64_t frames_in_segment_ = 0;
+  bool in_stretch_ = false;
+  bool paused_ = false;
   bool acknowledging_ = false;
   bool gathering_ = false;
   bool waiting_ = false;

@@ -120,16 +120,18 @@ void Audit::reported(const HostId& host, const Event& event) {
 }
 
 void Audit::recovered(const HostId& host, const Recovered& recovered) {
-  if (!recovered.damage.empty()) {
-    if (!rotten || (host != *rotten && host != clone_of(*rotten)))
-      return sim_.fail("{} reports damage: {}", host, recovered.damage);
+  const bool may_be_damaged = rotten && (host == *rotten || host == clone_of(*rotten));
+  std::string damage = recovered.damage;
+  for (const RecoveredReplica& replica : recovered.replicas) damage += replica.damage;
+  if (!damage.empty()) {
+    if (!may_be_damaged) return sim_.fail("{} reports damage: {}", host, damage);
     ++sim_.counters[Sight::damage_found_at_start];
-    disk_lost(host);
   }
+  if (!recovered.damage.empty()) disk_lost(host);
   for_replicas_on(host, [&](VmId id, ReplicaAudit& replica) {
     const auto found =
         std::ranges::find(recovered.replicas, id, [](const RecoveredReplica& each) { return each.meta.vm; });
-    replica.recovered(found == recovered.replicas.end() ? nullptr : &*found);
+    replica.recovered(found == recovered.replicas.end() ? nullptr : &*found, may_be_damaged);
     vm(id).check_recoverable();
   });
 }

@@ -20,6 +20,7 @@ class AuditedStore final : public Store {
   void begin_copy(VmId vm, Position start, Done done) override;
   void write_pages(VmId vm, Bytes changes, Done done) override;
 
+  void allow_level(Version level) override { store_.allow_level(level); }
   void read_state(VmId vm, Callback<Bytes> done) override { store_.read_state(vm, std::move(done)); }
   void read_pages(VmId vm, Space space, std::vector<uint32_t> pages, Callback<Bytes> done) override {
     store_.read_pages(vm, space, std::move(pages), std::move(done));

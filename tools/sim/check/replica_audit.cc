@@ -102,7 +102,7 @@ void ReplicaAudit::granted_lease(const Renewal& renewal) {
   }
 }
 
-void ReplicaAudit::recovered(const RecoveredReplica* found) {
+void ReplicaAudit::recovered(const RecoveredReplica* found, bool may_be_damaged) {
   Position owed = durable_;
   for (const CheckpointNumber last_kept : std::exchange(pending_cuts_, {})) {
     owed = lineage_.ancestor(owed, last_kept);
@@ -112,7 +112,11 @@ void ReplicaAudit::recovered(const RecoveredReplica* found) {
     return removing();
   }
   const Position tip = found->log.empty() ? found->applied : found->log.back().position;
-  if (!lineage_.leads_to(owed, tip)) {
+  // One that has lost its log must still vote with all of it.
+  const std::optional<CheckpointNumber> vouched = found->meta.copying_over;
+  const bool excused =
+      may_be_damaged && vouched && (vouched >= owed.number || (meta_ && meta_->copying_over));
+  if (!excused && !lineage_.leads_to(owed, tip)) {
     sim_.fail("{} had {} durably, but restarted with {}", host_, describe(owed), describe(tip));
   }
   if (tip.number > durable_.number) ++sim_.counters[Sight::unacknowledged_write_survived];

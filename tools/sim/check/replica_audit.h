@@ -35,7 +35,7 @@ class ReplicaAudit {
   void acknowledged(const Appended& appended, bool by_newest_life);
   void granted_lease(const Renewal& renewal);
 
-  void recovered(const RecoveredReplica* found);
+  void recovered(const RecoveredReplica* found, bool may_be_damaged);
   void renamed() { id_ = {}; }
   // Its disk was emptied or damaged, so none of the ids that it has had may vote again.
   void lost();

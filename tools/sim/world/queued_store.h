@@ -20,6 +20,7 @@ class QueuedStore final : public Store {
   QueuedStore(Simulation& sim, Process& process, Store& inner, const std::shared_ptr<DiskQueue>& queue)
       : sim_(sim), process_(process), inner_(inner), queue_(queue) {}
 
+  void allow_level(Version level) override { inner_.allow_level(level); }
   void save_identity(const DiskIdentity& identity, Done done) override {
     inner_.save_identity(identity, synced(0, std::move(done)));
   }

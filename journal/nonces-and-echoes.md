@@ -1,0 +1,55 @@
+# A nonce for each stretch of writes, and an echo of each frame
+
+## The problems
+
+1. The cipher's counter was only the address. In two copies of `data` made a lap apart, 5,328 of 5,345 rewritten blocks had the same keystream. Each meta
+   record also held the XXH3 of the replica's key, and outlived it.
+2. One block that gave `EIO` took the whole disk out of service 42 times in 50 s, and was never repaired: each sweep or start met it again.
+3. Any damage found at a start dropped every replica's log and gave the disk a new id, although it was mostly one VM's payload.
+
+## The keystream
+
+| Option | Verdict |
+|---|---|
+| Count laps or starts, and put that in the counter | Two copies of a directory count alike |
+| A nonce in each link of the index | 8 bytes more on a link of about 7, and a second index format |
+| A nonce for each segment, and a new segment at each start | A host that starts on a full disk would need a segment before it could vote |
+| AES-XTS | Equal pages at one address stay equal, and patches are neither aligned nor 16 bytes long |
+| **A random nonce for each stretch: from the start of a segment, or from where a start goes on in one** | Chosen. One table lookup for each call of the cipher |
+
+Format 2 is the case of nonce 0, so there is no migration. Raising the level writes the root again with version 3, and the log waits for that:
+0.2.0 opens its store before it reads the level, and would take a frame with a nonce for damage.
+
+The checksums of old keys stay in old frames until their segments are reused. Erasing them at once means rewriting every store of the cluster at the moment that the
+level rises, with a record of which free segments are still old. That was not built. Later records leave the id out, so it does not spread.
+
+## Unreadable blocks
+
+`File::read_what_is_left` turns an unreadable block into zeros, and the checksums do the rest. Four places needed more:
+
+- A sweep makes the loss permanent, so it names the replica once its root is written. It must rewrite an unreadable leaf, too: it frees the segments of that leaf's
+  pages, and a leaf that became readable again would point into them.
+- If every read fails for a while, the same rule would give up every page, or find both roots damaged and destroy the keys. So the store reads its root past the
+  cache before it gives anything up, and fails as a whole if it cannot.
+- A buffered write to part of a block reads the block first. Roots, keys and a start's `acknowledged` are therefore written in whole blocks.
+- An unreadable first or last write of a segment says nothing of the file's age.
+
+## Whose frame was it
+
+A small frame is one block, so a bad block takes its records too, and any replica may have lost a vote.
+
+| Option | Verdict |
+|---|---|
+| A checksum of the records alone | Helps only large frames. It also cannot tell the real frame from a torn attempt of an earlier start |
+| Each frame lists the VMs of the one before | Their votes are still lost, and their later records no longer follow |
+| Each frame repeats the records of the one before | That one may never have been durable, and a later start may have written another in its place |
+| **Each frame repeats the heads and records of those acknowledged since the last, and `acknowledged` has the newest** | Chosen. An echo is always true, and needs no further write |
+
+A start that drops one replica's log writes a root with the old leaves and all the other replicas' records. Leaving the damage in the log, to be found again, was
+the first idea. But a block that became readable again would bring back checkpoints that the repair had never compared.
+
+FIGURES
+## A sweep that ran out of room
+
+Slightly larger frames made `TightStore.VotesAfterEveryPowerCut` hang. A sweep turns frugal when only the room that it must have is left, but went on with the
+moves that it had planned for the leaf in hand, which were more than its last segment held. It now plans that leaf again.

@@ -1,0 +1,29 @@
+#include "storage/file_system.h"
+
+#include <algorithm>
+
+namespace keel::storage {
+
+Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
+  const auto at_once = read(offset, out);
+  if (at_once || at_once.error().code != Errc::corrupt) return at_once.map([] { return true; });
+  bool whole = true;
+  while (!out.empty()) {
+    const std::span<char> part = out.first(std::min(out.size(), kBlockSize - offset % kBlockSize));
+    if (const auto block = read(offset, part); !block) {
+      if (block.error().code != Errc::corrupt) return pass_on(block);
+      std::ranges::fill(part, 0);
+      whole = false;
+    }
+    offset += part.size();
+    out = out.subspan(part.size());
+  }
+  return whole;
+}
+
+Result<> File::write_whole_blocks(std::string bytes) {
+  bytes.resize(round_up_to_block(bytes.size()));
+  return write(0, bytes);
+}
+
+}  // namespace keel::storage

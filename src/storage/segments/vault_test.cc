@@ -1,0 +1,152 @@
+// What somebody who has copies of the disk can learn.
+#include <gmock/gmock.h>
+
+#include "storage/segments/survey.h"
+#include "storage/snapshot_files.h"
+#include "storage/test_host.h"
+
+namespace keel::storage {
+namespace {
+
+using namespace segments;
+
+// Every page holds the same letter, so the same keystream gives the same bytes on the disk.
+class Keystreams : public testing::Test, public TestHost {
+ protected:
+  void start() {
+    open();
+    ASSERT_TRUE(save(test_meta()));
+  }
+
+  // The pages take turns unevenly, so that sweeps move some.
+  void write(size_t count) {
+    for (; count > 0; --count, ++last) {
+      const Checkpoint next = filling(last + 1, last % 5 == 0 ? last % 21 : 0, 3, 'a');
+      model.apply(next);
+      ASSERT_TRUE(commit(next));
+    }
+  }
+
+  void restart_from(const FakeFileSystem::Copy& copy) {
+    close();
+    files->restore(copy);
+    open();
+    ASSERT_EQ(recovered.damage + recovered.replicas.at(0).damage, "");
+    for (const Checkpoint& logged : recovered.replicas[0].log) ASSERT_TRUE(apply(logged));
+    last = last_of(recovered.replicas[0]);
+  }
+
+  std::string data() { return std::string(read_whole(*files, kDataName).value().view()); }
+
+  // The blocks that differ, or also differ from `origin`, and yet have some of the same ciphertext.
+  static size_t reused(std::string_view one, std::string_view other, std::string_view origin = {}) {
+    constexpr size_t kProbe = 32;
+    size_t count = 0;
+    for (size_t at = 0; at < std::min(one.size(), other.size()); at += kBlockSize) {
+      const auto block = [at](std::string_view all) {
+        return all.substr(std::min(at, all.size()), kBlockSize);
+      };
+      const bool written_twice = block(one) != (origin.empty() ? block(other) : block(origin));
+      const std::string_view probe = block(one).substr(kBlockSize / 2, kProbe);
+      if (written_twice && probe.find('\0') == probe.npos &&
+          probe == block(other).substr(kBlockSize / 2, kProbe))
+        ++count;
+    }
+    return count;
+  }
+
+  size_t reused_over_laps() {
+    write(100);
+    const std::string before = data();
+    write(100);
+    return reused(before, data());
+  }
+
+  // The key of the one replica, and its checksum.
+  std::array<std::string, 2> secrets() {
+    const uint64_t id = survey(*files, 0).value().contents.catalog.replicas.at(kVm).images;
+    const Key key = load_key(*files, id).value().value();
+    const uint64_t sum = checksum_of(key);
+    return {std::string(key.data(), key.size()),
+            std::string(reinterpret_cast<const char*>(&sum), sizeof sum)};
+  }
+
+  void expect_no_trace_once_removed() {
+    const auto sought = secrets();
+    ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+    close();
+    files->lose_power();
+    const auto names = files->list().value();
+    for (const std::string& name : names) {
+      EXPECT_FALSE(name.starts_with(kKeyPrefix));
+      const Bytes bytes = read_whole(*files, name).value();
+      for (const std::string& secret : sought)
+        EXPECT_EQ(bytes.view().find(secret), std::string::npos) << name;
+    }
+  }
+
+  uint32_t format() { return read_root(*files).value().value().format; }
+
+  CheckpointNumber last = 0;
+  ModelImages model;
+};
+
+TEST_F(Keystreams, NoneComesAgainOnALaterLap) {
+  start();
+  EXPECT_EQ(reused_over_laps(), 0);
+}
+
+// The same is true of a crash that loses the end of the log.
+TEST_F(Keystreams, TwoCopiesThatGoOnWritingShareNone) {
+  start();
+  write(1);
+  const auto copy = files->copy();
+  const std::string origin = data();
+  for (const size_t count : {1, 10, 100}) {
+    restart_from(copy);
+    write(count);
+    const std::string one = data();
+    restart_from(copy);
+    write(count);
+    EXPECT_EQ(reused(one, data(), origin), 0) << count;
+  }
+}
+
+TEST_F(Keystreams, NothingOfARemovedKeyStays) {
+  start();
+  write(30);
+  expect_no_trace_once_removed();
+}
+
+TEST_F(Keystreams, TheOlderFormatStaysUntilTheLevelRisesAndIsThenReadInPlace) {
+  level = kFirstLevel;
+  start();
+  EXPECT_GT(reused_over_laps(), 0);
+  restart_from(files->copy());
+  EXPECT_EQ(format(), kFormatWithoutNonces);
+  store->allow_level(kLevelOfReleases);
+  write(1);
+  restart_from(files->copy());
+  EXPECT_EQ(format(), kFormatVersion);
+  EXPECT_EQ(read_files(*store), model);
+  EXPECT_EQ(reused_over_laps(), 0);
+  EXPECT_EQ(read_files(*store), model);
+  ASSERT_TRUE(save(test_meta()));
+  expect_no_trace_once_removed();
+}
+
+// The release before would take such a frame for damage, where it must refuse the store.
+TEST_F(Keystreams, NoFrameOfTheNewFormatComesBeforeItsRoot) {
+  level = kFirstLevel;
+  start();
+  const std::string before = data();
+  store->allow_level(kLevelOfReleases);
+  store->append(kVm, filling(1, 0, 1, 'a'), [] {});
+  while (format() == kFormatWithoutNonces) {
+    ASSERT_TRUE(data() == before);
+    ASSERT_TRUE(step());
+  }
+}
+
+}  // namespace
+}  // namespace keel::storage

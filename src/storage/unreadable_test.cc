@@ -1,0 +1,177 @@
+// Blocks that give an error until they are written again.
+#include <gmock/gmock.h>
+
+#include "storage/segments/survey.h"
+#include "storage/test_host.h"
+
+namespace keel::storage {
+namespace {
+
+using namespace segments;
+using testing::ElementsAre;
+
+constexpr VmId kOther{8};
+
+class Unreadable : public testing::Test, public TestHost {
+ protected:
+  void SetUp() override {
+    options.on_corrupt = [this](VmId vm, const std::string&) { corrupt.push_back(vm); };
+    open();
+    ASSERT_TRUE(completes([&](auto done) { store->save_identity({DiskId{5}, 1}, done); }));
+    ASSERT_TRUE(save(test_meta()) && save(test_meta(kOther)));
+  }
+
+  void TearDown() override { EXPECT_THAT(failures, ElementsAre()); }
+
+  bool write(VmId vm, uint32_t first, uint32_t pages) {
+    const CheckpointNumber number = ++last[vm];
+    const Checkpoint next = filling(number, first, pages, static_cast<char>('a' + number % 26));
+    models[vm].apply(next);
+    return commit(next, vm);
+  }
+
+  void churn() {
+    for (int count = 0; count < 200; ++count) ASSERT_TRUE(write(kOther, count % 24, 1));
+  }
+
+  // As a copy does: it compares every page, and sends those that differ.
+  void repair(VmId vm) {
+    ReplicaMeta meta = test_meta(vm);
+    meta.copying_over = last[vm];
+    ASSERT_TRUE(save(meta));
+    ASSERT_TRUE(completes([&](auto done) { store->begin_copy(vm, {Generation{1}, last[vm]}, done); }));
+    for (uint32_t page = 0; page < kTestSizes.memory_pages; ++page) {
+      const std::string right = models[vm].page(Space::memory, page);
+      const auto sums = get<std::vector<uint64_t>>([&](auto done) {
+        store->read_sums(vm, {Space::memory, page, 1}, {page}, done);
+      });
+      if (sums.at(0) == page_sum(right.data())) continue;
+      ASSERT_TRUE(
+          completes([&](auto done) { store->write_pages(vm, filling(0, page, 1, right[0]).guest, done); }));
+    }
+    ASSERT_TRUE(save(test_meta(vm)));
+  }
+
+  uint64_t address_of_leaf() {
+    return survey(*files, 0).value().replays.at(kVm).leaves->places.at(0).extents.at(0).address;
+  }
+
+  std::vector<VmId> corrupt;
+  std::map<VmId, ModelImages> models;
+  std::map<VmId, CheckpointNumber> last;
+};
+
+TEST_F(Unreadable, APageIsRefusedFoundByTheScrubAndRepaired) {
+  options.scrub_bytes_per_s = MiB;
+  reopen_after_crash();
+  ASSERT_TRUE(write(kVm, 0, 3) && write(kOther, 0, 3));
+  files->spoil(kDataName, address_of_page(1));
+  EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
+  EXPECT_EQ(
+      get<Result<Bytes>>([&](auto done) { store->read_pages(kVm, Space::memory, {1}, done); }).error().code,
+      Errc::corrupt);
+  run_timers(20);
+  EXPECT_THAT(corrupt, testing::AllOf(testing::Contains(kVm), testing::Each(kVm)));
+  repair(kVm);
+  EXPECT_EQ(read_files(*store), models[kVm]);
+  EXPECT_EQ(read_files(*store, kOther), models[kOther]);
+}
+
+TEST_F(Unreadable, ASweepGoesOnAndNamesTheReplicaWhosePageItCannotMove) {
+  ASSERT_TRUE(write(kVm, 0, 3));
+  files->spoil(kDataName, address_of_page(1));
+  churn();
+  EXPECT_THAT(corrupt, ElementsAre(kVm));
+  EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
+  repair(kVm);
+  EXPECT_EQ(read_files(*store), models[kVm]);
+  EXPECT_EQ(read_files(*store, kOther), models[kOther]);
+}
+
+TEST_F(Unreadable, SoItDoesForALeaf) {
+  ASSERT_TRUE(write(kVm, 0, 3));
+  churn();
+  files->spoil(kDataName, address_of_leaf());
+  churn();
+  EXPECT_EQ(std::ranges::count(corrupt, kVm), 1);
+  EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);
+  for (const VmId vm : {kVm, kOther}) {  // Their leaves may share the block.
+    repair(vm);
+    EXPECT_EQ(read_files(*store, vm), models[vm]);
+  }
+}
+
+// The VMs take turns, so no block of the log has bytes of both.
+TEST_F(Unreadable, NoBlockOfAnyFileCostsAStartAVoteOrTwoLogs) {
+  close();
+  files->restore({});
+  options.settings.least = options.settings.replay = GiB;
+  SetUp();
+  for (const uint32_t pages : {1, 0, 12, 0, 2}) ASSERT_TRUE(write(kVm, 0, pages) && write(kOther, 0, pages));
+  const uint64_t position = store->position();
+  close();
+  const auto sound = files->copy();
+  std::map<VmId, size_t> losses;
+  const auto names = files->list().value();
+  for (const std::string& name : names) {
+    const uint64_t size = files->open(name, Access::read).value()->size().value();
+    for (uint64_t offset = 0; offset < size && !HasFailure(); offset += kBlockSize) {
+      SCOPED_TRACE(fmt::format("{} at {}", name, offset));
+      close();
+      files->restore(sound);
+      files->spoil(name, offset);
+      files->stop_after(offset / kBlockSize % 20);
+      std::ignore = try_open();
+      reopen_after_power_loss();
+      reopen_after_power_loss();
+      ASSERT_EQ(recovered.damage, "");
+      EXPECT_EQ(store->position(), position);
+      ASSERT_EQ(recovered.replicas.size(), 2);
+      EXPECT_FALSE(recovered.replicas[0].meta.copying_over && recovered.replicas[1].meta.copying_over);
+      for (const RecoveredReplica& replica : recovered.replicas) {
+        const VmId vm = replica.meta.vm;
+        EXPECT_EQ(replica.meta.copying_over.value_or(last_of(replica)), last[vm]);
+        for (const Checkpoint& logged : replica.log) ASSERT_TRUE(apply(logged, vm));
+        losses[vm] += replica.meta.copying_over ? 1 : 0;
+        if (replica.meta.copying_over) repair(vm);
+        EXPECT_EQ(read_files(*store, vm), models[vm]);
+      }
+    }
+  }
+  EXPECT_GT(std::min(losses[kVm], losses[kOther]), 15);
+}
+
+TEST_F(Unreadable, ASegmentIsNotTakenForOneOfAnotherAge) {
+  ASSERT_TRUE(write(kVm, 0, 3));
+  churn();
+  close();
+  const auto sound = files->copy();
+  const stored::Root root = read_root(*files).value().value().root;
+  for (const stored::Root::Segment& segment : root.segments()) {
+    for (const uint64_t address : {segment.number() * options.settings.segment, segment.last_address()}) {
+      files->restore(sound);
+      files->spoil(kDataName, address);
+      open();
+      EXPECT_EQ(recovered.damage, "") << address;
+      close();
+    }
+  }
+}
+
+TEST_F(Unreadable, ADiskThatReadsNothingForAWhileLosesNothing) {
+  ASSERT_TRUE(write(kVm, 0, 3));
+  churn();
+  files->fail_all_reads(true);
+  while (write(kOther, 0, 1)) {
+  }
+  EXPECT_EQ(std::exchange(failures, {}).size(), 1);
+  EXPECT_EQ(try_open().error().code, Errc::io);
+  files->fail_all_reads(false);
+  reopen_after_power_loss();
+  EXPECT_EQ(recovered.damage, "");
+  for (const Checkpoint& logged : recovered.replicas.at(0).log) ASSERT_TRUE(apply(logged));
+  EXPECT_EQ(read_files(*store), models[kVm]);
+}
+
+}  // namespace
+}  // namespace keel::storage
