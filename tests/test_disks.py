@@ -97,15 +97,20 @@ def test_an_unreadable_block_is_repaired_and_costs_no_other_vm_anything(start_cl
     assert cluster.send("vm", "digest 100 100") == digest
 
 
-def test_an_unreadable_block_of_the_event_log_hides_only_its_own_events(cluster):
-    log = next(Path(cluster.servers["h1"]["data"]).parent.rglob("events.jsonl"))
+def test_an_unreadable_block_of_the_event_log_hides_only_its_own_events(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3)
+
+    def events():
+        return cluster.call("GET", "/v1/hosts/h1/events", via=["h1"]).body.splitlines()
+
+    log = Path(cluster.servers["h1"]["events"])
     names = (f"vm{number}" for number in range(100))
     while log.stat().st_size < 3 * 4096:
         cluster.create_vm(next(names), guest="probe", memory_mib=8, hosts=MEMBERS)
-    before = cluster.events(host="h1")
+    before = events()
     spoil(cluster, "h1", log, 4096)
-    after = cluster.events(host="h1")
-    spoil(cluster, "h1", log, 1 << 40)
+    after = events()
+    assert set(after) <= set(log.read_bytes().splitlines())
     assert before[0] in after and before[-1] in after
     assert 0 < len([event for event in before if event not in after]) < len(before) * 0.6
 
