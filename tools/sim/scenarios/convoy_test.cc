@@ -39,14 +39,27 @@ TEST_P(BusyHost, NorAReply) { silence_a_backup(Order::Kind::echo); }
 TEST_F(BusyHost, AReplyDoesNotWaitForTheConvoy) {
   for (Host& host : world.hosts) host.disk.set_latency(100us);
   launch("other", {A.name, B.name, C.name});
-  Duration alone{};
-  for (int round = 0; round < 20; ++round) {
+  const auto ask_alone = [this] {
     wait(2 * timing::kTick);
     const Request& request = clients.send("vm", {}, {&A});
-    ASSERT_TRUE(answered(request, 1s));
-    alone = std::max(alone, request.took());
+    EXPECT_TRUE(answered(request, 1s));
+    return request.took();
+  };
+  // The times are random, and it takes this many to know the longest.
+  constexpr int kRounds = 200;
+  Duration longest{};
+  Duration excess{};
+  for (int round = 0; round < kRounds; ++round) {
+    const Duration alone = std::max({ask_alone(), ask_alone()});
+    longest = std::max(longest, alone);
+    excess -= alone;
   }
-  for (int round = 0; round < 20; ++round) EXPECT_LT(ask_together(Order::Kind::echo), alone + 1ms) << round;
+  for (int round = 0; round < kRounds; ++round) {
+    const Duration together = ask_together(Order::Kind::echo);
+    EXPECT_LT(together, longest + 1ms) << round;
+    excess += together;
+  }
+  EXPECT_LT(excess / kRounds, 300us);
 }
 
 class Convoys : public Scenario {
