@@ -34,6 +34,10 @@ class ReleaseStore {
 
   // Makes the files those of this release. Returns false if the disk does not keep it.
   bool show(const std::string& name, const Kept& kept);
+  // Whether `show` has surely nothing to do.
+  bool is_at_rest_in(const std::string& name) const {
+    return name == state_.shown && !state_.toward && !state_.unfinished && state_.loans.empty();
+  }
 
   // For a new disk, whose files have their stamps.
   void record_first(const std::string& name, const Listing& listing);

@@ -64,9 +64,12 @@ void ReleaseStore::take_away(const Item& item, const Item* next, const Kept& kep
     return;
   }
   const timespec time = volume_.status(place.inode).st_mtim;
-  state_.latest_time = std::max(state_.latest_time, time.tv_sec + (time.tv_nsec > 0 ? 1 : 0));
-  write_state();
   move(place, free_slot(item));
+  // Last, since a transaction that fails would not take it back.
+  if (const int64_t seconds = time.tv_sec + (time.tv_nsec > 0 ? 1 : 0); seconds > state_.latest_time) {
+    state_.latest_time = seconds;
+    write_state();
+  }
 }
 
 void ReleaseStore::take_folder_away(const Item& item) {

@@ -1,9 +1,10 @@
 #include "kernel/services/files/mount.h"
 
-#include <unordered_map>
+#include <memory>
 #include <vector>
 
 #include "kernel/clocks.h"
+#include "kernel/services/files/block_cache.h"
 
 namespace keel::kernel {
 namespace {
@@ -13,12 +14,8 @@ class VmDisk final : public files::Blocks {
   uint32_t count() const override { return keel_disk_blocks(); }
 
   void read(uint32_t block, files::Block& out) const override {
-    if (!cache) {
-      keel_disk_read(block, out.data(), 1);
-      return;
-    }
-    if (!cache->contains(block)) fetch(block);
-    out = cache->at(block);
+    if (cache != nullptr) return cache->read(block, out);
+    keel_disk_read(block, out.data(), 1);
   }
 
   void write_together(const files::BlockMap& blocks) override {
@@ -27,22 +24,11 @@ class VmDisk final : public files::Blocks {
     for (const auto& [number, content] : blocks) writes.push_back({number, as_word(content.data())});
     const int64_t result = call_runner(vm::KernelCall::write_blocks, writes.data(), writes.size());
     if (result < 0) throw Failure{static_cast<int>(-result)};
-    if (!cache) return;
-    for (const auto& [number, content] : blocks) cache->erase(number);
+    if (cache == nullptr) return;
+    for (const auto& [number, content] : blocks) cache->note_written(number, content);
   }
 
-  mutable std::optional<std::unordered_map<uint32_t, files::Block>> cache;
-
- private:
-  static constexpr size_t kMostCached = 16 * MiB / files::kBlockSize;
-  static constexpr uint32_t kReadAhead = 16;
-
-  void fetch(uint32_t block) const {
-    std::vector<files::Block> blocks(cache->contains(block - 1) ? std::min(kReadAhead, count() - block) : 1);
-    keel_disk_read(block, blocks.data(), blocks.size());
-    if (cache->size() >= kMostCached) cache->clear();
-    for (const files::Block& content : blocks) (*cache)[block++] = content;
-  }
+  BlockCache* cache = nullptr;
 };
 
 VmDisk disk;
@@ -62,8 +48,12 @@ void mount_root() {
   for (const auto& [number, handler] : file_calls()) replace_calls({{number, handler}});
 }
 
-BlockCache::BlockCache() { disk.cache.emplace(); }
-BlockCache::~BlockCache() { disk.cache.reset(); }
+void with_cache(const std::function<void()>& steps) {
+  BlockCache cache;
+  const std::unique_ptr<VmDisk, void (*)(VmDisk*)> lent(&disk, [](VmDisk* done) { done->cache = nullptr; });
+  disk.cache = &cache;
+  steps();
+}
 
 FileCalls::FileCalls(std::initializer_list<std::pair<size_t, Handler>> handlers) {
   file_calls().insert(handlers.begin(), handlers.end());

@@ -14,12 +14,8 @@ files::Volume& volume();
 // a restart keeps, is always a sound file system. Throws Failure.
 void change(const std::function<void()>& steps);
 
-// While one exists, blocks are read ahead and kept. That is for before the program runs, whose memory it is.
-struct BlockCache {
-  BlockCache();
-  BlockCache(const BlockCache&) = delete;
-  ~BlockCache();
-};
+// Runs the steps with a BlockCache, so only before the program is loaded.
+void with_cache(const std::function<void()>& steps);
 
 // Keeps an inode, although it may lose its names.
 class Held {
