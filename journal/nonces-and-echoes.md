@@ -48,7 +48,10 @@ A small frame is one block, so a bad block takes its records too, and any replic
 A start that drops one replica's log writes a root with the old leaves and all the other replicas' records. Leaving the damage in the log, to be found again, was
 the first idea. But a block that became readable again would bring back checkpoints that the repair had never compared.
 
-FIGURES
+Echoes cost about 60 bytes for each frame and as much for each record. In `storage-bench steady --seconds 4` on a tmpfs, three alternating runs wrote 1.04, 1.06 and
+1.13 bytes of log for each byte appended without them, and 1.12, 1.10 and 1.18 with them. The machine was overloaded, so the times say nothing: the p99 of an append
+was 1,859, 1,150 and 322 ms before, and 7,103, 2,563 and 86 ms after.
+
 ## A sweep that ran out of room
 
 Slightly larger frames made `TightStore.VotesAfterEveryPowerCut` hang. A sweep turns frugal when only the room that it must have is left, but went on with the
