@@ -51,6 +51,8 @@ because a new holder sees only that memory is in use, and cannot tell by what.
   door for a second: 20 requests took over 20 s. Any number that the program has already held is now judged leniently.
 - **A refused request can always be repeated.** A few late numbers get into a full inbox. When their replies were forgotten, the client's floor would jump past
   all that it had still to repeat. Such replies are now kept while the client is below them.
+- **A test that passes had no fault.** The 60 s stall gave right answers while Go's runner died 29 times, and was resumed each time. Every input of a burst sent
+  it a signal, whose handlers nest, and their stack overflowed. The daemon now sends one until the runner asks again, and the test checks the event log.
 
 ## What it does not do
 

@@ -167,6 +167,7 @@ def test_an_example_outlasts_a_stall_of_the_bank_and_a_failover(start_cluster, c
                 sent[number].result(300)
         check_bank(sent)
     cluster.dev("restart", killed)
+    assert cluster.events(kind="runner_failed") == []
 
 
 def test_requests_that_a_program_has_not_accepted_go_to_the_next(shared_cluster, crowd_of):

@@ -44,9 +44,11 @@ RunnerLink::~RunnerLink() { munmap(&channel_, sizeof channel_); }
 
 void RunnerLink::notify(Wake reason) {
   ++control_.updates;
-  const uint32_t waiting_for = control_.waiting_for;
+  uint32_t waiting_for = control_.waiting_for;
   if ((waiting_for & reason) == 0) return;
   if ((waiting_for & kWakeBySignal) != 0) {
+    // One signal until the runner asks again. Its handlers nest, so a burst would overflow their stack.
+    control_.waiting_for.compare_exchange_strong(waiting_for, kWakeNothing);
     process_.interrupt();
   } else {
     syscall(SYS_futex, &control_.updates, FUTEX_WAKE, 1);
