@@ -148,6 +148,7 @@ OWN_CALLS = {
     "endImport": ("/v1/vms/copy/import", b'{"parts": 1, "state": ""}'),
     "acceptImport": ("/v1/vms/copy/accept", b""),
     "revoke": ("/v1/revocations?holder=client:gone", b""),
+    "abandonRequests": ("/v1/vms/teller/abandon?client=a", b""),
     "declareLoss": ("/v1/hosts/h4/lost?as_of=1", b""),
     "planDiscard": (f"/v1/vms/teller/discard?id={1:016x}", b""),
     "discardReplicas": (f"/v1/vms/teller/discard?id={1:016x}", b""),
