@@ -106,7 +106,8 @@ def test_a_backup_finishes_a_restart_that_nobody_repeats(cluster, tmp_path, phas
     count_to(c, "vm", 3)
     target = "/v1/vms/vm/restart?program=new&argv=sleep%3D3000%00"
     with ThreadPoolExecutor() as pool:
-        pool.submit(c.call, "POST", target, padded(tmp_path, 100).read_bytes(), via=["h1"], patience=60, timeout=0)
+        pool.submit(c.call, "POST", target, padded(tmp_path, 100).read_bytes(), via=["h1"], patience=60,
+                    timeout=0)
         seen = c.wait_for_vm("vm", lambda vm: vm["restarting"] == phase)["checkpoint"]
         c.wait_for_vm("vm", lambda vm: vm["committed"] >= seen)
         c.dev("kill", "h1")
@@ -127,8 +128,8 @@ def test_a_service_is_up_only_once_it_listens_on_its_port(shared_cluster, tmp_pa
     assert answered and c.vm(service.name)["program"]["env"] == {"LISTEN": ":8080"}
     for steps in (["exit=0"], []):
         assert start(c, "restart", service.name, "--start-within", 1, "--", *steps).returncode == REFUSED
-    deaf = start(c, "create", "wrong", "--http", 8080, "--env", "LISTEN=:8081", "--up-after", 0.1, "--timeout", 3,
-                 program=service.program)
+    deaf = start(c, "create", "wrong", "--http", 8080, "--env", "LISTEN=:8081", "--up-after", 0.1,
+                 "--timeout", 3, program=service.program)
     assert deaf.returncode != 0 and not c.vm("wrong")["program"]["up"]
 
 
@@ -136,14 +137,15 @@ def test_a_java_ledger_keeps_every_confirmed_payment(cluster, tmp_path):
     root, confirmed = tmp_path / "root", []
     java.make_root(root)
     java.build_app(root, "Payments", (SOURCES / "Payments.java").read_text())
-    variables = [word for pair in (java.ENVIRONMENT | {"TOKEN": "t"}).items() for word in ("--env", "=".join(pair))]
-    cluster.keel("vm", "create", "bank", "--root", root, "--program", java.PROGRAM, "--http", 8080, "--memory", 512,
-                 "--up-after", 300, "--timeout", 300, *variables, "--", *java.arguments("Payments"))
+    variables = [f"--env={name}={value}" for name, value in (java.ENVIRONMENT | {"TOKEN": "t"}).items()]
+    cluster.keel("vm", "create", "bank", "--root", root, "--program", java.PROGRAM, "--http", 8080,
+                 "--memory", 512, "--up-after", 300, "--timeout", 300, *variables, "--",
+                 *java.arguments("Payments"))
     shutil.rmtree(root)
 
     def ask(client, number, path, body=""):
-        answer = cluster.call("PUT", f"/v1/vms/bank/inbox/{client}/{number}?path={path}", body.encode(), patience=300,
-                              timeout=0)
+        answer = cluster.call("PUT", f"/v1/vms/bank/inbox/{client}/{number}?path={path}", body.encode(),
+                              patience=300, timeout=0)
         assert answer.status == 200 and parsed(answer.body).status == 200, answer.body
         return parsed(answer.body).body.decode()
 

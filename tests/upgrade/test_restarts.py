@@ -35,8 +35,8 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
                 site.keel("vm", "restart", "small", "--back")
             site.keel("host", "raise-level")
             for vm in VMS:
-                program = site.cluster.wait_for_vm(vm, lambda vm: (vm["program"] or {}).get("release"))["program"]
-                assert (program["kept"], program["previous"]) == (False, None)
+                shown = site.cluster.wait_for_vm(vm, lambda now: (now["program"] or {}).get("release"))
+                assert (shown["program"]["kept"], shown["program"]["previous"]) == (False, None)
 
             restart("large")
             with pytest.raises(CommandFailed, match="started afresh"):
