@@ -111,7 +111,7 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
     }
     if (state != wanted && state != "exited") return describe_state(now);
     const Json& program = now.at("program");
-    if (state == "running" && !program.is_null() && !program.at("up"))
+    if (state == "running" && !program.is_null() && !program.at("up") && options.spec.up_after != Duration{})
       return program.value("http", Json()).is_null()
                  ? "waiting for the program to ask for input"
                  : "waiting for the program to listen on port " + word(program.at("http"));

@@ -251,7 +251,7 @@ Result<std::string> read_bytes(const ReadPages& read, Space space, uint32_t firs
 // The copy of its file that a program with a restart policy has in its memory.
 Result<std::string> read_spare(const ReadPages& read, const ImageSizes& sizes) {
   const Result<std::string> first = read_bytes(read, Space::memory, 0, sizeof(GuestState));
-  if (!first) return first;
+  if (!first) return pass_on(first);
   GuestState state;
   first->copy(reinterpret_cast<char*>(&state), sizeof state);
   if (state.spare_size > limits::kProgram || state.spare_address % kPageSize != 0 ||

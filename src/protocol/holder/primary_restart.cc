@@ -219,7 +219,7 @@ void Primary::store_executable() {
   Restart& restart = *restart_;
   Release& next = restart.next;
   const Bytes& file = restart.with->executable;
-  if (file.size() == 0 || !keeps_releases()) return enter(finishing);
+  if (file.empty() || !keeps_releases()) return enter(finishing);
   if (!next.executable) {
     Releases all = releases();
     for (const auto& release : {all.current, all.previous}) {
@@ -341,7 +341,7 @@ void Primary::stage() {
         context_, std::move(machine), *restart.with, [this] { wake(); },
         [this](Bytes changes, std::string console) {
           if (!console.empty()) journal_.record(device::Printed{std::move(console)});
-          if (changes.size() > 0) cut(std::move(changes));
+          if (!changes.empty()) cut(std::move(changes));
         });
   }
   const auto verdict = restart.trial->advance(leased_, group_.lease_deadline(), pacer_.room());

@@ -207,6 +207,7 @@ void Guest::step_stop() {
 void Guest::lay_root() {
   begin_epoch();
   epoch_.root_laid = true;
+  epoch_.console.clear();  // The audit knows an epoch by its memory, which staging never commits.
 }
 
 void Guest::say_up() {
