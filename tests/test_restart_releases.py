@@ -106,7 +106,7 @@ def test_a_backup_finishes_a_restart_that_nobody_repeats(cluster, tmp_path, phas
     count_to(c, "vm", 3)
     target = "/v1/vms/vm/restart?program=new&argv=sleep%3D3000%00"
     with ThreadPoolExecutor() as pool:
-        pool.submit(c.call, "POST", target, padded(tmp_path, 100).read_bytes(), via=["h1"], patience=60,
+        pool.submit(c.call, "POST", target, padded(tmp_path, 100).read_bytes(), via=["h1"], patience=2,
                     timeout=0)
         seen = c.wait_for_vm("vm", lambda vm: vm["restarting"] == phase)["checkpoint"]
         c.wait_for_vm("vm", lambda vm: vm["committed"] >= seen)
