@@ -15,7 +15,7 @@ from harness import BUILD, CommandFailed
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
 
-USAGE, REFUSED, INTERRUPTED = 2, 3, 130
+USAGE, REFUSED, UNKNOWN, INTERRUPTED = 2, 3, 5, 130
 
 
 @pytest.fixture

@@ -19,7 +19,7 @@ from contextlib import closing, contextmanager, suppress
 import pytest
 
 from harness import BUILD, java, keel, wait_for
-from test_apply import REFUSED, write_vms
+from test_apply import REFUSED, UNKNOWN, write_vms
 from test_languages import SOURCES
 from test_services import parsed
 
@@ -27,7 +27,6 @@ VMS = ["pay-1", "pay-2"]
 CLIENTS_EACH = 3
 BAD = ["throws", "adds a file", "some 500s", "exits", "renames a secret", "unhealthy", "wrong port", "hangs"]
 CRASHES = ["host", "apply", "both", None]
-UNKNOWN = 5
 
 
 class Releases:

@@ -14,7 +14,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
-from test_apply import REFUSED, refusal, write_vms
+from test_apply import REFUSED, UNKNOWN, refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_services import parsed
 
@@ -117,6 +117,9 @@ def test_errors_that_the_old_program_gave_too_or_a_slow_health_path_stop_nothing
         wait_for(lambda: min(failed.values()) >= 20, "a baseline")
         c.keel("apply", declare(env={"FLAW": "some 500s", "KEY": "1"}), yes=True, watch=1, batch=2)
     c.keel("apply", declare("warms up", health="/health"), yes=True, watch=0, batch=2)
+    assert c.keel("apply", declare("warms up"), yes=True, watch=0, batch=2)["changes"][0]["what"] == [
+        "restart for health"]
+    assert c.vm("shop-1")["program"]["health"] is None
     assert settings(c) == [({"FLAW": "warms up"}, "running", {})] * len(VMS)
     assert c.keel("status")["problems"] == []
 
@@ -168,6 +171,18 @@ def test_a_killed_rollout_is_settled_by_the_next_from_any_machine(c, declare, th
         else:
             assert refusal(c, "apply", declare(then), yes=True)[0] == REFUSED
     assert settings(c) == [({"FLAW": then if then == "warms up" else ""}, "running", {})] * len(VMS)
+
+
+def test_a_release_that_was_withdrawn_during_the_watch_is_not_called_done(c, declare):
+    c.keel("apply", declare(count=1), watch=0)
+    kill_apply_at_its_first_vm(c, file := declare("harmless", count=1))
+    command = [BUILD / "bin/keel", "--profile", c.profile, "apply", file, "--watch", "600"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as applying:
+        assert applying.stdout.readline() == "shop-1:\n"
+        c.keel("vm", "restart", "shop-1", back=True)
+    assert applying.returncode == UNKNOWN
+    c.keel("apply", file, yes=True, watch=0)
+    assert (c.vm("shop-1")["program"]["env"], c.vm("shop-1")["labels"]) == ({"FLAW": "harmless"}, {})
 
 
 @pytest.mark.parametrize("bad", ["adds a file", "renames a secret", "holds only the changed file"])

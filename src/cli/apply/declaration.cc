@@ -8,7 +8,6 @@
 #include "config/toml_reader.h"
 #include "host/api/environment.h"
 #include "protocol/limits.h"
-#include "protocol/program.h"
 #include "protocol/record.h"
 #include "protocol/restart_policy.h"
 #include "vm/loader.h"
@@ -78,8 +77,8 @@ void read_files(const TomlTable& in, const fs::path& declarations, Declaration& 
   declared.digest = declared.root->id();
 }
 
-Duration read_wait(const TomlTable& in, std::string_view key, Duration fallback) {
-  return in.has(key) ? seconds(in.within<double>(key, 0, 3600)) : fallback;
+std::optional<Duration> read_wait(const TomlTable& in, std::string_view key) {
+  return in.has(key) ? std::optional(seconds(in.within<double>(key, 0, 3600))) : std::nullopt;
 }
 
 // As a host would, so that a mistake stops the command before it has changed anything.
@@ -106,10 +105,10 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.outlets =
       fmt::to_string(fmt::join(in.get<std::vector<std::string>>("outlets", {kDefaultOutlet}), ","));
   spec.restart = in.get<std::string>("restart", std::string(restart_policy::kNever));
-  spec.health = in.get<std::string>("health", "");
-  spec.up_after = read_wait(in, "up_after_s", kDefaultUpAfter);
-  declared.grace = read_wait(in, "grace_s", kDefaultGrace);
-  spec.start_within = read_wait(in, "start_within_s", kDefaultStartWithin);
+  spec.health = in.find<std::string>("health");
+  spec.up_after = read_wait(in, "up_after_s");
+  declared.grace = read_wait(in, "grace_s");
+  spec.start_within = read_wait(in, "start_within_s");
   if (spec.labels.contains(kRolloutLabel))
     in.reject("labels", fmt::format("must not have {}, which a rollout sets", kRolloutLabel));
   if (const Result<> valid = check_labels(spec.labels.get<Labels>()); !valid)

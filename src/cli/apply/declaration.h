@@ -15,7 +15,7 @@ struct Declaration {
   std::string digest;  // Of the executable, or of what the root holds.
   std::shared_ptr<const files::Tree> root;
   files::RootOptions root_options;
-  Duration grace{};
+  std::optional<Duration> grace;
 };
 
 // It reads the programs and secrets too.

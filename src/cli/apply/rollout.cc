@@ -3,6 +3,7 @@
 #include <mutex>
 #include <set>
 
+#include "cli/apply/errors.h"
 #include "cli/apply/mark.h"
 #include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
@@ -20,6 +21,7 @@ constexpr Duration kRestartWait = 6h;  // A host allows up to an hour for each p
 // A restart keeps what it is not told to remove.
 void remove_the_rest(VmSpec& spec, const Json& program) {
   if (program.is_null()) return;
+  if (!spec.health && !program.value("health", Json()).is_null()) spec.health = "";
   for (const auto& [name, value] : program.at("env").items()) spec.environment.emplace(name, nullptr);
   for (const Json& name : program.at("secrets")) spec.secrets.emplace(name.get<std::string>(), nullptr);
 }
@@ -104,8 +106,11 @@ class Rollout {
     if (!now) return pass_on(now);
     std::optional<Mark> mark = Mark::on(*now);
     if (mark && mark->release != release_of(*now)) {
-      const bool bad = fault_of_new(*now, mark->replies) || !await_health(api, *now, 2s);
-      const Result<> back = bad ? start_old(api, step, *mark) : Result<>();
+      Result<> healthy = await_health(api, *now, kHealthPatience);
+      if (!healthy && may_pass(healthy.error())) return healthy;
+      const bool bad =
+          !healthy || fault_of_new(*now, mark->replies) || mostly_fails(mark->replies, latest_replies(*now));
+      Result<> back = bad ? start_old(api, step, *mark) : Result<>();
       if (!back && may_pass(back.error())) return back;
       // The new release may be the only thing that can mend it.
       if (!bad || !back) mark.reset();
@@ -157,7 +162,7 @@ class Rollout {
     const Result<Json> now = settled_vm(api, step.name);
     if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
     if (now->at("id") != step.id()) return {};
-    const Result<> back = start_old(api, step, marked_.at(&step));
+    Result<> back = start_old(api, step, marked_.at(&step));
     if (!back && may_pass(back.error())) return back;
     const std::lock_guard lock(mutex_);
     if (!back) left_.push_back(fmt::format("{} ({})", step.name, printable(back.error().message)));

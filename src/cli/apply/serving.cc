@@ -6,6 +6,7 @@
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "net/timer.h"
+#include "protocol/program.h"
 #include "protocol/restart_policy.h"
 
 namespace keel::cli {
@@ -13,17 +14,16 @@ namespace {
 
 // For a VM to run again after a failover, or to answer a request that it has.
 constexpr Duration kPatience = 30s;
-// For a health path that should pass already.
-constexpr Duration kHealthPatience = 5s;
 
 tl::unexpected<Error> does_not_serve(const Json& vm, const std::string& why) {
   return fail(Errc::conflict, "{}: {}", word(vm.at("name")), printable(why));
 }
 
-// A health check's reply is in the rate, but not in the count.
+// The rate includes health checks, and for a moment the old program. The count does not, but a host from
+// before releases were kept has none.
 bool sits_on_requests(const Json& vm) {
-  return vm.at("open_requests") > 0 &&
-         (latest_replies(vm).count == 0 || vm.at("usage").at("requests_per_s") == 0);
+  const bool never_replied = release_of(vm) != 0 && latest_replies(vm).count == 0;
+  return vm.at("open_requests") > 0 && (never_replied || vm.at("usage").at("requests_per_s") == 0);
 }
 
 // A program cannot be blamed for a silent bank.
@@ -57,6 +57,7 @@ void Watch::add_old(const Step& step) { add(step, false, {}); }
 
 void Watch::add(const Step& step, bool is_new, const LatestReplies& before) {
   Vm& vm = vms_.insert_or_assign(step.name, Vm{&step, is_new, before}).first->second;
+  if (!step.creates() && step.replaces.empty()) vm.release = release_of(step.now);
   if (const std::string path = step.declared->spec.health.value_or(""); !path.empty())
     vm.health.emplace(step.name, path);
 }
@@ -103,6 +104,10 @@ Pending Watch::judge(Vm& vm, const Json& now) {
     if (steady_now() - vm.since < kPatience) return describe_state(now);
     return fail(Errc::busy, "{}", describe_state(now));
   }
+  // The last call of a command that was killed can take effect after this one has made its plan.
+  if (const uint64_t release = release_of(now);
+      std::exchange(vm.release, release).value_or(release) != release)
+    return fail(Errc::busy, "{} was given another release meanwhile", vm.step->name);
   // A new primary counts the replies afresh.
   const uint64_t generation = now.at("generation");
   if (std::exchange(vm.generation, generation) != generation && vm.stage != Stage::serves)
@@ -123,6 +128,7 @@ Pending Watch::judge(Vm& vm, const Json& now) {
 
 Pending Watch::advance(Vm& vm, const Json& now) {
   const VmSpec& spec = vm.step->declared->spec;
+  const Duration start_within = spec.start_within.value_or(kDefaultStartWithin);
   const bool has_port = spec.http_port != 0;
   const auto wait = [&](Duration patience, const std::string& why) -> Pending {
     if (steady_now() - vm.since < patience) return why;
@@ -130,10 +136,9 @@ Pending Watch::advance(Vm& vm, const Json& now) {
   };
   if (vm.stage == Stage::starting) {
     if (!is_up(now) && !has_port) return "its program is not up yet";
-    if (!is_up(now))
-      return wait(*spec.start_within, fmt::format("nothing listens on port {}", *spec.http_port));
+    if (!is_up(now)) return wait(start_within, fmt::format("nothing listens on port {}", *spec.http_port));
     vm.check_due = vm.is_new && vm.unhealthy;
-    if (vm.check_due) return wait(*spec.start_within, *vm.unhealthy);
+    if (vm.check_due) return wait(start_within, *vm.unhealthy);
     vm.enter(Stage::watched);
   }
   if (vm.stage == Stage::watched) {

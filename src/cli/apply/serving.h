@@ -7,6 +7,9 @@
 
 namespace keel::cli {
 
+// For a health path that should pass already.
+inline constexpr Duration kHealthPatience = 5s;
+
 class Watch {
  public:
   Watch(Crew& crew, double watch_s);
@@ -37,6 +40,7 @@ class Watch {
     Stage stage = Stage::starting;
     Time since;  // In this stage.
     uint64_t generation = 0;
+    std::optional<uint64_t> release;  // That is being judged.
     bool check_due = false;
     std::optional<std::string> unhealthy;  // Why its health path has not passed in this stage.
 
