@@ -193,6 +193,7 @@ SocketPointer Socket::accept() {
     SocketPointer next = std::move(waiting_.front());
     waiting_.pop_front();
     if (next->peer_ == nullptr || next->peer_->on_accept == nullptr || next->peer_->on_accept()) return next;
+    if (next->polled_ && (flags & O_NONBLOCK) == 0) return next;
   }
   return nullptr;
 }
@@ -282,6 +283,7 @@ int64_t Socket::write_more(std::string_view bytes) {
 std::optional<uint32_t> Socket::events() const {
   const uint32_t ends = (read_shut_ ? POLLIN | POLLRDHUP : 0) | (error_ != 0 ? POLLERR : 0) |
                         ((read_shut_ && write_shut_) || (!connected() && !listening()) ? POLLHUP : 0);
+  if (!waiting_.empty()) waiting_.front()->polled_ = true;
   if (listening()) return ends | (waiting_.empty() ? 0 : POLLIN);
   return ends | (received_.empty() ? 0 : POLLIN) | (write_shut_ || room() > 0 ? POLLOUT : 0);
 }

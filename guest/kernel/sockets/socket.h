@@ -43,6 +43,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   virtual int64_t connect(const Address& address);
   int64_t shutdown(int how);
   virtual void join(Socket& other);
+  // Whether `accept` has neither a connection nor an error to give. Unlike `events`, it promises nothing.
+  bool idle() const { return waiting_.empty() && !read_shut_ && error_ == 0; }
   // Null if no connection is waiting.
   SocketPointer accept();
 
@@ -76,7 +78,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   Address local;
   std::optional<Address> remote;
   std::map<std::pair<int, int>, std::string> options;  // By level and name.
-  // Called as the other end is accepted. If it gives false, that end is closed and nobody sees it.
+  // Called as the other end is accepted. If it gives false, that end is closed and nobody sees it, unless
+  // poll has shown it on a listener that blocks. As on Linux, `accept` must not wait after that.
   bool (*on_accept)() = nullptr;
   bool said_in_progress = false;
   bool peeking = false;  // Reads leave the bytes where they are.
@@ -112,6 +115,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.
   bool peer_aborted_ = false;
   bool peer_waits_ = false;
+  bool polled_ = false;  // While it waited to be accepted.
 };
 
 bool is_listening(const Address& address);

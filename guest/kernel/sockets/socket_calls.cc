@@ -132,11 +132,11 @@ int64_t sys_accept4(int descriptor, uint64_t address, User<socklen_t> size, int 
   Socket& listener = socket_at(descriptor);
   if (listener.carries_messages()) return -EOPNOTSUPP;
   if ((flags & ~kTypeFlags) != 0 || !listener.listening()) return -EINVAL;
-  if (listener.events() == 0) return wait_for(listener, false, {});
+  if (listener.idle()) return wait_for(listener, false, {});
   if (!has_free_descriptor()) return -EMFILE;
   const SocketPointer socket = listener.accept();
   if (!socket) {
-    const bool shut_down = listener.events() != 0;
+    const bool shut_down = !listener.idle();
     return shut_down && (listener.flags & O_NONBLOCK) == 0 ? -EINVAL : wait_for(listener, false, {});
   }
   socket->flags |= flags & O_NONBLOCK;
