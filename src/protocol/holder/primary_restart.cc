@@ -190,10 +190,12 @@ void Primary::rehearse() {
   if (!restart_->with) {
     return load(next, restart_->sizes, [this, &next](const Result<Bytes>& image) {
       if (!image) return refuse_restart({Errc::conflict, image.error().message});
-      restart_->with = {next.program, *image, next.up_after, next.start_within};
+      // A release that was started with no rehearsal may have left a disk on which none can pass.
+      const bool rehearses = releases().current.value_or(next).up_after != Duration{};
+      restart_->with = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
     });
   }
-  if (next.up_after == Duration{} && !restart_->brings_files) return enter(storing);
+  if (restart_->with->up_after == Duration{} && !restart_->brings_files) return enter(storing);
   if (restart_->trial) {
     const auto verdict = restart_->trial->advance(leased_, group_.lease_deadline(), {});
     if (verdict) *verdict ? enter(storing) : refuse_restart(verdict->error());
