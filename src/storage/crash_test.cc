@@ -262,6 +262,7 @@ void run_seeds(Variant variant) {
 }
 
 TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_format); }
+TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }
 TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }
 
 }  // namespace
