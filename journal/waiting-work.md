@@ -49,6 +49,8 @@ because a new holder sees only that memory is in use, and cannot tell by what.
   admitted was not charged. The test's service died 3 s after its failover. The limit now doubles only when the guest is idle, and unpaid requests count twice.
 - **Leniency can end at any reply.** A stuck owner had been allowed 600 requests as a way out of a deadlock. Each reply to another owner then closed the
   door for a second: 20 requests took over 20 s. Any number that the program has already held is now judged leniently.
+- **A crowd that the program has held is safe.** After 100 cheap requests at once, 200 of 4 MiB each were let in together, and killed it. The count now
+  starts again whenever half of a crowd has left. Only the dearest cost is kept, because a runtime that keeps its heap makes the next crowd look free.
 - **A refused request can always be repeated.** A few late numbers get into a full inbox. When their replies were forgotten, the client's floor would jump past
   all that it had still to repeat. Such replies are now kept while the client is below them.
 - **A test that passes had no fault.** The 60 s stall gave right answers while Go's runner died 29 times, and was resumed each time. Every input of a burst sent
@@ -56,5 +58,5 @@ because a new holder sees only that memory is in use, and cannot tell by what.
 
 ## What it does not do
 
-A program can still use up its memory with its own data, or with eight requests. Requests that wait for a later one of the same owner wait for
+A program can still use up its memory with its own data, with eight requests, or with handlers that sit idle before they allocate. Requests that wait for a later one of the same owner wait for
 ever once they fill the memory. `keel vm abandon` is the way out.

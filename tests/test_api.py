@@ -142,6 +142,7 @@ def root_with(program):
 OWN_CALLS = {
     "createVmWithRoot": ("/v1/vms/rooted/root?memory_mib=16&disk_mib=8&program=/app&hosts=h1,h2,h3",
                          root_with(BUILD / "guests/settle")),
+    "compareFiles": ("/v1/vms/rooted/files", b""),
     "assignClient": ("/v1/vms/teller/inbox/a?owner=client:branch", b""),
     "beginImport": ("/v1/vms/copy/import?memory_mib=8&generation=1&hosts=h1,h2,h3", b""),
     "importPart": ("/v1/vms/copy/import/1", b""),

@@ -225,6 +225,18 @@ def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, pro
         assert all(json.loads(body_of(future))["status"] == 200 for future in heavy)
 
 
+def test_a_crowd_of_cheap_requests_does_not_vouch_for_a_crowd_of_dear_ones(cluster, program, crowd_of):
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 128)
+    with crowd_of(service) as crowd:
+        for first, count, kib in ((1, 100, 1), (101, 200, 4096)):
+            with stalled_bank(cluster):
+                sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), f"?path=/swap?kib={kib}")
+                        for n in range(first, first + count)]
+                open_requests(service, count)
+                time.sleep(2)  # In which it would die.
+            assert all(json.loads(body_of(future))["status"] == 200 for future in sent)
+
+
 def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
     with crowd_of(service) as crowd:
         held = [crowd.send(number, b"", "?path=/hold") for number in range(1, 401)]

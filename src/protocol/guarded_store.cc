@@ -178,6 +178,7 @@ void GuardedStore::judge() {
   }
   for (const auto& [host, record] : round.lives) peers_[host].learn(record.life, record.lost);
   seal_ = seal;
+  seal_revision_ = round.seal.revision;
   if (in_service()) intact_seal_ = round.seal;
   own_ = round.lives.at(self_);
   checked_at_ = round.began;

@@ -37,6 +37,7 @@ class GuardedStore final : public LeaseStore {
 
   // As of the latest check that was answered.
   const std::optional<Seal>& seal() const { return seal_; }
+  Revision seal_revision() const { return seal_revision_; }
   const LifeRecord& own_record() const { return own_; }
   Result<> in_service() const;
   bool reachable() const { return reachable_; }  // The latest check was answered.
@@ -75,6 +76,7 @@ class GuardedStore final : public LeaseStore {
   Peers& peers_;
   uint64_t expected_ = 0;
   std::optional<std::pair<Era, std::string>> doubt_;  // Confirmed, and not yet written in the seal.
+  Revision seal_revision_ = 0;
   std::optional<Seal> seal_;
   Entry intact_seal_;  // The latest, as stored.
   LifeRecord own_;

@@ -4,7 +4,7 @@
 
 namespace keel {
 
-KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent));
+KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent), (3, dearest));
 
 namespace {
 
@@ -42,7 +42,13 @@ void Headroom::observe(const Vitals& vitals, bool replied, Time now) {
   const uint64_t free = vitals.free_bytes;
   if (replied || !moved_at_) moved_at_ = now;
   if (replied) climbing_until_ = kLongAgo;
-  if (const size_t open = journal_.state().open.size(); open > std::max<uint64_t>(measure_.peak, 1)) {
+  const size_t open = journal_.state().open.size();
+  // The next crowd may want something dearer than the last, so it is let in step by step too.
+  if (measure_.peak > kFew && open <= measure_.peak / 2) {
+    measure_ = {.peak = open, .dearest = cost_each()};
+    settled_ = std::min(settled_, open);
+  }
+  if (open > std::max<uint64_t>(measure_.peak, 1)) {
     measure_.peak = open;
     climbing_until_ = now + kPatience;
   }
@@ -59,6 +65,10 @@ void Headroom::observe(const Vitals& vitals, bool replied, Time now) {
   if (vitals.idle || now - steady_since_ >= kSettling) settled_ = measure_.peak;
 }
 
+uint64_t Headroom::cost_each() const {
+  return std::max(measure_.dearest, measure_.spent / std::max(measure_.peak, kFew));
+}
+
 // Open requests that have no swap to wait for, and are not answered, may be waiting for those behind them.
 bool Headroom::waits_for_requests(Time now) const {
   const auto at_rest = [](const auto& stream) { return stream.second.swaps.empty(); };
@@ -73,7 +83,7 @@ bool Headroom::admits(const Demand& demand, Time now) {
   const uint64_t count = demand.requests;
   if (!free_ || count > std::max(kFew, 2 * settled_)) return false;
   const uint64_t guess = kRequestGuess / (count <= settled_ || waits_for_requests(now) ? kLeniency : 1);
-  const uint64_t seen = count > kFew ? measure_.spent / std::max(measure_.peak, kFew) : 0;
+  const uint64_t seen = count > kFew ? cost_each() : 0;
   const uint64_t unpaid = count - std::min(count, settled_);
   return std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;
 }

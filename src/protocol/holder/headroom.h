@@ -14,8 +14,9 @@ class Headroom {
  public:
   // What is known of the present program. It is stored, since a failover may come at the worst time.
   struct Measure {
-    uint64_t peak = 0;   // The most requests that it has had open.
-    uint64_t spent = 0;  // The memory that it took on the way there.
+    uint64_t peak = 0;     // The most requests that it has had open in the present crowd.
+    uint64_t spent = 0;    // The memory that it took on the way there.
+    uint64_t dearest = 0;  // The most that a request cost in an earlier crowd, whose heap it may have kept.
   };
 
   explicit Headroom(Journal& journal);
@@ -26,6 +27,7 @@ class Headroom {
   bool admits(const Demand& demand, Time now);
 
  private:
+  uint64_t cost_each() const;
   bool waits_for_requests(Time now) const;
 
   Journal& journal_;

@@ -91,9 +91,10 @@ void Lives::on_checked() {
     return exit(admitted.error().message);
   if (reason_to_exit_.empty()) context_.ports.store.allow_level(seal.level);
   if (stage_ >= Stage::stopping || !has_no_rival(stored)) return;
-  // A rebuild needs its address, although it cannot begin a life.
-  if (std::exchange(introduced_in_, seal.state) != seal.state && seal.state != Seal::State::intact)
-    ++introductions_;
+  // A rebuild needs its address, although it cannot begin a life. The store may have been restored again
+  // between two checks that both find a rebuild.
+  const std::pair seen{seal.state, context_.leases.seal_revision()};
+  if (std::exchange(introduced_in_, seen) != seen && seal.state != Seal::State::intact) ++introductions_;
   if (seal.state == Seal::State::rebuilding) {
     if (stage_ != Stage::held) enter(Stage::held, "the lease store is being rebuilt");
     return;

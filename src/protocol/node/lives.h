@@ -68,7 +68,7 @@ class Lives {
   std::optional<Evidence> inherited_;
   bool probing_ = false;
   Life found_gone_;  // No daemon answered at that life's address.
-  std::optional<Seal::State> introduced_in_;
+  std::optional<std::pair<Seal::State, Revision>> introduced_in_;
   uint64_t introductions_ = 0;
   bool news_ = false;
   Time next_write_ = kLongAgo;

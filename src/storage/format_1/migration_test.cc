@@ -65,10 +65,11 @@ class OldHost : public TestHost {
 
   void write_images(bool with_sums) {
     for (const Space space : kSpaces) {
+      const uint64_t pages = space == Space::state ? ImageSizes::kStatePages : kSizes.pages(space);
       for (const auto& [name, unit] :
            {std::pair(pages_name(kVm, 1, space), kPageSize), {sums_name(kVm, 1, space), 8}}) {
         const auto file = files->open(name, Access::write).value();
-        EXPECT_TRUE(file->resize(kSizes.pages(space) * unit) && file->sync());
+        EXPECT_TRUE(file->resize(pages * unit) && file->sync());
       }
     }
     for (const auto& [at, content] : model_.pages) {

@@ -323,6 +323,21 @@ TEST_F(Restored, WaitsForEveryHostToAnswerOrBeGivenUp) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+TEST_F(Restored, AHostThatSleepsFromOneRebuildToTheNextWritesItsRecordAgain) {
+  const auto begin_rebuild = [&] {
+    const Entry entry = world.leases.get(kSealKey);
+    Seal seal = decode_seal(entry);
+    seal.state = Seal::State::rebuilding;
+    world.leases.swap(kSealKey, entry.revision, encode_seal(seal));
+    wait(3s);
+  };
+  begin_rebuild();
+  const std::string key = std::string(kHostKeyPrefix) + D.name.value;
+  world.leases.swap(key, world.leases.get(key).revision, std::nullopt);
+  begin_rebuild();
+  EXPECT_NE(world.leases.get(key).revision, 0);
+}
+
 TEST_F(Restored, OneReplicaAloneStillNeedsForce) {
   restore(world.leases.snapshot(), {A.name, B.name});
   EXPECT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
