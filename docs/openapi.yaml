@@ -246,6 +246,7 @@ paths:
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200": {description: The answer, content: {application/octet-stream: {}}}
+        "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/move:
     parameters: *vm

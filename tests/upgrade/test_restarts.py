@@ -38,6 +38,10 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
                 shown = site.cluster.wait_for_vm(vm, lambda now: (now["program"] or {}).get("release"))
                 assert (shown["program"]["kept"], shown["program"]["previous"]) == (False, None)
 
+            (tmp_path / "vms.toml").write_text(f'[[vm]]\nname = "large"\nprogram = "{STARTER}"\ndisk = 1\n')
+            with pytest.raises(CommandFailed, match="--no-way-back"):
+                site.keel("apply", tmp_path / "vms.toml", "--yes")
+
             restart("large")
             with pytest.raises(CommandFailed, match="started afresh"):
                 restart("same", "abort-on-block=2")
