@@ -128,10 +128,14 @@ def test_without_the_lease_store_commands_find_a_host_that_has_only_just_joined(
 
 
 @pytest.mark.network_faults
-def test_it_waits_for_a_host_that_only_clients_reach(cluster):
+def test_it_reaches_a_host_that_only_clients_reach(cluster):
     cluster.dev("partition", "h4", from_=["h1", "h2", "h3", "lease-store"])
-    with pytest.raises(CommandFailed, match="not yet in force on h4"):
-        cluster.keel("cert", "revoke", "client:east", timeout=5)
+    # The command may begin on either side of the cut.
+    for name in ("east", "west", "north"):
+        stolen = issue(cluster, name)
+        assert cluster.keel("cert", "revoke", f"client:{name}")["hosts_down"] == []
+        for host in cluster.hosts:
+            assert status(cluster, stolen, host) == 403, host
 
 
 def test_a_viewer_sees_the_cluster_and_nothing_of_a_guest(cluster):

@@ -28,10 +28,11 @@ Result<std::unique_ptr<EveryHost>> EveryHost::find(const Cli& cli, ApiClient& ap
 
 // One that answers gives its own name, which a profile need not have right.
 void EveryHost::ask_for_peers(const std::string& host, const Address& address) {
-  get(address, "/v1/hosts/-/peers", 2s, [this, host, address](const Result<std::string>& body) {
-    if (const Result<Json> answer = body.and_then(parse_json)) return take_peers(*answer);
-    if (addresses_.emplace(host, address).second) down.insert(host);
-  });
+  call(address, {.target = "/v1/hosts/-/peers", .timeout = 2s},
+       [this, host, address](const Result<std::string>& body) {
+         if (const Result<Json> answer = body.and_then(parse_json)) return take_peers(*answer);
+         if (addresses_.emplace(host, address).second) down.insert(host);
+       });
 }
 
 void EveryHost::take_peers(const Json& answer) {
@@ -46,19 +47,21 @@ void EveryHost::take_peers(const Json& answer) {
 
 void EveryHost::ask(const std::string& host, const std::string& route, Duration timeout,
                     Callback<std::string> done) {
-  get(addresses_.at(host), fmt::format("/v1/hosts/{}{}", host, route), timeout, std::move(done));
+  call(addresses_.at(host), {.target = fmt::format("/v1/hosts/{}{}", host, route), .timeout = timeout},
+       std::move(done));
 }
 
-void EveryHost::get(const Address& address, std::string target, Duration timeout,
-                    Callback<std::string> done) {
+void EveryHost::post(const std::string& host, std::string target, Duration timeout) {
+  call(addresses_.at(host), {.method = "POST", .target = std::move(target), .timeout = timeout},
+       [](const Result<std::string>&) {});
+}
+
+void EveryHost::call(const Address& address, HttpCall call, Callback<std::string> done) {
   ++open_;
-  http_.send(address, {.target = std::move(target), .timeout = timeout},
-             [this, done = std::move(done)](Result<HttpResponse> answer) {
-               --open_;
-               done(std::move(answer).and_then(check_response).map([](HttpResponse ok) {
-                 return std::move(ok.body);
-               }));
-             });
+  http_.send(address, std::move(call), [this, done = std::move(done)](Result<HttpResponse> answer) {
+    --open_;
+    done(std::move(answer).and_then(check_response).map([](HttpResponse ok) { return std::move(ok.body); }));
+  });
 }
 
 Result<> EveryHost::wait() {

@@ -21,11 +21,12 @@ class EveryHost {
 
   // `route` is what follows /v1/hosts/HOST. `done` gets the body, inside `wait`, and may ask again.
   void ask(const std::string& host, const std::string& route, Duration timeout, Callback<std::string> done);
+  void post(const std::string& host, std::string target, Duration timeout);  // Its answer is dropped.
   // For all answers. It shows progress, and Ctrl-C ends it with an error.
   Result<> wait();
 
  private:
-  void get(const Address& address, std::string target, Duration timeout, Callback<std::string> done);
+  void call(const Address& address, HttpCall call, Callback<std::string> done);
   void ask_for_peers(const std::string& host, const Address& address);
   void take_peers(const Json& answer);
 

@@ -5,9 +5,13 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "net/certificates.h"
+#include "net/timer.h"
 
 namespace keel::cli {
 namespace {
+
+// Hosts that reach each other or the lease store have all learnt of a revocation by then.
+constexpr Duration kSpreading = 3s;
 
 struct Options {
   std::string holder;
@@ -37,21 +41,25 @@ Result<std::string> revoke_target(const Options& options) {
 }
 
 // Gives the hosts that are down, once all the others refuse the certificates. One that other hosts cannot
-// reach may still serve clients, so it is down only if it does not answer here either.
-Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const Json& revocation,
-                                          const WaitOptions& wait) {
+// reach may still serve clients, so it is down only if it does not answer here either. It is told directly.
+Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const std::string& target,
+                                          const Json& revocation, const WaitOptions& wait) {
   const auto hosts = EveryHost::find(cli, api);
   if (!hosts) return pass_on(hosts);
   std::set<std::string>& down = (*hosts)->down;
   std::set<std::string> unsure = (*hosts)->up;
   unsure.insert(down.begin(), down.end());
+  const Time spread_at = steady_now() + kSpreading;
   const auto look = [&]() -> Pending {
     for (const std::string& host : unsure) {
       (*hosts)->ask(host, "/revocations", 2s, [&, host](const Result<std::string>& body) {
         const Result<Json> known = body.and_then(parse_json);
         if (known) down.erase(host);
-        if (known ? std::ranges::count(known->at("revocations"), revocation) > 0 : down.contains(host))
+        if (known ? std::ranges::count(known->at("revocations"), revocation) > 0 : down.contains(host)) {
           unsure.erase(host);
+        } else if (known && steady_now() > spread_at) {
+          (*hosts)->post(host, target, 5s);
+        }
       });
     }
     if (const Result<> answered = (*hosts)->wait(); !answered) return pass_on(answered);
@@ -61,21 +69,23 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
 }
 
 Result<> revoke(const Cli& cli, ApiClient& api, const Options& options) {
-  Result<Json> revocation =
-      revoke_target(options).and_then([&](const std::string& target) { return api.json("POST", target); });
+  const Result<std::string> target = revoke_target(options);
+  Result<Json> revocation = target.and_then([&](const std::string& path) { return api.json("POST", path); });
   if (!revocation) return pass_on(revocation);
   if (options.wait.no_wait) {
     cli.print(*revocation, options.holder + ": recorded\n");
     return {};
   }
-  return await_hosts(cli, api, *revocation, options.wait).map([&](const std::set<std::string>& down) {
-    (*revocation)["hosts_down"] = down;
-    std::string text = fmt::format("Every certificate issued to {} so far is revoked{}\n", options.holder,
-                                   options.keep.empty() ? "" : ", except " + options.keep);
-    if (!down.empty())
-      text += fmt::format("These hosts do not answer, and learn of it when they return: {}\n", some_of(down));
-    cli.print(*revocation, text);
-  });
+  return await_hosts(cli, api, *target, *revocation, options.wait)
+      .map([&](const std::set<std::string>& down) {
+        (*revocation)["hosts_down"] = down;
+        std::string text = fmt::format("Every certificate issued to {} so far is revoked{}\n", options.holder,
+                                       options.keep.empty() ? "" : ", except " + options.keep);
+        if (!down.empty())
+          text +=
+              fmt::format("These hosts do not answer, and learn of it when they return: {}\n", some_of(down));
+        cli.print(*revocation, text);
+      });
 }
 
 Result<> list(const Cli& cli, ApiClient& api) {
