@@ -51,6 +51,7 @@ because a new holder sees only that memory is in use, and cannot tell by what.
   door for a second: 20 requests took over 20 s. Any number that the program has already held is now judged leniently.
 - **A crowd that the program has held is safe.** After 100 cheap requests at once, 200 of 4 MiB each were let in together, and killed it. The count now
   starts again whenever half of a crowd has left. Only the dearest cost is kept, because a runtime that keeps its heap makes the next crowd look free.
+- **Half a second of steady memory shows the cost.** With eight times as much work as cores, the guest had simply not run. That time is now its processor time.
 - **A refused request can always be repeated.** A few late numbers get into a full inbox. When their replies were forgotten, the client's floor would jump past
   all that it had still to repeat. Such replies are now kept while the client is below them.
 - **A test that passes had no fault.** The 60 s stall gave right answers while Go's runner died 29 times, and was resumed each time. Every input of a burst sent

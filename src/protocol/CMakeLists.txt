@@ -16,7 +16,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES holder/activity_test.cc checkpoint_test.cc convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+  SOURCES holder/activity_test.cc holder/headroom_test.cc checkpoint_test.cc convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/origin_test.cc devices/replies_test.cc formats_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -34,14 +34,16 @@ void Headroom::reset() {
   if (std::exchange(measure_, {}).peak != 0) journal_.record(device::Extension{kMeasureKind});
   settled_ = 0;
   free_.reset();
-  climbing_until_ = kLongAgo;
+  climbing_until_ = {};
 }
 
-void Headroom::observe(const Vitals& vitals, bool replied, Time now) {
+void Headroom::observe(const Vitals& vitals, Duration cpu_time, bool replied, Time now) {
+  // A new machine's count starts again.
+  worked_ += std::max(cpu_time - std::exchange(cpu_time_, cpu_time), Duration{});
   const Measure before = measure_;
   const uint64_t free = vitals.free_bytes;
   if (replied || !moved_at_) moved_at_ = now;
-  if (replied) climbing_until_ = kLongAgo;
+  if (replied) climbing_until_ = {};
   const size_t open = journal_.state().open.size();
   // The next crowd may want something dearer than the last, so it is let in step by step too.
   if (measure_.peak > kFew && open <= measure_.peak / 2) {
@@ -50,19 +52,19 @@ void Headroom::observe(const Vitals& vitals, bool replied, Time now) {
   }
   if (open > std::max<uint64_t>(measure_.peak, 1)) {
     measure_.peak = open;
-    climbing_until_ = now + kPatience;
+    climbing_until_ = worked_ + kPatience;
   }
-  if (free_ && now < climbing_until_) measure_.spent = std::max(measure_.spent + *free_, free) - free;
+  if (free_ && worked_ < climbing_until_) measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
   if (measure_.peak != before.peak || measure_.spent != before.spent)
     journal_.record(device::Extension{kMeasureKind, "", protobuf::encode(measure_)});
 
   if (measure_.peak != before.peak || free < steady_free_ - steady_free_ / kSteadyShare) {
-    steady_since_ = now;
+    steady_since_ = worked_;
     steady_free_ = free;
-    if (now < climbing_until_) climbing_until_ = now + kPatience;
+    if (worked_ < climbing_until_) climbing_until_ = worked_ + kPatience;
   }
-  if (vitals.idle || now - steady_since_ >= kSettling) settled_ = measure_.peak;
+  if (vitals.idle || worked_ - steady_since_ >= kSettling) settled_ = measure_.peak;
 }
 
 uint64_t Headroom::cost_each() const {

@@ -23,7 +23,7 @@ class Headroom {
 
   void reset();  // For a new program.
   // Call it once an epoch is in the journal, and before `admits`. `replied` is for an epoch with replies.
-  void observe(const Vitals& vitals, bool replied, Time now);
+  void observe(const Vitals& vitals, Duration cpu_time, bool replied, Time now);
   bool admits(const Demand& demand, Time now);
 
  private:
@@ -36,10 +36,13 @@ class Headroom {
   // it has been paid many times.
   uint64_t settled_;
   std::optional<uint64_t> free_;
-  uint64_t steady_free_ = 0;        // The peak has stood, and free memory has stayed near this,
-  Time steady_since_ = kLongAgo;    // since then.
-  Time climbing_until_ = kLongAgo;  // Memory that goes before then is put down to the peak.
-  std::optional<Time> moved_at_;    // The last reply, or the last time that none was due.
+  // Memory is watched by the guest's processor time, since a starved guest's stands still whatever it needs.
+  Duration worked_{};
+  Duration cpu_time_{};           // Of the present machine.
+  uint64_t steady_free_ = 0;      // The peak has stood, and free memory has stayed near this,
+  Duration steady_since_{};       // since then.
+  Duration climbing_until_{};     // Memory that goes before then is put down to the peak.
+  std::optional<Time> moved_at_;  // The last reply, or the last time that none was due.
 };
 
 }  // namespace keel

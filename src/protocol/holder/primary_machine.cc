@@ -116,7 +116,7 @@ void Primary::give_requests() {
   if (holds_requests() || !inbox_.has_waiting()) return;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
-    if (vitals) headroom_.observe(*vitals, false, context_.now());
+    if (vitals) headroom_.observe(*vitals, machine_->cpu_time(), false, context_.now());
     fits = [&](const Demand& demand) {
       return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, context_.now());
     };
@@ -146,7 +146,7 @@ void Primary::on_epoch(Epoch epoch) {
   note_activity(epoch);
   record_epoch(epoch);
   if (const auto vitals = machine_->vitals(); vitals && serves_http())
-    headroom_.observe(*vitals, !epoch.replies.empty(), context_.now());
+    headroom_.observe(*vitals, machine_->cpu_time(), !epoch.replies.empty(), context_.now());
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
   cut(std::move(epoch.changes), haste);
