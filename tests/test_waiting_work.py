@@ -18,7 +18,7 @@ from harness import BUILD, wait_for
 from test_clients import issue, put
 from test_languages import GO, SOURCES, output
 from test_restart import keel
-from test_services import Service, example_program, parsed, start_example
+from test_services import Service, example_program, parsed, program, start_example  # noqa: F401
 
 STALL_SECONDS = float(os.environ.get("KEEL_STALL_SECONDS", 4))
 INBOX = 2048
@@ -72,15 +72,8 @@ def crowd_of(tmp_path_factory):
     return start
 
 
-@pytest.fixture(scope="module")
-def program(tmp_path_factory):
-    path = tmp_path_factory.mktemp("go") / "service"
-    output(GO, "build", "-o", path, SOURCES / "service.go")
-    return path
-
-
 @pytest.fixture
-def service(shared_cluster, program):
+def service(shared_cluster, program):  # noqa: F811
     return Service(shared_cluster, program, "--env", "LISTEN=:8080")
 
 
@@ -209,7 +202,7 @@ def test_stuck_requests_keep_nobody_else_out_and_can_be_ended(service, crowd_of,
     assert service.json()["count"] < 100 + count // 2
 
 
-def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, program, crowd_of):
+def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, program, crowd_of):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080")
     primary = cluster.wait_until_protected(service.name)["primary"]
     with crowd_of(service) as crowd:
@@ -225,7 +218,8 @@ def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, pro
         assert all(json.loads(body_of(future))["status"] == 200 for future in heavy)
 
 
-def test_a_crowd_of_cheap_requests_does_not_vouch_for_a_crowd_of_dear_ones(cluster, program, crowd_of):
+def test_a_crowd_of_cheap_requests_does_not_vouch_for_a_crowd_of_dear_ones(
+        cluster, program, crowd_of):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 128)
     with crowd_of(service) as crowd:
         for first, count, kib in ((1, 100, 1), (101, 200, 4096)):
