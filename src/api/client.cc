@@ -7,6 +7,7 @@
 
 #include "api/errors.h"
 #include "net/timer.h"
+#include "protocol/program.h"
 
 namespace keel {
 namespace {
@@ -19,10 +20,16 @@ constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, 
 constexpr Duration kFirstPatience = 80ms;  // It doubles with each attempt, in case the hosts are only slow.
 constexpr int kAttempts = 4;
 
+// The VM has committed this as the result of the restart's `request`, whichever attempt brought it.
+bool is_failed_restart(const Error& error) {
+  return error.code == Errc::conflict && error.message.starts_with(kKeepsOldProgram);
+}
+
 // A refusal speaks only for its own attempt, so it cannot settle an earlier one that went unanswered.
 Result<HttpResponse> after_doubt(const HttpCall& call, HttpResponse response) {
   Result<HttpResponse> checked = check_response(std::move(response));
   if (checked || (call.method == "DELETE" && checked.error().code == Errc::not_found)) return checked;
+  if (is_failed_restart(checked.error())) return checked;
   return fail(Errc::unknown, "one host took the request and went silent, and then another said: {}",
               checked.error().message);
 }

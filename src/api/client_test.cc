@@ -8,6 +8,7 @@
 #include "api/errors.h"
 #include "net/http_server.h"
 #include "net/test_support.h"
+#include "protocol/program.h"
 
 namespace keel {
 namespace {
@@ -54,13 +55,14 @@ class ApiClientTest : public ::testing::Test {
     if (mood == Mood::slow && !held_.empty() && ++probes_while_held_ == 5) held_.back()({.body = name});
     if (!probe && mood == Mood::drops_calls) return;
     if (!probe && mood == Mood::drops_once_then_refuses) {
-      if (calls_ > 1) respond(error_response({Errc::unavailable, "cut off"}));
+      if (calls_ > 1) respond(error_response(refusal_));
       return;
     }
     respond(!probe && mood == Mood::refuses ? error_response({Errc::too_old, "below the floor"})
                                             : HttpResponse{.body = name});
   }
 
+  Error refusal_{Errc::unavailable, "cut off"};
   test::Authority authority_;
   boost::asio::io_context context_;
   std::vector<std::unique_ptr<HttpServer>> servers_;
@@ -100,6 +102,19 @@ TEST_F(ApiClientTest, ARefusalOfARepeatDoesNotSayThatNothingWasDone) {
   EXPECT_EQ(client.submit("vm", "me", 1, "").error().code, Errc::unknown);
   EXPECT_EQ(calls_, 2);
   EXPECT_EQ(client.submit("vm", "me", 2, "").error().code, Errc::unavailable);
+}
+
+TEST_F(ApiClientTest, ARestartsCommittedFailureSettlesAnUnansweredAttempt) {
+  refusal_ = {Errc::conflict, fmt::format("{}the new program crashed", kKeepsOldProgram)};
+  ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});
+  EXPECT_EQ(client.restart_vm({.name = "vm"}, {.timeout = 60s}).error().code, Errc::conflict);
+  EXPECT_EQ(calls_, 2);
+}
+
+TEST_F(ApiClientTest, AnotherRestartInTheWayDoesNotSettleAnUnansweredAttempt) {
+  refusal_ = {Errc::conflict, std::string(kAlreadyRestarting)};
+  ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});
+  EXPECT_EQ(client.restart_vm({.name = "vm"}, {.timeout = 60s}).error().code, Errc::unknown);
 }
 
 TEST_F(ApiClientTest, OnlyAnUnansweredChangeHasAnUnknownOutcome) {
