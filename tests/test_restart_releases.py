@@ -116,6 +116,27 @@ def test_a_backup_finishes_a_restart_that_nobody_repeats(cluster, tmp_path, phas
     c.dev("restart", "h1")
 
 
+@pytest.mark.network_faults
+def test_a_host_repeats_a_restart_whose_connection_to_the_primary_breaks(cluster):
+    c = cluster
+    started(c, "create", "vm", "--hosts", "h2,h3,h4")
+
+    def restart_through_h1():
+        answer = c.call("POST", "/v1/vms/vm/restart", STARTER.read_bytes(), via=["h1"], patience=60,
+                        timeout=0)
+        assert answer.status == 200, answer.body
+
+    restart_through_h1()
+    # H1's idle connections are reset when they next carry a program, as after a power cut of H2.
+    h1, h2 = c.servers["h1"]["address"].split(":")[0], c.servers["h2"]["address"]
+    idle = output("ss", "-Htn", "src", h1, "dst", h2).splitlines()
+    ports = ", ".join(line.split()[3].split(":")[1] for line in idle)
+    rule = f"ip saddr {h1} tcp sport {{ {ports} }} ip length > 4000 reject with tcp reset"
+    chain = f"chain out {{ type filter hook output priority 0; {rule}; }}"
+    output("/usr/sbin/nft", f"table ip stale {{ {chain}; }}")
+    restart_through_h1()
+
+
 def test_a_service_is_up_only_once_it_listens_on_its_port(shared_cluster, tmp_path):
     c = shared_cluster
     output(GO, "build", "-o", tmp_path / "service", SOURCES / "service.go")

@@ -42,8 +42,8 @@ void find_holder(const Services& services, const std::string& vm, const Callback
   });
 }
 
-// Makes one attempt for each holder, and another whenever a holder says that it did nothing. It runs on the
-// core thread.
+// Makes one attempt for each holder, and another whenever a holder says that it did nothing or an attempt
+// breaks off before its time. It runs on the core thread.
 class Pursuit : public std::enable_shared_from_this<Pursuit> {
  public:
   Pursuit(const Services& services, Exchange exchange, Serve serve, Duration work)
@@ -75,6 +75,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
   void attempt(const Holding& holding) {
     asked_ = holding.generation;
     awaited_ = true;
+    asked_at_ = steady_now();
     look_after(kWatch);
     // Each attempt may consume its own copy of the body, which can be large.
     services_.on_worker([self = shared_from_this(), host = holding.host, number = ++attempts_] {
@@ -95,7 +96,9 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
     if (checked) return finish(answer);
     if (attempt != attempts_ || !awaited_) return;
     const Error& error = checked.error();
-    if (error.code == Errc::unavailable) asked_.reset();
+    // As when the connection is from before the holder's host rebooted. Every deadline is later than this.
+    const bool broke_off = error.code == Errc::unknown && steady_now() - asked_at_ < work_ + kPatience;
+    if (error.code == Errc::unavailable || broke_off) asked_.reset();
     if (error.code == Errc::unavailable || error.code == Errc::unknown) return retry(error);
     // What is not found now may be what an earlier attempt removed.
     error.code == Errc::not_found ? give_up(error) : finish(answer);
@@ -137,6 +140,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
   uint64_t attempts_ = 0;
   std::optional<Generation> asked_;  // Its holder has the request, or may have.
   bool awaited_ = false;             // That holder may yet answer.
+  Time asked_at_;
   bool in_doubt_ = false;
   bool finished_ = false;
   Error failure_;
