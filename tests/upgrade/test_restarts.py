@@ -1,11 +1,15 @@
 """Guests that release 0.2.0 loaded get SIGTERM too, though the cluster has no copy of their programs."""
 
+import shutil
+from contextlib import contextmanager
+
 import pytest
 
 from harness import BUILD, CommandFailed
 from test_restart import STARTER
 from test_restart_releases import padded
 from upgrade.servers import Site, erase_data, released_build, write_folders
+from upgrade.test_rolling import exported_file
 from upgrade.test_upgrade import ask
 
 # A setting gives a guest the larger of the two kernels.
@@ -49,5 +53,39 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
                 restart("lost", "abort-on-block=2", program=padded(tmp_path, 1))
             site.keel("vm", "restart", "lost", "--program", STARTER, "--")
             assert [ask(site, vm, "block") for vm in VMS] == ["2"] * len(VMS)
+    finally:
+        erase_data(directory)
+
+
+def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path):
+    directory, released = tmp_path / "prod", released_build("0.2.0")
+    write_folders(released / "bin/keel", directory)
+    for root in ("declared", "other"):
+        (tmp_path / root).mkdir()
+        shutil.copy(STARTER, tmp_path / root / "app")
+        (tmp_path / root / "version").write_text(root)
+    vms = tmp_path / "vms.toml"
+    vms.write_text('[[vm]]\nname = "vm"\nroot = "declared"\nprogram = "/app"\ndisk = 32\n')
+
+    @contextmanager
+    def running(build):
+        with Site.open(directory, build) as site:
+            site.start_all()
+            yield site
+
+    def apply(site):
+        site.keel("apply", vms, "--yes", "--watch", 0, "--no-way-back")
+        return exported_file(site.cluster, "vm", "/version", tmp_path / "files")
+    try:
+        with running(released):  # Which keeps the cluster at level 4.
+            pass
+        with running(BUILD) as site:
+            assert apply(site) == "declared"
+        with running(released) as site:
+            site.cluster.wait_until_protected("vm", timeout=120)
+            site.keel("vm", "restart", "vm", "--program", "/app", "--root", tmp_path / "other")
+        with running(BUILD) as site:
+            site.cluster.wait_until_protected("vm", timeout=120)
+            assert apply(site) == "declared"
     finally:
         erase_data(directory)
