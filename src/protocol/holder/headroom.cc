@@ -31,7 +31,9 @@ Headroom::Headroom(Journal& journal)
     : journal_(journal), measure_(stored_measure(journal.state())), settled_(measure_.peak) {}
 
 void Headroom::reset() {
-  if (std::exchange(measure_, {}).peak != 0) journal_.record(device::Extension{kMeasureKind});
+  if (journal_.state().extensions.contains({kMeasureKind, ""}))
+    journal_.record(device::Extension{kMeasureKind});
+  measure_ = {};
   settled_ = 0;
   free_.reset();
   climbing_until_ = {};

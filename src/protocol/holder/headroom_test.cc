@@ -47,5 +47,16 @@ TEST_F(HeadroomTest, EachCrowdIsLetInStepByStep) {
   EXPECT_FALSE(admits(9));
 }
 
+TEST_F(HeadroomTest, ANewProgramInheritsNoCostThroughAFailover) {
+  observe(100, true);
+  open(10);
+  observe(20, true);
+  open(0);
+  observe(20, true);
+  ASSERT_FALSE(journal_.state().extensions.empty());
+  headroom_.reset();
+  EXPECT_TRUE(journal_.state().extensions.empty());
+}
+
 }  // namespace
 }  // namespace keel
