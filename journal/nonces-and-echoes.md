@@ -56,3 +56,9 @@ was 1,859, 1,150 and 322 ms before, and 7,103, 2,563 and 86 ms after.
 
 Slightly larger frames made `TightStore.VotesAfterEveryPowerCut` hang. A sweep turns frugal when only the room that it must have is left, but went on with the
 moves that it had planned for the leaf in hand, which were more than its last segment held. It now plans that leaf again.
+
+## A lost log that held up a takeover
+A million seeds found VMs that stayed paused with all three hosts up, in about one seed of 100,000. One replica had lost its log to damage, and still voted
+with that log's length, which uncommitted checkpoints had made the longest. The other two were suspects after a reboot. A takeover knew a damaged replica
+by its still having the log that it voted with, so this one looked like a replica in mid-copy, whose length must be respected. Before, the whole disk was
+renewed and the replica counted as gone. It now stores `log_lost`, and counts as gone again. Voting with a shorter length would have been simpler, and unsafe.

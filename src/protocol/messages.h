@@ -29,6 +29,7 @@ struct LogShape {
   bool needs_copy = false;
   uint64_t pass = 0;     // The latest copy that the replica has begun under its promise.
   bool filling = false;  // That copy is still under way, and the replica takes the log meanwhile.
+  bool lost = false;     // See ReplicaMeta::log_lost.
 };
 
 // Leases.

@@ -37,7 +37,7 @@ KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages));
 KEEL_FIELDS(PageRange, (1, space), (2, first), (3, count));
 KEEL_FIELDS(Checkpoint, (1, position), (2, guest), (3, devices), (4, unpacked_size), (5, checksum));
 KEEL_FIELDS(Route, (1, vm), (2, replica), (3, life), (4, generation));
-KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass), (5, filling));
+KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass), (5, filling), (6, lost));
 KEEL_FIELDS(Freshness, (1, stamp), (2, last), (3, whole));
 KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
 KEEL_FIELDS(Terms, (1, length), (2, term));

@@ -208,6 +208,7 @@ class CrashRun {
     for (Version& version : vm.versions) {
       if (rotted_ && replica && replica->meta.copying_over && version.meta && !version.meta->copying_over)
         version.meta->copying_over = version.last();
+      if (rotted_ && replica && version.meta) version.meta->log_lost |= replica->meta.log_lost;
     }
     // Two lives of a replica can look alike from their logs, so any version that fits the images will do.
     std::erase_if(vm.versions, [&](const Version& version) { return !version.matches(replica); });

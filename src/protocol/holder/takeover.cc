@@ -5,9 +5,11 @@ namespace {
 
 constexpr int kLonePatience = 8;
 
-// It needs a copy although no holder has begun one, which would have dropped its log.
+// Damage has taken its log, or it needs a copy although no holder has begun one, which would have dropped
+// that.
 bool is_damaged(const Promise& promise) {
   const LogShape& log = promise.log;
+  if (log.lost) return true;
   return log.needs_copy && !log.filling && !log.run_ends.empty() &&
          log.run_ends.back().number == promise.freshness.last;
 }

@@ -145,8 +145,8 @@ Freshness Replica::freshness() const {
 }
 
 LogShape Replica::shape() const {
-  if (overwritten_ && !takes_log()) return {0, {Position{}}, true, pass_};
-  return {committed_, log_.run_ends(), needs_copy(), pass_, filling_};
+  if (overwritten_ && !takes_log()) return {0, {Position{}}, true, pass_, false, meta_.log_lost};
+  return {committed_, log_.run_ends(), needs_copy(), pass_, filling_, meta_.log_lost};
 }
 
 ReplicaStatus Replica::status() const {

@@ -67,7 +67,8 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 }
 
 void set(stored::Record& to, const MetaRecord& record) {
-  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to] = record.meta;
+  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost] =
+      record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -79,6 +80,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_promised_to(promised_to.value);
   meta.set_stamp(stamp.value);
   if (copying_over) meta.set_copying_over(*copying_over);
+  meta.set_log_lost(log_lost);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
 
@@ -123,7 +125,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            Generation{meta.stamp()},
            meta.has_copying_over() ? std::optional(meta.copying_over()) : std::nullopt,
            seating_of(meta.seating()),
-           {meta.promised_to()}},
+           {meta.promised_to()},
+           meta.log_lost()},
           meta.key()};
 }
 

@@ -158,6 +158,7 @@ class Starter {
   // The replica keeps its votes, and the root's pages for a copy to compare with its source.
   Result<> drop_log(VmId vm, CatalogReplica& replica) {
     if (!replica.meta.copying_over) replica.meta.copying_over = replica.last();
+    replica.meta.log_lost = true;
     replica.log.clear();
     replica.committed = replica.mixed_until = replica.applied.number;
     auto key = load_key(files_, replica.images);

@@ -73,6 +73,22 @@ TEST_P(OldDisk, AndALaggardWaitForThePrimary) {
 
 INSTANTIATE_TEST_SUITE_P(Lives, OldDisk, testing::Combine(testing::Bool(), testing::Bool()));
 
+TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
+  const Request& confirmed = confirm(A);
+  drop(on_data_lane());
+  cut_one_more();
+  for (Host* host : {&A, &B, &C}) host->lose_power();
+  A.disk.files->rot("key");
+  world.audit.rotten = A.name;
+  A.start();
+  ASSERT_NE(await(EventKind::host_ready), nullptr);
+  ASSERT_EQ(count(EventKind::replica_damaged, &A), 1);
+  A.lose_power();
+  world.network.heal();
+  for (Host* host : {&A, &B, &C}) host->start();
+  expect_resumes_with(confirmed);
+}
+
 TEST_F(Lives, ThePrimarysOldDiskAndALaggardWaitForTheThird) {
   const auto behind = drop(touching(C));
   const auto a_moment_ago = A.disk.files->copy();
