@@ -84,3 +84,8 @@ With those fixes the same million passed. A fix changes what each seed does, so 
 The directory had stopped ordering namesakes by generation, but a rebuild still did, and the raised floor was thought to cover it. It does not cover a discard:
 `keel replica discard` buries a VM of any generation in the record of a live one. A host that still remembered the discarded VM then won the rebuild, which
 brought that VM back in place of the live one. Both now use `VmRecord::follows`, and the generation decides only between records that do not know of each other.
+
+## A rebuild that outlived another
+Seed 5121925 released a swap that two replicas held, of which the record named only one. A rebuild had waited for one host's answer while a second rebuild
+finished and the VM ran on. The store then went back again, so the first one's seal had its old revision, and it wrote records from its stale answers.
+A random mark in the seal would not help, since a snapshot can hold that too. A rebuild now asks every host twice, and stops if one has begun a new life.

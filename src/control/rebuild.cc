@@ -104,9 +104,24 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
                  seal_.state = Seal::State::rebuilding;
                  write({kSealKey, encode_seal(seal_), entry.revision}, then<Entry>([this](const Entry& held) {
                          held_ = held;
-                         survey(true, [this] { list_hosts([this] { write_records(); }); });
+                         survey(true, [this] { confirm_held(); });
                        }));
                }));
+  }
+
+  // An early answer may be from before another rebuild finished. The seal would show that, unless the store
+  // has gone back again. A host that stops holding still begins a new life, so all are asked once more.
+  void confirm_held() {
+    std::vector<HostId> hosts;
+    for (const auto& [host, report] : reports_) hosts.push_back(host);
+    node_.survey(hosts, {}, kSurveyWait,
+                 [this, self = shared_from_this()](const std::map<HostId, HostReport>& now) {
+                   for (const auto& [host, report] : reports_) {
+                     if (!now.contains(host) || now.at(host).life != report.life)
+                       return done_(fail(Errc::busy, "{} has not held still meanwhile; try again", host));
+                   }
+                   list_hosts([this] { write_records(); });
+                 });
   }
 
   // A host that the store had forgotten writes its record again when it sees the seal change.

@@ -31,8 +31,8 @@ struct ReplicaMeta {
   std::optional<CheckpointNumber> copying_over;
   Seating seating;
   HostId promised_to;  // An old lease store could give that generation to another host as well.
-  bool log_lost =
-      false;  // With `copying_over`: damage took the log, so the replica cannot supply what it votes with.
+  // With `copying_over`: damage took the log, so the replica cannot supply what it votes with.
+  bool log_lost = false;
 
   bool operator==(const ReplicaMeta&) const = default;
 };

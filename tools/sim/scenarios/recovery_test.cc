@@ -338,6 +338,28 @@ TEST_F(Restored, AHostThatSleepsFromOneRebuildToTheNextWritesItsRecordAgain) {
   EXPECT_NE(world.leases.get(key).revision, 0);
 }
 
+TEST_F(Restored, AnOvertakenRebuildStopsThoughTheStoreGoesBackToItsSeal) {
+  restore(world.leases.snapshot());
+  const auto late = hold(from(D) & to(E) & [](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr &&
+           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
+  });
+  std::optional<Result<Rebuilt>> first;
+  rebuild_records(E.node(), E.unchecked_leases(), {}, [&](const Result<Rebuilt>& result) { first = result; });
+  wait(1s);
+  const auto midway = world.leases.snapshot();
+  ASSERT_TRUE(
+      call<Rebuilt>([&](const auto& done) { rebuild_records(B.node(), B.unchecked_leases(), {}, done); }));
+  ASSERT_TRUE(answered(settle(), kPromised));
+  world.restore_lease_store(midway, false);
+  lift(late);
+  ASSERT_TRUE(within(10s, [&] { return first.has_value(); }));
+  ASSERT_FALSE(*first);
+  EXPECT_EQ(first->error().code, Errc::busy);
+  ASSERT_TRUE(rebuild());
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
 TEST_F(Restored, OneReplicaAloneStillNeedsForce) {
   restore(world.leases.snapshot(), {A.name, B.name});
   EXPECT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
