@@ -52,6 +52,10 @@ because a new holder sees only that memory is in use, and cannot tell by what.
 - **A crowd that the program has held is safe.** After 100 cheap requests at once, 200 of 4 MiB each were let in together, and killed it. The count now
   starts again whenever half of a crowd has left. Only the dearest cost is kept, because a runtime that keeps its heap makes the next crowd look free.
 - **Half a second of steady memory shows the cost.** With eight times as much work as cores, the guest had simply not run. That time is now its processor time.
+- **Eight open requests need no new count.** When a crowd had dwindled to eight or fewer, the next one's first eight were free, which halved its measured cost.
+- **Memory goes after its request is known to be open.** The runner shows free memory at once, and a request only with its epoch. Watching now begins at admission.
+- **Three guesses from reading did not stop that death; a trace of the rule's inputs did.** Requests that were open but had yet to allocate lowered the mean cost,
+  so 16 got in where 12 fitted, and Go's heap then doubled past the memory. The cost is now shared only among those whose memory has been seen.
 - **A refused request can always be repeated.** A few late numbers get into a full inbox. When their replies were forgotten, the client's floor would jump past
   all that it had still to repeat. Such replies are now kept while the client is below them.
 - **A test that passes had no fault.** The 60 s stall gave right answers while Go's runner died 29 times, and was resumed each time. Every input of a burst sent

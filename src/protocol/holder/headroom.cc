@@ -48,8 +48,8 @@ void Headroom::observe(const Vitals& vitals, Duration cpu_time, bool replied, Ti
   if (replied) climbing_until_ = {};
   const size_t open = journal_.state().open.size();
   // The next crowd may want something dearer than the last, so it is let in step by step too.
-  if (measure_.peak > kFew && open <= measure_.peak / 2) {
-    measure_ = {.peak = open, .dearest = cost_each()};
+  if ((replied || open < measure_.peak) && open <= measure_.peak / 2) {
+    measure_ = {.peak = open, .dearest = measure_.peak > kFew ? cost_each(measure_.peak) : measure_.dearest};
     settled_ = std::min(settled_, open);
   }
   if (open > std::max<uint64_t>(measure_.peak, 1)) {
@@ -58,7 +58,9 @@ void Headroom::observe(const Vitals& vitals, Duration cpu_time, bool replied, Ti
   }
   if (free_ && worked_ < climbing_until_) measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
-  if (measure_.peak != before.peak || measure_.spent != before.spent)
+  // Ordinary traffic would change it in every epoch.
+  if (std::max(measure_.peak, before.peak) > kFew &&
+      (measure_.peak != before.peak || measure_.spent != before.spent))
     journal_.record(device::Extension{kMeasureKind, "", protobuf::encode(measure_)});
 
   if (measure_.peak != before.peak || free < steady_free_ - steady_free_ / kSteadyShare) {
@@ -69,8 +71,8 @@ void Headroom::observe(const Vitals& vitals, Duration cpu_time, bool replied, Ti
   if (vitals.idle || worked_ - steady_since_ >= kSettling) settled_ = measure_.peak;
 }
 
-uint64_t Headroom::cost_each() const {
-  return std::max(measure_.dearest, measure_.spent / std::max(measure_.peak, kFew));
+uint64_t Headroom::cost_each(uint64_t payers) const {
+  return std::max(measure_.dearest, measure_.spent / std::max(payers, kFew));
 }
 
 // Open requests that have no swap to wait for, and are not answered, may be waiting for those behind them.
@@ -87,9 +89,13 @@ bool Headroom::admits(const Demand& demand, Time now) {
   const uint64_t count = demand.requests;
   if (!free_ || count > std::max(kFew, 2 * settled_)) return false;
   const uint64_t guess = kRequestGuess / (count <= settled_ || waits_for_requests(now) ? kLeniency : 1);
-  const uint64_t seen = count > kFew ? cost_each() : 0;
+  // Those that have yet to take their memory must not make the others look cheap.
+  const uint64_t seen = count > kFew ? cost_each(settled_) : 0;
   const uint64_t unpaid = count - std::min(count, settled_);
-  return std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;
+  if (std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) > *free_) return false;
+  // Its memory can be seen to go before the epoch that took the request arrives.
+  if (count > measure_.peak) climbing_until_ = worked_ + kPatience;
+  return true;
 }
 
 }  // namespace keel

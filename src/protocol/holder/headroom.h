@@ -27,7 +27,7 @@ class Headroom {
   bool admits(const Demand& demand, Time now);
 
  private:
-  uint64_t cost_each() const;
+  uint64_t cost_each(uint64_t payers) const;
   bool waits_for_requests(Time now) const;
 
   Journal& journal_;

@@ -35,6 +35,30 @@ TEST_F(HeadroomTest, AGuestThatHasNotRunHasNotShownWhatItsRequestsCost) {
   observe(68, true);
   EXPECT_TRUE(admits(12));
   EXPECT_FALSE(admits(13)) << "13 and the 5 unpaid ones need 72 MiB";
+  open(12);
+  observe(68, false);
+  EXPECT_FALSE(admits(13)) << "the last four have taken nothing yet";
+}
+
+TEST_F(HeadroomTest, TheFirstOfACrowdAreChargedThoughAsManyWereOpenBefore) {
+  for (const uint64_t count : {16, 8, 0}) {
+    open(count);
+    observe(100, true);
+  }
+  open(8);
+  observe(68, true);
+  EXPECT_TRUE(admits(12));
+  EXPECT_FALSE(admits(13));
+}
+
+TEST_F(HeadroomTest, MemoryThatGoesBeforeTheRequestsAreKnownToBeTakenIsCharged) {
+  observe(100, true);
+  ASSERT_TRUE(admits(8));
+  observe(68, false);
+  open(8);
+  observe(68, true);
+  EXPECT_TRUE(admits(12));
+  EXPECT_FALSE(admits(13));
 }
 
 TEST_F(HeadroomTest, EachCrowdIsLetInStepByStep) {
