@@ -62,3 +62,21 @@ A million seeds found VMs that stayed paused with all three hosts up, in about o
 with that log's length, which uncommitted checkpoints had made the longest. The other two were suspects after a reboot. A takeover knew a damaged replica
 by its still having the log that it voted with, so this one looked like a replica in mid-copy, whose length must be respected. Before, the whole disk was
 renewed and the replica counted as gone. It now stores `log_lost`, and counts as gone again. Voting with a shorter length would have been simpler, and unsafe.
+
+## On separate machines
+Six hosts of 8 cores on three racks, with the bank and the bench on two more, and sync and TLS on. Links carried 205 to 250 MiB/s, and a round trip took
+about 3 ms. Each build ran three times, in turn. Cells are the p99 wait in ms.
+
+| Load | 8c712cb | af562a9, with format 3 |
+|---|---|---|
+| `power-loss.toml` for 25 s, with no fault | 183, 18.5, 17.6 | 13.1, 19.1, 17.5 |
+| ... cores | 3.5, 3.3, 3.2 | 3.2, 3.6, 3.4 |
+| 24 VMs at 5,000 blocks a second | 1,539; 1,895; 2,077 | 1,642; 1,395; 1,157 |
+| ... GB between hosts | 15.6, 18.0, 16.8 | 17.8, 15.4, 18.5 |
+
+So the nonces and echoes cost nothing that shows above the noise. Both builds are overloaded by the second load. `steady.toml` did not finish in 180 s on these links.
+
+On ca6a8c5 the same machines lost power five times during 120 s of `power-loss.toml`: one host, one host with its etcd member, and three times all six with etcd.
+The bench's checks passed for 57,308 instructions, with `outage_s` 1.59. The cuts drop the event logs' unsynced lines, so they do not show whether a disk was renewed.
+
+`keel-sim --first 5000001 --seeds 1000000` had 11 failures on af562a9: ten from the lost log above, and [one rebuild](lives.md#a-rebuild-that-outlived-another). It had none on 3796eee.
