@@ -113,6 +113,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
   // has gone back again. A host that stops holding still begins a new life, so all are asked once more.
   void confirm_held() {
     std::vector<HostId> hosts;
+    hosts.reserve(reports_.size());
     for (const auto& [host, report] : reports_) hosts.push_back(host);
     node_.survey(hosts, {}, kSurveyWait,
                  [this, self = shared_from_this()](const std::map<HostId, HostReport>& now) {
