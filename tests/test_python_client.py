@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -210,7 +211,7 @@ def test_a_streamed_answer_arrives_whole(teller):
     assert len(response.body) > (BUILD / "guests/settle").stat().st_size / 10
 
 
-SILENCE, HANG_UP = "silence", "hang up"
+SILENCE, HANG_UP, SLOW_REFUSAL = "silence", "hang up", "slow refusal"
 LET_IN = b"a request that is outside the script"
 
 
@@ -230,6 +231,9 @@ def scripted(teller):
             if answer in (SILENCE, HANG_UP):
                 self.close_connection = True
                 return answer == SILENCE and self.rfile.read()
+            if answer == SLOW_REFUSAL:
+                time.sleep(0.05)
+                answer = 429
             body = json.dumps({"message": "as scripted"}).encode()
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
@@ -254,7 +258,7 @@ def scripted(teller):
 
 @pytest.mark.parametrize("script, error", [
     ([429], Busy), ([409], Conflict), ([504, 409], Conflict), ([504, 410], TooOld), ([503, 404], NotFound),
-    ([500], OutcomeUnknown), ([SILENCE], OutcomeUnknown),
+    ([500], OutcomeUnknown), ([SILENCE], OutcomeUnknown), ([SLOW_REFUSAL], Busy),
     *(([doubt, refusal], OutcomeUnknown) for doubt in (504, HANG_UP, SILENCE) for refusal in (404, 429)),
 ], ids=str)
 def test_a_refusal_is_reported_only_if_no_attempt_can_have_run(scripted, script, error):

@@ -74,6 +74,10 @@ class Delivery:
                             repeat and result.status in (BUSY, UNAVAILABLE, UNKNOWN)):
                         return self.accept(attempt, result)
                     self.retry_at = time.monotonic() + self.note_failure(attempt, result)
+                    # An attempt that the deadline cuts off would turn a sure refusal into a doubt.
+                    refused = isinstance(result, Response) and result.status == BUSY and not self.doubt()
+                    if refused and deadline - self.retry_at < LONGEST_BACKOFF_S:
+                        self.retry_at = math.inf
                     if not repeat or self.distrusted.issuperset(self.hosts.addresses):
                         deadline = 0
             for address in self.asked():
