@@ -13,9 +13,10 @@
 #include <fstream>
 #include <map>
 
+bool in_vm = false;
+
 namespace {
 
-bool in_vm = false;
 keel_event event;
 
 void files(uint64_t) {

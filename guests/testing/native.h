@@ -19,6 +19,8 @@ inline int error_of(void* result) { return error_of(reinterpret_cast<int64_t>(re
 #define SHOW(expression) show(#expression, (expression))
 void show(const char* expression, int64_t value);
 
+extern bool in_vm;
+
 // Tells the test to move the VM, and then to send it a request.
 void ask_for_move();
 // Waits for that request in a device call, using nothing but general registers. On Linux it returns at once.

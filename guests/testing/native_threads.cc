@@ -121,13 +121,23 @@ void futexes(uint64_t) {
   SHOW(futex(0, FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME, 0, &soon, 1));
   SHOW(futex(0, FUTEX_WAIT_BITSET, 0, &soon, 0));
 
-  auto waiter = std::async([&] { return futex(0, FUTEX_WAIT_BITSET, 0, nullptr, 2); });
-  while (futex(0, FUTEX_CMP_REQUEUE, 0, reinterpret_cast<void*>(1)) == 0) sched_yield();
-  rest();
-  SHOW(futex(0, FUTEX_WAKE, 1));
-  SHOW(futex(1, FUTEX_WAKE_BITSET, 1, nullptr, 1));
-  SHOW(futex(1, FUTEX_WAKE_BITSET, 1, nullptr, 2));
-  SHOW(waiter.get());
+  // Linux may wake a waiter for no reason, which undoes its requeueing. A VM gets no second try.
+  int64_t left_behind = 0, other_bits = 0, same_bits = 0, waited = 0;
+  for (bool first = true; first || (!in_vm && same_bits == 0); first = false) {
+    words[0] = 0;
+    auto waiter = std::async([&] { return futex(0, FUTEX_WAIT_BITSET, 0, nullptr, 2); });
+    while (futex(0, FUTEX_CMP_REQUEUE, 0, reinterpret_cast<void*>(1)) == 0) sched_yield();
+    std::atomic_ref(words[0]) = 1;  // So that it cannot wait there again after the first wake below.
+    if (first) rest();
+    left_behind = futex(0, FUTEX_WAKE, 1);
+    other_bits = futex(1, FUTEX_WAKE_BITSET, 1, nullptr, 1);
+    same_bits = futex(1, FUTEX_WAKE_BITSET, 1, nullptr, 2);
+    waited = waiter.get();
+  }
+  SHOW(left_behind);
+  SHOW(other_bits);
+  SHOW(same_bits);
+  SHOW(waited);
 }
 
 void faults(uint64_t) {
