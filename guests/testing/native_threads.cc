@@ -127,7 +127,7 @@ void futexes(uint64_t) {
     words[0] = 0;
     auto waiter = std::async([&] { return futex(0, FUTEX_WAIT_BITSET, 0, nullptr, 2); });
     while (futex(0, FUTEX_CMP_REQUEUE, 0, reinterpret_cast<void*>(1)) == 0) sched_yield();
-    std::atomic_ref(words[0]) = 1;  // So that it cannot wait there again after the first wake below.
+    std::atomic_ref{words[0]}.store(1);  // So that it cannot wait there again after the first wake below.
     if (first) rest();
     left_behind = futex(0, FUTEX_WAKE, 1);
     other_bits = futex(1, FUTEX_WAKE_BITSET, 1, nullptr, 1);
