@@ -20,8 +20,20 @@
 Format 2 is the case of nonce 0, so there is no migration. Raising the level writes the root again with version 3, and the log waits for that:
 0.2.0 opens its store before it reads the level, and would take a frame with a nonce for damage.
 
-The checksums of old keys stay in old frames until their segments are reused. Erasing them at once means rewriting every store of the cluster at the moment that the
-level rises, with a record of which free segments are still old. That was not built. Later records leave the id out, so it does not spread.
+### The checksums of old keys
+
+At first these stayed in old frames until their segments were reused, which for a segment of cold pages is never.
+
+| Option | Verdict |
+|---|---|
+| Overwrite the 8 bytes in place | Their blocks hold live payloads, and a power loss may tear them |
+| Fill old segments with zeros as they become free | Not enough alone: cold segments, and the log's own on an idle host, never do |
+| Clean the old segments when a VM with an old key is deleted | Misses the VMs that 0.2.0 deleted, and needs a second durable state |
+| **Clean and fill every old segment once, when the level rises** | Chosen. One bit in the root. It costs each host a read and two writes of its store, which has not been timed under load |
+
+Without a list of segments in the root, a start before the end begins again. That also covers torn frames in free segments, which no list would name.
+Three more places kept an id: the first frames of format 3 echo the last of format 2; a short `acknowledged` left the end of a longer one; and after a crash
+between a removal and its sweep, an idle store kept the old root. `OldKey.GoesWhereverThePowerIsCut` cuts the power at each disk operation, and searches every file.
 
 ## Unreadable blocks
 
@@ -51,6 +63,14 @@ the first idea. But a block that became readable again would bring back checkpoi
 Echoes cost about 60 bytes for each frame and as much for each record. In `storage-bench steady --seconds 4` on a tmpfs, three alternating runs wrote 1.04, 1.06 and
 1.13 bytes of log for each byte appended without them, and 1.12, 1.10 and 1.18 with them. The machine was overloaded, so the times say nothing: the p99 of an append
 was 1,859, 1,150 and 322 ms before, and 7,103, 2,563 and 86 ms after.
+
+### A frame with no echo
+
+It is left when neighbouring frames are lost together, or when 0.2.0 wrote it. It still costs the disk its id, and no narrower rule is sound. The frame was
+acknowledged, and may have held any replica's promise, or the creation of a replica that nothing else names. A replica that kept its id could then accept a
+generation that it had promised to refuse. A later record of a VM shows its promise, but not a cut or a checkpoint in the gap, and an idle VM has no later record.
+More echoes would only move the limit. The scenario `FrameWithNoEcho` shows what it costs: one renewal and a copy. Its first version cut the power as well, and the audit
+found a checkpoint missing: with an old `acknowledged`, a whole unreadable tail passes for a torn one. The replicas are then suspect, and that is now its second case.
 
 ## A sweep that ran out of room
 

@@ -42,7 +42,8 @@ Result<> Acknowledged::add(const FrameHead& head, bool first_in_segment, std::st
   for (const auto& [sequence, frame] : frames_) {
     if (sequence < next_) mark.echoes += frame.echo;
   }
-  KEEL_TRY(file_.write(0, encode_acknowledged(mark, salt_)));
+  // The zeros cover older echoes, which may name a key that is gone.
+  KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
   if (must_sync_) KEEL_TRY(file_.sync());
   must_sync_ = false;
   return {};

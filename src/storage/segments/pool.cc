@@ -38,6 +38,19 @@ void Pool::take(uint64_t number) {
   adjust();
 }
 
+void Pool::raise_format() {
+  open_.format = kFormatVersion;
+  for (const auto& [number, segment] : open_.used) taint(number);
+  for (const Retired& old : retiring_) tainted_.insert(old.numbers.begin(), old.numbers.end());
+  std::ranges::set_difference(open_.free, unwritten_, std::inserter(tainted_, tainted_.end()));
+}
+
+std::optional<uint64_t> Pool::tainted_and_free() const {
+  if (tainted_.empty()) return std::nullopt;
+  const auto found = std::ranges::find_if(open_.free, [this](uint64_t at) { return tainted_.contains(at); });
+  return found != open_.free.end() ? std::optional(*found) : std::nullopt;
+}
+
 uint64_t Pool::begin_stretch(uint64_t address) {
   if (format() == kFormatWithoutNonces) return 0;
   const uint64_t nonce = settings_.new_nonce();
@@ -73,14 +86,20 @@ void Pool::adjust() {
   if (adjusting_) return;
   if (free() < wanted_free_ && to_be_had() > 0) return grow();
   refused_ = false;
+  if (const auto number = tainted_and_free()) return begin_filling(*number);
   if (free() > 2 * wanted_free_ && held() > most_held_) return give_back();
   if (keeping_written_ && free() - unwritten_.size() < kWrittenAhead && free() >= wanted_free_ &&
       !unwritten_.empty()) {
-    adjusting_ = true;
-    filling_ = unwritten_.extract(unwritten_.begin()).value();
-    open_.free.erase(*filling_);
-    fill_with_zeros(0);
+    begin_filling(*unwritten_.begin());
   }
+}
+
+void Pool::begin_filling(uint64_t number) {
+  adjusting_ = true;
+  filling_ = number;
+  unwritten_.erase(number);
+  open_.free.erase(number);
+  fill_with_zeros(0);
 }
 
 void Pool::grow() {
@@ -118,6 +137,7 @@ void Pool::grow() {
 void Pool::fill_with_zeros(uint64_t done) {
   const uint64_t start = *filling_ * segment_size();
   if (done == segment_size()) {
+    tainted_.erase(*filling_);
     open_.free.insert(*std::exchange(filling_, std::nullopt));
     adjusting_ = false;
     adjust();

@@ -31,6 +31,7 @@ struct OpenPool {
   std::shared_ptr<File> data;
   uint64_t segment_size = 0;
   uint32_t format = kFormatWithoutNonces;
+  bool purged = false;  // As the root says.
   std::shared_ptr<Nonces> nonces;
   std::map<uint64_t, Segment> used;
   std::set<uint64_t> free;  // The disk has set their blocks aside. Any other segment is a hole.
@@ -46,7 +47,9 @@ class Pool {
         settings_(settings),
         limit_(settings.limit / open_.segment_size),
         zeros_size_(settings.write / 4),
-        on_room_(std::move(on_room)) {}
+        on_room_(std::move(on_room)) {
+    if (format() == kFormatVersion && !open_.purged) raise_format();
+  }
 
   std::shared_ptr<const Vault> vault(const Key& key) const {
     return std::make_shared<Vault>(open_.data, open_.nonces, key);
@@ -56,11 +59,18 @@ class Pool {
   std::map<uint64_t, Segment>& used() { return open_.used; }
 
   uint32_t format() const { return open_.format; }
-  void raise_format() { open_.format = kFormatVersion; }
+  void raise_format();
   const Nonces& nonces() const { return *open_.nonces; }
   // Must come before a process's first write to a segment that it has taken, or goes on in. Returns the
   // nonce.
   uint64_t begin_stretch(uint64_t address);
+
+  // The frames of format 2 hold the checksums of keys. So every segment of that time is tainted until it has
+  // been free and filled with zeros. Only the end of this purge is recorded, and a start begins it again.
+  const std::set<uint64_t>& tainted() const { return tainted_; }
+  void taint(uint64_t number) { tainted_.insert(number); }
+  bool purged() const { return format() == kFormatVersion && tainted_.empty(); }
+  std::optional<uint64_t> tainted_and_free() const;
 
   // Each counts segments.
   uint64_t free() const { return open_.free.size(); }
@@ -105,6 +115,7 @@ class Pool {
   uint64_t to_be_had() const;
   void adjust();
   void grow();
+  void begin_filling(uint64_t number);
   void fill_with_zeros(uint64_t done);
   Result<> health();
   void give_back();
@@ -118,6 +129,7 @@ class Pool {
   const std::function<void()> on_room_;
   std::set<uint64_t> unwritten_;     // Those of the free segments that are new to the file.
   std::optional<uint64_t> filling_;  // Being filled with zeros, and free again after that.
+  std::set<uint64_t> tainted_;
   bool keeping_written_ = false;
   std::deque<Retired> retiring_;
   uint64_t retired_ = 0;

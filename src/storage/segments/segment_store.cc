@@ -35,6 +35,7 @@ class SegmentStore final : public DiskStore {
         workers_(std::move(workers)) {
     for (const auto& [vm, held] : contents_.replicas) any_replica(vm);
     sweeper_.go_on();
+    if (!pool_.tainted().empty()) writer_.go_on();
     if (options_.check) keep_checking();
     if (options_.scrub_bytes_per_s > 0 && options_.on_corrupt) keep_scrubbing({}, 0);
   }
@@ -44,7 +45,10 @@ class SegmentStore final : public DiskStore {
     if (level < kLevelOfReleases || pool_.format() == kFormatVersion) return;
     writer_.pause();
     pool_.raise_format();
-    sweeper_.raise_format([this] { writer_.resume(); });
+    sweeper_.raise_format([this] {
+      writer_.resume();
+      sweeper_.go_on();
+    });
   }
 
   void save_identity(const DiskIdentity& identity, Done done) override {

@@ -194,6 +194,7 @@ class Starter {
     for (const stored::Record& record : survey_.records) {
       if (kept(record)) *records.Add() = record;
     }
+    root_.set_purged(survey_.pool.purged);
     root_.set_segment_size(survey_.pool.segment_size);
     for (const auto& [vm, replay] : survey_.replays) add_leaves(root_, vm, *replay.leaves);
     for (const auto& [number, segment] : survey_.pool.used)

@@ -26,8 +26,14 @@ class Surveyor {
     take_root();
     if (survey_.damage.empty()) KEEL_TRY(follow_log());
     for (uint64_t number = 0; number < heads_.size(); ++number) {
-      const bool has_blocks = heads_[number].bytes != Head().bytes && (number + 1) * size_ <= data_size_;
-      if (has_blocks && !survey_.pool.used.contains(number)) survey_.pool.free.insert(number);
+      if (survey_.pool.used.contains(number) || (number + 1) * size_ > data_size_) continue;
+      bool has_blocks = heads_[number].bytes != Head().bytes;
+      if (!has_blocks && !root_.purged()) {  // A crash may have cut its filling with zeros short.
+        const auto data_at = data_->next_data(number * size_);
+        KEEL_TRY(data_at);
+        has_blocks = *data_at && **data_at / size_ == number;
+      }
+      if (has_blocks) survey_.pool.free.insert(number);
     }
     return {};
   }
@@ -315,6 +321,7 @@ Result<Survey> survey(FileSystem& files, size_t new_segment_size, Workers* worke
   survey.pool.nonces = std::make_shared<Nonces>(size);
   if (survey.found) {
     survey.pool.format = survey.found->format;
+    survey.pool.purged = survey.found->root.purged();
     KEEL_TRY(Surveyor(files, workers, survey).run());
     return survey;
   }

@@ -45,10 +45,20 @@ Sweeper::Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, con
       root_serial_(root.serial()),
       saved_root_(std::move(root)) {
   for (auto& [vm, held] : contents_.replicas) held.index->enter_era(era_);
+  // The sweep that follows a removal may have been cut short, and it takes the key's id out of the root.
+  counts_are_old_ = std::ranges::any_of(saved_root_.records(), [this](const stored::Record& record) {
+    const auto replica = contents_.catalog.replicas.find(VmId{record.vm()});
+    return record.meta().key() != 0 &&
+           (replica == contents_.catalog.replicas.end() || replica->second.images != record.meta().key());
+  });
 }
 
 void Sweeper::raise_format(std::function<void()> done) {
-  const auto save = [this] { return write_root(disk_.files(), saved_root_, saved_format_ = kFormatVersion); };
+  purge_recorded_ = pool_.purged();
+  const auto save = [this, purged = purge_recorded_] {
+    saved_root_.set_purged(purged);
+    return write_root(disk_.files(), saved_root_, saved_format_ = kFormatVersion);
+  };
   disk_.run(Crew::background, save, std::move(done));
 }
 
@@ -119,28 +129,52 @@ void Sweeper::go_on() {
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
   const bool short_of_room = pool_.used().size() > target_ || full();
   if (logged >= period_ || memory_ > settings_.memory / 2 || counts_are_old_ ||
-      (short_of_room && more_to_gain_) || (logged > 0 && pool_.room() <= kept_))
+      (short_of_room && more_to_gain_) || (logged > 0 && pool_.room() <= kept_) ||
+      pool_.purged() != purge_recorded_ || !choose_purging().segments.empty())
     start();
 }
 
-// Those that hold no part of the log that the next root still needs.
-std::set<uint64_t> Sweeper::unpinned() const {
-  std::set<uint64_t> numbers;
-  for (const auto& [number, segment] : pool_.used()) numbers.insert(numbers.end(), number);
-  for (const uint64_t number : writer_.segments_in_use()) numbers.erase(number);
+// Those that hold a part of the log that the next root still needs.
+std::set<uint64_t> Sweeper::pinned() const {
+  std::set<uint64_t> numbers = writer_.segments_in_use();
   for (const auto& [vm, held] : contents_.replicas) {
     for (const Extents& body : held.bodies) {
-      for (const Extent& extent : body) numbers.erase(extent.address / pool_.segment_size());
+      for (const Extent& extent : body) numbers.insert(extent.address / pool_.segment_size());
     }
   }
   return numbers;
 }
 
+std::set<uint64_t> Sweeper::unpinned() const {
+  std::set<uint64_t> numbers;
+  for (const auto& [number, segment] : pool_.used()) numbers.insert(numbers.end(), number);
+  for (const uint64_t number : pinned()) numbers.erase(number);
+  return numbers;
+}
+
+// Takes a period's worth of tainted segments, however full, while there is room and none to move them into is
+// tainted itself.
+Sweeper::Cleaning Sweeper::choose_purging() const {
+  Cleaning cleaning;
+  if (pool_.tainted().empty() || pool_.tainted_and_free() || tight()) return cleaning;
+  const std::set<uint64_t> needed = pinned();
+  for (const uint64_t number : pool_.tainted()) {
+    const auto segment = pool_.used().find(number);
+    if (segment == pool_.used().end() || needed.contains(number)) continue;
+    cleaning.segments.insert(number);
+    cleaning.moved += std::min(segment->second.live, pool_.segment_size());
+    if (cleaning.segments.size() == period_) break;
+  }
+  return cleaning;
+}
+
+bool Sweeper::tight() const { return full() || pool_.room() < kept_ + kAhead + period_; }
+
 // Takes the segments that gain least from waiting, until the log of this sweep's time and the next would fit.
 // Where room is tight it takes the emptiest, and none at all unless it is sure to free more than it fills.
 Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates) const {
   const uint64_t size = pool_.segment_size();
-  const bool tight = full() || pool_.room() < kept_ + kAhead + period_;
+  const bool tight = this->tight();
   std::vector<std::pair<double, uint64_t>> in_order;
   for (const uint64_t number : candidates) {
     const Segment& segment = pool_.used().at(number);
@@ -148,7 +182,7 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
   }
   std::ranges::sort(in_order);
 
-  Cleaning cleaning;
+  Cleaning cleaning = choose_purging();
   const uint64_t allowed = minus(pool_.room(), owed_) * sure_to_hold();
   uint64_t wanted = minus(pool_.used().size() + 2 * period_ + (tight ? owed_ + 1 : 0), target_) * size;
   if (full()) wanted = UINT64_MAX;
@@ -156,11 +190,10 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
     const uint64_t live = pool_.used().at(number).live;
     if (wanted == 0) break;
     if (live > sure_to_hold() - sure_to_hold() / kSweepsInLap || cleaning.moved + live > allowed) continue;
-    cleaning.segments.insert(number);
-    cleaning.moved += live;
+    if (cleaning.segments.insert(number).second) cleaning.moved += live;
     wanted = minus(wanted, size - live);
   }
-  cleaning.fold_budget = (allowed - cleaning.moved) / 2;
+  cleaning.fold_budget = minus(allowed, cleaning.moved) / 2;
   if (!tight) return cleaning;
   const uint64_t spare =
       minus(minus(cleaning.segments.size(), 1) * sure_to_hold(), cleaning.moved + owed_bytes_);
@@ -229,6 +262,7 @@ void Sweeper::stepped(Sweep::Step step) {
 void Sweeper::save_root() {
   Round& round = *round_;
   const auto& live = round.sweep->live();
+  round.root.set_purged(purge_recorded_ = pool_.purged());
   for (auto& [number, segment] : pool_.used()) {
     ++segment.age;
     const auto counted = live.find(number);

@@ -57,7 +57,10 @@ class Sweeper {
   bool behind() const;
   void take_stock();
   void start();
+  bool tight() const;
+  std::set<uint64_t> pinned() const;
   std::set<uint64_t> unpinned() const;
+  Cleaning choose_purging() const;
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
   void step();
   void stepped(Sweep::Step step);
@@ -80,6 +83,8 @@ class Sweeper {
   uint64_t swept_at_ = 0;        // How much had been logged when the last sweep began.
   bool counts_are_old_ = false;  // Much that the last sweep counted may be dead.
   bool more_to_gain_ = true;     // Another sweep may free more.
+
+  bool purge_recorded_ = pool_.purged();
 
   // From `take_stock`. All but the first three are in segments.
   uint64_t pages_ = 0;

@@ -74,11 +74,16 @@ class Keystreams : public testing::Test, public TestHost {
   void expect_no_trace_once_removed() {
     const auto sought = secrets();
     ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+    expect_no_trace(sought);
+  }
+
+  void expect_no_trace(const std::array<std::string, 2>& sought, size_t other_keys = 0) {
     close();
     files->lose_power();
     const auto names = files->list().value();
+    EXPECT_EQ(std::ranges::count_if(names, [](const auto& name) { return name.starts_with(kKeyPrefix); }),
+              other_keys);
     for (const std::string& name : names) {
-      EXPECT_FALSE(name.starts_with(kKeyPrefix));
       const Bytes bytes = read_whole(*files, name).value();
       for (const std::string& secret : sought)
         EXPECT_EQ(bytes.view().find(secret), std::string::npos) << name;
@@ -133,6 +138,75 @@ TEST_F(Keystreams, TheOlderFormatStaysUntilTheLevelRisesAndIsThenReadInPlace) {
   EXPECT_EQ(read_files(*store), model);
   ASSERT_TRUE(save(test_meta()));
   expect_no_trace_once_removed();
+}
+
+// The other VM's pages never change, so no lap would reuse the segments that they share with the key's id.
+class OldKey : public Keystreams {
+ protected:
+  static constexpr VmId kOther{8};
+
+  void SetUp() override {
+    level = kFirstLevel;
+    start();
+    ASSERT_TRUE(save(test_meta(kOther)));
+    for (uint32_t page = 0; page < 12; ++page) {
+      const Checkpoint next = filling(page + 1, page, 1, 'b');
+      other.apply(next);
+      ASSERT_TRUE(commit(next, kOther));
+      write(2);
+      ASSERT_TRUE(save(test_meta()));
+    }
+    sought = secrets();
+    ASSERT_NE(data().find(sought[1]), std::string::npos);
+    level = kLevelOfReleases;
+  }
+
+  void apply_logs() {
+    ASSERT_EQ(recovered.damage, "");
+    for (const RecoveredReplica& replica : recovered.replicas) {
+      ASSERT_EQ(replica.damage, "");
+      for (const Checkpoint& logged : replica.log) ASSERT_TRUE(apply(logged, replica.meta.vm));
+    }
+    settle();
+    EXPECT_EQ(read_files(*store, kOther), other);
+  }
+
+  ModelImages other;
+  std::array<std::string, 2> sought;
+};
+
+TEST_F(OldKey, LeavesEverySegmentOfAnIdleStoreOnce) {
+  store->allow_level(level);
+  settle();
+  EXPECT_EQ(data().find(sought[1]), std::string::npos);
+  reopen_after_power_loss();
+  apply_logs();
+  EXPECT_EQ(read_files(*store), model);
+  EXPECT_EQ(store->stats().swept_bytes + store->stats().zero_bytes + store->stats().log_bytes, 0);
+  ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+  expect_no_trace(sought, 1);
+}
+
+TEST_F(OldKey, GoesWhereverThePowerIsCut) {
+  close();
+  const auto before = files->copy();
+  bool cut = true;
+  for (uint64_t operations = 0; cut && !HasFailure(); ++operations) {
+    SCOPED_TRACE(operations);
+    files->restore(before);
+    level = kFirstLevel;
+    open();
+    apply_logs();
+    files->stop_after(operations);
+    store->allow_level(level = kLevelOfReleases);
+    store->remove(kVm, [] {});
+    settle();
+    cut = files->stopped();
+    reopen_after_power_loss();
+    apply_logs();
+    if (recovered.replicas.size() == 2) ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+    expect_no_trace(sought, 1);
+  }
 }
 
 // The release before would take such a frame for damage, where it must refuse the store.

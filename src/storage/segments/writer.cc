@@ -64,6 +64,7 @@ void Writer::go_on() {
 void Writer::pause() {
   paused_ = true;
   in_stretch_ = false;
+  first_new_ = next_.sequence;
 }
 
 void Writer::resume() {
@@ -77,24 +78,30 @@ void Writer::begin_frames() {
   if (waiting_) hooks_.on_change();
 }
 
+// No sweep can free the log's own segment, so even an idle log moves on from a tainted one.
+bool Writer::must_leave_segment() const {
+  return next_.address > 0 && pool_.tainted().contains((next_.address - 1) / pool_.segment_size()) &&
+         !pool_.tainted_and_free() && hooks_.may_take_segment() && hooks_.has_room({}, pool_.segment_size());
+}
+
 bool Writer::begin_frame() {
   const uint64_t size = pool_.segment_size();
   waiting_ = false;
   if (open_.echoes.size() > size / kEchoesShare) open_.echoes.clear();
-  const bool more = fill(next_.address, (size - next_.address % size) % size);
-  if (frame_.empty() && more) {
+  const bool leaving = must_leave_segment();
+  if (leaving || (fill(next_.address, (size - next_.address % size) % size) && frame_.empty())) {
     if (!hooks_.may_take_segment()) {
       waiting_ = true;
       return false;
     }
     const uint64_t number = pool_.next(true);
     fill(number * size, size);
-    if (frame_.empty()) return false;
+    if (frame_.empty() && !leaving) return false;
     pool_.take(number);
     in_stretch_ = false;
     pool_.keep_written(std::exchange(frames_in_segment_, 0) > size / settings_.small_frame);
   }
-  if (frame_.empty()) return false;
+  if (frame_.empty() && !leaving) return false;
   write();
   return true;
 }
@@ -177,6 +184,8 @@ void Writer::write() {
   Frame& frame = in_flight_.emplace_back(std::exchange(frame_, {}));
   if (!std::exchange(in_stretch_, true)) frame.records.set_nonce(pool_.begin_stretch(frame.address));
   frame.echoes = std::exchange(open_.echoes, {});
+  if (std::exchange(first_unechoed_, open_.end.sequence) < first_new_ && !pool_.tainted().empty())
+    pool_.taint(frame.address / pool_.segment_size());
   frame.size = round_up_to_block(sizeof(FrameHead) + frame.payload_size + frame.records.ByteSizeLong() +
                                  frame.echoes.size());
   const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run};

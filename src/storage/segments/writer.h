@@ -90,6 +90,7 @@ class Writer {
   };
 
   void begin_frames();
+  bool must_leave_segment() const;
   bool begin_frame();
   bool fill(uint64_t address, uint64_t room);
   bool fill_from(VmId vm, std::deque<Entry>& queue, uint64_t share);
@@ -111,6 +112,8 @@ class Writer {
   WriteSize write_size_{settings_.write};
   uint64_t frames_in_segment_ = 0;
   bool in_stretch_ = false;
+  uint64_t first_new_ = next_.sequence;  // The echo of an earlier frame may be of format 2.
+  uint64_t first_unechoed_ = 0;
   bool paused_ = false;
   bool acknowledging_ = false;
   bool gathering_ = false;

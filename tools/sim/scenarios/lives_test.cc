@@ -1,5 +1,6 @@
 // Old disks, clones and reboots: what a restarted host must prove, and what that may cost.
 #include "sim/scenarios/scenario.h"
+#include "storage/segments/survey.h"
 
 namespace keel::sim {
 namespace {
@@ -88,6 +89,65 @@ TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
   for (Host* host : {&A, &B, &C}) host->start();
   expect_resumes_with(confirmed);
 }
+
+// Whether a power loss has also left an old `acknowledged`.
+class FrameWithNoEcho : public Lives, public testing::WithParamInterface<bool> {};
+
+// Any vote may have been in such a frame, so the disk cannot keep its id. If nothing shows that the frame was
+// acknowledged, the disk is like one that was put back.
+TEST_P(FrameWithNoEcho, CostsOneRepairAndNoVm) {
+  using namespace storage;
+  launch("other", {C.name, B.name, A.name});
+  const auto confirm_other = [&]() -> const Request& {
+    const Request& request = clients.send("other", {.pages = 1}, {&C});
+    EXPECT_TRUE(answered(request, kPromised));
+    return request;
+  };
+  // The last of these frames is echoed by `acknowledged`, and the first only by the others.
+  constexpr uint64_t kSpoiled = 6 * kBlockSize;
+  const auto has_tail = [&] {
+    const auto found = segments::survey(*B.disk.files, 0);
+    return found->replayed >= kSpoiled && found->end.address % found->pool.segment_size >= kSpoiled;
+  };
+  const Request* confirmed = nullptr;
+  const Request* also_confirmed = nullptr;
+  for (int tries = 0; confirmed == nullptr || !has_tail(); ++tries) {
+    ASSERT_LT(tries, 100);
+    confirmed = &confirm(A);
+    also_confirmed = &confirm_other();
+    wait(kPromptly);
+  }
+  B.crash();
+  const uint64_t end = segments::survey(*B.disk.files, 0)->end.address;
+  for (uint64_t at = end - kSpoiled; at < end; at += kBlockSize) B.disk.files->spoil(segments::kDataName, at);
+  const bool unnoticed = GetParam();
+  if (unnoticed) {
+    B.lose_power();
+    world.audit.disk_put_back(B.name);
+  }
+  ASSERT_EQ(segments::survey(*B.disk.files, 0)->damage.empty(), unnoticed);
+  world.audit.rotten = B.name;
+  const auto recovered = [&] {
+    return world.fully_protected(vm()) && world.fully_protected(vm("other")) &&
+           std::ranges::none_of(B.node().report().replicas, &ReplicaStatus::suspect);
+  };
+  for (int starts = 0; starts < 3; ++starts) {
+    starts == 0 ? B.start() : reboot(B);
+    ASSERT_EQ(await(EventKind::host_ready), &B);
+    ASSERT_TRUE(world.poll_until(recovered, 10s));
+    EXPECT_EQ(count(EventKind::disk_renewed, &B), unnoticed ? 0 : 1);
+  }
+  EXPECT_EQ(count(EventKind::disk_failed), 0);
+
+  A.lose_power();  // Both VMs now depend on B.
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_TRUE(answered_again(*confirmed));
+  EXPECT_TRUE(answered_again(*also_confirmed));
+  confirm_other();
+  EXPECT_EQ(recover(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Lives, FrameWithNoEcho, testing::Bool());
 
 TEST_F(Lives, ThePrimarysOldDiskAndALaggardWaitForTheThird) {
   const auto behind = drop(touching(C));
