@@ -89,3 +89,5 @@ brought that VM back in place of the live one. Both now use `VmRecord::follows`,
 Seed 5121925 released a swap that two replicas held, of which the record named only one. A rebuild had waited for one host's answer while a second rebuild
 finished and the VM ran on. The store then went back again, so the first one's seal had its old revision, and it wrote records from its stale answers.
 A random mark in the seal would not help, since a snapshot can hold that too. A rebuild now asks every host twice, and stops if one has begun a new life.
+Lives alone were not enough: a host that starts during a rebuild has none, so one that lived and restarted between the two answers looked unchanged. Its era is on
+its disk, and is compared too. A rebuild that is overtaken after the second answers, with the store then put back to its very seal, is still not noticed.

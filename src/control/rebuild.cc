@@ -111,18 +111,20 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
   // An early answer may be from before another rebuild finished. The seal would show that, unless the store
   // has gone back again. A host that stops holding still begins a new life, so all are asked once more.
+  // One that has restarted since has no life to show, but its disk has the new era.
   void confirm_held() {
     std::vector<HostId> hosts;
     hosts.reserve(reports_.size());
     for (const auto& [host, report] : reports_) hosts.push_back(host);
-    node_.survey(hosts, {}, kSurveyWait,
-                 [this, self = shared_from_this()](const std::map<HostId, HostReport>& now) {
-                   for (const auto& [host, report] : reports_) {
-                     if (!now.contains(host) || now.at(host).life != report.life)
-                       return done_(fail(Errc::busy, "{} has not held still meanwhile; try again", host));
-                   }
-                   list_hosts([this] { write_records(); });
-                 });
+    node_.survey(
+        hosts, {}, kSurveyWait, [this, self = shared_from_this()](const std::map<HostId, HostReport>& now) {
+          for (const auto& [host, report] : reports_) {
+            const auto again = now.find(host);
+            if (again == now.end() || again->second.life != report.life || again->second.era != report.era)
+              return done_(fail(Errc::busy, "{} has not held still meanwhile; try again", host));
+          }
+          list_hosts([this] { write_records(); });
+        });
   }
 
   // A host that the store had forgotten writes its record again when it sees the seal change.

@@ -360,6 +360,35 @@ TEST_F(Restored, AnOvertakenRebuildStopsThoughTheStoreGoesBackToItsSeal) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+// A host that starts during a rebuild has no life, before the other rebuild and after it.
+TEST_F(Restored, AnOvertakenRebuildStopsThoughTheHostsThatMovedOnHaveRestarted) {
+  restore(world.leases.snapshot());
+  const auto late = hold(from(D) & to(E) & [](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr &&
+           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
+  });
+  std::optional<Result<Rebuilt>> first;
+  rebuild_records(E.node(), E.unchecked_leases(), {}, [&](const Result<Rebuilt>& result) { first = result; });
+  wait(1s);
+  const auto midway = world.leases.snapshot();
+  world.leases.cut_off.insert({D.name, E.name});
+  ASSERT_TRUE(
+      call<Rebuilt>([&](const auto& done) { rebuild_records(B.node(), B.unchecked_leases(), {}, done); }));
+  ASSERT_TRUE(answered(settle({&A}), kPromised));
+  for (Host* host : {&A, &B, &C}) host->lose_power();
+  world.restore_lease_store(midway, false);
+  world.leases.heal();
+  for (Host* host : {&A, &B, &C}) host->start();
+  wait(500ms);
+  ASSERT_FALSE(first);
+  lift(late);
+  ASSERT_TRUE(within(10s, [&] { return first.has_value(); }));
+  ASSERT_FALSE(*first);
+  EXPECT_NE(first->error().message.find("has not held still"), std::string::npos);
+  ASSERT_TRUE(rebuild());
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
 TEST_F(Restored, OneReplicaAloneStillNeedsForce) {
   restore(world.leases.snapshot(), {A.name, B.name});
   EXPECT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
