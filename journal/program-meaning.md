@@ -49,4 +49,12 @@ Whether a number is used must be kept for ever, or a repeat makes a second swap.
 | Demand consecutive numbers from the first use | It refuses programs that work, such as those that count by the clock |
 | Fill the gap that has been idle longest | A counter that rests is shut out |
 | No limit | Any counter with gaps leaks 16 bytes a swap until the VM dies |
-| **Fill the narrowest gaps** | Counters in separate ranges go on, at any pace and in either direction. Random numbers, or counters that share a range at different paces, are exact only up to the limit: 131,072 runs in 64 MiB |
+| Only fill the narrowest gaps | Counters in separate ranges go on, at any pace and in either direction. But past the limit, 131,072 runs in 64 MiB, a fast counter of even numbers shuts out a slow one of odd numbers, with a 410 that is untrue |
+| Refuse the number that would pass the limit | Exact, but every counter by the clock comes to a stop |
+| A stride for each run | Runs overlap, and numbers that are decided out of order leave scraps. Not built |
+| One fixed stride, such as 5,040 | It parts only counters whose step divides it. Not built |
+| **One stride for the set, lengthened when its runs repeat; then fill the narrowest gaps** | Counters that share a range each get lanes of their own. A run that was joined over a gap is marked, and gives 416 |
+
+No bounded set can be exact for uneven steps, since each number then carries new bits. So the last resort stays, and says what it is. Its mark spreads to
+the numbers that later extend the run, which changes only which refusal a used number gets. Beside a counter with uneven steps, a longer stride may save no runs,
+and is then not taken.

@@ -245,6 +245,17 @@ def test_a_forgotten_number_is_refused_and_a_second_counter_goes_on(start):
     assert service.swaps_issued() == 40004
 
 
+def test_past_the_limit_on_runs_an_unused_number_is_never_gone(start):
+    service = start("--memory", 32)
+    step, count = 10_000, 72_000  # Too long for a stride, and more than the runs that fit.
+    for done in range(0, count, 8000):
+        path = f"/many?count=8000&at_once=64&base={done * step}&gap={step - 1}"
+        assert service.json(path=path).keys() <= {"200", "409"}
+    assert service.swap(number=step + 1, key="passed", value="v")[0] == 416
+    assert service.swap(number=count * step + 1, key="ahead", value="v")[0] == 200
+    assert service.swaps_issued() == count + 1
+
+
 def example_program(language, folder):
     if language == "cpp":
         shutil.copy(BUILD / "guests/example", folder / "settle")

@@ -1,26 +1,40 @@
 #include "kernel/services/http/number_set.h"
 
 #include <algorithm>
+#include <numeric>
 #include <queue>
+#include <vector>
 
 namespace keel::kernel {
 namespace {
 
 constexpr size_t kBatch = 1024;
+constexpr size_t kMostRunsInPeriod = 32;
+constexpr size_t kRunsThatShowPeriod = 64;  // Too many to repeat by chance.
+// A counter with no gaps takes a run in every lane, so the stride must leave room for this many of those.
+constexpr size_t kRunsForEachLane = 64;
 
 }  // namespace
 
-bool NumberSet::contains(uint64_t number) const {
-  const auto run = std::ranges::lower_bound(runs_, number, {}, &Run::last);
-  return batch_.contains(number) || (run != runs_.end() && run->first <= number);
+void NumberSet::Run::take_in(const Run& next) {
+  unsure = unsure || next.unsure || gap_to(next) > 0;
+  more = next.last() - first;
+}
+
+NumberSet::Has NumberSet::has(uint64_t number) const {
+  if (batch_.contains(number)) return Has::yes;
+  const uint64_t place = lanes_.place_of(number);
+  const auto run = std::ranges::lower_bound(runs_, place, {}, &Run::last);
+  if (run == runs_.end() || run->first > place) return Has::no;
+  return run->unsure ? Has::unsure : Has::yes;
 }
 
 template <class Predicate>
 void NumberSet::join(Predicate fills) {
   auto kept = runs_.begin();
   for (auto run = std::next(kept); run != runs_.end(); ++run) {
-    if (fills(run->first - kept->last - 1)) {
-      kept->last = run->last;
+    if (fills(kept->gap_to(*run))) {
+      kept->take_in(*run);
     } else if (++kept != run) {
       *kept = *run;
     }
@@ -29,21 +43,67 @@ void NumberSet::join(Predicate fills) {
 }
 
 void NumberSet::add(uint64_t number) {
-  if (contains(number)) return;
+  if (has(number) != Has::no) return;
   batch_.insert(number);
   if (batch_.size() < kBatch) return;
   const auto old_size = std::ssize(runs_);
-  for (const uint64_t added : batch_) runs_.push_back({added, added});
+  for (const uint64_t added : batch_) runs_.push_back({lanes_.place_of(added)});
   batch_.clear();
+  std::ranges::sort(runs_.begin() + old_size, runs_.end(), {}, &Run::first);
   std::ranges::inplace_merge(runs_, runs_.begin() + old_size, {}, &Run::first);
   join([](uint64_t gap) { return gap == 0; });
-  if (runs_.size() > most_runs_) fill_narrowest(runs_.size() - most_runs_);
+  while (runs_.size() > most_runs_) {
+    if (!lengthen_stride()) fill_narrowest(runs_.size() - most_runs_);
+  }
+}
+
+uint64_t NumberSet::common_period() const {
+  const uint64_t longest = most_runs_ / kRunsForEachLane / lanes_.stride;
+  uint64_t common = 1;
+  for (size_t from = 0, to = kRunsThatShowPeriod; to + kMostRunsInPeriod <= runs_.size();
+       from = to, to += kRunsThatShowPeriod) {
+    for (size_t later = 1; later <= kMostRunsInPeriod; ++later) {
+      const uint64_t period = runs_[from + later].first - runs_[from].first;
+      if (period > longest) break;
+      size_t i = from;
+      while (i < to && runs_[i + later].first - runs_[i].first == period) ++i;
+      if (i < to) continue;
+      if (std::lcm(common, period) <= longest) common = std::lcm(common, period);
+      break;
+    }
+  }
+  return common;
+}
+
+bool NumberSet::lengthen_stride() {
+  const uint64_t period = common_period();
+  if (period == 1) return false;
+  const Lanes lanes{lanes_.stride * period};
+  std::deque<Run> runs;
+  std::vector<Run*> latest(lanes.stride);  // In each lane.
+  for (const Run& old : runs_) {
+    for (uint64_t skipped = 0; skipped < period && skipped <= old.more; ++skipped) {
+      const uint64_t number = lanes_.number_at(old.first + skipped);
+      const Run part{lanes.place_of(number), (old.more - skipped) / period, old.unsure};
+      Run*& before = latest[number % lanes.stride];
+      if (before != nullptr && before->gap_to(part) == 0) {
+        before->take_in(part);
+      } else {
+        before = &runs.emplace_back(part);
+      }
+    }
+    if (runs.size() >= runs_.size()) return false;
+  }
+  std::ranges::sort(runs, {}, &Run::first);
+  runs_ = std::move(runs);
+  lanes_ = lanes;
+  return true;
 }
 
 void NumberSet::fill_narrowest(size_t gaps) {
   std::priority_queue<uint64_t> narrowest;
   for (size_t i = 1; i < runs_.size(); ++i) {
-    const uint64_t gap = runs_[i].first - runs_[i - 1].last - 1;
+    const uint64_t gap = runs_[i - 1].gap_to(runs_[i]);
     if (narrowest.size() == gaps && gap >= narrowest.top()) continue;
     narrowest.push(gap);
     if (narrowest.size() > gaps) narrowest.pop();

@@ -1,4 +1,4 @@
-// A set of numbers, kept as runs of consecutive ones.
+// A set of numbers below 2^63, kept as runs of those that are one stride apart.
 #pragma once
 
 #include <cstddef>
@@ -8,27 +8,49 @@
 
 namespace keel::kernel {
 
-// It never loses a number. Past its limit it gains some: it fills the narrowest gaps between runs. Those lie
-// among the numbers that a counter has passed, while the gaps ahead of counters are wide.
+// It never loses a number, and never claims one that was not added. At its limit it first looks for a longer
+// stride, which parts counters that take turns in one range. Failing that, it fills the narrowest gaps
+// between runs, and is unsure of those runs. Such gaps lie among the numbers that a counter has passed, while
+// the gaps ahead of counters are wide.
 class NumberSet {
  public:
+  enum class Has : uint8_t { no, yes, unsure };
+
   explicit NumberSet(size_t most_bytes) : most_runs_(most_bytes / sizeof(Run)) {}
 
   void add(uint64_t number);
-  bool contains(uint64_t number) const;
+  Has has(uint64_t number) const;
 
  private:
+  // Orders numbers by their remainders first. The lanes are so far apart that no run spans two.
+  struct Lanes {
+    uint64_t stride = 1;
+
+    uint64_t width() const { return UINT64_MAX / stride; }
+    uint64_t place_of(uint64_t number) const { return number % stride * width() + number / stride; }
+    uint64_t number_at(uint64_t place) const { return place % width() * stride + place / width(); }
+  };
+
+  // Of consecutive places.
   struct Run {
     uint64_t first = 0;
-    uint64_t last = 0;
+    uint64_t more : 63 = 0;
+    uint64_t unsure : 1 = 0;
+
+    uint64_t last() const { return first + more; }
+    uint64_t gap_to(const Run& next) const { return next.first - last() - 1; }
+    void take_in(const Run& next);
   };
 
   // Joins each run to the one before it if `fills` is true of the gap between them, which it sees in order.
   template <class Predicate>
   void join(Predicate fills);
+  uint64_t common_period() const;  // A multiple of those with which the runs repeat here and there.
+  bool lengthen_stride();          // Only if that saves runs.
   void fill_narrowest(size_t gaps);
 
   size_t most_runs_;
+  Lanes lanes_;
   std::deque<Run> runs_;  // In order, with a gap after each.
   // Numbers enter `runs_` in batches, since one insertion changes all the pages after it.
   std::set<uint64_t> batch_;

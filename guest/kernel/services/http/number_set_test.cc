@@ -4,14 +4,17 @@
 
 #include <array>
 #include <random>
+#include <utility>
 #include <vector>
 
 namespace keel::kernel {
 namespace {
 
+using enum NumberSet::Has;
+
 constexpr size_t kBytesOfARun = 16;
 
-TEST(NumberSet, IsExactWithinItsLimitAndLosesNothingPastIt) {
+TEST(NumberSet, IsExactWithinItsLimitAndNeverWrongPastIt) {
   for (const size_t runs : {100'000, 500}) {
     std::mt19937_64 random(runs);
     NumberSet set(runs * kBytesOfARun);
@@ -22,8 +25,8 @@ TEST(NumberSet, IsExactWithinItsLimitAndLosesNothingPastIt) {
       added[number] = true;
     }
     for (uint64_t number = 0; number < added.size(); ++number) {
-      if (!added[number] && runs < added.size()) continue;
-      ASSERT_EQ(set.contains(number), added[number]) << number;
+      if (runs < added.size() && set.has(number) == unsure) continue;
+      ASSERT_EQ(set.has(number), added[number] ? yes : no) << number;
     }
   }
 }
@@ -38,8 +41,62 @@ TEST(NumberSet, CountersWithGapsNeverMeetAUsedNumber) {
     const uint64_t step = 1 + random() % 1000;
     uint64_t& counter = counters.at(which);
     counter = which == 3 ? counter - step : counter + step;
-    ASSERT_FALSE(set.contains(counter)) << i;
+    ASSERT_EQ(set.has(counter), no) << i;
     set.add(counter);
+  }
+}
+
+struct Counter {
+  uint64_t next = 0;
+  int64_t step = 1;
+};
+
+// Each goes at its own pace, and skips one number in `skips_one_in`. The first begins last.
+void run_counters(std::vector<Counter> counters, uint64_t skips_one_in = UINT64_MAX) {
+  constexpr size_t kRuns = 65'536;  // As in a VM of 32 MiB.
+  std::mt19937_64 random(counters.size());
+  NumberSet set(kRuns * kBytesOfARun);
+  std::vector<uint64_t> added, skipped;
+  while (added.size() < 8 * kRuns) {
+    const size_t which = std::max(random() % counters.size(), random() % counters.size());
+    if (which == 0 && added.size() < 4 * kRuns) continue;
+    const uint64_t number = std::exchange(counters[which].next, counters[which].next + counters[which].step);
+    ASSERT_EQ(set.has(number), no) << number;
+    const bool skips = random() % skips_one_in == 0;
+    (skips ? skipped : added).push_back(number);
+    if (!skips) set.add(number);
+  }
+  for (const uint64_t number : added) ASSERT_EQ(set.has(number), yes) << number;
+  for (const uint64_t number : skipped) ASSERT_EQ(set.has(number), no) << number;
+}
+
+TEST(NumberSet, CountersThatShareARangeGoOnAtAnyPace) {
+  for (const auto& [count, step] : {std::pair(2, 2), {3, 3}, {7, 7}, {16, 16}, {5, 1000}, {3, -1024}}) {
+    SCOPED_TRACE(step);
+    std::vector<Counter> counters(count);
+    for (int i = 0; i < count; ++i) counters[i] = {(step < 0 ? uint64_t{INT64_MAX} : 1000) - i, step};
+    run_counters(counters);
+    run_counters(counters, 50);
+  }
+}
+
+TEST(NumberSet, CountersMayHaveDifferentSteps) {
+  constexpr uint64_t kFar = uint64_t{1} << 40;
+  run_counters({{0, 2}, {1, 2}, {kFar, 7}, {kFar + 3, 7}, {2 * kFar, 1}, {3 * kFar, 5}, {3 * kFar + 1, 10}});
+  run_counters({{0, 2}, {1, 2}, {kFar, 9}, {kFar + 1, 9}, {kFar + 2, 9}, {kFar + 3, 9}, {kFar + 4, 9}});
+}
+
+TEST(NumberSet, IsNeverWrongOfRunsThatWereFilledBeforeTheStrideGrew) {
+  std::mt19937_64 random(1);
+  NumberSet set(2000 * kBytesOfARun);
+  std::vector<bool> added(300'000);
+  for (uint64_t number = 0; number < added.size(); ++number) {
+    added[number] = number < 20'000 ? random() % 2 == 0 : number % 30 == 0;
+    if (added[number]) set.add(number);
+  }
+  for (uint64_t number = 0; number < added.size(); ++number) {
+    if (set.has(number) == unsure && (added[number] || number < 100'000)) continue;
+    ASSERT_EQ(set.has(number), added[number] ? yes : no) << number;
   }
 }
 

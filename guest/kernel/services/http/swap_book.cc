@@ -46,9 +46,14 @@ SwapBook::SwapBook(unsigned outlet)
 std::string SwapBook::response_for_old(uint64_t number, uint64_t hash) const {
   const auto verdict = std::find_if(verdicts_.rbegin(), verdicts_.rend(),
                                     [&](const Verdict& one) { return one.number == number; });
-  if (verdict == verdicts_.rend())
+  if (verdict != verdicts_.rend())
+    return verdict->hash != hash ? taken_text()
+           : verdict->made != 0  ? made_text()
+                                 : refused_text("forgotten");
+  if (old_numbers_.has(number) == NumberSet::Has::yes)
     return response_text(http::status::gone, "this number is too old to remember\n");
-  return verdict->hash != hash ? taken_text() : verdict->made != 0 ? made_text() : refused_text("forgotten");
+  return response_text(http::status::range_not_satisfiable,
+                       "this number is among old ones that were too scattered to remember one by one\n");
 }
 
 SwapPointer SwapBook::ask(const SwapForm& form) {
@@ -56,7 +61,7 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
   const uint64_t hash = form.hash(seed_);
   if (const auto known = recent_.find(number); known != recent_.end())
     return known->second->hash == hash ? known->second : answered(taken_text());
-  if (old_numbers_.contains(number)) return answered(response_for_old(number, hash));
+  if (old_numbers_.has(number) != NumberSet::Has::no) return answered(response_for_old(number, hash));
   const int64_t sent = keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
                                     expected ? expected->size() : 0, value.data(), value.size());
   if (sent == -EAGAIN) return nullptr;
