@@ -82,3 +82,13 @@ Python rewrites the `.pyc` files that a root ships whenever a source's time diff
 ## Times
 A file that returns must be later than the last at its path, even if a release in between had no such path. Instead of a time for each path ever used, the disk keeps
 one: the latest of any file that has left. A file that arrives with no later time gets one second more. At worst Python compiles a file that it need not have.
+
+## A root's id during an upgrade
+A host of 0.2.0 lays a root and leaves `KEEL_RELEASE` as it was, so `keel apply` found no change and left the wrong files.
+
+| Option | Result |
+|---|---|
+| Compare the files while the level is below 5 | The stale id is trusted again once the level rises |
+| Trust the id once a release is recorded | A restart with no root records the stale id |
+| Always compare the files | Two machines start for each VM in each apply, and a guest that removes a file of its root is restarted every time |
+| **A release says whether its root was laid at level 5** | It inherits that through restarts with no root. Otherwise the API gives no id, and the files are compared |

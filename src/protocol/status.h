@@ -54,6 +54,7 @@ struct ProgramStatus {
   uint64_t release = 0;                  // 0 below level 5.
   uint64_t previous = 0;                 // 0 unless that release is kept.
   bool kept = false;                     // The cluster could start this release again.
+  bool knows_root = false;               // As in Release.
 };
 
 // Who wrote an HTTP service's reply that has a status of 500 or more.

@@ -53,7 +53,7 @@ KEEL_FIELDS(GuestExit, (1, code), (2, signal));
 KEEL_FIELDS(FollowerStatus, (1, host), (2, member), (3, state), (4, durable), (5, applied), (6, copy_pass),
             (7, copy_share), (8, copied_bytes));
 KEEL_FIELDS(ProgramStatus, (1, name), (2, sha256), (3, arguments), (4, up), (5, environment), (6, outgrown),
-            (7, restarts), (20, release), (21, previous), (22, kept));
+            (7, restarts), (20, release), (21, previous), (22, kept), (23, knows_root));
 KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked), (5, trouble));
 KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),

@@ -57,7 +57,8 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
         erase_data(directory)
 
 
-def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path):
+@pytest.mark.parametrize("then", ["nothing", "raise", "raise and restart"])
+def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path, then):
     directory, released = tmp_path / "prod", released_build("0.2.0")
     write_folders(released / "bin/keel", directory)
     for root in ("declared", "other"):
@@ -86,6 +87,12 @@ def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path):
             site.keel("vm", "restart", "vm", "--program", "/app", "--root", tmp_path / "other")
         with running(BUILD) as site:
             site.cluster.wait_until_protected("vm", timeout=120)
+            if then != "nothing":
+                site.keel("host", "raise-level")
+                site.cluster.wait_for_vm("vm", lambda now: (now["program"] or {}).get("release"))
+            if then == "raise and restart":  # Which records a release that has the old name for its files.
+                site.keel("vm", "restart", "vm", "--program", "/app")
             assert apply(site) == "declared"
+            assert (site.cluster.vm("vm")["program"]["root"] is None) == (then == "nothing")
     finally:
         erase_data(directory)

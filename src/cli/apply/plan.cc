@@ -20,7 +20,8 @@ std::string digest_of(const Json& program) {
 }
 
 std::string program_text(const Json& program) {
-  return fmt::format("{} ({})", word(program.at("name")), short_digest(digest_of(program)));
+  const std::string name = word(program.at("name")), digest = digest_of(program);
+  return digest.empty() ? name : fmt::format("{} ({})", name, short_digest(digest));
 }
 
 // The field `program` of a VM that is as declared.
@@ -63,9 +64,7 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
 Result<bool> has_other_files(ApiClient& api, Step& step) {
   const Declaration& declared = *step.declared;
   const Json& program = step.now.at("program");
-  // Below level 5 a host of 0.2.0 may have laid another root, and left the id as it was.
-  const bool id_may_be_stale = declared.root && program.value("release", Json()).is_null();
-  if (digest_of(program) == declared.digest && !declared.root_options.whole && !id_may_be_stale) return false;
+  if (digest_of(program) == declared.digest && !declared.root_options.whole) return false;
   if (!declared.root) return true;
   const Result<RootCheck> check = check_root(api, step.name, *declared.root, declared.root_options);
   // A host that is yet to be upgraded cannot compare files.

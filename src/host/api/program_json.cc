@@ -83,7 +83,7 @@ Json program_json(const ProgramStatus& status) {
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));
-    out["root"] = root_json(status.environment);
+    out["root"] = status.knows_root ? root_json(status.environment) : Json();
   }
   return out;
 }

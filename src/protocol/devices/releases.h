@@ -15,6 +15,9 @@ struct Release {
   Duration up_after = kDefaultUpAfter;  // These two are as in NewProgram.
   Duration start_within = kDefaultStartWithin;
   std::optional<shelf::Place> executable;
+  // The root that its environment names is the last that was laid. Not sure of one from below level 5: a host
+  // of 0.2.0 may have laid another since, and left the name as it was.
+  bool knows_root = false;
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }

@@ -226,6 +226,7 @@ void Primary::describe(VmStatus& status) const {
     status.program->release = all.current ? all.current->number : 0;
     status.program->previous = all.previous && all.previous->kept() ? all.previous->number : 0;
     status.program->kept = all.current && all.current->kept();
+    status.program->knows_root = all.current && all.current->knows_root;
   }
   if (restart_) status.restarting = boost::describe::enum_to_string(restart_->phase, "");
   status.usage = activity_.usage();

@@ -114,8 +114,11 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
   if (old && old->environment != request.old_environment)
     return fail(Errc::unavailable, "another restart has just changed the VM's environment");
   const bool same = all.current && all.current->program == with.program;
-  return Release{same ? all.current->number : all.last_number + 1, with.program, with.up_after,
-                 with.start_within};
+  return Release{.number = same ? all.current->number : all.last_number + 1,
+                 .program = with.program,
+                 .up_after = with.up_after,
+                 .start_within = with.start_within,
+                 .knows_root = with.files || (all.current && all.current->knows_root)};
 }
 
 void Primary::resume_restart() {

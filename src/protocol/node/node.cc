@@ -141,6 +141,7 @@ void NewVm::record_program(Version level) {
   Bytes shelved;
   if (!import_after && level >= kLevelOfReleases) {
     Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
+    releases.current->knows_root = true;
     if (!executable.empty()) {
       const shelf::Place place{.bytes = static_cast<uint32_t>(executable.size())};
       releases.current->executable = releases.in_use.emplace_back(place);
