@@ -135,6 +135,17 @@ def test_a_removed_host_that_still_runs_sends_callers_elsewhere(start_cluster):
     assert cluster.vm("teller")["protected"]
 
 
+@pytest.mark.network_faults
+def test_no_host_lists_a_removed_one_though_the_lease_store_is_slow(start_cluster):
+    cluster = start_cluster(hosts=5)
+    for host in cluster.hosts:
+        assert len(load(cluster, "replicas", via=[host])) == 5
+    cluster.dev("slow-net", "lease-store", delay_ms=8)
+    for removed in ("h4", "h5"):
+        assert cluster.call("DELETE", f"/v1/hosts/{removed}", via=["h3"]).status == 200
+        assert removed not in load(cluster, "replicas", via=["h1"])
+
+
 def test_a_controller_that_is_removed_gives_way(cluster):
     controller = wait_for(lambda: cluster.get("/v1/status")["controller"], "a controller")
     cluster.keel("host", "remove", controller)

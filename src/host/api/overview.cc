@@ -50,10 +50,16 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
                                    overview_.needs_rebuild = services_.node.lease_store_is_old();
                                  }));
     list_lost_hosts();
-    services_.addresses.refresh(from_store<void>(kHostListWait, [this](const Result<>& listed) {
+    const auto begin_survey = from_store<void>(kHostListWait, [this](const Result<>& listed) {
       overview_.hosts_listed = listed.has_value();
       survey(services_.addresses.hosts(), "");
-    }));
+    });
+    // The answer waits longer for the list than the survey does, or it could name a host that was removed.
+    const auto in_time = from_store<void>(kStoreWait, [](const Result<>&) {});
+    services_.addresses.refresh([begin_survey, in_time](const Result<>& listed) {
+      begin_survey(listed);
+      in_time(listed);
+    });
   }
 
   void list_lost_hosts() {
