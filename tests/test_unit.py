@@ -4,6 +4,7 @@ import re
 import shlex
 import signal
 import subprocess
+from functools import partial
 from pathlib import Path
 
 UNIT = (Path(__file__).parents[1] / "packaging/keel@.service").read_text()
@@ -11,6 +12,7 @@ UNIT = (Path(__file__).parents[1] / "packaging/keel@.service").read_text()
 
 def test_reloading_needs_no_program_but_the_shell():
     command = shlex.split(re.search("^ExecReload=(.*)", UNIT, re.M)[1].replace("$$", "$"))
-    with subprocess.Popen(["sleep", "60"]) as server:
+    hear_hangups = partial(signal.signal, signal.SIGHUP, signal.SIG_DFL)  # Under nohup, it would not.
+    with subprocess.Popen(["sleep", "60"], preexec_fn=hear_hangups) as server:
         subprocess.run(command, env={"MAINPID": str(server.pid), "PATH": "/nowhere"}, check=True)
     assert server.returncode == -signal.SIGHUP
