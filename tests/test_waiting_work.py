@@ -231,6 +231,22 @@ def test_a_crowd_of_cheap_requests_does_not_vouch_for_a_crowd_of_dear_ones(
             assert all(json.loads(body_of(future))["status"] == 200 for future in sent)
 
 
+def test_handlers_that_sit_idle_before_they_take_memory_do_not_look_cheap(
+        cluster, program, crowd_of):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 128)
+    with crowd_of(service) as crowd:
+        def send(numbers, query):
+            return [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), query) for n in numbers]
+
+        for first in range(1, 1001, 100):
+            assert all(map(body_of, send(range(first, first + 100), "?path=/swap")))
+        with stalled_bank(cluster):
+            sent = send(range(1001, 1301), "?path=/swap?kib=1024%26idle_ms=1500")
+            time.sleep(6)  # In which it would die.
+            open_requests(service, 300)
+        assert all(json.loads(body_of(future))["status"] == 200 for future in sent)
+
+
 def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
     with crowd_of(service) as crowd:
         held = [crowd.send(number, b"", "?path=/hold") for number in range(1, 401)]

@@ -76,10 +76,9 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next three are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next two are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
-  std::atomic<uint32_t> idle;
   std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.
   std::array<char, 200> failure_text;
 

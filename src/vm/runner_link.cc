@@ -106,8 +106,7 @@ void RunnerLink::abandon(uint64_t ticket) {
 
 std::optional<Vitals> RunnerLink::vitals() const {
   if (control_.resumed == 0) return std::nullopt;
-  const bool idle = control_.idle != 0;  // First, so that the memory is no older.
-  return Vitals{uint64_t{control_.free_pages} * kPageSize, control_.old_kernel != 0, idle};
+  return Vitals{uint64_t{control_.free_pages} * kPageSize, control_.old_kernel != 0};
 }
 
 void RunnerLink::deliver(const GuestInput& input) {

@@ -101,6 +101,7 @@ func handle(w http.ResponseWriter, r *http.Request) {
 	case "/release":
 		close(released)
 	case "/swap":
+		time.Sleep(time.Duration(number(query.Get("idle_ms"))) * time.Millisecond)
 		defer runtime.KeepAlive(bytes.Repeat([]byte{1}, 1024*number(query.Get("kib"))))
 		json.NewEncoder(w).Encode(swap(query.Get("outlet"), string(body), time.Duration(number(query.Get("ms")))*time.Millisecond))
 	case "/many":

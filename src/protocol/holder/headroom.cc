@@ -4,7 +4,7 @@
 
 namespace keel {
 
-KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent), (3, dearest));
+KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent), (3, dearest), (4, replies));
 
 namespace {
 
@@ -12,12 +12,12 @@ constexpr uint32_t kMeasureKind = 5;
 
 constexpr uint64_t kRequestGuess = 256 * KiB;  // Twice what the hungriest example takes.
 constexpr uint64_t kBodyCopies = 16;           // A body is buffered, copied and parsed.
+constexpr uint64_t kLeniency = 4;
 // So many are no backlog. What they seem to cost is mostly the program's warming up.
 constexpr uint64_t kFew = 8;
-constexpr Duration kSettling = 500ms;  // For a program that is never idle.
-constexpr uint64_t kSteadyShare = 32;
+// Clients that are answered together are all away until their replies are committed and they send again.
+constexpr Duration kTurnaround = 10ms;
 constexpr Duration kPatience = 1s;
-constexpr uint64_t kLeniency = 4;
 
 Headroom::Measure stored_measure(const DeviceState& state) {
   const auto found = state.extensions.find({kMeasureKind, ""});
@@ -28,74 +28,87 @@ Headroom::Measure stored_measure(const DeviceState& state) {
 }  // namespace
 
 Headroom::Headroom(Journal& journal)
-    : journal_(journal), measure_(stored_measure(journal.state())), settled_(measure_.peak) {}
+    : journal_(journal),
+      measure_(stored_measure(journal.state())),
+      stored_(measure_),
+      window_(std::max<uint64_t>(kFew, journal.state().open.size())) {}
 
 void Headroom::reset() {
   if (journal_.state().extensions.contains({kMeasureKind, ""}))
     journal_.record(device::Extension{kMeasureKind});
-  measure_ = {};
-  settled_ = 0;
+  measure_ = stored_ = {};
+  window_ = kFew;
+  window_full_ = stuck_ = false;
   free_.reset();
-  climbing_until_ = {};
 }
 
-void Headroom::observe(const Vitals& vitals, Duration cpu_time, bool replied, Time now) {
-  // A new machine's count starts again.
-  worked_ += std::max(cpu_time - std::exchange(cpu_time_, cpu_time), Duration{});
-  const Measure before = measure_;
-  const uint64_t free = vitals.free_bytes;
-  if (replied || !moved_at_) moved_at_ = now;
-  if (replied) climbing_until_ = {};
-  const size_t open = journal_.state().open.size();
-  // The next crowd may want something dearer than the last, so it is let in step by step too.
-  if ((replied || open < measure_.peak) && open <= measure_.peak / 2) {
-    measure_ = {.peak = open, .dearest = measure_.peak > kFew ? cost_each(measure_.peak) : measure_.dearest};
-    settled_ = std::min(settled_, open);
-  }
-  if (open > std::max<uint64_t>(measure_.peak, 1)) {
-    measure_.peak = open;
-    climbing_until_ = worked_ + kPatience;
-  }
-  if (free_ && worked_ < climbing_until_) measure_.spent = std::max(measure_.spent + *free_, free) - free;
+void Headroom::observe(const Sample& sample, Time now) {
+  const uint64_t open = journal_.state().open.size() + sample.untaken + sample.replies;
+  const uint64_t free = sample.free_bytes;
+  measure_.peak = std::max(measure_.peak, open);
+  if (free_ && measure_.paid() < measure_.peak)
+    measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
-  // Ordinary traffic would change it in every epoch.
-  if (std::max(measure_.peak, before.peak) > kFew &&
-      (measure_.peak != before.peak || measure_.spent != before.spent))
-    journal_.record(device::Extension{kMeasureKind, "", protobuf::encode(measure_)});
 
-  if (measure_.peak != before.peak || free < steady_free_ - steady_free_ / kSteadyShare) {
-    steady_since_ = worked_;
-    steady_free_ = free;
-    if (worked_ < climbing_until_) climbing_until_ = worked_ + kPatience;
+  if (sample.replies > 0 || !moved_at_) {
+    moved_at_ = now;
+    stuck_ = false;
   }
-  if (vitals.idle || worked_ - steady_since_ >= kSettling) settled_ = measure_.peak;
+  measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
+  if (window_full_) window_ += sample.replies;
+
+  if (2 * open > measure_.peak) {
+    crowded_at_ = now;
+  } else if (now - crowded_at_ >= kTurnaround) {
+    // The crowd has gone, and the next may want something dearer.
+    measure_ = {.peak = open,
+                .dearest = measure_.peak > kFew ? cost_each(measure_.peak) : measure_.dearest,
+                .replies = 2 * open};
+    window_ = std::clamp(2 * open, kFew, window_);
+  }
+
+  // Light traffic would change it in every epoch.
+  if (std::max(measure_.peak, stored_.peak) >= kFew && measure_ != stored_) {
+    stored_ = measure_;
+    journal_.record(device::Extension{kMeasureKind, "", protobuf::encode(measure_)});
+  }
 }
 
 uint64_t Headroom::cost_each(uint64_t payers) const {
   return std::max(measure_.dearest, measure_.spent / std::max(payers, kFew));
 }
 
-// Open requests that have no swap to wait for, and are not answered, may be waiting for those behind them.
-bool Headroom::waits_for_requests(Time now) const {
+// Open requests that have no swap to wait for may be waiting for those behind them. If they have, the one
+// behind may still need no outlet, or another.
+void Headroom::widen_without_replies() {
+  const uint64_t taken = journal_.state().open.size();
   const auto at_rest = [](const auto& stream) { return stream.second.swaps.empty(); };
-  return now - moved_at_.value_or(now) >= kPatience && std::ranges::all_of(journal_.state().streams, at_rest);
+  stuck_ = std::ranges::all_of(journal_.state().streams, at_rest);
+  window_ = std::max(window_, stuck_ ? 2 * taken : taken + 1);
+  if (stuck_) measure_.replies = std::max(measure_.replies, 2 * taken);
 }
 
 bool Headroom::admits(const Demand& demand, Time now) {
+  window_full_ = false;
   if (demand.alone) {
     moved_at_ = now;
     return true;
   }
+  if (!free_) return false;
+  if (now - moved_at_.value_or(now) >= kPatience) {
+    moved_at_ = now;
+    widen_without_replies();
+  }
   const uint64_t count = demand.requests;
-  if (!free_ || count > std::max(kFew, 2 * settled_)) return false;
-  const uint64_t guess = kRequestGuess / (count <= settled_ || waits_for_requests(now) ? kLeniency : 1);
-  // Those that have yet to take their memory must not make the others look cheap.
-  const uint64_t seen = count > kFew ? cost_each(settled_) : 0;
-  const uint64_t unpaid = count - std::min(count, settled_);
-  if (std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) > *free_) return false;
-  // Its memory can be seen to go before the epoch that took the request arrives.
-  if (count > measure_.peak) climbing_until_ = worked_ + kPatience;
-  return true;
+  const uint64_t paid = measure_.paid();
+  const uint64_t guess = kRequestGuess / (count <= paid || stuck_ ? kLeniency : 1);
+  // Those that have yet to take their memory must not make the others look cheap, and will lower what is
+  // free.
+  const uint64_t seen = count > kFew ? cost_each(paid) : 0;
+  const uint64_t unpaid = count - std::min(count, paid);
+  window_full_ = count > window_;
+  return !window_full_ &&
+         std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;
 }
 
 }  // namespace keel

@@ -1,9 +1,9 @@
 // How many requests an HTTP service may have open. Such a program accepts whatever it is offered, and spends
 // a thread or a goroutine on each, so only the host can keep a backlog from using up its memory.
 //
-// The rule is that open requests must be matched by as much free memory as they cost, which leaves a
-// collector room to double its heap. Their cost is a guess, or what they have been seen to take if that is
-// more. journal/waiting-work.md has the reasons.
+// Only a reply shows that a request's whole cost has been seen, so open requests have a window that replies
+// widen, as in TCP's slow start. They must also be matched by as much free memory as they cost, which leaves
+// a collector room to double its heap. journal/waiting-work.md has the reasons.
 #pragma once
 
 #include "protocol/devices/inbox.h"
@@ -15,34 +15,41 @@ class Headroom {
   // What is known of the present program. It is stored, since a failover may come at the worst time.
   struct Measure {
     uint64_t peak = 0;     // The most requests that it has had open in the present crowd.
-    uint64_t spent = 0;    // The memory that it took on the way there.
+    uint64_t spent = 0;    // The memory that it took until all of those were paid for.
     uint64_t dearest = 0;  // The most that a request cost in an earlier crowd, whose heap it may have kept.
+    uint64_t replies = 0;  // In the present crowd, up to twice its peak.
+
+    // How many of the peak have shown their cost. Doubling up to a peak takes as many replies as its own.
+    uint64_t paid() const { return replies / 2; }
+    bool operator==(const Measure&) const = default;
+  };
+
+  struct Sample {
+    uint64_t free_bytes = 0;
+    uint64_t untaken = 0;  // Requests that the guest has been given, and the journal does not have yet.
+    uint64_t replies = 0;  // Since the last sample.
   };
 
   explicit Headroom(Journal& journal);
 
   void reset();  // For a new program.
-  // Call it once an epoch is in the journal, and before `admits`. `replied` is for an epoch with replies.
-  void observe(const Vitals& vitals, Duration cpu_time, bool replied, Time now);
+  // Call it once an epoch is in the journal, and before `admits`.
+  void observe(const Sample& sample, Time now);
   bool admits(const Demand& demand, Time now);
 
  private:
   uint64_t cost_each(uint64_t payers) const;
-  bool waits_for_requests(Time now) const;
+  void widen_without_replies();
 
   Journal& journal_;
   Measure measure_;
-  // The peak whose cost has been seen whole. At most twice as many may be open, so that a cost is seen before
-  // it has been paid many times.
-  uint64_t settled_;
+  Measure stored_;
+  uint64_t window_;
+  bool window_full_ = false;  // It has refused the request that is next in line.
+  bool stuck_ = false;        // Open requests seem to wait for those behind them.
   std::optional<uint64_t> free_;
-  // Memory is watched by the guest's processor time, since a starved guest's stands still whatever it needs.
-  Duration worked_{};
-  Duration cpu_time_{};           // Of the present machine.
-  uint64_t steady_free_ = 0;      // The peak has stood, and free memory has stayed near this,
-  Duration steady_since_{};       // since then.
-  Duration climbing_until_{};     // Memory that goes before then is put down to the peak.
-  std::optional<Time> moved_at_;  // The last reply, or the last time that none was due.
+  Time crowded_at_{};             // When over half of the peak was last open.
+  std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.
 };
 
 }  // namespace keel

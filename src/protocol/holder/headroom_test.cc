@@ -7,78 +7,107 @@ namespace {
 
 class HeadroomTest : public testing::Test {
  protected:
-  void open(uint64_t count) {
-    while (journal_.state().open.size() < count) journal_.record(device::Taken{.ticket = ++taken_});
-    while (journal_.state().open.size() > count) journal_.record(device::Replied{++replied_});
+  uint64_t open() const { return journal_.state().open.size(); }
+  void observe(uint64_t replies = 0) { headroom_->observe({free_mib_ * MiB, 0, replies}, now_); }
+  // Offers requests until this many are open. Gives how many are.
+  uint64_t offer(uint64_t count = 1000) {
+    observe();
+    while (open() < count && headroom_->admits({.requests = open() + 1, .alone = open() == 0}, now_))
+      journal_.record(device::Taken{.ticket = ++taken_});
+    observe();
+    return open();
   }
-  void observe(uint64_t free_mib, bool idle) {
-    headroom_.observe({.free_bytes = free_mib * MiB, .idle = idle}, cpu_time_, false, now_);
+  void reply_to_all() {
+    const uint64_t count = open();
+    while (open() > 0) journal_.record(device::Replied{++replied_});
+    observe(count);
   }
-  bool admits(uint64_t count) { return headroom_.admits({.requests = count}, now_); }
+  // Clients that all wait for a bank of 50 ms together, and send again soon after. Gives the last round's.
+  uint64_t rounds(int count, uint64_t clients) {
+    uint64_t served = 0;
+    while (count-- > 0) {
+      served = offer(clients);
+      now_ += 50ms;
+      reply_to_all();
+      now_ += 5ms;
+    }
+    return served;
+  }
+  void open_a_swap() { journal_.record(device::Issued{}); }
 
   Journal journal_;
-  Headroom headroom_{journal_};
+  std::optional<Headroom> headroom_{journal_};
+  uint64_t free_mib_ = 100;
   uint64_t taken_ = 0;
   uint64_t replied_ = 0;
-  Duration cpu_time_{};
   Time now_ = Time(1h);
 };
 
-TEST_F(HeadroomTest, AGuestThatHasNotRunHasNotShownWhatItsRequestsCost) {
-  observe(100, true);
-  open(8);
-  observe(100, false);
-  now_ += 10s;
-  observe(100, false);
-  EXPECT_FALSE(admits(9));
-  cpu_time_ += 100ms;
-  observe(68, true);
-  EXPECT_TRUE(admits(12));
-  EXPECT_FALSE(admits(13)) << "13 and the 5 unpaid ones need 72 MiB";
-  open(12);
-  observe(68, false);
-  EXPECT_FALSE(admits(13)) << "the last four have taken nothing yet";
+TEST_F(HeadroomTest, TheWindowDoublesInEachRoundTripAndStaysUp) {
+  for (const uint64_t served : {8, 16, 32, 64, 128, 256, 300, 300, 300}) EXPECT_EQ(rounds(1, 300), served);
 }
 
-TEST_F(HeadroomTest, TheFirstOfACrowdAreChargedThoughAsManyWereOpenBefore) {
-  for (const uint64_t count : {16, 8, 0}) {
-    open(count);
-    observe(100, true);
-  }
-  open(8);
-  observe(68, true);
-  EXPECT_TRUE(admits(12));
-  EXPECT_FALSE(admits(13));
+TEST_F(HeadroomTest, AWindowThatIsNotFullDoesNotGrow) {
+  EXPECT_EQ(rounds(50, 20), 20);
+  EXPECT_EQ(offer(), 32);
+}
+
+TEST_F(HeadroomTest, HandlersThatSitIdleBeforeTheyTakeMemoryDoNotLookCheap) {
+  ASSERT_EQ(rounds(10, 100), 100);
+  now_ += 20ms;
+  EXPECT_EQ(offer(), 8) << "the cheap crowd has gone";
+  now_ += 900ms;
+  EXPECT_EQ(offer(), 8);
+  free_mib_ = 68;
+  reply_to_all();
+  EXPECT_EQ(offer(), 10) << "11 and the 7 unpaid ones need 72 MiB";
 }
 
 TEST_F(HeadroomTest, MemoryThatGoesBeforeTheRequestsAreKnownToBeTakenIsCharged) {
-  observe(100, true);
-  ASSERT_TRUE(admits(8));
-  observe(68, false);
-  open(8);
-  observe(68, true);
-  EXPECT_TRUE(admits(12));
-  EXPECT_FALSE(admits(13));
+  observe();
+  free_mib_ = 68;
+  headroom_->observe({.free_bytes = free_mib_ * MiB, .untaken = 8}, now_);
+  rounds(1, 1000);
+  EXPECT_EQ(offer(), 10);
 }
 
-TEST_F(HeadroomTest, EachCrowdIsLetInStepByStep) {
-  open(100);
-  observe(100, true);
-  EXPECT_TRUE(admits(200));
-  open(0);
-  observe(100, true);
-  EXPECT_TRUE(admits(8));
-  EXPECT_FALSE(admits(9));
+TEST_F(HeadroomTest, WhatAProgramKeepsInSteadyTrafficIsNotCharged) {
+  rounds(10, 100);
+  free_mib_ = 30;
+  EXPECT_EQ(rounds(3, 100), 100);
+}
+
+TEST_F(HeadroomTest, RequestsThatWaitForNoSwapDoubleEachSecond) {
+  for (const uint64_t count : {8, 16, 32}) {
+    EXPECT_EQ(offer(), count);
+    now_ += 1s;
+  }
+}
+
+TEST_F(HeadroomTest, AStalledBankLetsInOneASecond) {
+  open_a_swap();
+  for (const uint64_t count : {8, 9, 10}) {
+    EXPECT_EQ(offer(), count);
+    now_ += 1s;
+  }
+}
+
+TEST_F(HeadroomTest, TheCostOutlivesAFailover) {
+  offer();
+  free_mib_ = 68;
+  observe();
+  headroom_.emplace(journal_);
+  EXPECT_EQ(offer(), 8);
+  reply_to_all();
+  EXPECT_EQ(offer(), 10);
 }
 
 TEST_F(HeadroomTest, ANewProgramInheritsNoCostThroughAFailover) {
-  observe(100, true);
-  open(10);
-  observe(20, true);
-  open(0);
-  observe(20, true);
+  offer();
+  free_mib_ = 20;
+  observe();
   ASSERT_FALSE(journal_.state().extensions.empty());
-  headroom_.reset();
+  headroom_->reset();
   EXPECT_TRUE(journal_.state().extensions.empty());
 }
 

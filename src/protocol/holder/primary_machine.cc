@@ -116,7 +116,7 @@ void Primary::give_requests() {
   if (holds_requests() || !inbox_.has_waiting()) return;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
-    if (vitals) headroom_.observe(*vitals, machine_->cpu_time(), false, context_.now());
+    if (vitals) headroom_.observe({vitals->free_bytes, inbox_.given_untaken()}, context_.now());
     fits = [&](const Demand& demand) {
       return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, context_.now());
     };
@@ -144,9 +144,11 @@ void Primary::on_epoch(Epoch epoch) {
   if (defers_stop(epoch)) return wake();
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
+  const size_t open = inbox_.open_requests();
   record_epoch(epoch);
+  const size_t replies = open - inbox_.open_requests();
   if (const auto vitals = machine_->vitals(); vitals && serves_http())
-    headroom_.observe(*vitals, machine_->cpu_time(), !epoch.replies.empty(), context_.now());
+    headroom_.observe({vitals->free_bytes, inbox_.given_untaken(), replies}, context_.now());
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
   cut(std::move(epoch.changes), haste);

@@ -54,7 +54,6 @@ struct Passing {
 struct Vitals {
   uint64_t free_bytes = 0;
   bool old_kernel = false;  // An earlier release loaded it.
-  bool idle = false;        // It has nothing to do.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within

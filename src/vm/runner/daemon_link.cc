@@ -36,7 +36,6 @@ std::optional<Frame> DaemonLink::peek_input() {
 void DaemonLink::show(const Vitals& vitals) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
-  control_.idle = vitals.idle;
   control_.resumed = 1;
 }
 

@@ -61,11 +61,10 @@ uint32_t Guest::largest_mapping() const {
   return longest - std::min(longest, (reserved_frames() + 1) * space_.frame_size());
 }
 
-void Guest::show_vitals(bool idle) {
+void Guest::show_vitals() {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
-             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion,
-             .idle = idle});
+             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion});
 }
 
 void Guest::note(const char* format, ...) {

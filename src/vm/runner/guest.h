@@ -36,7 +36,7 @@ class Guest {
   uint32_t reserved_frames() const;
   // The most pages that the program could map in one piece.
   uint32_t largest_mapping() const;
-  void show_vitals(bool idle = false);
+  void show_vitals();
 
  private:
   StatePage state_page_;

@@ -115,9 +115,8 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
       continue;
     }
     guest_.cpu.no_interrupt_before(wake);
-    if (parked) guest_.show_vitals(true);
+    if (parked) guest_.show_vitals();
     link.sleep(seen, reasons, wake);
-    if (parked) guest_.show_vitals(false);
     if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
     if (!full) continue;
     const Duration held = host_now() - now;
