@@ -40,22 +40,47 @@ An empty connection has no such trouble. If its request has gone in a failover, 
 | Stop at half of what was free when the service was last idle | Each stall halves it again, since Go keeps what it took |
 | Match open requests with as much free memory as they cost | Chosen. It needs no baseline, and leaves the collector its factor of two |
 
-The cost is the greater of a guess and what memory fell by while the number of open requests was setting records. It is stored with the VM,
-because a new holder sees only that memory is in use, and cannot tell by what.
+The cost is the greater of a guess and what memory fell by from each record number of open requests until those had been answered. It is stored
+with the VM, because a new holder sees only that memory is in use, and cannot tell by what.
+
+## Options for knowing that a cost has been seen
+
+A cost must be seen before it has been paid many times, so the number of open requests rises in steps.
+
+| A step is taken | Result |
+|---|---|
+| After 50 ms | On a busy machine, handlers of 1 MiB had not finished allocating by then. The test's service died 3 s after its failover |
+| After half a second of steady memory | With eight times as much work as cores, the guest had simply not run |
+| When the guest is idle, or its memory has been steady for half a second of its processor time | Handlers that slept 1.5 s and then took 1 MiB looked free. A Python service of 128 MiB died with 427 open |
+| At each reply, as in TCP's slow start | Chosen. A reply proves that a request's whole cost has been seen, and a stalled bank gives none. It needs nothing of the runner but free memory |
+
+Three details came from reasoning, and were not measured alone:
+
+- **The window falls back only after 10 ms.** Clients that wait for one batch of the bank are answered together, so that none is open for a moment.
+  Falling back then would start them from 8 in every round. Much longer, and a cheap crowd would vouch for the next one.
+- **A second without a reply doubles it if no swap is open.** Open requests may be waiting for a later one.
+- **Otherwise that second adds one.** Eight requests at a dead outlet would else shut out their owner's requests that need no outlet.
+
+The price is the ramp: 256 at once take five round trips, where the idle rule needed none. These are replies a second from closed-loop clients of the
+Go test service. The machine had twice as much work as cores, so they show only that the window stays up, and not what a host can do.
+
+| Bank's delay, clients | Idle rule | Replies |
+|---|---|---|
+| None, 32: the third second of four runs | 300, 566, 274, 438 | 518, 308, 281, 544 |
+| 50 ms, 32: the same | 208, 352, 223, 286 | 288, 220, 187, 230 |
+| 50 ms, 400: the same | 173, 317, 203, 227 | 310, 221, 242, 283 |
+| 400 ms, 64: each second of one run, where 160 is the most | 98, 158, 104, 102, 140, 128, 138, 155 | 24, 93, 125, 145, 129, 144, 150, 138 |
 
 ## Wrong guesses
 
-- **50 ms is enough to see what a request costs.** On a busy machine, handlers of 1 MiB had not finished allocating by then, and what had just been
-  admitted was not charged. The test's service died 3 s after its failover. The limit now doubles only when the guest is idle, and unpaid requests count twice.
 - **Leniency can end at any reply.** A stuck owner had been allowed 600 requests as a way out of a deadlock. Each reply to another owner then closed the
   door for a second: 20 requests took over 20 s. Any number that the program has already held is now judged leniently.
 - **A crowd that the program has held is safe.** After 100 cheap requests at once, 200 of 4 MiB each were let in together, and killed it. The count now
   starts again whenever half of a crowd has left. Only the dearest cost is kept, because a runtime that keeps its heap makes the next crowd look free.
-- **Half a second of steady memory shows the cost.** With eight times as much work as cores, the guest had simply not run. That time is now its processor time.
 - **Eight open requests need no new count.** When a crowd had dwindled to eight or fewer, the next one's first eight were free, which halved its measured cost.
-- **Memory goes after its request is known to be open.** The runner shows free memory at once, and a request only with its epoch. Watching now begins at admission.
+- **Memory goes after its request is known to be open.** The runner shows free memory at once, and a request only with its epoch. A request now counts from its admission.
 - **Three guesses from reading did not stop that death; a trace of the rule's inputs did.** Requests that were open but had yet to allocate lowered the mean cost,
-  so 16 got in where 12 fitted, and Go's heap then doubled past the memory. The cost is now shared only among those whose memory has been seen.
+  so 16 got in where 12 fitted, and Go's heap then doubled past the memory. The cost is now shared only among those whose memory has been seen, and the others count twice.
 - **A refused request can always be repeated.** A few late numbers get into a full inbox. When their replies were forgotten, the client's floor would jump past
   all that it had still to repeat. Such replies are now kept while the client is below them.
 - **A test that passes had no fault.** The 60 s stall gave right answers while Go's runner died 29 times, and was resumed each time. Every input of a burst sent
@@ -63,5 +88,7 @@ because a new holder sees only that memory is in use, and cannot tell by what.
 
 ## What it does not do
 
-A program can still use up its memory with its own data, with eight requests, or with handlers that sit idle before they allocate. Requests that wait for a later one of the same owner wait for
-ever once they fill the memory. `keel vm abandon` is the way out.
+A program can still use up its memory with its own data, or with eight requests. Dear requests that arrive amid cheap ones inherit their window, and
+only the guess holds them back until their cost shows. Handlers that sit idle for several seconds with no swap open look like those that wait for a later
+request, so their window doubles each second. Requests that wait for a later one of the same owner wait for ever once they fill the memory.
+`keel vm abandon` is the way out.
