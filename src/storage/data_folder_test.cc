@@ -116,6 +116,23 @@ TEST_F(Folder, AFileThatIsEmptiedIsNoticedThoughTheStoreMakesItLongAgain) {
   EXPECT_THAT(complaint(), HasSubstr("mark was overwritten or cut short"));
 }
 
+TEST_F(Folder, AShortStretchOfALogThatIsUndoneBetweenTwoChecksIsNoticed) {
+  const auto file = folder->open("log-1", Access::direct).value();
+  uint64_t end = 2 * MiB;
+  ASSERT_TRUE(file->resize(4 * MiB));
+  const auto append = [&](int blocks) {
+    for (; blocks > 0; --blocks, end += kBlockSize)
+      ASSERT_TRUE(file->write(end, std::string(kBlockSize, 'c')));
+  };
+  ASSERT_EQ(complaint(), "");
+  append(100);
+  ASSERT_EQ(shell("cp data/log-1 old"), 0);
+  append(40);
+  ASSERT_EQ(shell("cp old/log-1 data"), 0);
+  append(100);
+  EXPECT_THAT(complaint(), HasSubstr("overwritten"));
+}
+
 TEST_F(Folder, AReaderIsNeverGivenAStrangerUnderItsFilesName) {
   ASSERT_EQ(shell("mv old/mark data && rm data/log-1"), 0);
   for (const auto& [name, access] : kFiles) EXPECT_EQ(read_whole(*folder, name).error().code, Errc::io);

@@ -15,6 +15,7 @@ namespace {
 // One sample in so many stays until the store itself overwrites it. A busy store would otherwise soon have
 // only samples from after its file was cut short, and have made the file as long as before.
 constexpr size_t kLastingEvery = 3;
+constexpr size_t kMostFresh = 32;
 
 class WatchedFile final : public File {
  public:
@@ -86,19 +87,29 @@ class WatchedFile final : public File {
 
 void Watch::before_write(uint64_t offset, uint64_t end) {
   const std::lock_guard lock(mutex_);
-  for (Sample& sample : samples_) {
-    if (sample.offset < end && offset < sample.offset + sample.size) sample = {};
-  }
+  const auto overlaps = [&](const Sample& sample) {
+    return sample.offset < end && offset < sample.offset + sample.size;
+  };
+  std::ranges::replace_if(kept_, overlaps, Sample{});
+  std::erase_if(fresh_, overlaps);
 }
 
 void Watch::after_write(uint64_t offset, std::string_view first_bytes, uint64_t end) {
   const std::lock_guard lock(mutex_);
   least_size_ = std::max(least_size_, end);
-  const size_t index = offset / kBlockSize % samples_.size();
-  Sample& sample = samples_[index];
-  if (sample.serial != 0 && (!sample.compared || index % kLastingEvery == 0)) return;
+  Sample& kept = kept_[offset / kBlockSize % kept_.size()];
+  if (++writes_ % sample_every_ != 0 && kept.serial != 0) return;
   const std::string_view bytes = first_bytes.substr(0, kBlockSize - offset % kBlockSize);
-  sample = {++samples_taken_, offset, bytes.size(), hash64(bytes)};
+  (kept.serial == 0 ? kept : fresh_.emplace_back()) = {writes_, offset, bytes.size(), hash64(bytes)};
+  if (fresh_.size() < kMostFresh) return;
+  for (size_t index = 0; index < kMostFresh / 2; ++index) fresh_[index] = fresh_[2 * index + 1];
+  fresh_.resize(kMostFresh / 2);
+  sample_every_ *= 2;
+}
+
+void Watch::keep(const Sample& sample) {
+  const size_t index = sample.offset / kBlockSize % kept_.size();
+  if (kept_[index].serial == 0 || index % kLastingEvery != 0) kept_[index] = sample;
 }
 
 void Watch::before_resize(uint64_t size) {
@@ -118,7 +129,10 @@ void Watch::forget() { before_resize(0); }
 // Writes go on meanwhile, so a difference counts only if the store has not touched that place since.
 Result<Watch::Findings> Watch::compare(File& file) {
   std::unique_lock lock(mutex_);
-  const auto [samples, least_size, shrinks] = std::tuple(samples_, least_size_, shrinks_);
+  std::vector<Sample> samples(kept_.begin(), kept_.end());
+  samples.insert(samples.end(), fresh_.begin(), fresh_.end());
+  const auto [least_size, shrinks] = std::tuple(least_size_, shrinks_);
+  sample_every_ = 1;
   lock.unlock();
 
   struct stat status {};
@@ -133,8 +147,7 @@ Result<Watch::Findings> Watch::compare(File& file) {
 
   Findings findings;
   alignas(kBlockSize) std::array<char, kBlockSize> block;  // The file may be open for direct access.
-  for (size_t index = 0; index < samples.size(); ++index) {
-    const Sample& sample = samples[index];
+  for (const Sample& sample : samples) {
     if (sample.serial == 0) continue;
     const size_t within = sample.offset % kBlockSize;
     const auto readable = file.read_what_is_left(sample.offset - within, block);
@@ -142,9 +155,13 @@ Result<Watch::Findings> Watch::compare(File& file) {
     if (!*readable) continue;  // That is no other writer's doing, and the store repairs it.
     const bool right = hash64({block.data() + within, sample.size}) == sample.sum;
     const std::lock_guard held(mutex_);
-    if (samples_[index].serial != sample.serial) continue;
-    samples_[index].compared = right;
-    findings.changed_samples += right ? 0 : 1;
+    const auto is_it = [&](const Sample& other) { return other.serial == sample.serial; };
+    if (right) {
+      // It must not take the place of evidence.
+      if (std::erase_if(fresh_, is_it) > 0 && findings.changed_samples == 0) keep(sample);
+    } else if (std::ranges::any_of(fresh_, is_it) || std::ranges::any_of(kept_, is_it)) {
+      ++findings.changed_samples;
+    }
   }
   if (findings.changed_samples == 0) right_at_ = changed_at;
   return findings;

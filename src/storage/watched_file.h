@@ -3,6 +3,7 @@
 
 #include <array>
 #include <mutex>
+#include <vector>
 
 #include "storage/file_system.h"
 
@@ -35,13 +36,17 @@ class Watch {
     uint64_t offset = 0;
     uint64_t size = 0;
     uint64_t sum = 0;
-    bool compared =
-        false;  // Until then no other takes its place, or a busy file would soon hide the evidence.
   };
 
+  void keep(const Sample& sample);
+
   std::mutex mutex_;
-  std::array<Sample, 16> samples_;
-  uint64_t samples_taken_ = 0;
+  std::array<Sample, 16> kept_;  // Each stays at least until it has been found right.
+  // Spread evenly over the other writes since the last look, as the other writer may have undone any stretch
+  // of those.
+  std::vector<Sample> fresh_;
+  uint64_t sample_every_ = 1;
+  uint64_t writes_ = 0;
   uint64_t least_size_ = 0;
   uint64_t shrinks_ = 0;
   std::pair<int64_t, int64_t> right_at_;  // The ctime of the file. For the one thread that compares.
