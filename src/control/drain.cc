@@ -1,6 +1,7 @@
 #include "control/drain.h"
 
 #include <algorithm>
+#include <set>
 
 #include "control/unexplained.h"
 
@@ -34,10 +35,15 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
   Placer placer(fleet);
   Drain drain;
   DrainProgress& progress = drain.progress;
+  // A holder claims for its heir first, and only then stops the guest and hands it over.
+  std::set<VmId> running;
+  if (const FleetHost* drained = fleet.host(host); drained != nullptr && drained->report) {
+    for (const VmStatus& status : drained->report->vms) running.insert(status.id);
+  }
   for (const auto& vm : fleet.vms) {
     if (vm->goal.deleted || !vm->involves(host)) continue;
     ++progress.replicas;
-    progress.primaries += vm->holder == host || vm->goal.primary == host ? 1 : 0;
+    progress.primaries += vm->holder == host || vm->goal.primary == host || running.contains(vm->id) ? 1 : 0;
 
     if (vm->holder == host) {
       const auto goal = leaving_goal(fleet, placer, *vm);

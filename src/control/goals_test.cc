@@ -83,6 +83,15 @@ TEST_F(GoalsTest, ADrainDoesNotWaitForAMoveThatIsStillCopying) {
   EXPECT_EQ(vm.claimed_by(host(2), {}, {}).goal, Goal{vm.goal.hosts});
 }
 
+TEST_F(GoalsTest, ADrainWaitsForAHolderThatHasOnlyClaimedForItsHeir) {
+  const VmStatus running = fleet.status(vm);
+  vm.holder = host(1);
+  Fleet view = fleet.view();
+  EXPECT_TRUE(plan_drain(view, host(0), false).progress.finished);
+  view.hosts.at(host(0)).report->vms.push_back(running);
+  EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
+}
+
 TEST_F(GoalsTest, ADrainSaysWhatIsStuck) {
   fleet.behind = {host(1), host(2)};
   EXPECT_THAT(plan_drain(fleet.view(), host(0), false).progress.stuck, ElementsAre(HasSubstr("no current")));
