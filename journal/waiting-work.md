@@ -59,6 +59,8 @@ Three details came from reasoning, and were not measured alone:
 - **The window falls back only after 10 ms.** Clients that wait for one batch of the bank are answered together, so that none is open for a moment.
   Falling back then would start them from 8 in every round. Much longer, and a cheap crowd would vouch for the next one.
 - **A second without a reply doubles it if no swap is open.** Open requests may be waiting for a later one.
+  At first that fired in every round of handlers that sleep for 1.5 s, and counted them as paid before they had allocated: 91 got in where 50 fit,
+  and the service died in 6 runs of 6 on a busy machine. Each such false alarm now lengthens the wait for the rest of the crowd.
 - **Otherwise that second adds one.** Eight requests at a dead outlet would else shut out their owner's requests that need no outlet.
 
 The price is the ramp: 256 at once take five round trips, where the idle rule needed none. These are replies a second from closed-loop clients of the

@@ -39,6 +39,7 @@ void Headroom::reset() {
   measure_ = stored_ = {};
   window_ = kFew;
   window_full_ = stuck_ = false;
+  false_alarms_ = 0;
   free_.reset();
 }
 
@@ -50,9 +51,11 @@ void Headroom::observe(const Sample& sample, Time now) {
     measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
 
-  if (sample.replies > 0 || !moved_at_) {
-    moved_at_ = now;
+  if (sample.replies > 0 || !moved_at_) moved_at_ = now;
+  if (stuck_ && (sample.replies > 0 || has_open_swap())) {
+    // They may only have been slow. To take them for stuck in every round would hide what they cost.
     stuck_ = false;
+    ++false_alarms_;
   }
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
   if (window_full_) window_ += sample.replies;
@@ -65,6 +68,7 @@ void Headroom::observe(const Sample& sample, Time now) {
                 .dearest = measure_.peak > kFew ? cost_each(measure_.peak) : measure_.dearest,
                 .replies = 2 * open};
     window_ = std::clamp(2 * open, kFew, window_);
+    false_alarms_ = 0;
   }
 
   // Light traffic would change it in every epoch.
@@ -78,12 +82,16 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
   return std::max(measure_.dearest, measure_.spent / std::max(payers, kFew));
 }
 
+bool Headroom::has_open_swap() const {
+  const auto at_rest = [](const auto& stream) { return stream.second.swaps.empty(); };
+  return !std::ranges::all_of(journal_.state().streams, at_rest);
+}
+
 // Open requests that have no swap to wait for may be waiting for those behind them. If they have, the one
 // behind may still need no outlet, or another.
 void Headroom::widen_without_replies() {
   const uint64_t taken = journal_.state().open.size();
-  const auto at_rest = [](const auto& stream) { return stream.second.swaps.empty(); };
-  stuck_ = std::ranges::all_of(journal_.state().streams, at_rest);
+  stuck_ = !has_open_swap();
   window_ = std::max(window_, stuck_ ? 2 * taken : taken + 1);
   if (stuck_) measure_.replies = std::max(measure_.replies, 2 * taken);
 }
@@ -95,7 +103,7 @@ bool Headroom::admits(const Demand& demand, Time now) {
     return true;
   }
   if (!free_) return false;
-  if (now - moved_at_.value_or(now) >= kPatience) {
+  if (now - moved_at_.value_or(now) >= kPatience * (has_open_swap() ? 1 : 1 + 2 * false_alarms_)) {
     moved_at_ = now;
     widen_without_replies();
   }

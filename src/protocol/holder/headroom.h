@@ -39,6 +39,7 @@ class Headroom {
 
  private:
   uint64_t cost_each(uint64_t payers) const;
+  bool has_open_swap() const;
   void widen_without_replies();
 
   Journal& journal_;
@@ -47,6 +48,7 @@ class Headroom {
   uint64_t window_;
   bool window_full_ = false;  // It has refused the request that is next in line.
   bool stuck_ = false;        // Open requests seem to wait for those behind them.
+  int false_alarms_ = 0;      // How often that seemed so in the present crowd, and they then went on.
   std::optional<uint64_t> free_;
   Time crowded_at_{};             // When over half of the peak was last open.
   std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.

@@ -84,6 +84,18 @@ TEST_F(HeadroomTest, RequestsThatWaitForNoSwapDoubleEachSecond) {
   }
 }
 
+TEST_F(HeadroomTest, RequestsThatWereOnlySlowAreNotTakenForStuckInEveryRound) {
+  EXPECT_EQ(offer(), 8);
+  now_ += 1500ms;
+  EXPECT_EQ(offer(), 16);
+  reply_to_all();
+  EXPECT_EQ(offer(), 32);
+  now_ += 1500ms;
+  EXPECT_EQ(offer(), 32);
+  now_ += 1500ms;
+  EXPECT_EQ(offer(), 64);
+}
+
 TEST_F(HeadroomTest, AStalledBankLetsInOneASecond) {
   open_a_swap();
   for (const uint64_t count : {8, 9, 10}) {
