@@ -61,6 +61,9 @@ Three details came from reasoning, and were not measured alone:
 - **A second without a reply doubles it if no swap is open.** Open requests may be waiting for a later one.
   At first that fired in every round of handlers that sleep for 1.5 s, and counted them as paid before they had allocated: 91 got in where 50 fit,
   and the service died in 6 runs of 6 on a busy machine. Each such false alarm now lengthens the wait for the rest of the crowd.
+- **The cost is the highest yet seen, and every open request counts twice.** The same service still died in one run of three. Once the bank was back,
+  its handlers held their memory in turn, so the mean cost fell and more got in, until one slow commit had them all hold it together.
+  With this rule it passed 8 runs of 8, side by side with 40 spinning processes on 32 cores.
 - **Otherwise that second adds one.** Eight requests at a dead outlet would else shut out their owner's requests that need no outlet.
 
 The price is the ramp: 256 at once take five round trips, where the idle rule needed none. These are replies a second from closed-loop clients of the

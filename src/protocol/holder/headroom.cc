@@ -60,13 +60,14 @@ void Headroom::observe(const Sample& sample, Time now) {
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
   if (window_full_) window_ += sample.replies;
 
+  // Requests that seldom hold their memory at the same time look cheap, until the bank pauses.
+  if (!stuck_ && measure_.peak > kFew) measure_.dearest = cost_each(measure_.peak);
+
   if (2 * open > measure_.peak) {
     crowded_at_ = now;
   } else if (now - crowded_at_ >= kTurnaround) {
     // The crowd has gone, and the next may want something dearer.
-    measure_ = {.peak = open,
-                .dearest = measure_.peak > kFew ? cost_each(measure_.peak) : measure_.dearest,
-                .replies = 2 * open};
+    measure_ = {.peak = open, .dearest = measure_.dearest, .replies = 2 * open};
     window_ = std::clamp(2 * open, kFew, window_);
     false_alarms_ = 0;
   }
@@ -113,7 +114,8 @@ bool Headroom::admits(const Demand& demand, Time now) {
   // Those that have yet to take their memory must not make the others look cheap, and will lower what is
   // free.
   const uint64_t seen = count > kFew ? cost_each(paid) : 0;
-  const uint64_t unpaid = count - std::min(count, paid);
+  // Any of them may be about to take it, unless they have all come to rest.
+  const uint64_t unpaid = stuck_ ? count - std::min(count, paid) : count;
   window_full_ = count > window_;
   return !window_full_ &&
          std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;

@@ -16,7 +16,7 @@ class Headroom {
   struct Measure {
     uint64_t peak = 0;     // The most requests that it has had open in the present crowd.
     uint64_t spent = 0;    // The memory that it took until all of those were paid for.
-    uint64_t dearest = 0;  // The most that a request cost in an earlier crowd, whose heap it may have kept.
+    uint64_t dearest = 0;  // The most that a request has been seen to cost. A kept heap hides it later.
     uint64_t replies = 0;  // In the present crowd, up to twice its peak.
 
     // How many of the peak have shown their cost. Doubling up to a peak takes as many replies as its own.

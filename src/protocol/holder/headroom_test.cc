@@ -58,17 +58,25 @@ TEST_F(HeadroomTest, HandlersThatSitIdleBeforeTheyTakeMemoryDoNotLookCheap) {
   EXPECT_EQ(offer(), 8) << "the cheap crowd has gone";
   now_ += 900ms;
   EXPECT_EQ(offer(), 8);
-  free_mib_ = 68;
+  free_mib_ = 76;
   reply_to_all();
-  EXPECT_EQ(offer(), 10) << "11 and the 7 unpaid ones need 72 MiB";
+  EXPECT_EQ(offer(), 12) << "13 need twice 39 MiB";
 }
 
 TEST_F(HeadroomTest, MemoryThatGoesBeforeTheRequestsAreKnownToBeTakenIsCharged) {
   observe();
-  free_mib_ = 68;
+  free_mib_ = 76;
   headroom_->observe({.free_bytes = free_mib_ * MiB, .untaken = 8}, now_);
   rounds(1, 1000);
-  EXPECT_EQ(offer(), 10);
+  EXPECT_EQ(offer(), 12);
+}
+
+TEST_F(HeadroomTest, RequestsThatHoldTheirMemoryInTurnDoNotLookCheaper) {
+  rounds(1, 1000);
+  EXPECT_EQ(offer(), 16);
+  free_mib_ -= 16;
+  reply_to_all();
+  EXPECT_EQ(rounds(20, 1000), 42) << "at 1 MiB each, though the heap has not grown since";
 }
 
 TEST_F(HeadroomTest, WhatAProgramKeepsInSteadyTrafficIsNotCharged) {
@@ -106,12 +114,12 @@ TEST_F(HeadroomTest, AStalledBankLetsInOneASecond) {
 
 TEST_F(HeadroomTest, TheCostOutlivesAFailover) {
   offer();
-  free_mib_ = 68;
+  free_mib_ = 76;
   observe();
   headroom_.emplace(journal_);
   EXPECT_EQ(offer(), 8);
   reply_to_all();
-  EXPECT_EQ(offer(), 10);
+  EXPECT_EQ(offer(), 12);
 }
 
 TEST_F(HeadroomTest, ANewProgramInheritsNoCostThroughAFailover) {
