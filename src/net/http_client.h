@@ -22,6 +22,9 @@ struct HttpCall {
   // Takes the body of a 2xx response piece by piece, in place of HttpResponse::body. Returning false ends
   // the call, successfully.
   std::function<bool(std::string_view)> on_body;
+  // For a call that cannot be repeated. A server that has lost power resets the connections from before,
+  // which would leave its outcome unknown.
+  bool on_new_connection = false;
 };
 
 struct HttpClientOptions {

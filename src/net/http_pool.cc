@@ -46,6 +46,7 @@ void HttpPool::send(CallId id, HttpCall request, Callback<HttpResponse> done) {
   if (waiting_.size() >= options_.max_waiting) {
     return fail_soon(id, {Errc::busy, fmt::format("too many requests are waiting for {}", address_)});
   }
+  if (call.request.on_new_connection) idle_.clear();
   waiting_.insert(id);
   warm();
   set_deadline(id);

@@ -16,7 +16,8 @@ HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeou
                 .body = std::move(request.body),
                 .content_type = "application/octet-stream",
                 .headers = {{kForwardedHeader, self.value}},
-                .timeout = timeout};
+                .timeout = timeout,
+                .on_new_connection = request.method != "GET"};
   for (const std::string& part : request.path) call.target += "/" + url_escape(part);
   char separator = '?';
   for (const auto& [name, value] : request.query) {
