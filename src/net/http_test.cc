@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <thread>
 
 #include "net/http_client.h"
@@ -237,6 +238,23 @@ TEST_F(Http, AFullServerDropsAnIdleConnectionButNoBusyOne) {
   EXPECT_EQ(call().error().code, Errc::unavailable);
   held[0]({});
   EXPECT_TRUE(test::run_until(context, [&] { return first && *first; }));
+}
+
+TEST_F(Http, ACallThatAsksForANewConnectionTakesNoKeptOne) {
+  HttpClient single(context.get_executor(), client_tls, {.spare_connections = 0});
+  // The local end of its one connection, as the kernel lists it.
+  const auto connection_after = [&](HttpCall request) {
+    EXPECT_TRUE(call_with(single, std::move(request)));
+    const std::string established = fmt::format(" 0100007F:{:04X} 01 ", address.port);
+    std::ifstream table("/proc/net/tcp");
+    for (std::string line; std::getline(table, line);) {
+      if (const size_t at = line.find(established); at != std::string::npos) return line.substr(at - 4, 4);
+    }
+    return std::string();
+  };
+  const std::string first = connection_after({});
+  EXPECT_EQ(connection_after({}), first);
+  EXPECT_NE(connection_after({.on_new_connection = true}), first);
 }
 
 TEST_F(Http, StreamsAndShowsWhenAStreamWasCut) {
