@@ -60,10 +60,14 @@ Three details came from reasoning, and were not measured alone:
   Falling back then would start them from 8 in every round. Much longer, and a cheap crowd would vouch for the next one.
 - **A second without a reply doubles it if no swap is open.** Open requests may be waiting for a later one.
   At first that fired in every round of handlers that sleep for 1.5 s, and counted them as paid before they had allocated: 91 got in where 50 fit,
-  and the service died in 6 runs of 6 on a busy machine. Each such false alarm now lengthens the wait for the rest of the crowd.
-- **The cost is the highest yet seen, and every open request counts twice.** The same service still died in one run of three. Once the bank was back,
+  and the service died in 6 runs of 6 on a busy machine. Lengthening the wait after each false alarm cured that, but not the first round: of 200 Python
+  handlers that slept 5 s and then held 1 MiB, 62 got a 502. Each doubling now takes a second longer than the last, and all 200 were answered.
+  The price is that 400 requests which wait for a later one get in after 21 s, where they took 6.
+- **The cost is the highest that the present crowd has shown, and every open request counts twice.** The same service still died in one run of three. Once the bank was back,
   its handlers held their memory in turn, so the mean cost fell and more got in, until one slow commit had them all hold it together.
-  With this rule it passed 8 runs of 8, side by side with 40 spinning processes on 32 cores.
+  With this rule it passed 8 runs of 8, side by side with 40 spinning processes on 32 cores. At first that cost was kept for the program's life,
+  and a review showed what one spike of 60 MiB then did: 8 requests at once for ever, and 24 that waited for each other were never answered.
+  Now only memory that is still held outlives its crowd, and even that is forgotten when open requests have long been silent.
 - **Otherwise that second adds one.** Eight requests at a dead outlet would else shut out their owner's requests that need no outlet.
 
 The price is the ramp: 256 at once take five round trips, where the idle rule needed none. These are replies a second from closed-loop clients of the
@@ -95,5 +99,5 @@ Go test service. The machine had twice as much work as cores, so they show only 
 
 A program can still use up its memory with its own data, or with eight requests. Dear requests that arrive amid cheap ones inherit their window, and
 only the guess holds them back until their cost shows. Handlers that sit idle for several seconds with no swap open look like those that wait for a later
-request, so their window doubles each second. Requests that wait for a later one of the same owner wait for ever once they fill the memory.
+request, so their window goes on doubling, to 128 after 10 s. Requests that wait for a later one of the same owner wait for ever once they fill the memory.
 `keel vm abandon` is the way out.

@@ -4,7 +4,7 @@
 
 namespace keel {
 
-KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent), (3, dearest), (4, replies));
+KEEL_FIELDS(Headroom::Measure, (1, peak), (2, spent), (3, dearest), (4, replies), (5, highest));
 
 namespace {
 
@@ -18,6 +18,8 @@ constexpr uint64_t kFew = 8;
 // Clients that are answered together are all away until their replies are committed and they send again.
 constexpr Duration kTurnaround = 10ms;
 constexpr Duration kPatience = 1s;
+// Requests that are silent for this long have taken what they need, whatever others once did.
+constexpr Duration kSurelyStuck = 10s;
 
 Headroom::Measure stored_measure(const DeviceState& state) {
   const auto found = state.extensions.find({kMeasureKind, ""});
@@ -38,8 +40,9 @@ void Headroom::reset() {
     journal_.record(device::Extension{kMeasureKind});
   measure_ = stored_ = {};
   window_ = kFew;
-  window_full_ = stuck_ = false;
-  false_alarms_ = 0;
+  window_full_ = false;
+  stuck_since_.reset();
+  alarms_ = 0;
   free_.reset();
 }
 
@@ -52,24 +55,21 @@ void Headroom::observe(const Sample& sample, Time now) {
   free_ = free;
 
   if (sample.replies > 0 || !moved_at_) moved_at_ = now;
-  if (stuck_ && (sample.replies > 0 || has_open_swap())) {
-    // They may only have been slow. To take them for stuck in every round would hide what they cost.
-    stuck_ = false;
-    ++false_alarms_;
-  }
+  if (stuck_since_ && (sample.replies > 0 || has_open_swap())) stuck_since_.reset();
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
   if (window_full_) window_ += sample.replies;
 
   // Requests that seldom hold their memory at the same time look cheap, until the bank pauses.
-  if (!stuck_ && measure_.peak > kFew) measure_.dearest = cost_each(measure_.peak);
+  if (measure_.peak > kFew) measure_.highest = std::max(measure_.highest, measure_.spent / measure_.peak);
 
   if (2 * open > measure_.peak) {
     crowded_at_ = now;
   } else if (now - crowded_at_ >= kTurnaround) {
     // The crowd has gone, and the next may want something dearer.
-    measure_ = {.peak = open, .dearest = measure_.dearest, .replies = 2 * open};
+    const uint64_t kept = measure_.peak > kFew ? measure_.spent / measure_.peak : 0;
+    measure_ = {.peak = open, .dearest = std::max(measure_.dearest, kept), .replies = 2 * open};
     window_ = std::clamp(2 * open, kFew, window_);
-    false_alarms_ = 0;
+    alarms_ = 0;
   }
 
   // Light traffic would change it in every epoch.
@@ -80,7 +80,7 @@ void Headroom::observe(const Sample& sample, Time now) {
 }
 
 uint64_t Headroom::cost_each(uint64_t payers) const {
-  return std::max(measure_.dearest, measure_.spent / std::max(payers, kFew));
+  return std::max({measure_.dearest, measure_.highest, measure_.spent / std::max(payers, kFew)});
 }
 
 bool Headroom::has_open_swap() const {
@@ -90,11 +90,15 @@ bool Headroom::has_open_swap() const {
 
 // Open requests that have no swap to wait for may be waiting for those behind them. If they have, the one
 // behind may still need no outlet, or another.
-void Headroom::widen_without_replies() {
+void Headroom::widen_without_replies(Time now) {
   const uint64_t taken = journal_.state().open.size();
-  stuck_ = !has_open_swap();
-  window_ = std::max(window_, stuck_ ? 2 * taken : taken + 1);
-  if (stuck_) measure_.replies = std::max(measure_.replies, 2 * taken);
+  moved_at_ = now;
+  window_ = std::max(window_, has_open_swap() ? taken + 1 : 2 * taken);
+  if (has_open_swap()) return;
+  ++alarms_;
+  measure_.replies = std::max(measure_.replies, 2 * taken);
+  stuck_since_ = stuck_since_.value_or(now);
+  if (now - *stuck_since_ >= kSurelyStuck) measure_.dearest = measure_.highest = 0;
 }
 
 bool Headroom::admits(const Demand& demand, Time now) {
@@ -104,18 +108,17 @@ bool Headroom::admits(const Demand& demand, Time now) {
     return true;
   }
   if (!free_) return false;
-  if (now - moved_at_.value_or(now) >= kPatience * (has_open_swap() ? 1 : 1 + 2 * false_alarms_)) {
-    moved_at_ = now;
-    widen_without_replies();
-  }
+  // They may only be slow, so each doubling takes longer than the last.
+  if (now - moved_at_.value_or(now) >= kPatience * (has_open_swap() ? 1 : 1 + alarms_))
+    widen_without_replies(now);
   const uint64_t count = demand.requests;
   const uint64_t paid = measure_.paid();
-  const uint64_t guess = kRequestGuess / (count <= paid || stuck_ ? kLeniency : 1);
+  const uint64_t guess = kRequestGuess / (count <= paid || stuck_since_ ? kLeniency : 1);
   // Those that have yet to take their memory must not make the others look cheap, and will lower what is
   // free.
   const uint64_t seen = count > kFew ? cost_each(paid) : 0;
   // Any of them may be about to take it, unless they have all come to rest.
-  const uint64_t unpaid = stuck_ ? count - std::min(count, paid) : count;
+  const uint64_t unpaid = stuck_since_ ? count - std::min(count, paid) : count;
   window_full_ = count > window_;
   return !window_full_ &&
          std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;

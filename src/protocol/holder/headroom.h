@@ -16,8 +16,9 @@ class Headroom {
   struct Measure {
     uint64_t peak = 0;     // The most requests that it has had open in the present crowd.
     uint64_t spent = 0;    // The memory that it took until all of those were paid for.
-    uint64_t dearest = 0;  // The most that a request has been seen to cost. A kept heap hides it later.
+    uint64_t dearest = 0;  // The most that a request cost in an earlier crowd, whose heap it has kept.
     uint64_t replies = 0;  // In the present crowd, up to twice its peak.
+    uint64_t highest = 0;  // The most that a request has cost at any moment of the present crowd.
 
     // How many of the peak have shown their cost. Doubling up to a peak takes as many replies as its own.
     uint64_t paid() const { return replies / 2; }
@@ -40,15 +41,15 @@ class Headroom {
  private:
   uint64_t cost_each(uint64_t payers) const;
   bool has_open_swap() const;
-  void widen_without_replies();
+  void widen_without_replies(Time now);
 
   Journal& journal_;
   Measure measure_;
   Measure stored_;
   uint64_t window_;
-  bool window_full_ = false;  // It has refused the request that is next in line.
-  bool stuck_ = false;        // Open requests seem to wait for those behind them.
-  int false_alarms_ = 0;      // How often that seemed so in the present crowd, and they then went on.
+  bool window_full_ = false;         // It has refused the request that is next in line.
+  std::optional<Time> stuck_since_;  // Open requests seem to wait for those behind them.
+  int alarms_ = 0;                   // How often that has doubled the window for the present crowd.
   std::optional<uint64_t> free_;
   Time crowded_at_{};             // When over half of the peak was last open.
   std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.

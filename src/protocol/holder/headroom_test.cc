@@ -85,11 +85,32 @@ TEST_F(HeadroomTest, WhatAProgramKeepsInSteadyTrafficIsNotCharged) {
   EXPECT_EQ(rounds(3, 100), 100);
 }
 
-TEST_F(HeadroomTest, RequestsThatWaitForNoSwapDoubleEachSecond) {
-  for (const uint64_t count : {8, 16, 32}) {
+TEST_F(HeadroomTest, RequestsThatWaitForNoSwapDoubleEverMoreSlowly) {
+  for (const uint64_t count : {8, 16, 16, 32, 32, 32, 64}) {
     EXPECT_EQ(offer(), count);
     now_ += 1s;
   }
+}
+
+TEST_F(HeadroomTest, ASpikeThatIsGivenBackIsForgottenWithItsCrowd) {
+  rounds(1, 1000);
+  EXPECT_EQ(offer(), 16);
+  free_mib_ = 40;
+  observe();
+  free_mib_ = 100;
+  reply_to_all();
+  now_ += 20ms;
+  EXPECT_EQ(rounds(10, 100), 100);
+}
+
+TEST_F(HeadroomTest, AKeptHeapDoesNotShutOutTheRequestThatOthersWaitFor) {
+  rounds(1, 1000);
+  EXPECT_EQ(offer(), 16);
+  free_mib_ = 40;
+  reply_to_all();
+  now_ += 20ms;
+  for (int second = 0; second < 15; ++second, now_ += 1s) EXPECT_LE(offer(), 9);
+  EXPECT_EQ(offer(), 18);
 }
 
 TEST_F(HeadroomTest, RequestsThatWereOnlySlowAreNotTakenForStuckInEveryRound) {
