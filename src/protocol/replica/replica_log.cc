@@ -65,10 +65,11 @@ bool Replica::extend(const Append& append) {
 
 void Replica::cut(CheckpointNumber last_kept) {
   note(EventKind::log_cut, meta_.promised, fmt::format("from {} to {}", log_.last().number, last_kept));
-  // Only a host that was given up can lose a checkpoint that it had begun to apply before a crash.
+  log_.cut(last_kept);
+  // Only a host that was given up can lose a checkpoint that it had begun to apply before a crash. The mark
+  // must not vouch for what was cut, or every takeover would wait for that, and it is stored before the cut.
   if (context_.was_lost && last_kept < mixed_until_)
     mark_damaged("its images may hold checkpoints that the VM went on without");
-  log_.cut(last_kept);
   durable_ = std::min(durable_, last_kept);
   mixed_until_ = std::min(mixed_until_, last_kept);
   ++cuts_;

@@ -440,6 +440,7 @@ TEST_P(NotAdopted, IsRebuiltByCopy) {
   }
   clients.abandon("vm");
   vm().doomed = true;
+  const CheckpointNumber not_adopted = tip(A).number;
   A.lose_power();
   B.put_back(a_moment_ago, true);
   B.start();
@@ -452,6 +453,13 @@ TEST_P(NotAdopted, IsRebuiltByCopy) {
     A.start();
     ASSERT_EQ(await(EventKind::host_ready), &A);
     reboot(A);
+  } else {
+    // Were it to vouch for what it has cut, a takeover before its copy would wait for that for ever.
+    drop(a<CopyBegin>());
+    A.start();
+    ASSERT_EQ(await(EventKind::replica_damaged), &A);
+    wait(kPromptly);
+    EXPECT_LT(replica_on(A).vouches_for, not_adopted);
   }
   EXPECT_EQ(recover(), "");
   EXPECT_EQ(count(EventKind::copy_finished), 1);
