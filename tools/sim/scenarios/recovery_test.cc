@@ -338,15 +338,26 @@ TEST_F(Restored, AHostThatSleepsFromOneRebuildToTheNextWritesItsRecordAgain) {
   EXPECT_NE(world.leases.get(key).revision, 0);
 }
 
-TEST_F(Restored, AnOvertakenRebuildStopsThoughTheStoreGoesBackToItsSeal) {
-  restore(world.leases.snapshot());
-  const auto late = hold(from(D) & to(E) & [](const Packet& packet) {
-    return packet.as<Surveyed>() != nullptr &&
-           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
-  });
+class OvertakenRebuild : public Restored {
+ protected:
+  // E's rebuild then waits for D's answer, until the rule that this gives is lifted.
+  FakeNetwork::RuleId begin_first_rebuild() {
+    restore(world.leases.snapshot());
+    const auto late = hold(from(D) & to(E) & [](const Packet& packet) {
+      return packet.as<Surveyed>() != nullptr &&
+             packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
+    });
+    rebuild_records(E.node(), E.unchecked_leases(), {},
+                    [this](const Result<Rebuilt>& result) { first = result; });
+    wait(1s);
+    return late;
+  }
+
   std::optional<Result<Rebuilt>> first;
-  rebuild_records(E.node(), E.unchecked_leases(), {}, [&](const Result<Rebuilt>& result) { first = result; });
-  wait(1s);
+};
+
+TEST_F(OvertakenRebuild, StopsThoughTheStoreGoesBackToItsSeal) {
+  const auto late = begin_first_rebuild();
   const auto midway = world.leases.snapshot();
   ASSERT_TRUE(
       call<Rebuilt>([&](const auto& done) { rebuild_records(B.node(), B.unchecked_leases(), {}, done); }));
@@ -361,15 +372,8 @@ TEST_F(Restored, AnOvertakenRebuildStopsThoughTheStoreGoesBackToItsSeal) {
 }
 
 // A host that starts during a rebuild has no life, before the other rebuild and after it.
-TEST_F(Restored, AnOvertakenRebuildStopsThoughTheHostsThatMovedOnHaveRestarted) {
-  restore(world.leases.snapshot());
-  const auto late = hold(from(D) & to(E) & [](const Packet& packet) {
-    return packet.as<Surveyed>() != nullptr &&
-           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
-  });
-  std::optional<Result<Rebuilt>> first;
-  rebuild_records(E.node(), E.unchecked_leases(), {}, [&](const Result<Rebuilt>& result) { first = result; });
-  wait(1s);
+TEST_F(OvertakenRebuild, StopsThoughTheHostsThatMovedOnHaveRestarted) {
+  const auto late = begin_first_rebuild();
   const auto midway = world.leases.snapshot();
   world.leases.cut_off.insert({D.name, E.name});
   ASSERT_TRUE(
