@@ -2,6 +2,6 @@
 
 namespace keel {
 
-Versions own_versions() { return {.oldest = 4, .newest = 5}; }
+Versions own_versions() { return {.oldest = 4, .newest = 6}; }
 
 }  // namespace keel
