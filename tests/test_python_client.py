@@ -211,7 +211,7 @@ def test_a_streamed_answer_arrives_whole(teller):
     assert len(response.body) > (BUILD / "guests/settle").stat().st_size / 10
 
 
-SILENCE, HANG_UP, SLOW_REFUSAL = "silence", "hang up", "slow refusal"
+SILENCE, HANG_UP, SLOW_REFUSAL, SLOW_REPLY = "silence", "hang up", "slow refusal", "slow reply"
 LET_IN = b"a request that is outside the script"
 
 
@@ -234,6 +234,9 @@ def scripted(teller):
             if answer == SLOW_REFUSAL:
                 time.sleep(0.05)
                 answer = 429
+            if answer == SLOW_REPLY:
+                time.sleep(2)
+                answer = 200
             body = json.dumps({"message": "as scripted"}).encode()
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
@@ -309,6 +312,26 @@ def test_requests_whose_connections_died_silently_do_not_queue_to_be_repeated(sc
     client, _ = scripted(*[SILENCE] * 60, 200)
     inbox = client.inbox("vm", "a", patience=0.25)
     assert all(future.result() for future in [inbox.submit("x", timeout=10) for _ in range(60)])
+
+
+def test_an_attempt_on_a_slow_line_is_left_to_finish(scripted):
+    client, _ = scripted(SLOW_REPLY)
+    assert b"as scripted" in client.inbox("vm", "a").send("x", timeout=10)
+
+
+@pytest.mark.parametrize("key", [None, "k"])
+def test_a_closed_client_does_not_refuse_what_may_have_run(scripted, tmp_path, key):
+    client, asked = scripted(SILENCE)
+    inbox = client.inbox("vm", "a", journal=key and tmp_path / "journal")
+    future = inbox.submit("x", key=key)
+    wait_for(lambda: asked, "the request")
+    client.close()
+    request = future.exception().request
+    with pytest.raises(OutcomeUnknown) as resent:
+        inbox.resend(request)
+    assert resent.value.request == request
+    with pytest.raises(OutcomeUnknown if key else Invalid):
+        inbox.submit("x", key=key)
 
 
 def test_a_restart_is_never_repeated(scripted):

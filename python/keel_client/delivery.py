@@ -19,7 +19,8 @@ from keel_client.errors import Forbidden, KeelError, Unavailable
 from keel_client.hosts import Hosts, Trail
 from keel_client.response import Response, considering
 
-MOST_OPEN = 3  # Attempts at one message. A further one replaces the oldest.
+# Attempts at one message. A further one replaces the newest, since on a slow line the others are further on.
+MOST_OPEN = 3
 QUICK_SCOUTS = 5  # Once this many have met silence, it is probably the guest that is slow.
 SLOW_FACTOR = 4
 LONGEST_BACKOFF_S = 0.2
@@ -135,9 +136,9 @@ class Delivery:
 
     def ask(self, address: str, now: float) -> None:
         if len(self.open) == MOST_OPEN:
-            oldest = next(iter(self.open))
-            self.in_doubt |= self.open.pop(oldest).sent
-            oldest.cancel()
+            replaced, newest = self.open.popitem()
+            self.in_doubt |= newest.sent
+            replaced.cancel()
         attempt = Attempt(address)
         asking = self.hosts.connections.ask(attempt, self.message, self.stale)
         self.open[asyncio.create_task(asking)] = attempt

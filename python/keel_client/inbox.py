@@ -2,10 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, suppress
-from typing import Any
 from urllib.parse import quote
 
 from keel_client.connections import Message, Stale
@@ -44,19 +43,16 @@ class Inbox:
 
     def send(self, body: bytes | str, *, key: str | None = None, timeout: float = TIMEOUT_S) -> bytes:
         """The guest's reply. With a journal, `key` names the request, which then runs once for good."""
-        return self._worker.run(self._sending(body, key, timeout))
+        return self._start(self._unnumbered(body, key), timeout, to_wait=True).result()
 
     def submit(self, body: bytes | str, *, key: str | None = None,
                timeout: float = TIMEOUT_S) -> Future[bytes]:
         """`send`, without the wait. Requests in flight together reach the guest in any order."""
-        return self._worker.start(self._sending(body, key, timeout))
+        return self._start(self._unnumbered(body, key), timeout, to_wait=False)
 
     def resend(self, request: Request, *, timeout: float = TIMEOUT_S) -> bytes:
         """The reply to a request from `OutcomeUnknown` or `unfinished`, which runs now if it never did."""
-        if self._journal:
-            return self.send(request.body, key=request.key, timeout=timeout)
-        deadline = time.monotonic() + timeout
-        return self._worker.run(lambda: self._run(request, deadline))
+        return self._start(request, timeout, to_wait=True).result()
 
     def unfinished(self) -> list[Request]:
         """The journal's requests that have no outcome yet, oldest first."""
@@ -71,12 +67,23 @@ class Inbox:
                 await self._journal.forget_below(time.time_ns() - int(older_than_s * 1e9))
         self._worker.run(drop)
 
-    def _sending(self, body: bytes | str, key: str | None,
-                 timeout: float) -> Callable[[], Coroutine[Any, Any, bytes]]:
-        unnumbered, deadline = Request(0, as_bytes(body), key), time.monotonic() + timeout
+    def _unnumbered(self, body: bytes | str, key: str | None) -> Request:
         if (key is None) != (self._journal is None):
             raise Invalid("an inbox with a journal needs a key for each request, and one without takes none")
-        return lambda: (self._run if key is None else self._run_keyed)(unnumbered, deadline)
+        return Request(0, as_bytes(body), key)
+
+    def _start(self, request: Request, timeout: float, to_wait: bool) -> Future[bytes]:
+        deadline = time.monotonic() + timeout
+        try:
+            if to_wait:
+                self._worker.check_may_wait()
+            if self._journal and request.key is None:
+                raise Invalid("the request is from an inbox without a journal")
+            run = self._run_keyed if self._journal else self._run
+            return self._worker.start(lambda: run(request, deadline), about=request)
+        except Refused as error:
+            # The journal cannot be asked from here, so any key may have been sent.
+            raise self._about(request, considering(bool(request.number) or request.key is not None, error))
 
     async def _run_keyed(self, request: Request, deadline: float) -> bytes:
         assert self._journal and request.key is not None
@@ -95,6 +102,8 @@ class Inbox:
             if error:
                 raise self._about(known, FINAL_ERRORS[error](message))
             request = known
+        else:
+            request = Request(0, request.body, key)
         self._keys_in_flight[key] = asyncio.Event()
         try:
             return await self._run(request, deadline)

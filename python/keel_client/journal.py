@@ -2,15 +2,18 @@
 
 A request is synced here before it is first sent. Its reply need not be: if that is lost, the request counts
 as unfinished, and the VM gives the reply again.
+
+It has no write-ahead log, so that the one file holds every request that was sent.
 """
 
 import asyncio
 import os
 import sqlite3
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any
 
 from keel_client.errors import JournalError, Request
+from keel_client.journal_guard import Guard, no_fork
 from keel_client.profile import FilePath
 
 APPLICATION_ID = int.from_bytes(b"keel")
@@ -35,26 +38,31 @@ class Journal:
         self.failure: str | None = None  # Sticky: after a failed write, memory and the file may differ.
         self.next_sync: asyncio.Event | None = None
         self.lazy_commit: asyncio.TimerHandle | None = None
+        self.guard = Guard(self.write, self.disconnect)
+        path = os.path.realpath(file)
         try:
-            # Only if it is new: closing a descriptor would drop the lock of another inbox in this process.
-            with suppress(FileExistsError):
-                os.close(os.open(file, os.O_CREAT | os.O_EXCL, 0o600))
-            self.database = sqlite3.connect(os.path.abspath(file), timeout=0)
-        except (OSError, sqlite3.Error) as error:
-            raise JournalError(f"{file}: {error}") from error
-        try:
-            self.claim(vm, client)
-        except (sqlite3.Error, ValueError) as error:
-            self.database.close()
-            busy = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_BUSY
+            with no_fork, ExitStack() as undo:
+                self.guard.hold(path)
+                undo.callback(self.guard.release)
+                with suppress(FileExistsError):
+                    os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
+                self.database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+                undo.callback(self.database.close)
+                self.claim(vm, client)
+                undo.pop_all()
+        except (OSError, sqlite3.Error, ValueError) as error:
+            code = getattr(error, "sqlite_errorcode", None)
+            busy = isinstance(error, BlockingIOError) or code == sqlite3.SQLITE_BUSY
             raise JournalError(f"{file}: {'another inbox has it open' if busy else error}") from error
 
     def claim(self, vm: str, client: str) -> None:
         execute = self.database.execute
         execute("PRAGMA locking_mode = EXCLUSIVE")
         execute("PRAGMA synchronous = FULL")
+        execute("PRAGMA cache_spill = OFF")  # The file changes only while a commit runs.
         if not execute("SELECT 1 FROM sqlite_master").fetchall():
-            execute("PRAGMA journal_mode = WAL")
+            if execute("PRAGMA journal_mode").fetchall() == [("wal",)]:
+                raise ValueError("an earlier release left its requests in a -wal file, which is missing")
             self.database.executescript(SCHEMA)
             execute("INSERT INTO owner VALUES (?, ?)", (vm, client))
             self.database.commit()
@@ -64,13 +72,19 @@ class Journal:
         [owner] = execute("SELECT client, vm FROM owner").fetchall()
         if owner != (client, vm):
             raise ValueError("it belongs to client {} of VM {}".format(*owner))
+        # A key that damage hides would run again.
+        if execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            raise ValueError("it is damaged, or was copied in the middle of a commit")
+        # This takes in an earlier release's log. In this mode alone, a child's close touches no file.
+        execute("PRAGMA journal_mode = TRUNCATE")
 
     def query(self, sql: str, *values: object) -> list[Any]:
-        if not self.failure:
-            try:
-                return self.database.execute(sql, values).fetchall()
-            except sqlite3.Error as error:
-                self.failure = str(error)
+        with self.guard.lock:
+            if not self.failure:
+                try:
+                    return self.database.execute(sql, values).fetchall()
+                except sqlite3.Error as error:
+                    self.failure = str(error)
         raise JournalError(f"{self.file}: {self.failure}")
 
     def last_number(self) -> int:
@@ -117,19 +131,30 @@ class Journal:
         if self.failure:
             raise JournalError(f"{self.file}: {self.failure}")
 
+    def write(self) -> None:
+        with self.guard.lock:
+            try:
+                if not self.failure:
+                    self.database.commit()
+            except sqlite3.Error as error:
+                self.failure = str(error)
+            if self.failure:
+                self.disconnect()  # So that no transaction stays open.
+
     def commit(self) -> None:
-        try:
-            if not self.failure:
-                self.database.commit()
-        except sqlite3.Error as error:
-            self.failure = str(error)
+        self.write()
         if self.next_sync:
             self.next_sync.set()
         if self.lazy_commit:
             self.lazy_commit.cancel()
         self.next_sync = self.lazy_commit = None
 
+    def disconnect(self) -> None:
+        with self.guard.lock:
+            self.failure = self.failure or "it is closed"
+            self.database.close()
+
     def close(self) -> None:
         self.commit()
-        self.failure = self.failure or "it is closed"
-        self.database.close()
+        self.disconnect()
+        self.guard.release()

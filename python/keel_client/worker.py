@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
-from keel_client.errors import Invalid, OutcomeUnknown
+from keel_client.errors import Invalid, OutcomeUnknown, Request
 
 T = TypeVar("T")
 
@@ -22,14 +22,16 @@ class Worker:
         self.thread = threading.Thread(target=self.loop.run_forever, name="keel-client", daemon=True)
         self.thread.start()
 
-    def start(self, work: Callable[[], Coroutine[Any, Any, T]]) -> Future[T]:
+    def start(self, work: Callable[[], Coroutine[Any, Any, T]], about: Request | None = None) -> Future[T]:
         future: Future[T] = Future()
         future.set_running_or_notify_cancel()  # A request cannot be called back, so neither can its future.
 
         def finish(task: asyncio.Task[T]) -> None:
             self.tasks.remove(task)
             if task.cancelled():
-                future.set_exception(OutcomeUnknown("the client was closed first"))
+                cut_short = OutcomeUnknown("the client was closed first")
+                cut_short.request = about
+                future.set_exception(cut_short)
             elif error := task.exception():
                 future.set_exception(error)
             else:

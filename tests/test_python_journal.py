@@ -1,0 +1,90 @@
+"""The Python client's journal through forks, backups, crashes and moves. A key that it loses runs again."""
+
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+import keel_client
+from keel_client import Client, JournalError
+
+PAYROLL = """
+import os, signal, sys, time
+from keel_client import Client, JournalError
+profile, journal, name, pause = sys.argv[1:]
+inbox = Client(profile).inbox("teller", name, journal=journal)
+for n in range(10):
+    print(inbox.send(f"settle {name}-{n} paid", key=str(n)).decode(), flush=True)
+    if pause and n % 3 == 0:
+        time.sleep(float(pause))
+        if os.fork() == 0:
+            sys.exit(0)
+        os.wait()
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+@pytest.fixture(scope="module")
+def teller(shared_cluster):
+    shared_cluster.create_vm("teller")
+    return shared_cluster
+
+
+def crashing_payroll(teller, journal, name, pause_before_forks="", package=Path(keel_client.__file__).parent):
+    done = subprocess.run([sys.executable, "-B", "-c", PAYROLL, teller.profile, journal, name,
+                           pause_before_forks], env=os.environ | {"PYTHONPATH": str(package.parent)},
+                          capture_output=True, text=True)
+    assert done.returncode == -signal.SIGKILL and not done.stderr, done.stderr
+    replies = done.stdout.splitlines()
+    assert len(replies) == 10 and all(reply.startswith("settled") for reply in replies)
+    return replies
+
+
+@pytest.mark.parametrize("pause", ["0", "0.2"], ids=["within a transaction", "at rest"])
+def test_a_forked_child_that_exits_leaves_the_journal_whole(teller, tmp_path, pause):
+    first = crashing_payroll(teller, tmp_path / "journal", f"forks{pause}", pause)
+    assert crashing_payroll(teller, tmp_path / "journal", f"forks{pause}") == first
+
+
+def test_the_one_file_holds_every_request_after_a_crash(teller, tmp_path):
+    first = crashing_payroll(teller, tmp_path / "journal", "moved")
+    (tmp_path / "journal").rename(tmp_path / "standby")
+    assert crashing_payroll(teller, tmp_path / "standby", "moved") == first
+
+
+def test_a_backup_does_not_let_a_second_process_in(teller, tmp_path):
+    (tmp_path / "live").mkdir()
+    with Client(teller.profile) as client:
+        client.inbox("teller", "saved", journal=tmp_path / "live/journal")
+        shutil.copytree(tmp_path / "live", tmp_path / "backup")
+        with pytest.raises(AssertionError, match="another inbox has it open"):
+            crashing_payroll(teller, tmp_path / "live/journal", "saved")
+
+
+def test_a_journal_that_has_lost_a_key_to_damage_is_refused(teller, tmp_path):
+    journal = tmp_path / "journal"
+    with Client(teller.profile) as client:
+        client.inbox("teller", "rotten", journal=journal).send("count", key="salary-7")
+    before, _, after = journal.read_bytes().rpartition(b"salary-7")
+    journal.write_bytes(before + b"salary-?" + after)
+    with Client(teller.profile) as client, pytest.raises(JournalError, match="damaged"):
+        client.inbox("teller", "rotten", journal=journal)
+
+
+def test_a_released_clients_log_is_taken_in_and_its_absence_is_refused(teller, tmp_path):
+    scripts = Path(__file__).parents[1] / "scripts"
+    release = Path(subprocess.check_output([scripts / "build-released", "0.3.0"], text=True).strip())
+    first = crashing_payroll(teller, tmp_path / "journal", "old", package=release / "python/keel_client")
+    shutil.copy(tmp_path / "journal", tmp_path / "alone")
+    with Client(teller.profile) as client, pytest.raises(JournalError, match="-wal file, which is missing"):
+        client.inbox("teller", "old", journal=tmp_path / "alone")
+    assert crashing_payroll(teller, tmp_path / "journal", "old") == first
+    (tmp_path / "journal").rename(tmp_path / "standby")
+    with closing(sqlite3.connect(tmp_path / "standby")) as database:
+        assert database.execute("SELECT count(*) FROM requests").fetchall() == [(10,)]
