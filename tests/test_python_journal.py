@@ -21,7 +21,7 @@ profile, journal, name, pause = sys.argv[1:]
 inbox = Client(profile).inbox("teller", name, journal=journal)
 for n in range(10):
     print(inbox.send(f"settle {name}-{n} paid", key=str(n)).decode(), flush=True)
-    if pause and n % 3 == 0:
+    if pause and n < 2:
         time.sleep(float(pause))
         if os.fork() == 0:
             sys.exit(0)
