@@ -185,6 +185,9 @@ TEST_F(Http, RefusesMalformedRequests) {
       {"GET https:v1/status HTTP/1.1\r\n\r\n", 400},
       {"GET /%zz HTTP/1.1\r\n\r\n", 400},
       {"PUT / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n", 400},
+      {"PUT / HTTP/1.1\r\nTransfer-Encoding: chunked, gzip\r\n\r\n0\r\n\r\n", 400},
+      {"PUT / HTTP/1.1\r\nTransfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n", 400},
+      {"PUT / HTTP/1.1\r\nTransfer-Encoding: identity\r\n\r\n", 400},
       {"GET / HTTP/1.1\r\nx: " + std::string(20 * KiB, 'x'), 431}};
   for (const auto& [text, status] : cases) {
     raw.reset();
@@ -192,6 +195,35 @@ TEST_F(Http, RefusesMalformedRequests) {
   }
   EXPECT_EQ(call({.target = "/ HTTP/1.1\r\n"}).error().code, Errc::invalid);
   EXPECT_TRUE(seen.empty());
+}
+
+TEST_F(Http, CountsHeadersThatComeInPieces) {
+  connect_raw();
+  raw->write("GET / HTTP/1.1\r\nx");
+  for (int piece = 0; piece < 20; ++piece) {
+    raw->write(": " + std::string(KiB, 'x') + "\r\nx");
+    ASSERT_TRUE(raw->flush());
+    test::run_for(context, 2ms);
+  }
+  EXPECT_THAT(exchange_raw(": x\r\n\r\n", "\r\n"), StartsWith("HTTP/1.1 431"));
+}
+
+TEST_F(Http, ShowsTheNewCertificateAfterAReloadAndTakesNoOtherHosts) {
+  const TlsFiles files = authority.files({"h1", Role::host});
+  const Tls tls = Tls::load(files).value();
+  HttpClient host{context.get_executor(), tls, {.spare_connections = 0}};
+  ASSERT_TRUE(call_with(host));
+  const auto install = [&](const std::string& name) {
+    const Credentials issued = issue_certificate(authority.credentials(), {name, Role::host}, {}).value();
+    std::ofstream(files.certificate) << issued.certificate;
+    std::ofstream(files.key) << issued.key;
+    return tls.reload();
+  };
+  ASSERT_TRUE(install("h1"));
+  EXPECT_THAT(install("h2").error().message, HasSubstr("not for the host h1"));
+  ASSERT_TRUE(call_with(host, {.on_new_connection = true}));
+  EXPECT_EQ(seen.back().caller.serial, tls.identity()->serial);
+  EXPECT_NE(seen.back().caller.serial, seen.front().caller.serial);
 }
 
 TEST_F(Http, TellsNotSentFromUnknownAndNeverRepeats) {

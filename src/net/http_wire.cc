@@ -51,14 +51,21 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
     while (!rest.empty() && !error && !this->is_done() && this->is_header_done() == had_head) {
       rest.remove_prefix(this->put(boost::asio::const_buffer(rest.data(), rest.size()), error));
     }
+    // Beast's own limit counts only what one `put` sees, and it consumes whole fields as they come.
+    if (!had_head) head_bytes_ += input.size() - rest.size();
     input.erase(0, input.size() - rest.size());
-    if (error == http::error::header_limit || (error == http::error::need_more && input.size() > max_head_)) {
+    if (error == http::error::header_limit || head_bytes_ > line_bytes_ + max_head_ ||
+        (error == http::error::need_more && input.size() > max_head_)) {
       return fail(Errc::too_large, "HTTP headers may hold {} bytes at most", max_head_);
     }
     if (error && error != http::error::need_more) {
       return fail(Errc::invalid, "malformed HTTP: {}", error.message());
     }
     if (this->is_header_done() != had_head) {
+      // Beast takes a request in any other coding to have no body, or leaves the body coded.
+      if (const auto coding = message_.headers.find("transfer-encoding");
+          kRequest && coding != message_.headers.end() && !boost::beast::iequals(coding->second, "chunked"))
+        return fail(Errc::invalid, "the only Transfer-Encoding that is understood is chunked");
       message_.keep_alive = this->keep_alive();
       if (const auto length = this->content_length()) message_.length = *length;
       return Step::head;
@@ -75,6 +82,7 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
   void on_request_impl(http::verb, string_view method, string_view target, int version,
                        error_code&) override {
     limit_head(kMaxHead);  // For the fields, which follow.
+    line_bytes_ = method.size() + target.size() + std::string_view("  HTTP/1.1\r\n").size();
     message_.method = method;
     message_.target = target;
     message_.version = version;
@@ -107,6 +115,8 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
 
   HttpMessage& message_;
   size_t max_head_ = 0;
+  size_t head_bytes_ = 0;
+  size_t line_bytes_ = 0;  // Of a request's first line, which has a limit of its own.
 };
 
 HttpReader::HttpReader(TlsStream& stream, Kind kind) : stream_(stream), kind_(kind) {}

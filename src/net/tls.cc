@@ -99,10 +99,22 @@ Result<Tls> Tls::load(const TlsFiles& files, bool for_outside) {
 }
 
 Result<> Tls::reload() const {
-  return load_context(state_->files, state_->for_outside).map([this](Loaded loaded) {
-    const std::lock_guard lock(state_->mutex);
-    state_->loaded = std::move(loaded);
-  });
+  Result<Loaded> loaded = load_context(state_->files, state_->for_outside);
+  if (!loaded) return pass_on(loaded);
+  const std::lock_guard lock(state_->mutex);
+  const auto holder_of = [](const Context& context) {
+    return read_identity(SSL_CTX_get0_certificate(context.get()));
+  };
+  // Other hosts know a host by the name in its certificate.
+  if (state_->loaded.context && !state_->for_outside) {
+    const Result<Identity> before = holder_of(state_->loaded.context);
+    const Result<Identity> after = holder_of(loaded->context);
+    if (before && before->role == Role::host && !(after && *after == *before))
+      return fail(Errc::invalid, "{} is not for the host {}", state_->files.certificate.string(),
+                  before->name);
+  }
+  state_->loaded = std::move(*loaded);
+  return {};
 }
 
 Result<Identity> Tls::identity() const {

@@ -11,6 +11,12 @@
 #include "net/timer.h"
 
 namespace keel {
+
+struct ResumableSession {
+  Owned<SSL_SESSION, SSL_SESSION_free> session;
+  Owned<SSL_CTX, SSL_CTX_free> context;
+};
+
 namespace {
 
 // Shorter pieces are copied to share a record, which is cheaper than a record of their own.
@@ -105,9 +111,10 @@ void TlsStream::connect(const TlsClient& client, Callback<> done) {
     SSL_set_tlsext_host_name(session, client.server.c_str());
   }
   if (client.http2) SSL_set_alpn_protos(session, reinterpret_cast<const unsigned char*>("\2h2"), 3);
-  if (client.ticket) {
+  // A ticket stands for the certificate that earned it, which a reload has replaced along with the context.
+  if (client.ticket && client.ticket->context.get() == SSL_get_SSL_CTX(session)) {
     // OpenSSL spoils a ticket that it has used, and the caller may need it for several connections.
-    const Owned<SSL_SESSION, SSL_SESSION_free> copy(SSL_SESSION_dup(client.ticket.get()));
+    const Owned<SSL_SESSION, SSL_SESSION_free> copy(SSL_SESSION_dup(client.ticket->session.get()));
     SSL_set_session(session, copy.get());
   }
   handshake_->done = std::move(done);
@@ -182,7 +189,12 @@ Result<Identity> TlsStream::peer() const {
 TlsTicket TlsStream::ticket() const {
   const SSL_SESSION* session = SSL_get0_session(session_.get());
   if (!session || !SSL_SESSION_is_resumable(session)) return {};
-  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+  SSL_CTX* context = SSL_get_SSL_CTX(session_.get());
+  SSL_CTX_up_ref(context);
+  auto ticket = std::make_shared<ResumableSession>();
+  ticket->session.reset(SSL_SESSION_dup(session));
+  ticket->context.reset(context);
+  return ticket;
 }
 
 Result<size_t> TlsStream::read(std::span<char> into) {

@@ -13,7 +13,7 @@ struct ssl_session_st;
 namespace keel {
 
 // Lets a later connection to the same server skip the certificates.
-using TlsTicket = std::shared_ptr<ssl_session_st>;
+using TlsTicket = std::shared_ptr<const struct ResumableSession>;
 
 struct TlsClient {
   std::string server;  // The address that its certificate must name; empty if the caller checks `peer`.
