@@ -3,7 +3,8 @@
 import json
 import re
 import shutil
-from contextlib import closing
+import time
+from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -136,6 +137,48 @@ def test_it_reaches_a_host_that_only_clients_reach(cluster):
         assert cluster.keel("cert", "revoke", f"client:{name}")["hosts_down"] == []
         for host in cluster.hosts:
             assert status(cluster, stolen, host) == 403, host
+
+
+@pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=pytest.mark.network_faults)])
+def test_a_host_that_missed_a_revocation_does_nothing_for_it_as_it_returns(start_cluster, fault):
+    cluster = start_cluster(stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    east, ana = (HTTPSConnection(cluster.servers["h4"]["address"], context=tls_context(folder), timeout=30)
+                 for folder in (issue(cluster, "east"), issue(cluster, "ana", operator=True)))
+    for connection in (east, ana):
+        connection.request("GET", "/healthz")
+        assert connection.getresponse().read()
+    cluster.dev(fault, "h4")
+    for holder in ("client:east", "operator:ana"):
+        assert cluster.call("POST", f"/v1/revocations?holder={holder}", via=["h1"]).status == 200
+    time.sleep(3.2)
+    east.request("PUT", "/v1/vms/teller/inbox/east/1", b"settle stolen paid")
+    ana.request("DELETE", "/v1/vms/teller")
+    cluster.dev("heal")
+    for connection in (east, ana):
+        with closing(connection), suppress(OSError):
+            assert connection.getresponse().status in (403, 503)
+    assert cluster.send("teller", "count", via=["h4"]) == "settled 0 refused 0"
+
+
+@pytest.mark.network_faults
+def test_a_host_that_reaches_nobody_shows_guests_data_only_to_the_first_operator(cluster):
+    ana = issue(cluster, "ana", operator=True)
+    cluster.dev("partition", "h4")
+    wait_for(lambda: status(cluster, ana, "h4", target="/v1/hosts/h4/audit") == 503, "h4 to fall behind")
+    assert status(cluster, ana, "h4", target="/metrics") == 200
+    assert status(cluster, cluster.directory, "h4", target="/v1/hosts/h4/audit") == 200
+
+
+def test_hosts_that_stall_together_serve_again_without_the_lease_store(cluster):
+    ana = issue(cluster, "ana", operator=True)
+    cluster.create_vm("teller")
+    cluster.dev("kill", "lease-store")
+    fault = cluster.dev("pause", *cluster.hosts)["fault"]
+    time.sleep(3.2)
+    cluster.dev("heal", fault)
+    wait_for(lambda: status(cluster, ana, "h1", target="/v1/hosts/h1/audit") == 200, "h1 to catch up")
+    cluster.dev("restart", "lease-store")
 
 
 def test_a_viewer_sees_the_cluster_and_nothing_of_a_guest(cluster):

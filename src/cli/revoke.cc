@@ -1,6 +1,7 @@
 // keel cert revoke|revoked
 #include <set>
 
+#include "api/revocation_time.h"
 #include "cli/every_host.h"
 #include "cli/text.h"
 #include "cli/wait.h"
@@ -50,6 +51,7 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
   std::set<std::string> unsure = (*hosts)->up;
   unsure.insert(down.begin(), down.end());
   const Time spread_at = steady_now() + kSpreading;
+  std::optional<Time> all_know_at;
   const auto look = [&]() -> Pending {
     for (const std::string& host : unsure) {
       (*hosts)->ask(host, "/revocations", 2s, [&, host](const Result<std::string>& body) {
@@ -63,7 +65,10 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
       });
     }
     if (const Result<> answered = (*hosts)->wait(); !answered) return pass_on(answered);
-    return unsure.empty() ? Pending(kDone) : "not yet in force on " + some_of(unsure);
+    if (!unsure.empty()) return "not yet in force on " + some_of(unsure);
+    all_know_at = all_know_at.value_or(steady_now());
+    if (down.empty() || steady_now() > *all_know_at + kRevocationsTrusted) return kDone;
+    return fmt::format("waiting until {} can no longer go by an older list", some_of(down));
   };
   return wait_for(wait, look).map([&] { return down; });
 }

@@ -15,7 +15,8 @@ class Oversight {
     trail_.add_routes(router);
     router.set_gate([this](const ApiRoute& route, const Exchange& exchange) {
       // Guests' requests are most of all, and pay only for this test.
-      if (route.access != Access::operators && revoker_.caught_up()) return route.handler(exchange);
+      if (route.access != Access::operators && revoker_.vouches_for(exchange.request().caller))
+        return route.handler(exchange);
       revoker_.admit(route, exchange, [this, &route, exchange] {
         trail_.record(route, exchange, [&route, exchange] { route.handler(exchange); });
       });

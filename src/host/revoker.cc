@@ -5,11 +5,13 @@
 #include <random>
 #include <sstream>
 
+#include "api/revocation_time.h"
 #include "api/sha256.h"
 #include "host/api/deadline.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
 #include "host/durable_file.h"
+#include "net/certificates.h"
 
 namespace keel::host {
 namespace {
@@ -20,8 +22,11 @@ constexpr std::string_view kKeyPrefix = "/keel/revoked/";
 constexpr const char* kDigestKey = "/keel/revoked-digest";
 constexpr const char* kExchangeTarget = "/v1/revocations/exchange";
 constexpr const char* kRecordHeader = "keel-host-record";  // The caller's own.
+// A line of an exchange's answer, which older hosts skip.
+constexpr std::string_view kBehindToo = "{\"behind\":true}\n";
+constexpr const char* kRevokeTarget = "/v1/revocations";
 constexpr Duration kPoll = 1s;
-constexpr Duration kFirstPoll = 200ms;  // Until it has caught up.
+constexpr Duration kQuickPoll = 200ms;  // While requests are held.
 constexpr Duration kLongestHold = 1s;
 constexpr Duration kLargestSkew = 5min;
 constexpr size_t kHostsAsked = 2;
@@ -83,6 +88,17 @@ Result<Revocation> read_revocation(const Exchange& exchange) {
   return revocation;
 }
 
+// Somebody must be able to see what is wrong with a host that reaches nobody, to rescue a VM from it, and to
+// tell it of a revocation. Hosts' keys and the first operator's are not stopped by one anyway: etcd takes
+// them.
+bool allowed_while_behind(const ApiRoute& route, const HttpRequest& request) {
+  const Identity& caller = request.caller;
+  const bool trusted =
+      caller.role == Role::host || (caller.role == Role::operator_ && caller.name == kFirstOperator);
+  if (request.method == "GET") return trusted || route.access == Access::viewers;
+  return trusted && route.pattern == kRevokeTarget;
+}
+
 void list(const Services& services, const Exchange& exchange) {
   Json all = Json::array();
   for (const Revocation& revocation : services.tls.revocations().list()) all.push_back(json_of(revocation));
@@ -102,7 +118,6 @@ Revoker::Revoker(const Services& services, Executor disk)
   digest_ = digest_of(revoked_.list());
   unsaved_ = revoked_.list() != saved_;
   poller_.after({}, [this] { poll(); });
-  patience_.after(kLongestHold, [this] { release_held(); });
 }
 
 void Revoker::add_routes(Router& router) {
@@ -112,25 +127,45 @@ void Revoker::add_routes(Router& router) {
     };
   };
   router.add(
-      {"POST", "/v1/revocations", on_core_of_this(&Revoker::revoke), {"holder", "issued_until_ns", "keep"}});
+      {"POST", kRevokeTarget, on_core_of_this(&Revoker::revoke), {"holder", "issued_until_ns", "keep"}});
   router.add(
       {"POST", kExchangeTarget, on_core_of_this(&Revoker::on_exchange), {}, Access::hosts, kMostBytes});
   router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list)});
 }
 
 void Revoker::admit(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {
-  if (caught_up_ || route.access == Access::anyone || route.access == Access::hosts) return serve();
-  services_.on_core([this, exchange, serve = std::move(serve)] {
-    auto decide = [this, exchange, serve] {
-      if (const Result<> valid = revoked_.check(exchange.request().caller); !valid)
-        return exchange.refuse(valid.error());
-      // An operator must still be able to see what is wrong with a host that reaches nobody.
-      if (caught_up_ || exchange.request().method == "GET") return serve();
-      exchange.refuse(fail(Errc::unavailable, "{} has not reached the lease store since it started",
-                           services_.config.name));
-    };
-    holding_ ? held_.push_back(std::move(decide)) : decide();
+  const bool unconditional = route.access == Access::anyone || route.access == Access::hosts;
+  auto decide = [this, &route, unconditional, exchange, serve = std::move(serve)] {
+    // A request can lie in a socket's buffer from before the revocation closed its connection.
+    if (const Result<> valid = revoked_.check(exchange.request().caller); !valid)
+      return exchange.refuse(valid.error());
+    if (unconditional || caught_up() || allowed_while_behind(route, exchange.request())) return serve();
+    exchange.refuse(fail(Errc::unavailable,
+                         "{} has not reached the lease store or another rack lately, so it may have missed a "
+                         "revocation",
+                         services_.config.name));
+  };
+  if (unconditional || caught_up()) return decide();
+  services_.on_core([this, decide = std::move(decide)] {
+    hold_if_behind();
+    holding_ ? held_.push_back(decide) : decide();
   });
+}
+
+void Revoker::hold_if_behind() {
+  if (caught_up() || std::exchange(behind_, true)) return;
+  holding_ = true;
+  patience_.after(kLongestHold, [this] { release_held(); });
+  poller_.after({}, [this] { poll(); });
+}
+
+// An answer may have waited out a freeze, so it speaks only for the time of the question.
+void Revoker::note_compared(Time asked_at) {
+  trusted_until_ = std::max(trusted_until_.load(), asked_at + kRevocationsTrusted);
+  if (!caught_up()) return;
+  behind_ = false;
+  all_behind_since_.reset();
+  release_held();
 }
 
 void Revoker::release_held() {
@@ -179,17 +214,17 @@ void Revoker::save(Callback<> done) {
 }
 
 void Revoker::poll() {
-  poller_.after(holding_ ? kFirstPoll : kPoll, [this] { poll(); });
+  hold_if_behind();
+  const Time now = steady_now();
+  poller_.after(holding_ ? kQuickPoll : kPoll, [this] { poll(); });
   if (unsaved_) save([](const Result<>&) {});
-  if (!introduced_ || syncing_ || steady_now() > synced_at_ + 2 * kPoll) ask_other_hosts();
+  if (!introduced_ || syncing_ || now > synced_at_ + kPoll * 3 / 2) ask_other_hosts();
   if (std::exchange(syncing_, true)) return;
-  sync_with_store([this](const Result<>& synced) {
+  sync_with_store([this, now](const Result<>& synced) {
     syncing_ = false;
     if (!synced) return;
-    synced_at_ = steady_now();
-    if (!caught_up_) introduce();
-    caught_up_ = true;
-    release_held();
+    if (std::exchange(synced_at_, now) == kLongAgo) introduce();
+    note_compared(now);
   });
 }
 
@@ -239,9 +274,14 @@ void Revoker::merge_with_store(const Entry& digest, const Callback<>& done) {
 
 void Revoker::ask_other_hosts() {
   std::vector<HostId> others = services_.addresses.hosts();
-  std::erase(others, services_.config.name);
+  // Hosts of one rack can be cut off together, and then run no VM that would need them to go on.
+  std::erase_if(others, [this](const HostId& host) {
+    return services_.addresses.find(host)->rack == services_.config.rack;
+  });
+  const bool has_voucher = voucher_ && std::erase(others, *voucher_) > 0;
   std::vector<HostId> chosen;
   std::ranges::sample(others, std::back_inserter(chosen), kHostsAsked, std::mt19937(std::random_device()()));
+  if (has_voucher) chosen.push_back(*voucher_);
   HttpFields headers;
   if (!services_.addresses.removed())
     headers[kRecordHeader] = encode_host(*services_.addresses.find(services_.config.name));
@@ -252,14 +292,24 @@ void Revoker::ask_other_hosts() {
                .body = lines_of(revoked_.list()),
                .headers = headers,
                .timeout = 2 * kPoll},
-              [this](const Result<std::string>& theirs) {
-                if (!theirs) return;
-                take(read_lines(*theirs));
-                introduced_ = true;
-                caught_up_ = true;
-                release_held();
+              [this, host, asked_at = steady_now()](const Result<std::string>& theirs) {
+                if (theirs) on_answer(host, asked_at, *theirs);
               });
   }
+}
+
+// Hosts that stalled together while the store is down have only each other. They settle for that once the
+// store and the rest have had their time to answer.
+void Revoker::on_answer(const HostId& host, Time asked_at, const std::string& theirs) {
+  take(read_lines(theirs));
+  introduced_ = true;
+  voucher_ = host;
+  if (theirs.starts_with(kBehindToo)) {
+    if (!all_behind_since_ || asked_at > *all_behind_since_ + kRevocationsTrusted)
+      all_behind_since_ = steady_now();
+    if (asked_at < *all_behind_since_ + kLongestHold / 2) return;
+  }
+  note_compared(asked_at);
 }
 
 void Revoker::on_exchange(const Exchange& exchange) {
@@ -271,9 +321,11 @@ void Revoker::on_exchange(const Exchange& exchange) {
   }
   const Set theirs = read_lines(request.body);
   take(theirs);
-  if (!caught_up_) return exchange.refuse(fail(Errc::unavailable, "this host has not caught up either"));
+  if (trusted_until_.load() == kLongAgo)
+    return exchange.refuse(fail(Errc::unavailable, "this host has not caught up since it started"));
   exchange.respond(
-      {.body = lines_of(lacking(revoked_.list(), theirs)), .content_type = "application/x-ndjson"});
+      {.body = std::string(caught_up() ? "" : kBehindToo) + lines_of(lacking(revoked_.list(), theirs)),
+       .content_type = "application/x-ndjson"});
 }
 
 }  // namespace keel::host

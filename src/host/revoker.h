@@ -4,6 +4,9 @@
 // and each side gets what it lacks, so a store that was emptied or put back is refilled and undoes nothing.
 // While the store does not answer, hosts exchange them with each other instead. A host also does so when it
 // starts, which makes it known, so that `keel cert revoke` can find it without the store.
+//
+// A host that has not compared them lately may have missed one, whether it was down, frozen or cut off. It is
+// then behind, and takes no request until it has caught up.
 #pragma once
 
 #include <atomic>
@@ -20,13 +23,17 @@ class Revoker {
   Revoker(const Services& services, Executor disk);
 
   void add_routes(Router& router);
-  bool caught_up() const { return caught_up_; }  // From any thread.
-  // From any thread. A host that has just started may have missed a revocation, so it delays `serve`.
+  // From any thread. Whether the caller is known not to be revoked.
+  bool vouches_for(const Identity& caller) const { return caught_up() && revoked_.check(caller); }
+  // From any thread. A host that is behind delays `serve`, or refuses.
   void admit(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve);
 
  private:
   using Set = std::set<Revocation>;
 
+  bool caught_up() const { return steady_now() < trusted_until_.load(); }
+  void note_compared(Time asked_at);
+  void hold_if_behind();
   void revoke(const Exchange& exchange);
   void take(const Set& more);
   void save(Callback<> done);
@@ -35,6 +42,7 @@ class Revoker {
   void merge_with_store(const Entry& digest, const Callback<>& done);
   void sync_with_store(const Callback<>& done);
   void ask_other_hosts();
+  void on_answer(const HostId& host, Time asked_at, const std::string& theirs);
   void on_exchange(const Exchange& exchange);
   void release_held();
 
@@ -49,8 +57,11 @@ class Revoker {
   bool introduced_ = false;  // Another host has answered an exchange.
   bool unsaved_ = false;
   Time synced_at_ = kLongAgo;
-  std::atomic<bool> caught_up_ = false;  // With the store, or with a host that had been.
-  bool holding_ = true;
+  std::atomic<Time> trusted_until_ = kLongAgo;
+  std::optional<HostId> voucher_;  // The last to answer. It is asked again, since most others may be dead.
+  std::optional<Time> all_behind_since_;  // Since then only hosts that were behind too have answered.
+  bool behind_ = false;                   // It has noticed.
+  bool holding_ = false;
   std::vector<std::function<void()>> held_;
 };
 
