@@ -4,6 +4,7 @@ import base64
 import json
 import re
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -246,3 +247,61 @@ def test_a_copy_may_take_the_name_of_its_deleted_original(site):
     assert site.is_held("original", "2-2")
     site.start("original", "2-2")
     site.pay("original", 1)
+
+
+def test_a_copy_sends_no_open_swap_until_it_is_started(site):
+    def delete():
+        site.keel("vm", "delete", "original")
+        reports = [f"/v1/hosts/{host}/report" for host in site.cluster.hosts]
+        wait_for(lambda: not any(site.cluster.get(one)["vms"] for one in reports), "its primary to end")
+
+    site.export_with_open_swaps(3, then=delete)
+    site.keel("vm", "import", "copy", site.export)
+    site.keel("vm", "accept", "copy")
+    site.keel("vm", "move", "copy")
+    time.sleep(1)
+    assert sum(one["kind"] == "applied" for one in site.cluster.audit()) == 1
+    site.keel("vm", "start", "copy")
+    site.pay("copy", 2, 3)
+
+
+@pytest.mark.parametrize("other", ["nobody", "a later copy of the first export", "the original"])
+def test_a_copy_of_a_copy_is_held_if_another_of_its_line_may_have_run(site, other):
+    tuesday = site.export.with_name("tuesday")
+    site.keel("vm", "export", "original", site.export)
+    if other != "the original":
+        site.keel("vm", "delete", "original")
+    site.keel("vm", "import", "second", site.export)
+    site.start("second", "2-")
+    site.keel("vm", "export", "second", tuesday)
+    site.keel("vm", "delete", "second")
+    if other == "a later copy of the first export":
+        site.keel("vm", "import", "third", site.export)
+        site.start("third", "2-")
+    site.keel("vm", "import", "fourth", tuesday)
+    if other == "nobody":
+        site.keel("vm", "start", "fourth")
+        site.pay("fourth", 2)
+    else:
+        assert site.is_held("fourth", "1-")
+
+
+def test_an_import_is_a_repeat_only_until_the_copy_has_run(site):
+    site.keel("vm", "export", "original", site.export)
+    site.keel("vm", "delete", "original")
+    assert len({site.keel("vm", "import", "copy", site.export)["id"] for _ in range(2)}) == 1
+    site.start("copy")
+    site.pay("copy", 2)
+    site.keel("vm", "stop", "copy")
+    with pytest.raises(CommandFailed, match="since its import") as refused:
+        site.keel("vm", "import", "copy", site.export)
+    assert refused.value.code == REFUSED
+
+
+def test_a_held_copy_is_recovered_without_waiting_for_the_service(site):
+    site.keel("vm", "export", "original", site.export)
+    site.keel("vm", "import", "copy", site.export, hosts="h1,h2,h3")
+    site.cluster.dev("kill", "h1", "h2", wipe=True)
+    site.cluster.dev("restart", "h1", "h2")
+    wait_for(lambda: site.cluster.call("GET", "/v1/vms/copy/recover").status == 200, "a plan")
+    assert site.keel("vm", "recover", "copy", accept_loss=True, timeout=20)["state"] == "stopped"

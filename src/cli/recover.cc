@@ -1,6 +1,7 @@
 // keel vm recover, and keel lease-store rebuild
 #include "cli/text.h"
 #include "cli/wait.h"
+#include "protocol/devices/import.h"
 
 namespace keel::cli {
 namespace {
@@ -49,7 +50,8 @@ Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
       return fail(Errc::conflict, "{}\nExport it and import it: the import lists the swaps that it lacks",
                   describe_state(now));
     }
-    if (now.at("state") == "starting" || !now.at("protected")) return describe_state(now);
+    const bool starting = now.at("state") == "starting" && now.at("reason") != kImportUnfinished;
+    if (starting || !now.at("protected")) return describe_state(now);
     return now.at("stream_checked") ? Pending(kDone)
                                     : "waiting for the external service to confirm the checkpoint";
   });

@@ -90,6 +90,13 @@ Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
   return report ? waited : pass_on(report);
 }
 
+Result<Journal> read_devices(const ExportFolder& folder) {
+  return read_file(folder.image(Space::state), SIZE_MAX).and_then([](std::string image) {
+    image.resize(ImageSizes::kStatePages * kPageSize);
+    return Journal::load(Bytes(std::move(image)));
+  });
+}
+
 Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {
   const HostId host{options.host.empty() ? word(vm.at("primary")) : options.host};
   Manifest manifest{.name = vm.at("name"),
@@ -120,6 +127,8 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   manifest.generation = std::stoull(response->headers[kGenerationHeader]);
   manifest.checkpoint = std::stoull(response->headers[kCheckpointHeader]);
   if (manifest.checkpoint == 0) return fail(Errc::conflict, "the replica on {} is still empty", host);
+  if (const Result<Journal> devices = read_devices(folder); devices && devices->state().import.open)
+    return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored", options.vm);
   return folder.finish(manifest);
 }
 
@@ -143,11 +152,7 @@ Result<> save_core(const Cli& cli, ApiClient& api, const std::string& vm, const 
   if (!manifest) return pass_on(manifest);
   std::ifstream memory(ExportFolder(options.folder).image(Space::memory), std::ios::binary);
   // Its layout is for the size that it was loaded with, and the VM may have grown since.
-  const Result<Journal> devices =
-      read_file(ExportFolder(options.folder).image(Space::state), SIZE_MAX).and_then([](std::string image) {
-        image.resize(ImageSizes::kStatePages * kPageSize);
-        return Journal::load(Bytes(std::move(image)));
-      });
+  const Result<Journal> devices = read_devices(ExportFolder(options.folder));
   fs::remove_all(options.folder);
   if (!devices) return pass_on(devices);
   const ImageSizes sizes = pinned_sizes(devices->state()).value_or(manifest->sizes());

@@ -5,7 +5,9 @@
 #include "cli/vm_accept.h"
 #include "cli/wait.h"
 #include "host/api/import_json.h"
+#include "protocol/devices/releases.h"
 #include "protocol/devices/stream.h"
+#include "protocol/version.h"
 
 namespace keel::cli {
 namespace {
@@ -30,7 +32,8 @@ class Import {
     if (!manifest) return pass_on(manifest);
     manifest_ = *manifest;
     return read_state()
-        .and_then([this] { return each_page([this](Space, uint32_t, const char*) { return count_page(); }); })
+        .and_then([this] { return each_page(std::bind_front(&Import::note_page, this)); })
+        .and_then([this] { return check_level(); })
         .and_then([this] { return create(); })
         .and_then([this] { return upload().map_error(explain_leftover); })
         .and_then([this] { return await_replicas(); });
@@ -40,6 +43,7 @@ class Import {
 
  private:
   static Error explain_leftover(Error error) {
+    if (error.code == Errc::conflict) return error;  // The same command would meet the same.
     error.message += "\nThe VM cannot run until it is whole. Run the same command to go on, or delete the VM";
     if (error.code == Errc::unavailable) error.code = Errc::unknown;
     return error;
@@ -60,6 +64,7 @@ class Import {
             .original = {.name = manifest_.name, .id = *id, .generation = {manifest_.generation}}};
     const Result<DeviceState> state = imported_state(end_);
     if (!state) return pass_on(state);
+    state->snapshot([this](const DeviceEvent& event) { has_releases_ |= is_about_releases(event); });
     for (const std::string& outlet : state->outlets_in_use()) {
       const HeldCopy copy = HeldCopy::of(*state, outlet);
       auto found = read_outcomes_file(options_.outcomes_file, stream_name(copy.origin.id, outlet),
@@ -79,10 +84,23 @@ class Import {
         .and_then([&] { return folder_.read(Space::state, on_shelf); });
   }
 
-  Result<> count_page() {
-    if (++pages_ % (MiB / kPageSize) == 0)
-      progress_.show(fmt::format("checking: {} MiB", pages_ * kPageSize / MiB));
+  Result<> note_page(Space, uint32_t page, const char* bytes) {
+    shares_.push_back(digest_share(page, bytes));
+    if (shares_.size() % (MiB / kPageSize) == 0)
+      progress_.show(fmt::format("checking: {} MiB", shares_.size() * kPageSize / MiB));
     return {};
+  }
+
+  // A host of 0.2.0 would take the export, and keep its releases without keeping them true.
+  Result<> check_level() {
+    if (!has_releases_) return {};
+    return api_.get("/v1/status").and_then([](const Json& status) -> Result<> {
+      const Json level = status.value(Json::json_pointer("/versions/level"), Json(kFirstLevel));
+      if (level.is_null()) return fail(Errc::unavailable, "the lease store does not answer");
+      if (level >= kLevelOfReleases) return {};
+      return fail(Errc::conflict,
+                  "the export is from a cluster at a higher level: run `keel host raise-level` first");
+    });
   }
 
   // The same export is the same request, so running the command again resumes it.
@@ -102,12 +120,16 @@ class Import {
     std::string part;
     size_t pages_sent = 0;
     const auto flush = [&] {
-      progress_.show(fmt::format("{} {} MiB",
-                                 Progress::bar(static_cast<double>(pages_sent) / static_cast<double>(pages_)),
-                                 pages_sent * kPageSize / MiB));
+      progress_.show(fmt::format(
+          "{} {} MiB", Progress::bar(static_cast<double>(pages_sent) / static_cast<double>(shares_.size())),
+          pages_sent * kPageSize / MiB));
       return send("PUT", fmt::format("/{}", ++end_.parts), std::exchange(part, {}));
     };
-    return each_page([&](Space space, uint32_t page, const char* bytes) {
+    return each_page([&](Space space, uint32_t page, const char* bytes) -> Result<> {
+             // A part is never sent twice, so the image's own digest would come too late.
+             if (pages_sent == shares_.size() || shares_[pages_sent] != digest_share(page, bytes))
+               return fail(Errc::invalid, "{} is damaged: it changed after it was checked",
+                           folder_.image(space).string());
              std::array<char, kMaxPatchSize> patch;
              part.append(patch.data(), write_page_patch(patch.data(), space, page, bytes));
              ++pages_sent;
@@ -143,7 +165,8 @@ class Import {
   ExportFolder folder_;
   Manifest manifest_;
   ImportEnd end_;
-  size_t pages_ = 0;
+  std::vector<uint64_t> shares_;  // Of each page, as it was when its image passed its digest.
+  bool has_releases_ = false;
   Json record_;
   Progress progress_;
 };

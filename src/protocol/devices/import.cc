@@ -1,5 +1,7 @@
 #include "protocol/devices/import.h"
 
+#include "protocol/devices/lineage.h"
+
 namespace keel {
 
 Result<DeviceState> imported_state(const ImportEnd& end) {
@@ -15,7 +17,11 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
     stream.inherited.last = stream.answered();
     stream.ceiling.reset();  // It was about the original's stream.
   }
-  if (!state.origin) state.origin = end.original;
+  if (!state.origin) {
+    lineage::add_original(state, end.original.id);
+    state.origin = end.original;
+  }
+  lineage::await_start(state);
   state.import = {end.parts, false};
   state.unchecked = false;
   state.halted = "the external service has yet to say what its original did; see `keel vm accept`";

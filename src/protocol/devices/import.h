@@ -6,6 +6,8 @@
 
 namespace keel {
 
+inline constexpr const char* kImportUnfinished = "its import is not finished";  // A VM's reason.
+
 struct ImportEnd {
   uint64_t parts = 0;       // How many came before.
   Bytes state;              // The export's state image.

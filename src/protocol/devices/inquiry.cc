@@ -20,6 +20,8 @@ struct Opening {
 };
 
 std::string mark_stream(const std::string& original) { return original + ".copied"; }
+// Marks that a copy runs which need not be the only one.
+std::string shared_stream(const std::string& original) { return original + ".shared"; }
 
 void open_in_turn(Outlet& outlet, std::deque<Opening> openings, Callback<> done) {
   if (openings.empty()) return done({});
@@ -39,7 +41,10 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
         stream_(stream_name(copy.origin.id, copy.outlet)),
         ended_(copy.origin.end.has_value()),
         findings_(std::move(findings)),
-        done_(std::move(done)) {}
+        done_(std::move(done)) {
+    for (const VmId ancestor : copy.ancestors.sole)
+      kin_marks_.push_back({shared_stream(stream_name(ancestor, copy.outlet)), kUnmarked});
+  }
 
   void read(uint64_t first, size_t count, std::optional<Generation> sender) {
     outlet_.read(stream_, first, count,
@@ -80,6 +85,14 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
   }
 
   void look_for_mark() {
+    open_in_turn(outlet_, kin_marks_, [this, self = shared_from_this()](const Result<>& unmarked) {
+      if (!unmarked && unmarked.error().code != Errc::fenced) return done_(unmarked);
+      findings_->other_kin = !unmarked;
+      look_for_other_copy();
+    });
+  }
+
+  void look_for_other_copy() {
     outlet_.open(mark_stream(stream_), kUnmarked,
                  [this, self = shared_from_this()](const Result<Opened>& opened) {
                    findings_->other_copy = !opened;
@@ -92,6 +105,7 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
   const bool ended_;
   const std::shared_ptr<Findings> findings_;
   const Callback<> done_;
+  std::deque<Opening> kin_marks_;
 };
 
 }  // namespace
@@ -103,7 +117,8 @@ void inquire(Outlet& outlet, const HeldCopy& copy, std::optional<Generation> sen
 }
 
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done) {
-  open_in_turn(outlet, {{mark_stream(original), kMarked}}, std::move(done));
+  open_in_turn(outlet, {{shared_stream(original), kMarked}, {mark_stream(original), kMarked}},
+               std::move(done));
 }
 
 // Testing the mark and setting it are two steps, so each copy signs before and after with a token of its own.

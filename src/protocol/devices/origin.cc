@@ -31,6 +31,8 @@ std::string why_endless(const HeldCopy& copy, const Findings& findings) {
   if (!findings.fenced) return "the stream of " + name + " is not yet fenced";
   if (findings.last_applied < copy.next() - 1)
     return "the service lacks swaps that it had answered for " + name;
+  if (copy.ancestors.shared || findings.other_kin)
+    return name + " was itself a copy, and another VM of its line may have run";
   return findings.other_copy ? "another copy of " + name + " has been allowed to run" : "";
 }
 
@@ -48,7 +50,8 @@ HeldCopy HeldCopy::of(const DeviceState& state, const std::string& outlet) {
           *state.origin,
           stream.exported,
           stream.inherited,
-          {stream.swaps.begin() + answered, stream.swaps.end()}};
+          {stream.swaps.begin() + answered, stream.swaps.end()},
+          lineage::of_original(state)};
 }
 
 void Findings::learn(Decision decision) {
@@ -86,8 +89,12 @@ std::vector<DeviceEvent> hold_events(const DeviceState& state, const std::vector
   if (!state.origin) return {};
   std::vector<DeviceEvent> events{device::Halted{reason},
                                   reason.empty() ? device::Held{} : device::Held{risks.front().copy.origin}};
+  if (reason.empty() && std::ranges::none_of(risks, &Risk::endless))
+    events.emplace_back(lineage::only_copy_of(state.origin->id));
   for (const Risk& risk : risks) {
     const HeldCopy& copy = risk.copy;
+    // A stream in the state would make the VM wait for that outlet after a power cut.
+    if (!state.streams.contains(copy.outlet)) continue;
     events.emplace_back(device::OnOutlet{copy.outlet, copy.inherited});
     // The copy was itself recovered by force, and its own stream must still be found empty.
     if (state.stream(copy.outlet).ceiling)

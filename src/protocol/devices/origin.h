@@ -9,7 +9,7 @@
 // stream.
 #pragma once
 
-#include "protocol/devices/state.h"
+#include "protocol/devices/lineage.h"
 
 namespace keel {
 
@@ -36,6 +36,7 @@ struct HeldCopy {
   device::Exported exported;
   device::Inherited inherited;
   std::deque<SwapRequest> open;  // From `next` on.
+  lineage::Ancestors ancestors;
 };
 
 // What could be learned about the original. Each default assumes the worst.
@@ -44,6 +45,7 @@ struct Findings {
   std::optional<uint64_t> last_applied;
   bool fenced = false;     // So `last_applied` is final.
   bool other_copy = true;  // Another copy of it has been allowed to run.
+  bool other_kin = false;  // So has a second copy of an ancestor. Known before `other_copy` is.
   std::map<uint64_t, Decision> decisions;
 
   // What is already known stays, unless it lacks the request and this has it.
@@ -64,6 +66,7 @@ struct Risk {
   std::optional<SwapRange> swaps;  // The original's swaps that it may do again.
   std::string why;
 
+  bool endless() const { return swaps && swaps->last == SwapRange::kEndless; }
   bool accepted_by(const Consent& consent) const;
   std::string swaps_text() const;  // As `keel vm accept` takes them: "3-7", or "london:3-7".
   std::string reason_to_hold(const std::string& vm) const;

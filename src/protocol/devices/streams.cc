@@ -1,5 +1,7 @@
 #include "protocol/devices/streams.h"
 
+#include "protocol/devices/lineage.h"
+
 namespace keel {
 
 Streams::Streams(Context& context, const Replica& local, Generation generation, Journal& journal, Hooks hooks)
@@ -157,7 +159,9 @@ void Streams::describe(VmStatus& status) const {
     status.streams.push_back(
         {outlet, state().stream(outlet).issued(), stream.answered(), stream.verified(), stream.trouble()});
   }
-  status.stream_checked = std::ranges::all_of(status.streams, &StreamStatus::checked);
+  // A copy that has never run has sent nothing that a service could contradict.
+  status.stream_checked = state().import.open || state().origin || lineage::awaits_start(state()) ||
+                          std::ranges::all_of(status.streams, &StreamStatus::checked);
 }
 
 }  // namespace keel

@@ -4,6 +4,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "protocol/devices/guest_sizes.h"
+#include "protocol/devices/import.h"
 #include "protocol/limits.h"
 #include "protocol/restart_policy.h"
 #include "protocol/secrets.h"
@@ -105,7 +106,7 @@ void Primary::release_committed() {
     held_.pop_front();
     held.action();
   }
-  streams_.pump(group_.lease_deadline());
+  if (has_started()) streams_.pump(group_.lease_deadline());
 }
 
 void Primary::snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done) {
@@ -236,7 +237,7 @@ void Primary::describe(VmStatus& status) const {
   };
   const bool held_unstarted = state.origin && !group_.record().goal.run;
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);
-  if (state.import.open) return set(VmState::starting, "its import is not finished");
+  if (state.import.open) return set(VmState::starting, kImportUnfinished);
   if (restart_ && restart_->awaits_start)
     return set(VmState::stopped, "its restart goes on once it is started");
   if (restart_ && restart_->phase >= RestartPhase::stopping) {

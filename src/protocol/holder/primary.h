@@ -91,6 +91,7 @@ class Primary {
   void cut(Bytes changes, Haste haste = Haste::all);
   void commit_change(Result<> result, Callback<> done);
   void release_committed();
+  bool has_started();  // False for a copy until its first start, which it records.
   void take_snapshots();
   void drive_machine(bool handing_over);
   bool should_run() const;

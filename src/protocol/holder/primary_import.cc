@@ -1,4 +1,5 @@
 // An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
+#include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -9,7 +10,21 @@ tl::unexpected<Error> too_new() {
               "the export is from a cluster at a higher level: run `keel host raise-level` first");
 }
 
+// Its importer would take silence for a VM that holds the export.
+tl::unexpected<Error> has_run() {
+  return fail(Errc::conflict,
+              "the VM of that name has been started or changed since its import: delete it first");
+}
+
 }  // namespace
+
+bool Primary::has_started() {
+  const DeviceState& state = journal_.state();
+  if (!lineage::awaits_start(state)) return true;
+  if (!group_.record().goal.run || state.origin) return false;
+  journal_.record(lineage::started());
+  return true;
+}
 
 void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
   const device::Import so_far = journal_.state().import;
@@ -17,7 +32,7 @@ void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
     return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
   }
   if (!keeps_releases() && shelf::touched_by(changes.view())) return done(too_new());
-  // A repeat writes nothing, so one that comes late cannot undo what the guest has done since.
+  if (!so_far.open && !lineage::as_imported(journal_.state())) return done(has_run());
   if (number > so_far.parts) {
     if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));
     if (number != so_far.parts + 1) return done(fail(Errc::conflict, "part {} is next", so_far.parts + 1));
@@ -31,6 +46,7 @@ void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
 
 void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callback<> done) {
   const device::Import so_far = journal_.state().import;
+  if (!so_far.open && !lineage::as_imported(journal_.state())) return done(has_run());
   if (so_far.parts != parts) {
     return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
   }

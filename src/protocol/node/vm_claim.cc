@@ -10,12 +10,9 @@ constexpr Duration kHeirPatience = 400ms;
 constexpr Duration kMostPatience = 16s;
 
 // All that the VM has ever been given, since a later generation may have gone on from any point of this log.
-// Empty if they cannot be told.
-OutletNames outlets_used(const Bytes& image, const std::vector<Checkpoint>& log) {
-  const Result<Journal> journal = Journal::replay(image, log);
-  if (!journal) return {};
-  OutletNames used = journal->state().outlets;
-  for (const auto& [outlet, stream] : journal->state().streams) add_missing(used, {outlet});
+OutletNames outlets_used(const DeviceState& state) {
+  OutletNames used = state.outlets;
+  for (const auto& [outlet, stream] : state.streams) add_missing(used, {outlet});
   return used;
 }
 
@@ -106,9 +103,17 @@ void Vm::ask_services(const VmRecord& record) {
     log.push_back(replica_.log().at(++at));
   context_.ports.store.read_state(record.id, life_.guard([this, record, log](const Result<Bytes>& image) {
     const OutletNames known = context_.ports.outlets.names();
+    const Result<Journal> journal =
+        image.and_then([&](const Bytes& whole) { return Journal::replay(whole, log); });
     // A fresher log may have a restart onto another outlet.
-    OutletNames used =
-        image && replica_.whole() && !watchdog_.another_is_fresher() ? outlets_used(*image, log) : known;
+    const bool readable = journal && replica_.whole() && !watchdog_.another_is_fresher();
+    // A halt is for good, so nothing could be repeated. And an import may have fenced the stream.
+    if (readable && !journal->state().halted.empty() && !journal->state().origin) {
+      service_agrees_ = record.generation;
+      next_question_ = context_.now();
+      return;
+    }
+    OutletNames used = readable ? outlets_used(journal->state()) : known;
     // A restart may have taken the VM off an outlet, which has since been removed.
     std::erase_if(used, [&](const std::string& outlet) { return std::ranges::count(known, outlet) == 0; });
     ask_in_turn(record, used.empty() ? known : used);

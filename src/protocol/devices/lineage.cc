@@ -1,0 +1,75 @@
+#include "protocol/devices/lineage.h"
+
+#include "base/protobuf.h"
+
+namespace keel::lineage {
+
+struct Ancestor {
+  VmId id;  // 0 stands for any that are not known.
+  bool sole = false;
+};
+struct Unstarted {
+  bool so = true;  // An empty value would remove the extension.
+  uint64_t last_restart = 0;
+};
+
+}  // namespace keel::lineage
+
+namespace keel {
+KEEL_FIELDS(lineage::Ancestor, (1, id), (2, sole));
+KEEL_FIELDS(lineage::Unstarted, (1, so), (2, last_restart));
+}  // namespace keel
+
+namespace keel::lineage {
+namespace {
+
+constexpr uint32_t kAncestorKind = 10;  // One for each, by id.
+constexpr uint32_t kUnstartedKind = 11;
+
+device::Extension extension_of(const Ancestor& ancestor) {
+  return {kAncestorKind, to_hex(ancestor.id.value), protobuf::encode(ancestor)};
+}
+
+bool has_ancestors(const DeviceState& state) {
+  const auto first = state.extensions.lower_bound({kAncestorKind, ""});
+  return first != state.extensions.end() && first->first.first == kAncestorKind;
+}
+
+std::string unstarted_value(const DeviceState& state) {
+  return protobuf::encode(Unstarted{.last_restart = state.restarts.empty() ? 0 : state.restarts.back().id});
+}
+
+}  // namespace
+
+Ancestors of_original(const DeviceState& state) {
+  Ancestors all;
+  for (const auto& [name, value] : state.extensions) {
+    if (name.first != kAncestorKind) continue;
+    const Ancestor ancestor = protobuf::decode<Ancestor>(Bytes(std::string(value))).value_or(Ancestor{});
+    if (ancestor.id && ancestor.id == state.origin->id) continue;
+    ancestor.sole ? all.sole.push_back(ancestor.id) : void(all.shared = true);
+  }
+  return all;
+}
+
+void add_original(DeviceState& state, VmId original) {
+  // Releases before 0.4.0 recorded no ancestors.
+  if (state.import.parts > 0 && !has_ancestors(state)) state.apply(extension_of({}));
+  state.apply(extension_of({original}));
+}
+
+device::Extension only_copy_of(VmId original) { return extension_of({original, true}); }
+
+void await_start(DeviceState& state) {
+  state.apply(device::Extension{kUnstartedKind, "", unstarted_value(state)});
+}
+
+bool awaits_start(const DeviceState& state) { return state.extensions.contains({kUnstartedKind, ""}); }
+
+device::Extension started() { return {kUnstartedKind}; }
+
+bool as_imported(const DeviceState& state) {
+  return awaits_start(state) && state.extensions.at({kUnstartedKind, ""}) == unstarted_value(state);
+}
+
+}  // namespace keel::lineage

@@ -1,0 +1,28 @@
+// What a VM's state remembers of the imports that led to it.
+#pragma once
+
+#include "protocol/devices/state.h"
+
+namespace keel::lineage {
+
+// A copy of a copy can repeat the swaps of any VM that went on from an ancestor, and not only its original's.
+struct Ancestors {
+  std::vector<VmId> sole;  // Those which had ended, and whose only copy to run was the next in this line.
+  bool shared = false;     // Another VM of the line may have run, or may yet.
+};
+
+// Of a held copy's original.
+Ancestors of_original(const DeviceState& state);
+
+// For the state of an export that becomes a copy's, before it has `original` as its origin.
+void add_original(DeviceState& state, VmId original);
+device::Extension only_copy_of(VmId original);
+
+// A copy sends nothing until it is first started, so that one can be imported only to look at it.
+void await_start(DeviceState& state);
+bool awaits_start(const DeviceState& state);
+device::Extension started();
+// It has been neither started nor given another program.
+bool as_imported(const DeviceState& state);
+
+}  // namespace keel::lineage
