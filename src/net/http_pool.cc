@@ -1,5 +1,7 @@
 #include "net/http_pool.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 
 namespace keel {
@@ -55,7 +57,13 @@ void HttpPool::send(CallId id, HttpCall request, Callback<HttpResponse> done) {
 void HttpPool::cancel(CallId id) {
   const auto call = calls_.extract(id);
   waiting_.erase(id);
-  if (call && call.mapped().connection) busy_.erase(*call.mapped().connection);
+  if (call && call.mapped().connection) {
+    const Place connection = *call.mapped().connection;
+    // After an orderly close the kernel would go on sending the request, until a dead link returns.
+    const linger reset{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(connection->stream->socket().descriptor(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+    busy_.erase(connection);
+  }
   dispatch();
 }
 

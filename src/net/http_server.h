@@ -20,6 +20,9 @@ struct HttpRequest {
   HttpFields headers;             // Names are in lower case.
   std::string body;
   Identity caller;
+  Duration unread_for{};  // From the arrival of its last byte until the server had read it.
+  // For any thread. It asks the kernel, so it is right even just after this process was frozen.
+  std::function<bool()> caller_has_left = [] { return false; };
 };
 
 // Call it once, from any thread, while the executor's context exists. It does nothing if the client or the

@@ -1,13 +1,16 @@
 #include "net/http_session.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/beast/http/status.hpp>
 #include <boost/url/parse.hpp>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "net/tcp_health.h"
 #include "net/timer.h"
 
 namespace keel {
@@ -45,12 +48,25 @@ std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive)
 
 }  // namespace
 
+// The connection as other threads see it. It can outlive the session.
+struct HttpSession::Line {
+  int descriptor;  // -1 once the session has ended.
+  std::mutex mutex;
+
+  bool closed() {
+    const std::scoped_lock lock(mutex);
+    pollfd watched{.fd = descriptor, .events = POLLRDHUP};
+    return descriptor < 0 || ::poll(&watched, 1, 0) > 0;
+  }
+};
+
 HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
                          const HttpServerOptions& options, std::function<void()> close)
     : executor_(executor),
       options_(options),
       close_(std::move(close)),
       stream_(tls, std::move(socket)),
+      line_(new Line{stream_.socket().descriptor()}),
       active_at_(steady_now()) {
   stream_.accept(true, [this](const Result<>& greeted) {
     if (!greeted) return this->close();
@@ -60,6 +76,11 @@ HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_p
     phase_ = Phase::reading;
     read();
   });
+}
+
+HttpSession::~HttpSession() {
+  const std::scoped_lock lock(line_->mutex);
+  line_->descriptor = -1;
 }
 
 std::optional<Time> HttpSession::idle_since() {
@@ -152,6 +173,8 @@ std::optional<HttpSession::Refusal> HttpSession::check_size(uint64_t size) const
 
 void HttpSession::handle() {
   request_.body = std::move(reader_.message().body);
+  request_.unread_for = since_last_received(stream_.socket().descriptor());
+  request_.caller_has_left = [line = line_] { return line->closed(); };
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();

@@ -12,6 +12,7 @@ class HttpSession {
   // `options` outlives it. `close` destroys it.
   HttpSession(const Executor& executor, const Tls& tls, std::unique_ptr<Socket> socket,
               const HttpServerOptions& options, std::function<void()> close);
+  ~HttpSession();
 
   // Since when it has been waiting for its client; nothing while it waits for the handler.
   std::optional<Time> idle_since();
@@ -23,6 +24,8 @@ class HttpSession {
     std::string_view code;
     std::string message;
   };
+
+  struct Line;
 
   void read();
   void read_later();
@@ -41,6 +44,7 @@ class HttpSession {
   const HttpServerOptions& options_;
   const std::function<void()> close_;
   TlsStream stream_;
+  const std::shared_ptr<Line> line_;
   HttpReader reader_{stream_, HttpReader::Kind::request};
   HttpWriter writer_{stream_};
   Result<Identity> caller_;

@@ -30,6 +30,8 @@ void narrow_receive_window(int descriptor) {
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, sizeof window);
 }
 
+Duration since_last_received(int descriptor) { return info_of(descriptor).tcpi_last_data_recv * 1ms; }
+
 TcpHealth tcp_health(int descriptor) {
   const tcp_info info = info_of(descriptor);
   // A peer with a full window answers at most one probe in 500 ms, so one unanswered probe means nothing.

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace keel {
 
 // What the kernel knows of a connection's sending side.
@@ -14,6 +16,7 @@ struct TcpHealth {
 };
 
 TcpHealth tcp_health(int descriptor);
+Duration since_last_received(int descriptor);  // By the kernel, whether or not the process was running.
 
 // Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
 // nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it

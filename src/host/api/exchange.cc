@@ -32,6 +32,11 @@ std::vector<HostId> Exchange::hosts(std::string_view name) const {
   return all;
 }
 
+Result<> Exchange::still_wanted() const {
+  if (request().method == "GET" || !request().caller_has_left()) return {};
+  return fail(Errc::unavailable, "its caller left before it began");
+}
+
 void Exchange::when_answered(std::function<void(const HttpResponse&)> observe) const {
   state_->respond = [observe = std::move(observe),
                      inner = std::move(state_->respond)](HttpResponse response) {

@@ -39,6 +39,10 @@ class Exchange {
   // Names with commas between.
   std::vector<HostId> hosts(std::string_view name) const;
 
+  // Fails for a change whose caller has left. That caller may have repeated it elsewhere and made later ones,
+  // so ask again after every wait, until the change has begun.
+  Result<> still_wanted() const;
+
   // Shows it the answer before that is sent. Only for the thread that has the exchange at present.
   void when_answered(std::function<void(const HttpResponse&)> observe) const;
   void respond(HttpResponse response) const;

@@ -8,6 +8,8 @@ namespace {
 constexpr const char* kForwardedHeader = "keel-forwarded-by";
 constexpr Duration kRecordWait = 400ms;
 constexpr Duration kLongestAnswer = 60s;  // Digests of large images, and waits for events.
+constexpr Duration kWatchCaller = 20ms;
+constexpr Duration kProbe = 5s;  // Between probes, and twice this for each.
 
 HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeout) {
   HttpRequest& request = exchange.request();
@@ -26,14 +28,72 @@ HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeou
   return call;
 }
 
-void relay(const Exchange& exchange, const HostId& host, Result<HttpResponse> answer) {
-  if (!answer) {
-    const bool in_doubt = answer.error().code == Errc::unknown && exchange.request().method != "GET";
-    return exchange.refuse(fail(in_doubt ? Errc::unknown : Errc::unavailable, "{} does not answer: {}", host,
-                                answer.error().message));
+// A request on its way to another host. It runs on the worker.
+class Forwarding : public std::enable_shared_from_this<Forwarding> {
+ public:
+  Forwarding(const Services& services, Exchange exchange, HostId host, Address address)
+      : services_(services),
+        exchange_(std::move(exchange)),
+        host_(std::move(host)),
+        address_(std::move(address)) {}
+
+  void start(Duration timeout) {
+    if (const Result<> wanted = exchange_.still_wanted(); !wanted) return exchange_.refuse(wanted.error());
+    call_ = services_.http.send(address_, repeat_of(exchange_, services_.config.name, timeout),
+                                std::bind_front(&Forwarding::finish, shared_from_this()));
+    if (is_change()) later(kWatchCaller, &Forwarding::watch_caller);
+    later(kProbe, &Forwarding::probe);
   }
-  std::erase_if(answer->headers, [](const auto& header) { return !header.first.starts_with("keel-"); });
-  exchange.respond(std::move(*answer));
+
+ private:
+  bool is_change() const { return exchange_.request().method != "GET"; }
+
+  void later(Duration delay, void (Forwarding::*step)()) {
+    run_after(services_.worker, delay, [weak = weak_from_this(), step] {
+      if (const auto self = weak.lock(); self && self->call_) (*self.*step)();
+    });
+  }
+
+  // The other host must see that the caller has left, and a dead link must not deliver the change later.
+  void watch_caller() {
+    exchange_.still_wanted() ? later(kWatchCaller, &Forwarding::watch_caller)
+                             : finish(fail(Errc::unknown, "its caller has left"));
+  }
+
+  // A call may be allowed minutes for its work, but a silent host is not.
+  void probe() {
+    services_.http.send(address_, {.target = "/healthz", .timeout = 2 * kProbe},
+                        [self = shared_from_this()](const Result<HttpResponse>& answer) {
+                          answer ? self->later(kProbe, &Forwarding::probe)
+                                 : self->finish(fail(Errc::unknown, "{}", answer.error().message));
+                        });
+  }
+
+  void finish(Result<HttpResponse> answer) {
+    if (!call_) return;
+    const auto self = shared_from_this();  // The call may hold the last reference.
+    services_.http.cancel(*std::exchange(call_, std::nullopt));
+    if (!answer) {
+      const bool in_doubt = answer.error().code == Errc::unknown && is_change();
+      return exchange_.refuse(fail(in_doubt ? Errc::unknown : Errc::unavailable, "{} does not answer: {}",
+                                   host_, answer.error().message));
+    }
+    std::erase_if(answer->headers, [](const auto& header) { return !header.first.starts_with("keel-"); });
+    exchange_.respond(std::move(*answer));
+  }
+
+  const Services& services_;
+  const Exchange exchange_;
+  const HostId host_;
+  const Address address_;
+  std::optional<HttpClient::CallId> call_;  // Until it has ended.
+};
+
+// A host that wakes from a stall may not yet have heard that the caller left.
+Result<> may_begin(const Exchange& exchange) {
+  if (exchange.request().method == "GET" || exchange.request().unread_for < kStall)
+    return exchange.still_wanted();
+  return fail(Errc::unavailable, "the request waited through a stall of this host; send it again");
 }
 
 }  // namespace
@@ -51,9 +111,7 @@ void forward(const Services& services, const Exchange& exchange, const HostId& h
     const Result<Address> address = parse_address(record.api_address);
     if (!address) return exchange.refuse(address.error());
     services.on_worker([&services, exchange, timeout, host = record.name, to = *address] {
-      services.http.send(
-          to, repeat_of(exchange, services.config.name, timeout),
-          [exchange, host](Result<HttpResponse> answer) { relay(exchange, host, std::move(answer)); });
+      std::make_shared<Forwarding>(services, exchange, host, to)->start(timeout);
     });
   }));
 }
@@ -71,13 +129,17 @@ void find_record(const Services& services, const std::string& vm, Callback<VmRec
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
-    services.on_core([&services, handler, exchange] { handler(services, exchange); });
+    services.on_core([&services, handler, exchange] {
+      const Result<> timely = may_begin(exchange);
+      timely ? handler(services, exchange) : exchange.refuse(timely.error());
+    });
   };
 }
 
 std::function<void(const Exchange&)> on_named_host(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
     services.on_core([&services, handler, exchange] {
+      if (const Result<> timely = may_begin(exchange); !timely) return exchange.refuse(timely.error());
       const HostId& host = exchange.names().host;
       if (host == services.config.name) return handler(services, exchange);
       forward(services, exchange, host, kLongestAnswer);

@@ -7,7 +7,11 @@
 
 namespace keel::host {
 
-// Answers the exchange with what `host` answers. A request is passed on once at most.
+// A request that has lain unread for this long may have been repeated at another host meanwhile.
+inline constexpr Duration kStall = 1s;
+
+// Answers the exchange with what `host` answers. A request is passed on once at most. The call ends early if
+// that host falls silent, or if the caller of a change leaves.
 void forward(const Services& services, const Exchange& exchange, const HostId& host, Duration timeout = 10s);
 
 bool is_forwarded(const HttpRequest& request);

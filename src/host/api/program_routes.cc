@@ -15,7 +15,8 @@
 namespace keel::host {
 namespace {
 
-constexpr uint64_t kLastImported = UINT32_MAX;  // Leaves the copy all the generations that it can use.
+constexpr uint64_t kLastImported = UINT32_MAX;   // Leaves the copy all the generations that it can use.
+constexpr size_t kSlowestBytesPerS = 128 * KiB;  // For the primary to receive a root, and unpack it again.
 
 enum class Source : uint8_t { program, root, import };
 
@@ -71,11 +72,23 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void unless_name_taken(const std::function<void()>& next) {
     services_.node.read_record(
         vm_.name, [this, self = shared_from_this(), next](const Result<VmRecord>& record) {
-          if (!record)
-            return record.error().code == Errc::not_found ? next() : exchange_.refuse(record.error());
+          if (!record && record.error().code != Errc::not_found) return exchange_.refuse(record.error());
+          if (!record) return was_deleted() ? refuse_repeat() : next();
           if (record->fingerprint == vm_.fingerprint) return exchange_.reply(record_json(*record));
           exchange_.refuse(fail(Errc::conflict, "there is already a VM named {}", vm_.name));
         });
+  }
+
+  // Without a `request`, the same program may simply be wanted again.
+  bool was_deleted() const {
+    const VmRecord* tombstone = services_.node.known_record(vm_.name);
+    return exchange_.parameter("request") && tombstone != nullptr && tombstone->goal.deleted &&
+           tombstone->fingerprint == vm_.fingerprint;
+  }
+
+  void refuse_repeat() const {
+    exchange_.refuse(
+        fail(Errc::conflict, "this request has created {} already, and that VM was deleted", vm_.name));
   }
 
   void place() {
@@ -102,7 +115,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void create_on_primary() {
-    if (vm_.hosts.front() != services_.config.name) return forward(services_, exchange_, vm_.hosts.front());
+    if (vm_.hosts.front() != services_.config.name) {
+      const Duration timeout = 10s + exchange_.request().body.size() / kSlowestBytesPerS * 1s;
+      return forward(services_, exchange_, vm_.hosts.front(), timeout);
+    }
     check_name_unused(services_.node, services_.node.leases(), services_.addresses.hosts(), vm_.name,
                       exchange_.then([this, self = shared_from_this()](Generation remembered) {
                         vm_.remembered = remembered;
@@ -111,6 +127,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void create_here() {
+    if (const Result<> wanted = exchange_.still_wanted(); !wanted) return exchange_.refuse(wanted.error());
+    if (was_deleted()) return refuse_repeat();
     services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
       if (record) return exchange_.reply(record_json(*record), 201);
       // A tombstone of the same name was being written.

@@ -97,6 +97,7 @@ Duration longest_time(const RestartRequest& request) {
 
 void send(const Services& services, const Exchange& exchange, const VmRecord& record,
           const RestartRequest& request) {
+  if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
   const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
   services.node.restart(record.id, request, while_holding<void>(services, reply, longest_time(request)));
 }

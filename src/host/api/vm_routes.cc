@@ -13,6 +13,15 @@ Callback<VmRecord> reply_with_record(const Exchange& exchange) {
   return exchange.then([exchange](const VmRecord& record) { exchange.reply(record_json(record)); });
 }
 
+// The swap fails if the record has changed since it was read, so no later change can come between.
+void change_goal(const Services& services, const Exchange& exchange,
+                 std::function<Result<Goal>(const VmRecord&)> change) {
+  const auto if_wanted = [exchange, change = std::move(change)](const VmRecord& record) {
+    return exchange.still_wanted().and_then([&] { return change(record); });
+  };
+  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange));
+}
+
 void list(const Services& services, const Exchange& exchange) {
   const Result<bool> brief = exchange.flag("brief");
   if (!brief) return exchange.refuse(brief.error());
@@ -52,7 +61,7 @@ void set_running(const Services& services, const Exchange& exchange) {
     goal.run = run;
     return goal;
   };
-  services.node.change_goal(exchange.names().vm, change, reply_with_record(exchange));
+  change_goal(services, exchange, change);
 }
 
 void label(const Services& services, const Exchange& exchange) {
@@ -63,7 +72,7 @@ void label(const Services& services, const Exchange& exchange) {
       return goal;
     });
   };
-  services.node.change_goal(exchange.names().vm, change, reply_with_record(exchange));
+  change_goal(services, exchange, change);
 }
 
 void remove(const Services& services, const Exchange& exchange) {
@@ -75,7 +84,7 @@ void remove(const Services& services, const Exchange& exchange) {
     goal.deleted = true;
     return goal;
   };
-  services.node.change_goal(exchange.names().vm, change, reply_with_record(exchange));
+  change_goal(services, exchange, change);
 }
 
 void move(const Services& services, const Exchange& exchange) {
