@@ -19,17 +19,24 @@ constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, 
 // In place of both, for an inbox request. That is safe to repeat, so it can follow as fast as its VM.
 constexpr Duration kFirstPatience = 80ms;  // It doubles with each attempt, in case the hosts are only slow.
 constexpr int kAttempts = 4;
+constexpr int kUnavailable = 503;
 
-// The VM has committed this as the result of the restart's `request`, whichever attempt brought it.
-bool is_failed_restart(const Error& error) {
-  return error.code == Errc::conflict && error.message.starts_with(kKeepsOldProgram);
+constexpr Duration kSecondOpinion = 2s;  // Longer than a failover, during which no host can answer.
+
+// How a call is repeated.
+enum class Kind : uint8_t { once, repeatable, inbox };
+
+// These come from what the VM has committed about an inbox's number.
+bool settles_number(Errc code) {
+  return code == Errc::conflict || code == Errc::too_old || code == Errc::abandoned;
 }
 
 // A refusal speaks only for its own attempt, so it cannot settle an earlier one that went unanswered.
-Result<HttpResponse> after_doubt(const HttpCall& call, HttpResponse response) {
+Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse response) {
   Result<HttpResponse> checked = check_response(std::move(response));
   if (checked || (call.method == "DELETE" && checked.error().code == Errc::not_found)) return checked;
-  if (is_failed_restart(checked.error())) return checked;
+  if (is_failed_restart(checked.error()) || (kind == Kind::inbox && settles_number(checked.error().code)))
+    return checked;
   return fail(Errc::unknown, "one host took the request and went silent, and then another said: {}",
               checked.error().message);
 }
@@ -88,7 +95,9 @@ class ApiClient::Session {
 
   void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
 
-  Result<HttpResponse> ask_any(const HttpCall& call, int attempts, bool impatient = false) {
+  Result<HttpResponse> ask_any(const HttpCall& call, Kind kind) {
+    const int attempts = kind == Kind::once ? 1 : kind == Kind::inbox ? kAttempts + 2 : kAttempts;
+    std::optional<HttpResponse> unavailable;
     Error last;
     bool may_have_acted = false;
     const Time deadline = steady_now() + call.timeout;
@@ -97,13 +106,22 @@ class ApiClient::Session {
         last = chosen.error();
         break;
       }
-      Result<HttpResponse> response = impatient
-                                          ? ask_chosen(call, kFirstPatience, kFirstPatience * (1 << attempt))
-                                          : ask_chosen(call, kSuspicion, kFrozen);
-      if (response) return may_have_acted ? after_doubt(call, std::move(*response)) : response;
+      Result<HttpResponse> response =
+          kind == Kind::inbox
+              ? ask_chosen(call, kFirstPatience, kFirstPatience * (1 << attempt), &may_have_acted)
+              : ask_chosen(call, kSuspicion, kFrozen);
+      // That may be this host's own trouble, such as a cut from the lease store, so one more is asked.
+      if (response && response->status == kUnavailable && !unavailable && !may_have_acted &&
+          kind != Kind::once && order_.size() > 1) {
+        unavailable = std::move(*response);
+        leave_front();
+        continue;
+      }
+      if (response) return may_have_acted ? after_doubt(call, kind, std::move(*response)) : response;
       last = response.error();
       may_have_acted = may_have_acted || (last.code == Errc::unknown && call.method != "GET");
     }
+    if (unavailable && !may_have_acted) return std::move(*unavailable);
     if (last.code == Errc::forbidden && !may_have_acted) return tl::unexpected(last);
     return fail(may_have_acted ? Errc::unknown : Errc::unavailable, "no host answers: {}", last.message);
   }
@@ -158,20 +176,32 @@ class ApiClient::Session {
     return {};
   }
 
+  void leave_front() {
+    std::ranges::rotate(order_, order_.begin() + 1);
+    chosen_ = false;
+  }
+
   // A slow answer is normal, as when a VM is failing over. A host that also ignores a probe is frozen.
-  Result<HttpResponse> ask_chosen(const HttpCall& call, Duration suspicion, Duration frozen) {
+  // One that is cut from the VM's primary answers probes, so with `in_doubt` the next host is asked as well.
+  Result<HttpResponse> ask_chosen(const HttpCall& call, Duration suspicion, Duration frozen,
+                                  bool* in_doubt = nullptr) {
     const Address host = order_.front();
     const Pending pending(*this, host, call);
-    while (!wait(suspicion, [&] { return pending.result.has_value(); })) {
+    std::optional<Pending> second;
+    const Time second_due = steady_now() + kSecondOpinion;
+    const auto second_won = [&] { return second && second->answered() && (*second->result)->status == 200; };
+    const auto ended = [&] { return pending.result || second_won(); };
+    while (!wait(suspicion, ended)) {
+      if (in_doubt != nullptr && !second && order_.size() > 1 && steady_now() >= second_due) {
+        second.emplace(*this, order_[order_.front() == host ? 1 : 0], call);
+        *in_doubt = true;
+      }
       const Pending check(*this, host, probe());
-      if (wait(frozen, [&] { return pending.result || check.answered(); })) continue;
-      if (choose(1, &pending) && !pending.result) return fail(Errc::unknown, "{} went silent", host);
+      if (wait(frozen, [&] { return ended() || check.answered(); })) continue;
+      if (choose(1, &pending) && !ended()) return fail(Errc::unknown, "{} went silent", host);
     }
-    if (!pending.answered() && order_.front() == host) {
-      std::ranges::rotate(order_, order_.begin() + 1);
-      chosen_ = false;
-    }
-    return std::move(*pending.result);
+    if (!pending.answered() && order_.front() == host) leave_front();
+    return std::move(second_won() ? *second->result : *pending.result);
   }
 
   std::map<HostId, Address> hosts_;
@@ -195,11 +225,11 @@ Result<ApiClient> ApiClient::open(const Profile& profile) {
 }
 
 Result<HttpResponse> ApiClient::call(const HttpCall& call) {
-  return session_->ask_any(call, kAttempts).and_then(check_response);
+  return session_->ask_any(call, Kind::repeatable).and_then(check_response);
 }
 
 Result<HttpResponse> ApiClient::call_once(const HttpCall& call) {
-  return session_->ask_any(call, 1).and_then(check_response);
+  return session_->ask_any(call, Kind::once).and_then(check_response);
 }
 
 Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view route, HttpCall call) {
@@ -263,7 +293,8 @@ Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> mem
 }
 
 Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,
-                                std::string body, Duration timeout, const HttpFields& parameters) {
+                                std::string body, Duration timeout, const HttpFields& parameters,
+                                const HttpFields& headers) {
   std::string target = inbox_target(vm, client, number);
   char separator = '?';
   for (const auto& [name, value] : parameters)
@@ -272,10 +303,15 @@ Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, ui
                      .target = std::move(target),
                      .body = std::move(body),
                      .content_type = "application/octet-stream",
+                     .headers = headers,
                      .timeout = timeout};
-  Result<HttpResponse> response = session_->ask_any(put, kAttempts + 2, true).and_then(check_response);
+  Result<HttpResponse> response = session_->ask_any(put, Kind::inbox).and_then(check_response);
   if (!response) return pass_on(response);
   return Reply{std::move(response->body), {response->headers[kPrimaryHeader]}};
+}
+
+bool is_failed_restart(const Error& error) {
+  return error.code == Errc::conflict && error.message.starts_with(kKeepsOldProgram);
 }
 
 Result<Json> body_json(const HttpResponse& response) { return parse_json(response.body); }

@@ -74,7 +74,8 @@ class ApiClient {
                        std::optional<uint64_t> disk_mib);
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
-                       Duration timeout = 300s, const HttpFields& parameters = {});
+                       Duration timeout = 300s, const HttpFields& parameters = {},
+                       const HttpFields& headers = {});
 
   const Tls& tls() const { return tls_; }
 
@@ -85,6 +86,8 @@ class ApiClient {
   std::unique_ptr<Session> session_;
 };
 
+// The VM has committed this as the result of the restart's `request`, whichever attempt brought it.
+bool is_failed_restart(const Error& error);
 Result<Json> body_json(const HttpResponse& response);
 std::string vm_target(std::string_view vm);
 std::string inbox_target(std::string_view vm, std::string_view client, uint64_t number);
@@ -97,7 +100,9 @@ Result<std::vector<std::string>> split_arguments(std::string_view argv);
 inline constexpr const char* kPrimaryHeader = "keel-primary";
 inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
 inline constexpr const char* kCursorHeader = "keel-cursor";
-// On an export.
+// On a request to an inbox: tells it from another that has drawn the same number.
+inline constexpr const char* kTagHeader = "keel-tag";
+// On an export. The last is also on a request to an inbox that is meant for that VM alone.
 inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
 inline constexpr const char* kGenerationHeader = "keel-generation";
 inline constexpr const char* kVmIdHeader = "keel-vm-id";

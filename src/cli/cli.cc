@@ -18,13 +18,18 @@ Exit exit_for(Errc code) {
       return Exit::usage;
     case Errc::unavailable:
       return Exit::no_quorum;
-    case Errc::unknown:
-      return Exit::unknown;
+    case Errc::not_found:
+    case Errc::conflict:
+    case Errc::too_large:
+    case Errc::busy:
+    case Errc::forbidden:
+    case Errc::fenced:
+      return Exit::refused;
     case Errc::corrupt:
     case Errc::io:
       return Exit::failed;
     default:
-      return Exit::refused;
+      return Exit::unknown;
   }
 }
 

@@ -2,13 +2,17 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <list>
+#include <random>
 
 #include "cli/cli.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "config/files.h"
 #include "outlet/bank_json.h"
+#include "protocol/http_guest.h"
 #include "protocol/limits.h"
 #include "protocol/submission.h"
 
@@ -21,40 +25,72 @@ struct Options {
   std::string client{kCommonClient};
   std::string owner;
   uint64_t number = 0;
+  std::string tag;
   HttpFields parameters;
 };
 
 // The request may be on its way, and sending it again under a new number would run it twice.
 void say_if_interrupted(std::string text) {
-  static std::string last_words;
-  last_words = std::move(text);
+  static std::list<std::string> said;  // None is changed, since a handler may be reading it.
+  static std::atomic<const std::string*> last_words;
+  last_words = &said.emplace_back(std::move(text));
   for (const int signal : {SIGINT, SIGTERM}) {
     std::signal(signal, [](int) {
-      std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+      const std::string& words = *last_words;
+      std::ignore = write(STDERR_FILENO, words.data(), words.size());
       _exit(static_cast<int>(Exit::interrupted));
     });
   }
 }
 
-Result<> send(const Cli& cli, ApiClient& api, const Options& options, bool numbered) {
+Result<Reply> submit(ApiClient& api, const Options& options, const std::string& body, bool maybe_a_repeat) {
+  const std::string advice =
+      fmt::format("To learn the outcome, send it again with --client {} --number {}{}", options.client,
+                  options.number, options.tag.empty() ? "" : " --tag " + options.tag);
+  say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
+  Result<Reply> reply =
+      api.submit(options.vm, options.client, options.number, body, 300s, options.parameters,
+                 options.tag.empty() ? HttpFields{} : HttpFields{{kTagHeader, options.tag}});
+  if (reply) return reply;
+  const auto& [code, message] = reply.error();
+  if (code == Errc::abandoned || code == Errc::too_old)
+    return fail(code, "{}\nIt will not run again, but its swaps may have been made", message);
+  if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice);
+  // These pass with time, so an earlier command may have got further.
+  const bool passing = code == Errc::unavailable || code == Errc::busy || code == Errc::not_found;
+  if (!maybe_a_repeat || code == Errc::conflict || (!passing && options.tag.empty())) return reply;
+  return fail(Errc::unknown, "{}\nAn earlier try with this number may have run. {}", message, advice);
+}
+
+// Another command, on any machine, may draw the same number. The tag makes the VM refuse the second of them.
+Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& body) {
+  std::random_device random;
+  options.tag = fmt::format("{:08x}{:08x}", random(), random());
+  for (uint64_t tries = 1;; ++tries) {
+    // In whole microseconds, and by growing steps in case the clock stands still.
+    options.number = std::max(number_from_clock(), options.number + 1000 * (1 + random() % (tries * tries)));
+    Result<Reply> reply = submit(api, options, body, false);
+    if (reply || reply.error().code != Errc::conflict) return reply;
+  }
+}
+
+Result<> send(Cli& cli, ApiClient& api, Options options, bool numbered) {
   const Result<std::string> body =
       options.body == "-" ? read_file("/dev/stdin", limits::kRequest) : options.body;
   if (!body) return pass_on(body);
-  const uint64_t number = numbered ? options.number : number_from_clock();
-  const std::string advice =
-      fmt::format("To learn the outcome, send it again with --client {} --number {}", options.client, number);
-  say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
-  const Result<Reply> reply = api.submit(options.vm, options.client, number, *body, 300s, options.parameters);
-  if (!reply && reply.error().code == Errc::unknown)
-    return fail(Errc::unknown, "{}\n{}", reply.error().message, advice);
+  const Result<Reply> reply = numbered ? submit(api, options, *body, true) : submit_new(api, options, *body);
   if (!reply) return pass_on(reply);
   cli.print({{"vm", options.vm},
              {"client", options.client},
-             {"number", number},
+             {"number", options.number},
              {"primary", reply->primary.value},
              {"reply", reply->body},
              {"reply_base64", bank::to_base64(reply->body)}},
             guest_text(reply->body) + (options.body == "-" || reply->body.ends_with('\n') ? "" : "\n"));
+  if (http_guest::status_of(reply->body) != 0 && http_guest::is_by_keel(reply->body)) {
+    fmt::print(stderr, "keel: this reply is Keel's own, not the program's, and the request may have run\n");
+    cli.set_exit(Exit::unknown);
+  }
   return {};
 }
 
@@ -118,8 +154,10 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
   sending.add_option("VM", options->vm)->required();
   sending.add_option("REQUEST", options->body, "Its text, or - for standard input")->required();
   sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
-  sending.add_option("--number", options->number,
-                     "A repeated number gets the first reply (default: from the clock)");
+  CLI::Option* number = sending.add_option(
+      "--number", options->number, "A repeated number gets the first reply (default: from the clock)");
+  sending.add_option("--tag", options->tag, "For a repeat, as the first command's message gives it")
+      ->needs(number);
   for (const auto& [flag, parameter, summary] :
        {std::tuple{"--method", "method", "For a VM with --http (default: POST)"},
         std::tuple{"--path", "path", "For a VM with --http (default: /)"},

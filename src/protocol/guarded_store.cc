@@ -8,7 +8,10 @@ constexpr Duration kUnchecked = 3 * timing::kStoreCheck;
 constexpr Revision kNoSuchRevision = -1;
 
 // Nothing that a host knows can contradict such an answer, so only a later check can vouch for it.
-bool shows_absence(const Entry& entry) { return entry.revision == 0; }
+bool shows_absence(const Entry& entry) {
+  const Result<VmRecord> record = decode_record(entry);
+  return entry.revision == 0 || (record && record->goal.deleted);
+}
 bool shows_absence(const Swapped& swapped) { return !swapped.done && shows_absence(swapped.now); }
 bool shows_absence(const std::vector<Entry>& /*listing*/) { return true; }
 

@@ -266,6 +266,24 @@ struct Submitted {
   std::variant<std::string, Error> answer;
 };
 
+// In place of a repeated Submit, from the sixth level on.
+struct Remind {
+  uint64_t call = 0;
+  std::string name;
+  uint32_t tries = 0;  // How often the Submit has been sent.
+};
+
+// Answers a Remind of a call that this host does not have.
+struct Missing {
+  uint64_t call = 0;
+  uint32_t tries = 0;
+};
+
+// This host has dropped a Submit that it never gave to a primary.
+struct Declined {
+  uint64_t call = 0;
+};
+
 // To a host whose Submit waits: the VM is restarting, so the wait may be long.
 struct Restarting {
   std::string name;
@@ -288,9 +306,10 @@ struct Surveyed {
   Bytes as_received;  // What a relay sends on, so that the report keeps the fields of later versions.
 };
 
-using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
-                             Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
-                             CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
-                             Submit, Submitted, Survey, Surveyed, Beat, Restarting>;
+using Message =
+    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
+                 Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
+                 CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
+                 Beat, Restarting, Remind, Missing, Declined>;
 
 }  // namespace keel

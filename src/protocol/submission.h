@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace keel {
@@ -21,6 +22,8 @@ struct Submission {
   uint64_t number = 0;
   std::string body;
   std::string owner;  // From the certificate that the client showed to the first host.
+  VmId vm_id;         // If given, no other VM of that name runs it.
+  std::string tag;    // If given, the same number with another tag is another request.
 };
 
 // What a VM's committed state says of one request.

@@ -22,6 +22,13 @@ Flow flow_of(const Message& message) {
                         [](const Submitted&) {
                           return Flow{Lane::data, kInbox};
                         },
+                        // Neither may pass the Submit or the Submitted that it is about.
+                        [](const Remind&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Missing&) {
+                          return Flow{Lane::data, kInbox};
+                        },
                         [](const Surveyed&) {
                           return Flow{Lane::data, kReports};
                         },

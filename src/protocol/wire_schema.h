@@ -44,7 +44,7 @@ KEEL_FIELDS(Terms, (1, length), (2, term));
 KEEL_FIELDS(Seat, (1, host), (2, replica));
 KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
-KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner));
+KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));
 
@@ -100,6 +100,9 @@ KEEL_FIELDS(Announce, (1, record));
 KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));
 KEEL_FIELDS(Submitted, (1, call), (2, answer));
 KEEL_FIELDS(Restarting, (1, name));
+KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
+KEEL_FIELDS(Missing, (1, call), (2, tries));
+KEEL_FIELDS(Declined, (1, call));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
@@ -108,6 +111,6 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (12, Prepared), (13, Handover), (14, Append), (15, Appended), (16, Rejected), (17, CopyBegin),
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
-             (60, Restarting));
+             (60, Restarting), (70, Remind), (71, Missing), (72, Declined));
 
 }  // namespace keel

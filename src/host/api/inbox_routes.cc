@@ -1,4 +1,6 @@
 // Requests for guests. This is the path whose latency clients feel.
+#include <charconv>
+
 #include "api/client.h"
 #include "host/api/forward.h"
 #include "host/api/routes.h"
@@ -8,7 +10,24 @@
 namespace keel::host {
 namespace {
 
+// Gives the submission what the request's headers say.
+Result<> read_headers(const HttpFields& headers, Submission& submission) {
+  if (const auto tag = headers.find(kTagHeader); tag != headers.end()) {
+    if (!limits::valid_name(tag->second)) return fail(Errc::invalid, "a tag is {}", limits::kNameRule);
+    submission.tag = tag->second;
+  }
+  const auto id = headers.find(kVmIdHeader);
+  if (id == headers.end()) return {};
+  std::from_chars(id->second.data(), id->second.data() + id->second.size(), submission.vm_id.value, 16);
+  if (submission.vm_id && to_hex(submission.vm_id.value) == id->second) return {};
+  return fail(Errc::invalid, "a VM's id is 16 hexadecimal digits");
+}
+
 void submit(const Services& services, const Exchange& exchange) {
+  // By now its name may have been forgotten, or its VM replaced. One that is merely late is safe to run.
+  if (const Result<> wanted = exchange.request().unread_for < kStall ? Result<>() : exchange.still_wanted();
+      !wanted)
+    return exchange.refuse(wanted.error());
   const PathNames& names = exchange.names();
   const Result<uint64_t> number = parse_number(names.number, "a request's number");
   if (!number) return exchange.refuse(number.error());
@@ -27,6 +46,8 @@ void submit(const Services& services, const Exchange& exchange) {
   const Time began = steady_now();
   Submission submission{names.vm, names.client, *number, http_guest::wrap(request),
                         exchange.request().caller.holder()};
+  if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
+    return exchange.refuse(read.error());
   services.node.submit(std::move(submission), [&services, exchange, began](Result<Answer> answer) {
     if (!answer) {
       services.metrics.inbox_failed(answer.error().code);
@@ -39,6 +60,18 @@ void submit(const Services& services, const Exchange& exchange) {
     }
     exchange.respond(std::move(response));
     services.metrics.inbox_answered(steady_now() - began);
+  });
+}
+
+void identify(const Services& services, const Exchange& exchange) {
+  const auto reply = [](const Exchange& to, const VmRecord& record) {
+    to.reply({{"vm", record.name}, {"id", to_hex(record.id.value)}});
+  };
+  const auto on_its_holder = [&services, reply](const Exchange& there) {
+    find_record(services, there.names().vm, there.then(std::bind_front(reply, there)));
+  };
+  find_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
+    record ? reply(exchange, *record) : on_holder(services, exchange, on_its_holder);
   });
 }
 
@@ -135,10 +168,14 @@ void abandon_requests(const Services& services, const Exchange& original) {
 void add_inbox_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/inbox/{client}/{number}",
-              .handler = on_core(services, submit),
+              .handler =
+                  [&services](const Exchange& exchange) {
+                    services.on_core([&services, exchange] { submit(services, exchange); });
+                  },
               .parameters = {"method", "path", "content_type"},
               .access = Access::clients,
               .max_body = limits::kRequest});
+  router.add({"GET", "/v1/vms/{vm}/id", on_core(services, identify), {}, Access::clients});
   router.add({"GET", "/v1/vms/{vm}/requests", on_core(services, list_requests)});
   router.add(
       {"POST", "/v1/vms/{vm}/abandon", on_core(services, abandon_requests), {"client", "number", "owner"}});

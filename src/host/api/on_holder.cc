@@ -1,4 +1,5 @@
 // Getting a request answered by a VM's holder, while the VM moves or fails over.
+#include "api/client.h"
 #include "api/errors.h"
 #include "host/api/forward.h"
 
@@ -62,7 +63,10 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
 
  private:
   void on_found(const Result<Holding>& holding) {
-    if (!holding && holding.error().code == Errc::not_found) return finish(error_response(holding.error()));
+    if (!holding && holding.error().code == Errc::not_found) {
+      in_doubt_ = in_doubt_ || awaited_;
+      return give_up(holding.error());
+    }
     // A host that has lost the VM never answers for it.
     const bool lost = !holding || !asked_ || holding->generation > *asked_;
     if (awaited_ && !lost) return look_after(kWatch);
@@ -85,6 +89,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
                 [self, number, answer = std::move(answer)] { self->on_answer(number, answer); });
           });
       self->services_.on_core([self, host, copy] {
+        if (const Result<> wanted = copy.still_wanted(); !wanted) return copy.refuse(wanted.error());
         if (host == self->services_.config.name) return self->serve_(copy);
         forward(self->services_, copy, host, kForwardTimeout + self->work_);
       });
@@ -100,15 +105,15 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
     const bool broke_off = error.code == Errc::unknown && steady_now() - asked_at_ < work_ + kPatience;
     if (error.code == Errc::unavailable || broke_off) asked_.reset();
     if (error.code == Errc::unavailable || error.code == Errc::unknown) return retry(error);
-    // What is not found now may be what an earlier attempt removed.
-    error.code == Errc::not_found ? give_up(error) : finish(answer);
+    // A refusal may be the result of an earlier attempt. A failed restart is that of all its attempts.
+    in_doubt_ && !is_failed_restart(error) ? give_up(error) : finish(answer);
   }
 
   void retry(const Error& error) {
     awaited_ = false;
     failure_ = error;
     in_doubt_ = in_doubt_ || error.code == Errc::unknown;
-    if (waited_ >= patience_) return give_up(error);
+    if (waited_ >= patience_ || !exchange_.still_wanted()) return give_up(error);
     const Duration pause = std::clamp(waited_ / 4, kShortestPause, kLongestPause);
     waited_ += pause;
     look_after(pause);
@@ -121,7 +126,8 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
   }
 
   void give_up(const Error& error) {
-    finish(error_response({in_doubt_ ? Errc::unknown : error.code, error.message}));
+    const bool may_have_acted = in_doubt_ && exchange_.request().method != "GET";
+    finish(error_response({may_have_acted ? Errc::unknown : error.code, error.message}));
   }
 
   void finish(HttpResponse answer) {

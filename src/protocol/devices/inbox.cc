@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/http_guest.h"
 #include "protocol/limits.h"
 
@@ -23,6 +24,11 @@ std::string common_entry(std::string_view owner) {
 }
 
 std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(kBeforeOwner)); }
+
+tl::unexpected<Error> reused(const RequestKey& key) {
+  return fail(Errc::conflict, "client {} has used number {} for another request", name_in(key.client),
+              key.number);
+}
 
 }  // namespace
 
@@ -56,12 +62,15 @@ RequestKey Inbox::key_of(const Submission& submission) const {
   RequestKey plain{submission.client, submission.number};
   if (plain.client != kCommonClient) return plain;
   RequestKey own{common_entry(submission.owner), submission.number};
-  const auto known = [&](const RequestKey& key) {
-    return open_.contains(key) || replies().find(key) != nullptr;
-  };
   const ClientTable::Client* old = clients().find(plain.client);
-  const bool is_old = known(plain) || (old != nullptr && old->floor >= plain.number);
-  return is_old && !known(own) ? plain : own;
+  const bool is_old = knows(plain) || (old != nullptr && old->floor >= plain.number);
+  return is_old && !knows(own) ? plain : own;
+}
+
+bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
+  if (tag.empty() || !knows(key)) return false;
+  const std::string first = inbox_notes::tag_of(journal_.state(), key);
+  return !first.empty() && first != tag;
 }
 
 std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::string> done,
@@ -73,6 +82,10 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     answer(std::move(done),
            fail(Errc::forbidden, "the client name {} belongs to another certificate's holder",
                 submission.client));
+    return std::nullopt;
+  }
+  if (has_other_tag(key, submission.tag)) {
+    answer(std::move(done), reused(key));
     return std::nullopt;
   }
   const uint64_t digest = hash64(submission.body);
@@ -103,6 +116,9 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     return std::nullopt;
   }
   claim(key.client, owner);
+  if (!submission.tag.empty())
+    inbox_notes::sweep_tags(journal_, swept_tag_, [this](const RequestKey& each) { return knows(each); });
+  inbox_notes::set_tag(journal_, key, submission.tag);
   Load& load = loads_[owner];
   ++load.open;
   load.queued_bytes += submission.body.size();
@@ -169,16 +185,12 @@ Demand Inbox::demand_with(const GuestRequest& request) const {
 
 std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_t digest,
                                                   const std::string& owner) const {
-  const auto reused = [&] {
-    return fail(Errc::conflict, "client {} has used number {} for another request", name_in(key.client),
-                key.number);
-  };
   if (const auto request = open_.find(key); request != open_.end()) {
-    if (request->second.taken && request->second.digest != digest) return reused();
+    if (request->second.taken && request->second.digest != digest) return reused(key);
     return std::nullopt;
   }
   if (const Replies::Reply* reply = replies().find(key)) {
-    if (reply->digest != digest) return reused();
+    if (reply->digest != digest) return reused(key);
     if (reply->text) return *reply->text;
     return fail(Errc::abandoned,
                 "the guest ended or was replaced without replying to this request, or an operator ended it");
@@ -215,6 +227,10 @@ void Inbox::claim(const std::string& client, const std::string& owner) {
     std::set<ClientTable::Slot> in_use;
     for (const auto& [key, request] : open_) {
       if (const auto slot = clients().slot_of(key.client)) in_use.insert(*slot);
+    }
+    // A retired name leaves its floor with its last owner alone, so an earlier one's numbers would run again.
+    for (const std::string& name : inbox_notes::reassigned_names(journal_.state())) {
+      if (const auto slot = clients().slot_of(name)) in_use.insert(*slot);
     }
     journal_.record(clients().choose_to_retire(in_use));
   }
@@ -300,8 +316,7 @@ void Inbox::abandon_open() {
   while (!open.empty()) replied(open.begin()->first, std::nullopt);
 }
 
-// One that was only refused would come straight back, since clients repeat those.
-std::vector<uint64_t> Inbox::abandon(const RequestFilter& filter) {
+std::vector<uint64_t> Inbox::tickets_of(const RequestFilter& filter) const {
   std::vector<uint64_t> tickets;
   for (const auto& [key, request] : open_) {
     const std::string client = name_in(key.client);
@@ -309,11 +324,19 @@ std::vector<uint64_t> Inbox::abandon(const RequestFilter& filter) {
         filter.owner.value_or(request.owner) == request.owner)
       tickets.push_back(request.ticket);
   }
-  for (const uint64_t ticket : tickets) {
-    take(ticket);
-    replied(ticket, std::nullopt);
-  }
   return tickets;
+}
+
+// One that was only refused would come straight back, since clients repeat those.
+size_t Inbox::abandon(const std::vector<uint64_t>& tickets) {
+  const size_t before = open_.size();
+  std::vector<uint64_t> with_guest;
+  for (const uint64_t ticket : tickets) {
+    is_open(ticket) ? with_guest.push_back(ticket) : take(ticket);
+    if (is_open(ticket)) replied(ticket, std::nullopt);
+  }
+  inbox_notes::add_ended_tickets(journal_, with_guest);
+  return before - open_.size();
 }
 
 std::vector<OpenRequest> Inbox::list_open() const {
@@ -380,7 +403,10 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
   if (client == kCommonClient) return fail(Errc::invalid, "every owner has the name {} already", client);
   const ClientTable::Client* known = clients().find(client);
   if (known != nullptr && known->owner == owner) return {};
-  return check_at_rest(client).map([&] { claim(client, owner); });
+  return check_at_rest(client).map([&] {
+    if (known != nullptr) inbox_notes::set_reassigned(journal_, client, true);
+    claim(client, owner);
+  });
 }
 
 Result<> Inbox::remove_client(const std::string& client) {
@@ -396,6 +422,7 @@ Result<> Inbox::remove_client(const std::string& client) {
     }
   }
   if (entries.empty()) return fail(Errc::not_found, "the VM has no client named {}", client);
+  inbox_notes::set_reassigned(journal_, client, false);
   for (std::string& entry : entries) journal_.record(device::ClientRemoved{std::move(entry)});
   return {};
 }

@@ -44,10 +44,13 @@ class Inbox {
   void replied(uint64_t ticket, std::optional<std::string> reply);
   // The guest has ended, and will reply to nothing that it took.
   void abandon_open();
-  // For an operator: these get their final answer now, taken or not. Gives their tickets.
-  std::vector<uint64_t> abandon(const RequestFilter& filter);
+  std::vector<uint64_t> tickets_of(const RequestFilter& filter) const;
+  // For an operator, while no guest runs: those that are still open get their final answer, taken or not.
+  // Gives how many there were.
+  size_t abandon(const std::vector<uint64_t>& tickets);
   std::vector<OpenRequest> list_open() const;  // The oldest first.
 
+  bool knows(const Submission& submission) const { return knows(key_of(submission)); }
   Fate fate(const Submission& submission) const;  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
   Result<> assign_client(const std::string& client, const std::string& owner);
@@ -91,6 +94,8 @@ class Inbox {
   const Replies& replies() const { return journal_.state().replies; }
   const ClientTable& clients() const { return replies().clients(); }
   RequestKey key_of(const Submission& submission) const;
+  bool knows(const RequestKey& key) const { return open_.contains(key) || replies().find(key) != nullptr; }
+  bool has_other_tag(const RequestKey& key, const std::string& tag) const;
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,
                                              const std::string& owner) const;
@@ -118,6 +123,7 @@ class Inbox {
   std::map<std::string, Load> loads_;  // By owner.
   Time now_;
   std::string last_owner_;
+  std::string swept_tag_;
   bool shared_ = false;  // More than one owner has sent to it.
 };
 

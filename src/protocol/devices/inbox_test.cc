@@ -257,8 +257,8 @@ TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
   const std::array slots{send(1), send(2), send(3)};
   inbox->taken(queue[0]);
   inbox->hold(queue[2]);
-  EXPECT_EQ(inbox->abandon({.owner = kWest}).size(), 0);
-  EXPECT_EQ(inbox->abandon({.client = "client"}).size(), 3);
+  EXPECT_EQ(inbox->abandon(inbox->tickets_of({.owner = kWest})), 0);
+  EXPECT_EQ(inbox->abandon(inbox->tickets_of({.client = "client"})), 3);
   inbox->hold(queue[1]);
   inbox->taken(queue[1]);
   commit();

@@ -63,7 +63,22 @@ void Replies::load_owners(const ClientTable::Owners& owners) {
 
 void Replies::share_anew() {
   shares_.clear();
+  aside_.clear();
   for (const auto& [serial, record] : records_) add_to_share(serial, record);
+  for (const auto& [owner, share] : shares_) {
+    while (share.overflows()) set_aside(*share.serials.begin());
+  }
+}
+
+// The last of a share stays, as the share would go with it.
+bool Replies::Share::overflows() const {
+  return serials.size() > 1 &&
+         (serials.size() > limits::kRememberedReplies || bytes > limits::kRememberedReplyBytes);
+}
+
+void Replies::set_aside(Serial serial) {
+  remove_from_share(serial, records_.at(serial));
+  aside_.insert(serial);
 }
 
 void Replies::add_to_share(Serial serial, const Record& record) {
@@ -87,25 +102,23 @@ void Replies::add(const RequestKey& key, Reply reply) {
   const ClientTable::Slot slot = clients_.find_or_add(key.client);
   remember({slot, key.number, std::move(reply)});
   const Share& share = shares_.at(clients_.at(slot).owner);
-  // The last of a share stays, as the share would go with it.
-  while (share.serials.size() > 1 &&
-         (share.serials.size() > limits::kRememberedReplies || share.bytes > limits::kRememberedReplyBytes)) {
+  while (share.overflows()) {
     // A client that repeats what a full inbox refused is still below the numbers that got in. To forget one
     // of those would raise its floor past the rest, so they stay for as long as the VM has room.
     const Serial oldest = *share.serials.begin();
     const Record& record = records_.at(oldest);
-    record.number > clients_.at(record.slot).answered_last ? remove_from_share(oldest, record)
-                                                           : forget(oldest);
+    record.number > clients_.at(record.slot).answered_last ? set_aside(oldest) : forget(oldest);
   }
   while (records_.size() > limits::kReplyShares * limits::kRememberedReplies ||
          bytes_ > limits::kReplyShares * limits::kRememberedReplyBytes) {
-    forget(records_.begin()->first);
+    forget(aside_.empty() ? records_.begin()->first : *aside_.begin());
   }
 }
 
 void Replies::forget(Serial serial) {
   const Record record = std::move(records_.extract(serial).mapped());
   index_.erase({record.slot, record.number});
+  aside_.erase(serial);
   ClientTable::Client& client = clients_.at(record.slot);
   client.floor = std::max(client.floor, Floor(record.number));
   --client.replies;

@@ -61,6 +61,8 @@ class Replies {
   struct Share {
     std::set<Serial> serials;
     size_t bytes = 0;
+
+    bool overflows() const;
   };
 
   void remember(Record record);
@@ -68,11 +70,13 @@ class Replies {
   void add_to_share(Serial serial, const Record& record);
   void remove_from_share(Serial serial, const Record& record);
   void share_anew();
+  void set_aside(Serial serial);
 
   ClientTable clients_;
   std::map<Serial, Record> records_;
   boost::unordered_flat_map<std::pair<ClientTable::Slot, uint64_t>, Serial> index_;  // By slot and number.
   std::map<std::string, Share> shares_;
+  std::set<Serial> aside_;  // Kept beyond their owners' shares, and so the first to go.
   Serial last_serial_ = 0;
   size_t bytes_ = 0;
 };

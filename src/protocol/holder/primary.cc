@@ -22,6 +22,16 @@ std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
                      stuck_requests, timing::kSubmit / 1s);
 }
 
+// Another primary may since have assigned or forgotten the name, or changed the program.
+Callback<std::string> without_stale_refusal(Callback<std::string> done) {
+  return [done = std::move(done)](Result<std::string> answer) {
+    const Errc code = answer ? Errc::unknown : answer.error().code;
+    const bool stale =
+        code == Errc::forbidden || code == Errc::invalid || code == Errc::conflict || code == Errc::too_old;
+    done(stale ? fail(Errc::unavailable, "the VM is paused") : std::move(answer));
+  };
+}
+
 }  // namespace
 
 Primary::Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake)
@@ -67,6 +77,7 @@ void Primary::tick() {
 void Primary::advance(bool handing_over) {
   count_leased_time();
   release_committed();
+  settle_abandonments();
   drive_machine(handing_over);
   give_requests();
   take_snapshots();
@@ -131,6 +142,12 @@ std::string Primary::why_closed() const {
 
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() >= kMaxHeld) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (!leased()) done = without_stale_refusal(std::move(done));
+  // A copy knows its original's requests, up to the export.
+  if (submission.vm_id && submission.vm_id != local_.meta().vm && !inbox_.knows(submission)) {
+    return done(fail(Errc::not_found, "{} is now another VM, with id {}", submission.vm,
+                     to_hex(local_.meta().vm.value)));
+  }
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";
   auto request = inbox_.submit(std::move(submission), std::move(done), why_closed());
   if (!request) return;
@@ -138,9 +155,7 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
   offer(std::move(*request));
 }
 
-// Without the lease, another primary may have run what this one has never seen.
 void Primary::trace(const Submission& submission, Callback<Fate> done) {
-  if (context_.now() >= group_.lease_deadline()) return done(fail(Errc::unavailable, "the VM is paused"));
   Fate fate = inbox_.fate(submission);
   if (fate.reply) fate.reply = without_secrets(std::move(*fate.reply), journal_.state());
   after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
@@ -158,9 +173,6 @@ void Primary::pin_sizes(Callback<> done) {
 }
 
 void Primary::read_console(Callback<std::string> done) {
-  if (context_.now() >= group_.lease_deadline() && group_.committed() < group_.log().last().number) {
-    return done(fail(Errc::unavailable, "the VM is paused, and its console is not all committed"));
-  }
   // A secret that was printed across two epochs is whole only here.
   after_commit([done = std::move(done), text = without_secrets(journal_.state().console, journal_.state())] {
     done(text);
@@ -185,12 +197,20 @@ void Primary::list_requests(Callback<std::vector<OpenRequest>> done) {
   after_commit([done = std::move(done), list = inbox_.list_open()] { done(list); });
 }
 
+// A running guest could take a request, and pay it, just after its client was told that it had ended.
 void Primary::abandon_requests(const RequestFilter& filter, Callback<size_t> done) {
-  const std::vector<uint64_t> tickets = inbox_.abandon(filter);
-  for (const uint64_t ticket : tickets) {
-    if (machine_) machine_->abandon(ticket);
+  std::vector<uint64_t> tickets = inbox_.tickets_of(filter);
+  if (tickets.empty()) return after_commit([done = std::move(done)] { done(0); });
+  abandonments_.push_back({std::move(tickets), std::move(done)});
+  wake();
+}
+
+void Primary::settle_abandonments() {
+  if (machine_) return;
+  for (Abandonment& each : std::exchange(abandonments_, {})) {
+    const size_t count = inbox_.abandon(each.tickets);
+    commit_change({}, [done = std::move(each.done), count](const Result<>&) { done(count); });
   }
-  commit_change({}, [done = std::move(done), count = tickets.size()](const Result<>&) { done(count); });
 }
 
 // A refusal waits as well, since it may rest on an earlier change that is not committed yet.

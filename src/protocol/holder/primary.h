@@ -26,6 +26,7 @@ class Primary {
   bool holds_requests() const { return restart_ && restart_->phase >= RestartPhase::finishing; }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
+  bool leased() const { return context_.now() < group_.lease_deadline(); }
 
   void submit(Submission submission, Callback<std::string> done);
   void trace(const Submission& submission, Callback<Fate> done);
@@ -78,6 +79,12 @@ class Primary {
     }
   };
 
+  // Waits for the guest's last epoch, which shows what it has taken.
+  struct Abandonment {
+    std::vector<uint64_t> tickets;
+    Callback<size_t> done;
+  };
+
   struct Policy {
     Duration wait{};  // Before the last restart by the policy.
     Time restarted_at = kLongAgo;
@@ -91,6 +98,7 @@ class Primary {
   void cut(Bytes changes, Haste haste = Haste::all);
   void commit_change(Result<> result, Callback<> done);
   void release_committed();
+  void settle_abandonments();
   bool has_started();  // False for a copy until its first start, which it records.
   void take_snapshots();
   void drive_machine(bool handing_over);
@@ -160,6 +168,7 @@ class Primary {
   std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
   std::optional<bool> old_kernel_;  // As a runner last said.
+  std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
   Policy policy_;

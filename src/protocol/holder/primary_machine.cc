@@ -1,6 +1,7 @@
 // How a primary drives its machine, and checks what an untrusted guest claims to have done.
 #include <csignal>
 
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
 #include "protocol/limits.h"
@@ -27,7 +28,7 @@ void Primary::drive_machine(bool handing_over) {
   if (restart_) drive_restart(handing_over);
   handing_over_ = handing_over;
   if (!handing_over) follow_policy();
-  const bool run = should_run() && !handing_over;
+  const bool run = should_run() && !handing_over && abandonments_.empty();
   if (!machine_) {
     if (!run || context_.now() < start_after_ || !images_ready()) return;
     start_machine();
@@ -93,6 +94,9 @@ void Primary::start_machine() {
   start.report_up = journal_.state().up_after || failures_ > 0;
   if (in_phase(RestartPhase::stopping)) start.terminate = restart_->id;
   machine_ = context_.ports.machines.start(std::move(start));
+  if (serves_http()) {
+    for (const uint64_t ticket : inbox_notes::ended_tickets(journal_.state())) machine_->abandon(ticket);
+  }
   take_back_requests();
   for (const GuestInput& input : untaken_) machine_->deliver(input);
 }

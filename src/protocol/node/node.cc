@@ -70,7 +70,12 @@ void swap_sizes(Directory& directory, const VmRecord& seen, VmId vm, ImageSizes 
   });
 }
 
-tl::unexpected<Error> not_yet() { return fail(Errc::unavailable, "the VM has no primary here at present"); }
+// Without the lease, another primary may have changed the VM since, so this one's state answers nothing.
+Primary* if_leased(Primary* primary) { return primary != nullptr && primary->leased() ? primary : nullptr; }
+
+tl::unexpected<Error> not_yet() {
+  return fail(Errc::unavailable, "the VM is paused, or has no primary here at present");
+}
 
 }  // namespace
 
@@ -205,12 +210,12 @@ std::vector<Sighting> Node::sightings(const Submission& submission) const {
 }
 
 void Node::trace(const Submission& submission, Callback<Fate> done) {
-  Primary* primary = parts_->primary(submission.vm);
+  Primary* primary = if_leased(parts_->primary(submission.vm));
   primary != nullptr ? primary->trace(submission, std::move(done)) : done(not_yet());
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
-  Primary* primary = parts_->primary(seen.id);
+  Primary* primary = if_leased(parts_->primary(seen.id));
   if (primary == nullptr) return done(not_yet());
   primary->pin_sizes([this, seen, sizes, done = std::move(done)](const Result<>& pinned) {
     pinned ? swap_sizes(parts_->context.directory, seen, seen.id, sizes, kGoalTries, done)
@@ -225,33 +230,33 @@ Result<ImageSizes> Node::guest_sizes(VmId vm) const {
 }
 
 void Node::read_console(const std::string& name, Callback<std::string> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->read_console(std::move(done)) : done(not_yet());
 }
 
 void Node::list_clients(const std::string& name, const std::string& after, Callback<ClientPage> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->list_clients(after, std::move(done)) : done(not_yet());
 }
 
 void Node::assign_client(const std::string& name, const std::string& client, const std::string& owner,
                          Callback<> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->assign_client(client, owner, std::move(done)) : done(not_yet());
 }
 
 void Node::forget_client(const std::string& name, const std::string& client, Callback<> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->forget_client(client, std::move(done)) : done(not_yet());
 }
 
 void Node::list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->list_requests(std::move(done)) : done(not_yet());
 }
 
 void Node::abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done) {
-  Primary* primary = parts_->primary(name);
+  Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->abandon_requests(filter, std::move(done)) : done(not_yet());
 }
 
@@ -264,12 +269,12 @@ Result<Releases> Node::releases(VmId vm) const {
 }
 
 void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done) {
-  Primary* primary = parts_->primary(vm);
+  Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->snapshot_disk(std::move(done)) : done(not_yet());
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
-  Primary* primary = parts_->primary(vm);
+  Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
 }
 
@@ -285,7 +290,7 @@ void Node::import_part(VmId vm, uint64_t number, Bytes changes, Callback<> done)
 }
 
 void Node::amend_import(VmId vm, const Amendment& amendment, Callback<> done) {
-  Primary* primary = parts_->primary(vm);
+  Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->amend_import(amendment, std::move(done)) : done(not_yet());
 }
 

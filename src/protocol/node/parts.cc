@@ -190,7 +190,9 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  },
                  [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) { context.directory.learn(m.record); },
-                 [&](OneOf<Submit, Submitted, Restarting> auto& m) { router.on(from, std::move(m)); },
+                 [&](OneOf<Submit, Submitted, Restarting, Remind, Missing, Declined> auto& m) {
+                   router.on(from, std::move(m));
+                 },
                  [&](Survey& m) {
                    surveys.on(
                        from, m,

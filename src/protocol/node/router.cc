@@ -13,8 +13,12 @@ constexpr Duration kResend = 500ms;
 // The VM's own hosts usually know first; the lease store is for when all that this host knew of have gone.
 constexpr Duration kAskStore = 2s;
 
-bool says_nothing_was_done(Errc code) {
-  return code == Errc::busy || code == Errc::unavailable || code == Errc::too_large;
+// For the host that was sent a call to say that it never gave it to a primary.
+constexpr Duration kAwaitDecline = 400ms;
+
+// These come from what the VM has committed about the number, so they speak for every try.
+bool is_final(Errc code) {
+  return code == Errc::conflict || code == Errc::too_old || code == Errc::abandoned;
 }
 
 Result<> check(const Submission& submission) {
@@ -59,9 +63,29 @@ void Router::on(const HostId& from, Submit submit) {
 void Router::on(const HostId& from, Submitted submitted) {
   if (auto* reply = std::get_if<std::string>(&submitted.answer)) {
     finish(submitted.call, Answer{std::move(*reply), from});
-  } else {
-    finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
+    return;
   }
+  Error error = std::get<Error>(std::move(submitted.answer));
+  // An older host also says this of a request that its VM took before it was deleted.
+  if (error.code == Errc::not_found && context_.level() < kSixthLevel) error.code = Errc::unknown;
+  finish(submitted.call, tl::unexpected(std::move(error)));
+}
+
+void Router::on(const HostId& from, const Remind& remind) {
+  if (!origins_.contains({from, remind.call})) return context_.send(from, Missing{remind.call, remind.tries});
+  if (restarts_here(remind.name)) context_.send(from, Restarting{remind.name});
+}
+
+void Router::on(const HostId&, const Missing& missing) {
+  const auto found = calls_.find(missing.call);
+  if (found == calls_.end() || found->second.tries != missing.tries) return;
+  found->second.missing = true;
+  route(missing.call);
+}
+
+void Router::on(const HostId&, const Declined& declined) {
+  if (const auto found = calls_.find(declined.call); found != calls_.end()) found->second.declined = true;
+  route(declined.call);
 }
 
 void Router::on(const HostId&, const Restarting& restarting) {
@@ -98,28 +122,56 @@ void Router::route(uint64_t id) {
   if (found == calls_.end()) return;
   Call& call = found->second;
   const std::string& name = call.submission.vm;
+  const VmRecord* record = context_.directory.find(name);
+  const bool known = record != nullptr && !record->goal.deleted;
+  if (known && call.tried_on && call.tried_on != record->id) {
+    if (call.may_have_run()) return end_with_its_vm(id);
+    call = {std::move(call.submission), std::move(call.done), call.origin, call.expected, call.began};
+  }
   if (Primary* primary = local_primary_(name)) {
     if (std::exchange(call.sent_to, primary->generation()) == primary->generation()) return;
     ++call.tries;
+    if (record != nullptr) call.tried_on = record->id;
     return primary->submit(call.submission, [this, id](Result<std::string> reply) {
       finish(id, std::move(reply).map([&](std::string&& text) {
         return Answer{std::move(text), context_.self()};
       }));
     });
   }
-  const VmRecord* record = context_.directory.find(name);
-  if (record == nullptr || record->goal.deleted) return look_for(name, waiting_[name]);
+  if (!known) return look_for(name, waiting_[name]);
   // Its takeover or hand-over is under way.
   if (record->holder == context_.self() || record->generation < call.expected) return;
-  if (call.origin) {
-    context_.send(call.origin->first, Announce{*record});
-    remove(id);
-  } else if (call.sent_to != record->generation || context_.now() - call.sent_at >= kResend) {
-    ++call.tries;
-    call.sent_to = record->generation;
-    call.sent_at = context_.now();
-    context_.send(record->holder, Submit{id, call.submission, record->generation});
+  if (!call.origin) return send_on(id, call, *record);
+  if (call.tries == 0) context_.send(call.origin->first, Declined{call.origin->second});
+  context_.send(call.origin->first, Announce{*record});
+  remove(id);
+}
+
+// A request can wait long for its guest, and repeats of its body would fill the link meanwhile.
+void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
+  const Time now = context_.now();
+  if (call.sent_to == record.generation && !call.missing) {
+    if (now - call.reminded_at < kResend) return;
+    call.reminded_at = now;
+    if (context_.level() >= kSixthLevel)
+      return context_.send(record.holder, Remind{id, record.name, call.tries});
   }
+  ++call.tries;
+  call.tried_on = record.id;
+  call.sent_to = record.generation;
+  call.sent_at = call.reminded_at = now;
+  call.missing = false;
+  context_.send(record.holder, Submit{id, call.submission, record.generation});
+}
+
+void Router::end_with_its_vm(uint64_t id) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  const Call& call = found->second;
+  const std::string& name = call.submission.vm;
+  if (!call.may_have_run()) return finish(id, fail(Errc::not_found, "there is no VM named {}", name));
+  if (call.tries == 1 && context_.now() - call.sent_at < kAwaitDecline) return;
+  finish(id, fail(Errc::unknown, "the VM {} was deleted, and may have run the request before that", name));
 }
 
 std::vector<uint64_t> Router::calls_for(const std::string& name) const {
@@ -174,10 +226,12 @@ void Router::look_for(const std::string& name, Waiting& waiting) {
     waiting.asked_at = now;
     for (const HostId& host : record->hosts()) context_.send(host, Where{name, record->revision});
   }
-  // Running VMs stay reachable while the lease store is down, or hangs.
-  if (record == nullptr && now - waiting_since >= timing::kRetry && now - waiting.asked_at >= kAskStore) {
-    waiting.asked_at = now;
-    for (const HostId& host : context_.ports.network.hosts()) context_.send(host, Where{name});
+  // Running VMs stay reachable while the lease store is down, or hangs, whatever this host last knew.
+  if (now - waiting_since >= (known ? kAskStore : timing::kRetry) &&
+      now - waiting.asked_all_at >= kAskStore) {
+    waiting.asked_all_at = now;
+    const Where where{name, record != nullptr ? record->revision : 0};
+    for (const HostId& host : context_.ports.network.hosts()) context_.send(host, where);
   }
   if (now < waiting.next_read || (known && now - waiting_since < kAskStore)) return;
   waiting.next_read = now + kAskStore;
@@ -191,9 +245,7 @@ void Router::on_read(const std::string& name, uint64_t last_call, const Result<V
   if (record ? !record->goal.deleted : record.error().code != Errc::not_found) return;
   // A call made after the read may be for a VM created since.
   waiting_[name].next_read = kLongAgo;
-  for (const uint64_t id : calls_for(name)) {
-    id <= last_call ? finish(id, fail(Errc::not_found, "there is no VM named {}", name)) : route(id);
-  }
+  for (const uint64_t id : calls_for(name)) id <= last_call ? end_with_its_vm(id) : route(id);
 }
 
 std::optional<Router::Call> Router::remove(uint64_t id) {
@@ -212,7 +264,7 @@ void Router::finish(uint64_t id, Result<Answer> answer) {
   const auto call = remove(id);
   if (!call) return;
   // A refusal speaks for one try, and another may have run or may yet.
-  if (!answer && call->tries > 1 && says_nothing_was_done(answer.error().code)) {
+  if (!answer && call->tries > 1 && answer.error().code != Errc::unknown && !is_final(answer.error().code)) {
     answer = fail(Errc::unknown, "{}; another try may have been taken, so send the same number again",
                   answer.error().message);
   }

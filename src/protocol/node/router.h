@@ -22,6 +22,9 @@ class Router {
   void on(const HostId& from, Submit submit);
   void on(const HostId& from, Submitted submitted);
   void on(const HostId& from, const Restarting& restarting);
+  void on(const HostId& from, const Remind& remind);
+  void on(const HostId& from, const Missing& missing);
+  void on(const HostId& from, const Declined& declined);
 
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
@@ -32,14 +35,21 @@ class Router {
     std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
     Generation expected;           // By its origin, which may know of a later record than this host.
     Time began;
-    int tries = 0;
+    uint32_t tries = 0;
+    VmId tried_on;
     Generation sent_to;
     Time sent_at = kLongAgo;
+    Time reminded_at = kLongAgo;  // Or sent.
+    bool missing = false;         // The host that it was last sent to does not have it.
+    bool declined = false;
+
+    bool may_have_run() const { return tries > (declined ? 1 : 0); }
   };
   struct Waiting {
     std::set<uint64_t> calls;
     std::map<std::string, size_t> by_owner;
     Time asked_at = kLongAgo;
+    Time asked_all_at = kLongAgo;
     Time next_read = kLongAgo;
     Time restarting_at = kLongAgo;  // The calls' time counts from the end of a restart.
   };
@@ -48,6 +58,8 @@ class Router {
   bool restarts_here(const std::string& name) const;
   void expire_calls();
   void route(uint64_t id);
+  void send_on(uint64_t id, Call& call, const VmRecord& record);
+  void end_with_its_vm(uint64_t id);
   void look_for(const std::string& name, Waiting& waiting);
   void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);
   std::vector<uint64_t> calls_for(const std::string& name) const;

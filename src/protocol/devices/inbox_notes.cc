@@ -1,0 +1,99 @@
+#include "protocol/devices/inbox_notes.h"
+
+#include "base/protobuf.h"
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+struct TagNote {
+  std::string client;
+  uint64_t number = 0;
+  std::string tag;
+};
+struct EndedNote {
+  std::vector<uint64_t> tickets;
+};
+struct ReassignedNote {
+  bool reassigned = false;
+};
+
+}  // namespace
+
+KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
+KEEL_FIELDS(EndedNote, (1, tickets));
+KEEL_FIELDS(ReassignedNote, (1, reassigned));
+
+namespace inbox_notes {
+namespace {
+
+constexpr uint32_t kTagKind = 20;
+constexpr uint32_t kEndedKind = 21;
+constexpr uint32_t kReassignedKind = 22;
+
+constexpr int kTagsPerSweep = 3;  // More than each request adds, so that the sweep keeps up.
+constexpr size_t kMostEnded = 2 * limits::kOpenRequests;  // More than a guest can have open.
+
+template <class Note>
+Note read(const DeviceState& state, uint32_t kind, const std::string& key) {
+  const auto found = state.extensions.find({kind, key});
+  if (found == state.extensions.end()) return {};
+  return protobuf::decode<Note>(Bytes(std::string(found->second))).value_or(Note{});
+}
+
+void erase(Journal& journal, uint32_t kind, const std::string& key) {
+  if (journal.state().extensions.contains({kind, key})) journal.record(device::Extension{kind, key});
+}
+
+std::string text_of(const RequestKey& key) { return fmt::format("{}/{}", key.client, key.number); }
+
+}  // namespace
+
+std::string tag_of(const DeviceState& state, const RequestKey& key) {
+  return read<TagNote>(state, kTagKind, text_of(key)).tag;
+}
+
+void set_tag(Journal& journal, const RequestKey& key, const std::string& tag) {
+  if (tag.empty()) return erase(journal, kTagKind, text_of(key));
+  journal.record(
+      device::Extension{kTagKind, text_of(key), protobuf::encode(TagNote{key.client, key.number, tag})});
+}
+
+void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(const RequestKey&)>& needed) {
+  const auto& all = journal.state().extensions;
+  for (int count = 0; count < kTagsPerSweep; ++count) {
+    const auto next = all.upper_bound({kTagKind, cursor});
+    if (next == all.end() || next->first.first != kTagKind) return cursor.clear();
+    cursor = next->first.second;
+    const auto note = read<TagNote>(journal.state(), kTagKind, cursor);
+    if (!needed({note.client, note.number})) erase(journal, kTagKind, cursor);
+  }
+}
+
+std::vector<uint64_t> ended_tickets(const DeviceState& state) {
+  return read<EndedNote>(state, kEndedKind, "").tickets;
+}
+
+void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
+  if (tickets.empty()) return;
+  std::vector<uint64_t> all = ended_tickets(journal.state());
+  all.insert(all.end(), tickets.begin(), tickets.end());
+  if (all.size() > kMostEnded) all.erase(all.begin(), all.end() - kMostEnded);
+  journal.record(device::Extension{kEndedKind, "", protobuf::encode(EndedNote{std::move(all)})});
+}
+
+std::vector<std::string> reassigned_names(const DeviceState& state) {
+  std::vector<std::string> names;
+  for (auto next = state.extensions.lower_bound({kReassignedKind, ""});
+       next != state.extensions.end() && next->first.first == kReassignedKind; ++next)
+    names.push_back(next->first.second);
+  return names;
+}
+
+void set_reassigned(Journal& journal, const std::string& name, bool reassigned) {
+  if (!reassigned) return erase(journal, kReassignedKind, name);
+  journal.record(device::Extension{kReassignedKind, name, protobuf::encode(ReassignedNote{true})});
+}
+
+}  // namespace inbox_notes
+}  // namespace keel

@@ -1,0 +1,23 @@
+// What an inbox keeps in Extension events, which a holder of an older release only carries along.
+#pragma once
+
+#include "protocol/devices/journal.h"
+
+namespace keel::inbox_notes {
+
+// The tag with which the request under a key was admitted. Empty if it had none.
+std::string tag_of(const DeviceState& state, const RequestKey& key);
+void set_tag(Journal& journal, const RequestKey& key, const std::string& tag);
+// Looks at the few tags after `cursor`, and drops those that are not `needed`.
+void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(const RequestKey&)>& needed);
+
+// The latest requests that an operator ended after the guest had taken them. No epoch shows that the guest
+// has heard of one, so every machine is told of them all. A ticket is never used again, so that is harmless.
+std::vector<uint64_t> ended_tickets(const DeviceState& state);
+void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets);
+
+// The names that have passed from one owner to another.
+std::vector<std::string> reassigned_names(const DeviceState& state);
+void set_reassigned(Journal& journal, const std::string& name, bool reassigned);
+
+}  // namespace keel::inbox_notes
