@@ -46,7 +46,7 @@ struct HostConfig {
   uint64_t copy_mib_per_s = 400;
   double repair_after_s = 30;
   bool stand_ins = true;
-  uint64_t log_mib = storage::segments::Settings().least / MiB;
+  uint64_t log_mib = storage::segments::Settings::kDefaultLeast / MiB;
   uint64_t scrub_mib_per_s = storage::Options{}.scrub_bytes_per_s / MiB;
 };
 

@@ -27,13 +27,17 @@ class Mistakes(Stage):
 
     def second_daemon(self) -> None:
         """In the same folder, and then from a copy at another address."""
+        began, daemon = time.time_ns(), self.cluster.server(self.primary)["pid"]
         with self.window("serving"):
             again = subprocess.run([BUILD / "bin/keeld", "--config", self.home(self.primary) / "keeld.toml"],
                                    capture_output=True, timeout=30)
             self.expect("a second daemon in its folder fails", again.returncode != 0, True)
             with self.clone(self.primary, wipe=self.random.random() < 0.5) as clone:
                 self.await_exit(clone)
-            self.expect("the primary", self.cluster.vm(self.vm)["primary"], self.primary)
+            first = self.cluster.server(self.primary)
+            self.expect("the first daemon", (first["state"], first["pid"]), ("up", daemon))
+            if self.cluster.vm(self.vm)["primary"] != self.primary:
+                self.expect("it lost its VM only to a stall of its own", self.stalled_since(began), True)
 
     def folder_copied_while_running(self) -> None:
         """The host is later restored from that copy, and given the VM."""

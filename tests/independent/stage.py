@@ -74,6 +74,11 @@ class Stage:
     def await_exit(self, server: str) -> None:
         wait_for(lambda: str(self.cluster.server(server)["state"]) == "yielded", f"{server} to yield")
 
+    def stalled_since(self, time_ns: int) -> bool:
+        """Whether a busy machine has held the primary's daemon up, which rightly causes a failover."""
+        stalls = self.cluster.events(kind="host_stalled", host=self.primary)
+        return any(int(stall["time_ns"]) > time_ns for stall in stalls)
+
     def await_protection(self) -> None:
         for host in self.cluster.hosts:
             self.cluster.call("GET", "/readyz", via=[host])

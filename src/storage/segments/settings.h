@@ -23,7 +23,8 @@ struct Settings {
   // While frames are smaller than this on average, their segments are first filled with zeros.
   size_t small_frame = 32 * KiB;
   // The store cleans so as to stay within twice its pages, or within this if that is more.
-  size_t least = 512 * MiB;
+  static constexpr size_t kDefaultLeast = 512 * MiB;
+  size_t least = kDefaultLeast;
   // It never grows past this, or past the disk.
   size_t limit = SIZE_MAX;
   // A sweep starts after at most this much log, which bounds the work of a start.
