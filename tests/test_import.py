@@ -2,8 +2,11 @@
 
 import json
 import os
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -44,7 +47,8 @@ def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, 
         assert put(c, "copy", 2, "settle b paid") == "settled 2"
         c.keel("vm", "move", "copy")
         assert put(c, "copy", 3, "settle a paid") == "refused 3: the key holds paid"
-        c.keel("vm", "import", "copy", tmp_path / "export")  # A repeat undoes nothing.
+        with pytest.raises(CommandFailed, match="since its import"):  # A repeat undoes nothing.
+            c.keel("vm", "import", "copy", tmp_path / "export")
         assert put(c, "copy", 4, "count") == "settled 2 refused 1"
         teller.wait_for_progress()
     assert applied(c, "copy") == [1, 2]
@@ -220,3 +224,34 @@ def test_an_import_outlives_its_primary_and_its_command(cluster, tmp_path):
         c.keel("vm", "start", vm)
     address = c.send("big", "address 24999")
     assert c.send("copy", f"peek {address}") == c.send("big", f"peek {address}") != "0"
+
+
+def has_a_socket(pid):
+    with suppress(OSError):
+        return any(os.readlink(one).startswith("socket:") for one in Path(f"/proc/{pid}/fd").iterdir())
+
+
+def test_a_page_that_changes_after_its_check_never_reaches_the_copy(start_cluster, tmp_path):
+    c, root, export = start_cluster(stand_ins=True), tmp_path / "root", tmp_path / "export"
+    root.mkdir()
+    shutil.copy(BUILD / "guests/settle", root)
+    (root / "ledger").write_bytes(b"balance: 100" + os.urandom(12 << 20))
+    c.keel("vm", "create", "teller", root=root, program="/settle", disk=64)
+    c.keel("vm", "export", "teller", export)
+    good = (export / "disk.img").read_bytes()
+
+    frozen = c.dev("pause", *c.hosts)["fault"]
+    with subprocess.Popen([BUILD / "bin/keel", "--profile", c.profile, "vm", "import", "copy", export],
+                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as first:
+        wait_for(lambda: has_a_socket(first.pid), "the check to pass")
+        with open(export / "disk.img", "r+b") as disk:
+            os.pwrite(disk.fileno(), b"balance: 900", good.index(b"balance: 100"))
+            c.dev("heal", frozen)
+            assert b"disk.img is damaged" in first.communicate()[1]
+            os.pwrite(disk.fileno(), b"balance: 100", good.index(b"balance: 100"))
+
+    with pytest.raises(CommandFailed, match="not finished"):
+        c.keel("vm", "export", "copy", tmp_path / "half")
+    c.keel("vm", "import", "copy", export)
+    c.keel("vm", "export", "copy", tmp_path / "again")
+    assert (tmp_path / "again/disk.img").read_bytes() == good

@@ -302,6 +302,23 @@ def test_a_held_copy_is_recovered_without_waiting_for_the_service(site):
     site.keel("vm", "export", "original", site.export)
     site.keel("vm", "import", "copy", site.export, hosts="h1,h2,h3")
     site.cluster.dev("kill", "h1", "h2", wipe=True)
+    time.sleep(2)  # Past the lease.
     site.cluster.dev("restart", "h1", "h2")
     wait_for(lambda: site.cluster.call("GET", "/v1/vms/copy/recover").status == 200, "a plan")
     assert site.keel("vm", "recover", "copy", accept_loss=True, timeout=20)["state"] == "stopped"
+
+
+def test_a_halted_original_stays_halted_through_a_power_cut_after_its_import(site):
+    cluster = site.cluster
+    empty = cluster.dev("snapshot", "bank")["snapshot"]
+    site.pay("original", 2)
+    cluster.dev("kill", "bank", restore=empty)
+    cluster.dev("restart", "bank")
+    site.keel("vm", "move", "original", no_wait=True)
+    cluster.wait_for_vm("original", lambda vm: vm["state"] == "halted")
+    site.keel("vm", "export", "original", site.export)
+    site.keel("vm", "import", "copy", site.export)
+    assert site.risk("copy")["fenced"]
+    cluster.dev("kill", *cluster.hosts)
+    cluster.dev("restart", *cluster.hosts)
+    cluster.wait_for_vm("original", lambda vm: vm["state"] == "halted")

@@ -150,3 +150,18 @@ def test_a_copy_is_held_for_an_outlet_that_its_original_was_given_later(cluster,
     cluster.keel("vm", "delete", service.name)
     cluster.keel("vm", "import", "copy", tmp_path / "export")
     wait_for(lambda: "could repeat swaps london:1-1" in cluster.vm("copy")["reason"], "the reason")
+
+
+def test_a_restored_vm_does_not_wait_for_an_outlet_that_it_never_had(cluster, london, tmp_path):
+    for host in cluster.hosts:
+        london.tell(host)
+    cluster.create_vm("teller")
+    cluster.keel("vm", "export", "teller", tmp_path / "export")
+    cluster.keel("vm", "delete", "teller")
+    cluster.keel("vm", "import", "teller", tmp_path / "export")
+    cluster.keel("vm", "start", "teller")
+    cluster.keel("vm", "move", "teller")  # So that every replica has applied the import.
+    london.stop()
+    cluster.dev("kill", *cluster.hosts)
+    cluster.dev("restart", *cluster.hosts)
+    assert cluster.send("teller", "settle a paid") == "settled 1"

@@ -32,7 +32,8 @@ class Review : public std::enable_shared_from_this<Review> {
     amend(look, [this] {
       if (importing_) return done_(fail(Errc::conflict, "the import of {} is not finished", name()));
       if (cases_.empty()) return done_(Reviewed{});
-      from_first_release_ ? look_for_twin() : find_original();
+      if (!origin_.id || origin_.end) return ask_services();
+      find_original();
     });
   }
 
@@ -45,7 +46,6 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void read_copy(const DeviceState& state) {
     origin_ = *state.origin;
-    from_first_release_ = !state.program;
     OutletNames outlets = state.outlets_in_use();
     in_use_ = outlets.size();
     add_missing(outlets, ports_.outlets.names());
@@ -61,21 +61,8 @@ class Review : public std::enable_shared_from_this<Review> {
                        });
   }
 
-  // A copy that 0.1.0 ran left no mark at the service. Its record is all that can show it.
-  void look_for_twin() {
-    ports_.leases.list(std::string(kVmKeyPrefix), [this, self = shared_from_this()](
-                                                      const Result<std::vector<Entry>>& entries) {
-      has_twin_ = !entries || std::ranges::any_of(*entries, [this](const Entry& entry) {
-        const Result<VmRecord> other = decode_record(entry);
-        return other && other->id != request_.copy.id && other->fingerprint == request_.copy.fingerprint;
-      });
-      find_original();
-    });
-  }
-
   // A missing record is no evidence: the original may be in another cluster, or the store may have lost it.
   void find_original() {
-    if (!origin_.id || origin_.end) return ask_services();
     ports_.leases.get(vm_key(origin_.name), [this, self = shared_from_this()](const Result<Entry>& entry) {
       const Result<VmRecord> record = entry.and_then(decode_record);
       if (!record) return ask_services();
@@ -134,7 +121,6 @@ class Review : public std::enable_shared_from_this<Review> {
     refused_ = nullptr;
     for (Case& each : cases_) {
       for (const Decision& decision : request_.decisions[each.copy.outlet]) each.findings->learn(decision);
-      each.findings->other_copy |= has_twin_;
       each.risk = assess(each.copy, *each.findings);
       if (refused_ == nullptr && !accepted(each.risk)) refused_ = &each.risk;
     }
@@ -196,8 +182,6 @@ class Review : public std::enable_shared_from_this<Review> {
   ReviewRequest request_;
   const Callback<Reviewed> done_;
   bool importing_ = false;
-  bool from_first_release_ = false;
-  bool has_twin_ = false;  // Another VM was imported from the same export.
   device::Origin origin_;
   std::optional<Generation> forced_;
   std::map<std::string, std::optional<Generation>> senders_;  // By outlet.

@@ -1,13 +1,15 @@
-"""A cluster of release 0.2.0 is upgraded one host at a time, while its services take payments."""
+"""A cluster of release 0.2.0 or 0.3.0 is upgraded one host at a time, while its services take payments."""
 
 import os
 import shutil
 import subprocess
+import sys
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 
-from harness import BUILD, CommandFailed, Teller, tally, wait_for
+from harness import BUILD, Cluster, CommandFailed, Teller, tally, wait_for
 from harness.cluster import run
 from test_languages import GO
 from upgrade.customers import ACCOUNTS, Customers
@@ -19,8 +21,8 @@ WITH_LEDGER = ("--http", 8080, "--env", "JOURNAL=/journal", "--disk", 256, "--up
 
 
 @pytest.fixture
-def site(tmp_path):
-    released = released_build("0.2.0")
+def site(tmp_path, request):
+    released = released_build(getattr(request, "param", "0.2.0"))
     write_folders(released / "bin/keel", tmp_path / "prod")
     try:
         with Site.open(tmp_path / "prod", released) as site:
@@ -178,6 +180,10 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         operator.crash(H4)
         assert old_kernels(cluster) == set()
 
+    check_books(cluster, services, teller, tmp_path)
+
+
+def check_books(cluster, services, teller, tmp_path):
     audit = cluster.audit()
     assert not [entry for entry in audit if entry["kind"] == "resent"]
     assert refusals(cluster) <= 2 * ACCOUNTS
@@ -187,3 +193,85 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
     settled = tally(cluster, teller)
     assert (settled.applied, settled.lost, settled.wrong_replies) == (settled.sent, 0, 0)
     assert sum(key.startswith("teller/") for key in applied_keys(audit)) == settled.sent
+
+
+KILLED_PAYROLL = """
+import os, signal, sys
+from keel_client import Client
+inbox = Client(sys.argv[1]).inbox("teller", "payroll", journal=sys.argv[2])
+for n in range(int(sys.argv[3])):
+    print(inbox.send(f"settle salary-{n} paid", key=str(n)).decode(), flush=True)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+def test_the_last_release_is_upgraded_under_load_with_a_clients_journal(site, roots, tmp_path):
+    cluster, old = site.cluster, site.build
+    operator = Operator(site)
+    site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
+    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3",
+              "--memory", 128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
+    site.keel("vm", "create", "teller", "--program", old / "guests/settle", *PLACES)
+
+    def payroll(tree, keys):
+        command = [sys.executable, "-B", "-c", KILLED_PAYROLL, cluster.profile, tmp_path / "pay", str(keys)]
+        return subprocess.run(command, env={"PYTHONPATH": str(tree / "python")}, stdout=subprocess.PIPE,
+                              text=True).stdout.splitlines()
+
+    with ExitStack() as load:
+        services = {vm: load.enter_context(Customers(cluster, vm).paying()) for vm in ("go", "python")}
+        teller = load.enter_context(Teller(cluster, "teller"))
+        operator.clients = services | {"teller": teller}
+        before = payroll(old, 10)
+
+        operator.install(H1, BUILD)
+        operator.move_all(H1)
+        operator.crash(H1)
+        operator.install(H1, old)
+        operator.move_all(H1)
+        for host in (H2, H3, H4):
+            operator.install(host, BUILD)
+        operator.move_all(H1)
+        mixed = payroll(old, 20)
+        operator.crash(H1)
+        operator.install(H1, BUILD)
+
+        assert cluster.keel("status")["versions"]["level"] == 5
+        assert cluster.keel("host", "raise-level")["level"] == 6
+        operator.move_all(H2)
+        operator.crash(H2)
+        assert refusals(cluster) == 0
+        operator.restart("python", "--program", "/usr/bin/python3")
+        operator.restart("go", "--program", roots / "go/settle")
+        cluster.keel("vm", "restart", "go", back=True, timeout=120)
+        operator.settle()
+        after = payroll(Path(__file__).parents[2], 30)
+
+    assert len(after) == 30 and (before, mixed) == (after[:10], after[:20])
+    assert sum(key.startswith("salary-") for key in applied_keys(cluster.audit())) == 30
+    check_books(cluster, services, teller, tmp_path)
+
+
+def test_an_export_with_releases_is_not_imported_below_their_level(site, tmp_path):
+    with Cluster.start(tmp_path / "new", hosts=3) as new:
+        new.create_vm("teller")
+        new.keel("vm", "export", "teller", tmp_path / "export")
+    with pytest.raises(CommandFailed, match="higher level"):
+        site.cluster.keel("vm", "import", "copy", tmp_path / "export")
+    assert site.cluster.call("GET", "/v1/vms/copy").status == 404
+
+
+@pytest.mark.parametrize("site", ["0.1.0"], indirect=True)
+def test_a_copy_that_the_first_release_ran_holds_the_next_copy(site, tmp_path):
+    site.keel("vm", "create", "teller", "--program", site.build / "guests/settle")
+    site.keel("vm", "export", "teller", tmp_path / "export")
+    site.keel("vm", "delete", "teller")
+    site.keel("vm", "import", "first", tmp_path / "export")
+    site.keel("vm", "start", "first")
+    for host in HOSTS:
+        site.stop(host)
+    site.build = BUILD
+    site.start(*HOSTS)
+    assert all(site.await_start(host) for host in HOSTS)
+    assert "could repeat swaps 1-" in site.cluster.keel("vm", "import", "second", tmp_path / "export")["reason"]

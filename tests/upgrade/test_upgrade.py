@@ -155,8 +155,7 @@ def test_a_released_cluster_crashes_and_goes_on_under_this_build(site, past, rel
 
     for vm in ("bulk", "deleted"):
         c.keel("vm", "import", f"{vm}-copy", site.directory / f"{vm}.export", timeout=120)
-        if vm == "bulk":  # Its original is alive.
-            c.keel("vm", "accept", "bulk-copy", "1-")
+        c.keel("vm", "accept", f"{vm}-copy", "1-")
         c.keel("vm", "start", f"{vm}-copy", timeout=120)
     check_memory_and_disk(site, past, "bulk-copy", "exported")
     check_replies(site, past, "deleted", named="deleted-copy")

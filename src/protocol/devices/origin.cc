@@ -33,6 +33,8 @@ std::string why_endless(const HeldCopy& copy, const Findings& findings) {
     return "the service lacks swaps that it had answered for " + name;
   if (copy.ancestors.shared || findings.other_kin)
     return name + " was itself a copy, and another VM of its line may have run";
+  if (copy.from_first_release)
+    return "release 0.1.0 loaded " + name + ", and left no sign of the copies that it ran";
   return findings.other_copy ? "another copy of " + name + " has been allowed to run" : "";
 }
 
@@ -51,7 +53,8 @@ HeldCopy HeldCopy::of(const DeviceState& state, const std::string& outlet) {
           stream.exported,
           stream.inherited,
           {stream.swaps.begin() + answered, stream.swaps.end()},
-          lineage::of_original(state)};
+          lineage::of_original(state),
+          !state.program};
 }
 
 void Findings::learn(Decision decision) {

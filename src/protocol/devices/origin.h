@@ -37,6 +37,7 @@ struct HeldCopy {
   device::Inherited inherited;
   std::deque<SwapRequest> open;  // From `next` on.
   lineage::Ancestors ancestors;
+  bool from_first_release = false;  // Only that one recorded no program.
 };
 
 // What could be learned about the original. Each default assumes the worst.
