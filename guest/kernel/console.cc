@@ -28,10 +28,26 @@ class Console final : public File {
   }
 
   int64_t ioctl(uint32_t request, uint64_t argument) override {
-    if (request != TCGETS || !can_write()) return -ENOTTY;
-    User<termios>{argument}.write({});
-    return 0;
+    if (!can_write()) return -ENOTTY;
+    switch (request) {
+      case TCGETS:
+        User<termios>{argument}.write(settings_);
+        return 0;
+      case TCSETS:  // Node puts back what it found as it exits, and aborts if it cannot.
+      case TCSETSW:
+      case TCSETSF:
+        settings_ = User<termios>{argument}.read();
+        return 0;
+      case TCSBRK:  // These are tcdrain and tcflush, and nothing is ever queued.
+      case TCFLSH:
+        return 0;
+      default:
+        return -ENOTTY;
+    }
   }
+
+ private:
+  termios settings_{};  // They have no effect.
 };
 
 }  // namespace

@@ -51,6 +51,8 @@ TEST_P(Kernel, PipesCarryEveryByte) {
   EXPECT_EQ(expect_as_on_linux("broken-pipe"), SIGPIPE);
 }
 
+TEST_P(Kernel, AProgramCanPutItsTerminalBack) { EXPECT_EQ(expect_as_on_linux("restore-terminal"), 0); }
+
 TEST_P(Kernel, RandomCallsOnDescriptorsGiveLinuxsResults) {
   EXPECT_EQ(expect_as_on_linux("too-many"), 0);
   for (int seed = 1; seed <= 10; ++seed) ASSERT_EQ(expect_as_on_linux("random-descriptors", seed), 0);

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 #include <sys/uio.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <array>
@@ -143,10 +144,15 @@ void random_descriptors(uint64_t seed) {
   }
 }
 
-const Scenarios kScenarios{{"stream", stream},
-                           {"broken-pipe", broken_pipe},
-                           {"timer-file", timer_file},
-                           {"too-many", too_many},
-                           {"random-descriptors", random_descriptors}};
+// As Node does when it exits.
+void restore_terminal(uint64_t) {
+  termios found{};
+  for (const int when : {TCSANOW, TCSADRAIN, TCSAFLUSH})
+    SHOW(tcgetattr(STDOUT_FILENO, &found) == 0 ? tcsetattr(STDOUT_FILENO, when, &found) : 0);
+}
+
+const Scenarios kScenarios{{"stream", stream},           {"restore-terminal", restore_terminal},
+                           {"broken-pipe", broken_pipe}, {"timer-file", timer_file},
+                           {"too-many", too_many},       {"random-descriptors", random_descriptors}};
 
 }  // namespace
