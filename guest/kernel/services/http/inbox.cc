@@ -6,6 +6,7 @@
 // not accepted costs the VM no memory, and outlives a crash.
 #include <list>
 
+#include "kernel/calls.h"
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
@@ -135,6 +136,23 @@ void look() {
   watch_inputs(vm::kOutcomes | vm::kAbandonments | (waits ? 0 : vm::kRequests), look);
 }
 
+// An exit closes the program's connections, which is how some responses end. After a failure, such a response
+// may be cut short, so its request is abandoned.
+int64_t sys_exit_group(int code) try {
+  for (Running& request : running) {
+    HttpConnection<false>& connection = *request.connection;
+    Progress progress = connection.receive();
+    if (progress == Progress::waiting && code == 0) {
+      connection.reader.end();
+      progress = connection.reader.read();
+    }
+    if (progress == Progress::complete) reply(request.ticket, reply_for(progress, connection.reader));
+  }
+  return forward(SYS_exit_group, code);
+} catch (const std::bad_alloc&) {
+  return forward(SYS_exit_group, code);
+}
+
 void start_http() {
   port = http_guest::port_in(launch().environment);
   if (port == 0) return;
@@ -146,6 +164,7 @@ void start_http() {
     if (started) look();
   });
   open_outlet();
+  replace_calls({{SYS_exit_group, handler<sys_exit_group>}});
 }
 
 const AtStart kAtStart(start_http);

@@ -97,7 +97,9 @@ bool advance(Clients::iterator client) {
   client->waiting.emplace(client->swap ? client->swap->decided : client->book->room,
                           [&connection] { connection.reaction.soon(); });
   // A program that keeps timing out while the service is down must not fill the VM with connections.
-  return !connection.socket->peer_closed();
+  if (!connection.socket->peer_closed()) return true;
+  if (!client->swap) client->book->send_later(std::move(*client->form));
+  return false;
 }
 
 void accept_clients() {

@@ -7,6 +7,7 @@
 #include <keel/guest.h>
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 
@@ -31,6 +32,8 @@ class SwapBook {
 
   // Sends the swap if its number is new. Null if too many are open: wait for `room`.
   SwapPointer ask(const SwapForm& form);
+  // For a form that `ask` has just had no room for, and whose caller has left.
+  void send_later(SwapForm form);
   void on_outcome(const keel_event& event);
 
   WaitQueue room;
@@ -43,14 +46,18 @@ class SwapBook {
   };
 
   std::string response_for_old(uint64_t number, uint64_t hash) const;
+  int64_t send(const SwapForm& form) const;
+  void send_unsent();
   void remember(const Swap& swap);
 
   unsigned outlet_;
   uint64_t seed_ = 0;
-  std::map<uint64_t, SwapPointer> recent_;  // The open ones, and those in `decided_`.
+  std::map<uint64_t, SwapPointer> recent_;  // The unsent and open ones, and those in `decided_`.
   std::map<uint64_t, SwapPointer> open_;    // By the numbers of the VM's stream.
   std::deque<uint64_t> decided_;            // The oldest first.
   size_t decided_bytes_ = 0;
+  std::list<SwapForm> unsent_;
+  size_t unsent_bytes_ = 0;
   std::deque<Verdict> verdicts_;  // Of the latest to leave `recent_`, the oldest first.
   size_t most_verdicts_;
   NumberSet old_numbers_;  // Of all that have left it.

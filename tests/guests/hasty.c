@@ -1,0 +1,34 @@
+// A service that leaves before it has finished. A request for /exit/CODE gets a response that only the exit
+// ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
+#include <netinet/in.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static void post_swap(int number) {
+  const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
+  const int outlet = socket(AF_INET, SOCK_STREAM, 0);
+  char form[64];
+  const int size = snprintf(form, sizeof form, "number=%d&key=k%d&value=v", number, number);
+  if (connect(outlet, (const struct sockaddr*)&address, sizeof address) == 0)
+    dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
+  close(outlet);
+}
+
+int main(void) {
+  const struct sockaddr_in address = {AF_INET, htons(8080)};
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  if (bind(listener, (const struct sockaddr*)&address, sizeof address) != 0 || listen(listener, 8) != 0)
+    return 1;
+  for (;;) {
+    const int client = accept(listener, NULL, NULL);
+    char request[1024] = "";
+    int count = 0;
+    if (read(client, request, sizeof request - 1) < 0 || strstr(request, "/silent")) return 0;
+    dprintf(client, "HTTP/1.0 200 OK\r\n\r\ndone");
+    if (sscanf(request, "POST /exit/%d", &count) == 1) return count;
+    sscanf(request, "POST /swaps/%d", &count);
+    for (int post = 0; post < 2 * count; ++post) post_swap(post % count);
+    close(client);
+  }
+}
