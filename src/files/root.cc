@@ -19,13 +19,26 @@ using Archive = std::unique_ptr<archive, decltype(&archive_free)>;
 constexpr size_t kRecord = 512;
 constexpr size_t kPiece = 1 * MiB;
 
-// Returns false at the end. A warning is about a name's character set, and the name's bytes are then kept.
+std::string complaint_of(const Archive& source) {
+  const char* why = archive_error_string(source.get());
+  return why != nullptr ? why : "it is damaged";
+}
+
+// Returns false at the end.
 bool proceeds(const Archive& source, int status) {
-  if (status < ARCHIVE_WARN) {
-    const char* why = archive_error_string(source.get());
-    throw Error{Errc::invalid, why != nullptr ? why : "it is damaged"};
-  }
+  if (status < ARCHIVE_OK && status != ARCHIVE_WARN) throw Error{Errc::invalid, complaint_of(source)};
   return status != ARCHIVE_EOF;
+}
+
+// After most warnings libarchive has passed over a part of the archive. It does no harm if a name keeps its
+// bytes for lack of a character set, or if an access list is left out. Only the text tells them apart.
+bool proceeds_whole(const Archive& source, int status) {
+  if (status == ARCHIVE_WARN) {
+    const std::string why = complaint_of(source);
+    if (why.find("can't be converted") == std::string::npos && why.find("SCHILY.acl") == std::string::npos)
+      throw Error{Errc::invalid, why};
+  }
+  return proceeds(source, status);
 }
 
 timespec wall_clock() {
@@ -51,7 +64,7 @@ class Unpacker {
     archive_read_support_format_tar(source_.get());
     proceeds(source_, archive_read_open_memory(source_.get(), tar.data(), tar.size()));
     for (archive_entry* entry = nullptr;
-         proceeds(source_, archive_read_next_header(source_.get(), &entry));) {
+         proceeds_whole(source_, archive_read_next_header(source_.get(), &entry));) {
       const char* name = archive_entry_pathname(entry);
       current = name != nullptr ? name : "";
       add(*entry, current);
@@ -124,7 +137,8 @@ class Unpacker {
   void fill(Inode file) {
     const void* data = nullptr;
     size_t size = 0;
-    for (int64_t at = 0; proceeds(source_, archive_read_data_block(source_.get(), &data, &size, &at));) {
+    for (int64_t at = 0;
+         proceeds_whole(source_, archive_read_data_block(source_.get(), &data, &size, &at));) {
       const std::string_view bytes(static_cast<const char*>(data), size);
       for (size_t done = 0; done < size; done += kPiece)
         change([&] { volume_.write(file, at + done, bytes.substr(done, kPiece)); });
