@@ -19,6 +19,7 @@ list(TRANSFORM at_start PREPEND ${PROJECT_SOURCE_DIR}/src/files/)
 set_source_files_properties(${at_start} PROPERTIES COMPILE_OPTIONS -Os)
 target_link_libraries(keel-kernel PRIVATE keel_kernel_core)
 target_link_libraries(keel-service-kernel PRIVATE keel_kernel_core boost_url ext2fs com_err)
+target_link_options(keel-service-kernel PRIVATE -Wl,--wrap=malloc,--wrap=calloc,--wrap=free)  # See spare_memory.h.
 set_target_properties(keel-kernel keel-service-kernel PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/guest)
 
 keel_fuzzer(guest_http_fuzz SOURCES kernel/services/http/messages_fuzz.cc kernel/services/http/messages.cc

@@ -128,7 +128,9 @@ struct stat File::status() const {
 
 bool has_free_descriptor() {
   while (all_used_below < table.size() && table[all_used_below].file) ++all_used_below;
-  return all_used_below < most_descriptors();
+  if (all_used_below >= most_descriptors()) return false;
+  if (all_used_below == table.size()) table.emplace_back();
+  return true;
 }
 
 int64_t add_descriptor(FilePointer file, int flags, int least) {

@@ -70,7 +70,7 @@ inline constexpr int kMostDescriptors = 65'536;
 
 // Returns the lowest free descriptor from `least` on, or -EMFILE. Of `flags`, only O_CLOEXEC counts.
 int64_t add_descriptor(FilePointer file, int flags, int least = 0);
-bool has_free_descriptor();
+bool has_free_descriptor();  // If so, adding the next one needs no memory.
 // For pipe and socketpair. It adds both or neither.
 int64_t add_descriptors(User<std::array<int, 2>> out, FilePointer first, FilePointer second, int flags);
 FilePointer find_file(int descriptor);  // Null if it is not open.

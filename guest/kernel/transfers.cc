@@ -141,7 +141,7 @@ int64_t read_call(File& file, std::span<const iovec> buffers, TransferOptions op
   return done;
 }
 
-int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions options) {
+int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions options) try {
   if (!file.can_write()) return -EBADF;
   std::vector<std::string_view> pieces;
   size_t total = 0;
@@ -170,6 +170,8 @@ int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions o
     }
   }
   return static_cast<int64_t>(done);
+} catch (const std::bad_alloc&) {
+  return current_call().done > 0 ? static_cast<int64_t>(current_call().done) : -ENOMEM;
 }
 
 }  // namespace keel::kernel

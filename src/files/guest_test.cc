@@ -38,6 +38,34 @@ class Files : public NativeTest {
     }
     return disk;
   }
+
+  // At each stop of the scenario, the disk alone must hold what the program has stored through its mapping.
+  int follow_failures(const std::string& scenario, uint64_t number = 0) {
+    struct Stored : files::Blocks {
+      explicit Stored(const TestImage& image) : image(image) {}
+      uint32_t count() const override { return kBlocks; }
+      void read(uint32_t block, files::Block& out) const override {
+        image.read(block).copy(out.data(), out.size());
+      }
+      void write_together(const files::BlockMap&) override { ADD_FAILURE(); }
+      const TestImage& image;
+    };
+    start_native({.guest = "native", .arguments = {scenario, std::to_string(number)}});
+    Stored disk(vm->disk);
+    int stops = 0;
+    for (; !HasFailure(); ++stops) {
+      EXPECT_TRUE(vm->run_until([&] { return vm->console.ends_with("move me\n") || vm->stopped; }));
+      if (vm->stopped) break;
+      const size_t digest = std::hash<std::string>()(contents(disk, "/site/file"));
+      const std::string shown =
+          std::regex_replace(std::exchange(vm->console, ""), std::regex("keel: refused.*\n"), "");
+      EXPECT_EQ(shown, fmt::format("file {}\nmove me\n", digest));
+      vm->send("");
+    }
+    EXPECT_EQ(vm->console, "done\n");
+    expect_sound(stored_disk());
+    return stops;
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, Files, kBothTrackers, tracker_name);
 
@@ -80,6 +108,23 @@ TEST_P(Files, AFullDiskRefusesAndLosesNothing) {
     EXPECT_EQ(run_in_vm("full-disk", seed, 128 * MiB).console, "move me\ndone\n");
     expect_sound(stored_disk());
   }
+}
+
+TEST_P(Files, ACallThatFindsNoMemoryChangesNothing) {
+  constexpr uint64_t kKernelBase = 0x3e000120000;
+  FILE* symbols = popen("nm " KEEL_BUILD_DIR "/guest/keel-service-kernel | grep -w keel_heap_faults", "r");
+  std::array<char, 100> line{};
+  ASSERT_NE(std::fgets(line.data(), line.size(), symbols), nullptr);
+  pclose(symbols);
+  EXPECT_GT(follow_failures("short-of-memory", kKernelBase + std::stoull(line.data(), nullptr, 16)), 100);
+}
+
+TEST_P(Files, ACallThatAsksForTooMuchChangesNothing) { EXPECT_EQ(follow_failures("too-large"), 5); }
+
+TEST_P(Files, AdviceDoesNotWipeTheLastMappingThatFitted) {
+  EXPECT_EQ(run_in_vm("last-mapping", 0).exit, GuestExit{});
+  SparseDisk disk = stored_disk();
+  EXPECT_EQ(contents(disk, "/ledger"), "balance");
 }
 
 TEST_P(Files, AnExitOrACrashStoresMappingsAndLeavesRemovedFilesToBeFreed) {

@@ -1,6 +1,7 @@
 // The contents and attributes of a volume's files.
 #include <algorithm>
 #include <memory>
+#include <numeric>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -144,6 +145,26 @@ void Volume::resize(Inode file, uint64_t size) {
   touch(file);
 }
 
+void Volume::fill_holes(Inode file, uint64_t first, uint64_t end) {
+  if (first >= end) return;
+  first /= kBlockSize;
+  end = (end - 1) / kBlockSize + 1;
+  if (end - first > usage().free_blocks + load(file).i_blocks / (kBlockSize / 512)) throw Refusal{ENOSPC};
+  for (uint64_t index = first; index < end; ++index) {
+    if (block_at(file, index * kBlockSize) != 0) continue;
+    blk64_t block = 0;
+    check(ext2fs_bmap2(fs_, file, nullptr, nullptr, BMAP_ALLOC, index, nullptr, &block));
+    if (failure_ != 0) throw Refusal{failure_};
+    // What a free block holds matters to nobody, so its zeros need not wait for the rest.
+    if (!is_free_on_disk(block)) continue;
+    BlockMap zeros;
+    zeros.insert(changed_.extract(block));
+    Block stored;
+    disk_.read(block, stored);
+    if (stored != zeros.at(block)) disk_.write_together(zeros);
+  }
+}
+
 // As in Linux, the list runs from the superblock through each orphan's time of deletion.
 void Volume::add_links(Inode inode, int count) {
   update(inode, [&](ext2_inode_large& fields) {
@@ -169,12 +190,36 @@ void Volume::free_orphans(const std::function<bool(Inode)>& in_use) {
   }
 }
 
+void Volume::free_orphans_in_steps(const std::function<bool(Inode)>& in_use) {
+  for (Inode orphan = fs_->super->s_last_orphan; orphan != 0;) {
+    ext2_inode_large fields = load(orphan);
+    if (!in_use(orphan)) {
+      if (ext2fs_inode_has_valid_blocks2(fs_, basic(fields)) != 0)
+        drop_blocks(orphan, 0, EXT2_I_SIZE(&fields) / kBlockSize + 1);
+      change([&] { free_orphans([orphan](Inode other) { return other != orphan; }); });
+    }
+    orphan = fields.i_dtime;
+  }
+}
+
+// The file has no blocks from `end` on. A transaction needs memory for each group in which it frees some.
+void Volume::drop_blocks(Inode inode, uint64_t first, uint64_t end) {
+  try {
+    return change([&] { check(ext2fs_punch(fs_, inode, nullptr, nullptr, first, ~blk64_t{0})); });
+  } catch (const Refusal& refusal) {
+    if (refusal.error != ENOMEM || end - first == 1) throw;
+  }
+  const uint64_t middle = std::midpoint(first, end);
+  drop_blocks(inode, middle, end);
+  drop_blocks(inode, first, middle);
+}
+
 void Volume::free_inode(Inode inode) {
   ext2_inode_large fields = load(inode);
+  give_back_inode(inode);
   if (ext2fs_inode_has_valid_blocks2(fs_, basic(fields)) != 0)
     check(ext2fs_punch(fs_, inode, nullptr, nullptr, 0, ~blk64_t{0}));
   ext2fs_inode_alloc_stats2(fs_, inode, -1, S_ISDIR(fields.i_mode) ? 1 : 0);
-  changed_groups_.insert(ext2fs_group_of_ino(fs_, inode));
   update(inode, [](ext2_inode_large& freed) { freed = {}; });
 }
 

@@ -1,5 +1,7 @@
 // A volume's folders and paths.
 #include <climits>
+#include <cstring>
+#include <exception>
 #include <utility>
 
 #include "files/library.h"
@@ -21,14 +23,25 @@ constexpr mode_t mode_of(int type) {
 
 bool is_hidden(Inode folder, std::string_view name) { return folder == kRoot && name == kHiddenName; }
 
-// It sees unused entries too, and returns the library's DIRENT_ flags. It must not throw.
+// It sees unused entries too, and returns the library's DIRENT_ flags.
 using EntryVisitor = std::function<int(ext2_dir_entry&)>;
 
-void each_entry(ext2_filsys fs, Inode folder, EntryVisitor visit) {
+template <class Visit>
+void each_entry(ext2_filsys fs, Inode folder, Visit visit) {
+  std::exception_ptr thrown;  // It must not cross the library.
+  EntryVisitor guarded = [&](ext2_dir_entry& entry) {
+    try {
+      return visit(entry);
+    } catch (...) {
+      thrown = std::current_exception();
+      return DIRENT_ABORT;
+    }
+  };
   const auto call = [](ext2_dir_entry* entry, int, int, char*, void* visitor) {
     return (*static_cast<EntryVisitor*>(visitor))(*entry);
   };
-  check(ext2fs_dir_iterate(fs, folder, DIRENT_FLAG_INCLUDE_EMPTY, nullptr, call, &visit));
+  check(ext2fs_dir_iterate(fs, folder, DIRENT_FLAG_INCLUDE_EMPTY, nullptr, call, &guarded));
+  if (thrown) std::rethrow_exception(thrown);
 }
 
 std::string_view name_of(const ext2_dir_entry& entry) {
@@ -129,7 +142,11 @@ void Volume::add_entry(const Place& place, Inode inode, mode_t mode) {
   };
   errcode_t code = add();
   if (code == EXT2_ET_DIR_NO_SPACE) {
-    check(ext2fs_expand_dir(fs_, place.folder));
+    // A block with one unused entry. ext2fs_expand_dir would insist on a bitmap in memory.
+    Block empty{};
+    const ext2_dir_entry unused{.rec_len = kBlockSize};
+    std::memcpy(empty.data(), &unused, sizeof unused);
+    write(place.folder, load(place.folder).i_size, {empty.data(), empty.size()});
     code = add();
   }
   check(code);
@@ -149,9 +166,7 @@ Inode Volume::make(const Place& place, mode_t mode, const std::string& target) {
 Inode Volume::add_inode(const Place& place, mode_t mode, const std::string& target) {
   if ((place.slash && !S_ISDIR(mode)) || (S_ISLNK(mode) && target.empty())) throw Refusal{ENOENT};
   if (target.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
-  Inode inode = 0;
-  check(ext2fs_new_inode(fs_, place.folder, 0, nullptr, &inode));
-  changed_groups_.insert(ext2fs_group_of_ino(fs_, inode));
+  const Inode inode = take_inode(place.folder);
   if (S_ISDIR(mode)) {
     if (load(place.folder).i_links_count >= EXT2_LINK_MAX) throw Refusal{EMLINK};
     check(ext2fs_mkdir(fs_, place.folder, inode, nullptr));

@@ -95,5 +95,71 @@ TEST(Root, AnArchiveIsRefusedWhereverItIsCut) {
   EXPECT_THAT(refusal(tar + tar), HasSubstr("goes on after its end"));
 }
 
+TEST(Root, ADamagedHeaderIsRefused) {
+  const std::string tar = make_tar({kProgram, {"limits", "100"}, {std::string(150, 'n'), "x"}, {"last", ""}});
+  std::string damaged = tar;
+  damaged[tar.find("limits") + 140] ^= 1;
+  EXPECT_THAT(refusal(damaged), HasSubstr("Damaged tar archive"));
+  damaged = tar;
+  damaged[tar.find(" path=") - 1] = 'x';  // No checksum covers this length.
+  EXPECT_THAT(refusal(damaged), HasSubstr("malformed pax"));
+}
+
+// A fifth extent needs a block for the tree, besides the folder's own.
+TEST(Volume, AFolderThatCannotGrowGivesNoSpace) {
+  SparseDisk disk(MiB / kBlockSize);
+  Volume volume(disk, Volume::Start::format, no_clock);
+  Inode filler = 0;
+  volume.change([&] { filler = volume.make({kRoot, "filler"}, S_IFREG); });
+  const auto take_block = [&] {
+    volume.change([&] { volume.write(filler, volume.status(filler).st_size, std::string(kBlockSize, 'f')); });
+  };
+  int names = 0;
+  const auto add_name = [&] {
+    volume.change([&] { volume.link({kRoot, fmt::format("{:0200}", ++names)}, filler); });
+  };
+  for (; volume.status(kRoot).st_size < 4 * off_t{kBlockSize}; take_block()) add_name();
+  while (volume.usage().free_blocks > 1) take_block();
+  EXPECT_THAT(
+      [&] {
+        for (;;) add_name();
+      },
+      testing::Throws<Refusal>(testing::Field(&Refusal::error, ENOSPC)));
+  expect_sound(disk);
+}
+
+// Cutting rewrites each block of the file's extents, and there is one for every 340.
+TEST(Volume, AScatteredFileIsCutInASmallTransaction) {
+  struct SmallWrites : Blocks {
+    uint32_t count() const override { return stored.count(); }
+    void read(uint32_t block, Block& out) const override { stored.read(block, out); }
+    void write_together(const BlockMap& blocks) override {
+      if (blocks.size() > most) throw std::bad_alloc();
+      stored.write_together(blocks);
+    }
+    SparseDisk stored{2 * GiB / kBlockSize};
+    size_t most = SIZE_MAX;
+  } disk;
+  Volume volume(disk, Volume::Start::format, no_clock);
+  const uint64_t room = volume.usage().free_blocks;
+  Inode file = 0;
+  volume.change([&] { file = volume.make({kRoot, "log"}, S_IFREG); });
+  for (uint64_t at = 0; at < 8000; at += 2) volume.change([&] { volume.write(file, at * kBlockSize, "x"); });
+  disk.most = 8;
+  volume.change([&] { volume.resize(file, 1); });
+
+  // This one has blocks in more groups than a transaction may now change.
+  disk.most = SIZE_MAX;
+  volume.change([&] {
+    volume.resize(file, 1200 * MiB);
+    volume.fill_holes(file, 0, 1200 * MiB);
+  });
+  disk.most = 8;
+  volume.change([&] { volume.remove({kRoot, "log", file}); });
+  volume.free_orphans_in_steps([](Inode) { return false; });
+  EXPECT_EQ(volume.usage().free_blocks, room);
+  expect_sound(disk.stored);
+}
+
 }  // namespace
 }  // namespace keel::files

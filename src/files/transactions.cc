@@ -5,6 +5,14 @@
 #include "files/library.h"
 
 namespace keel::files {
+namespace {
+
+// The library's copy of one block of the groups' descriptors.
+char* descriptors(ext2_filsys fs, uint32_t index) {
+  return reinterpret_cast<char*>(fs->group_desc) + index * kBlockSize;
+}
+
+}  // namespace
 
 // The library's way to the disk. It names a device by a string, so that holds the volume's address.
 struct Channel {
@@ -23,6 +31,20 @@ struct Channel {
     return 0;
   }
 
+  // No exception may cross the library, and it passes over some errors. So the volume remembers the first,
+  // and nothing more succeeds in that transaction.
+  template <class Step>
+  static errcode_t guarded(Volume& volume, Step step) {
+    try {
+      if (volume.failure_ == 0) step();
+    } catch (const Refusal& refusal) {
+      volume.failure_ = refusal.error;
+    } catch (const std::bad_alloc&) {
+      volume.failure_ = ENOMEM;
+    }
+    return volume.failure_;
+  }
+
   // A negative count is in bytes.
   template <class Byte>
   static errcode_t transfer(io_channel channel, uint64_t first, int count, Byte* data) {
@@ -30,31 +52,31 @@ struct Channel {
     uint64_t at = first * channel->block_size;
     const uint64_t end = at + (count < 0 ? -int64_t{count} : int64_t{count} * channel->block_size);
     if (end > uint64_t{volume.disk_.count()} * kBlockSize) return EXT2_ET_SHORT_READ;
-    while (at < end) {
-      const auto number = static_cast<uint32_t>(at / kBlockSize);
-      const size_t offset = at % kBlockSize;
-      const size_t size = std::min(kBlockSize - offset, end - at);
-      if constexpr (std::is_const_v<Byte>) {
-        Block& block = size == kBlockSize ? volume.changed_[number] : volume.changed_block(number);
-        std::memcpy(&block[offset], data, size);
-      } else if (const auto changed = volume.changed_.find(number); changed != volume.changed_.end()) {
-        std::memcpy(data, &changed->second[offset], size);
-      } else {
-        Block block;
-        volume.disk_.read(number, block);
-        std::memcpy(data, &block[offset], size);
+    return guarded(volume, [&] {
+      while (at < end) {
+        const auto number = static_cast<uint32_t>(at / kBlockSize);
+        const size_t offset = at % kBlockSize;
+        const size_t size = std::min(kBlockSize - offset, end - at);
+        if constexpr (std::is_const_v<Byte>) {
+          Block& block = size == kBlockSize ? volume.changed_[number] : volume.changed_block(number);
+          std::memcpy(&block[offset], data, size);
+        } else {
+          Block stored;
+          std::memcpy(data, &volume.current_block(number, stored)[offset], size);
+        }
+        at += size;
+        data += size;
       }
-      at += size;
-      data += size;
-    }
-    return 0;
+    });
   }
 
   // Without this the library would use a buffer that all threads share.
   static errcode_t zero(io_channel channel, unsigned long long first,
                         unsigned long long count) {  // NOLINT(google-runtime-int)
-    const std::string zeros(count * channel->block_size, '\0');
-    return transfer(channel, first, static_cast<int>(count), zeros.data());
+    const Block zeros{};
+    errcode_t code = 0;
+    for (uint64_t i = 0; i < count && code == 0; ++i) code = transfer(channel, first + i, 1, zeros.data());
+    return code;
   }
 
   static io_manager manager() {
@@ -78,10 +100,14 @@ struct Channel {
     return &functions;
   }
 
-  static void allocated(ext2_filsys fs, blk64_t first, blk_t count, int) {
-    const dgrp_t last = ext2fs_group_of_blk2(fs, first + count - 1);
-    for (dgrp_t group = ext2fs_group_of_blk2(fs, first); group <= last; ++group)
-      volume_of(fs->io).changed_groups_.insert(group);
+  static errcode_t find_block(ext2_filsys fs, blk64_t goal, blk64_t* found) {
+    Volume& volume = volume_of(fs->io);
+    return guarded(volume, [&] { *found = volume.find_free_block(goal); });
+  }
+
+  static void mark_block(ext2_filsys fs, blk64_t block, int use) {
+    Volume& volume = volume_of(fs->io);
+    guarded(volume, [&] { volume.mark_block(block, use > 0); });
   }
 };
 
@@ -103,12 +129,9 @@ void Volume::open() {
   ext2fs_free(std::exchange(fs_, nullptr));
   check(ext2fs_open(Channel::name_of(this).c_str(), EXT2_FLAG_RW | EXT2_FLAG_64BITS | EXT2_FLAG_SKIP_MMP, 0,
                     0, Channel::manager(), &fs_));
-  fs_->default_bitmap_type = EXT2FS_BMAP64_RBTREE;  // Its size follows what is in use, and not the disk.
-  check(ext2fs_read_bitmaps(fs_));
-  fs_->block_alloc_stats = [](ext2_filsys fs, blk64_t block, int use) {
-    Channel::allocated(fs, block, 1, use);
-  };
-  fs_->block_alloc_stats_range = Channel::allocated;
+  fs_->get_alloc_block = Channel::find_block;
+  fs_->block_alloc_stats = Channel::mark_block;
+  load(kRoot);  // The library makes its cache of inodes now, while there is memory.
 }
 
 // The VM's disk has checksums of its own, and its inode tables are zeros already.
@@ -137,6 +160,7 @@ void Volume::format() {
   ext2fs_badblocks_list_free(last);
   check(code);
   check(ext2fs_flush(fs_));
+  if (failure_ != 0) throw Refusal{failure_};
   disk_.write_together(std::exchange(changed_, {}));
 }
 
@@ -144,14 +168,32 @@ void Volume::change(const std::function<void()>& steps) {
   try {
     steps();
     commit();
+  } catch (const std::bad_alloc&) {
+    roll_back();
+    throw Refusal{ENOMEM};
   } catch (...) {
-    if (!changed_.empty() || !changed_groups_.empty()) {
-      changed_.clear();
-      changed_groups_.clear();
-      open();
-    }
+    const int failure = failure_;
+    roll_back();
+    if (failure != 0) throw Refusal{failure};
     throw;
   }
+}
+
+// The library holds only the superblock, the groups' descriptors and a few inodes.
+void Volume::roll_back() {
+  Block stored;
+  if (failure_ != 0 || !changed_groups_.empty()) {
+    for (uint32_t index = 0; index < fs_->desc_blocks; ++index) {
+      disk_.read(ext2fs_descriptor_block_loc2(fs_, 0, index), stored);
+      std::memcpy(descriptors(fs_, index), stored.data(), kBlockSize);
+    }
+  }
+  disk_.read(0, stored);
+  std::memcpy(fs_->super, &stored[SUPERBLOCK_OFFSET], SUPERBLOCK_SIZE);
+  ext2fs_flush_icache(fs_);
+  changed_.clear();
+  changed_groups_.clear();
+  failure_ = 0;
 }
 
 Block& Volume::changed_block(uint32_t block) {
@@ -160,21 +202,19 @@ Block& Volume::changed_block(uint32_t block) {
   return found->second;
 }
 
-// ext2fs_flush would write the bitmaps of every group: 16 MiB on the largest disk.
-void Volume::store_group(uint32_t group) {
-  check(ext2fs_get_block_bitmap_range2(fs_->block_map, ext2fs_group_first_block2(fs_, group),
-                                       ext2fs_group_blocks_count(fs_, group),
-                                       changed_block(ext2fs_block_bitmap_loc(fs_, group)).data()));
-  const uint32_t inodes = fs_->super->s_inodes_per_group;
-  check(ext2fs_get_inode_bitmap_range2(fs_->inode_map, group * inodes + 1, inodes,
-                                       changed_block(ext2fs_inode_bitmap_loc(fs_, group)).data()));
-  const uint32_t index = group / EXT2_DESC_PER_BLOCK(fs_->super);
-  check(io_channel_write_blk64(fs_->io, ext2fs_descriptor_block_loc2(fs_, 0, index), 1,
-                               reinterpret_cast<const char*>(fs_->group_desc) + index * kBlockSize));
+const Block& Volume::current_block(uint32_t block, Block& buffer) const {
+  if (const auto changed = changed_.find(block); changed != changed_.end()) return changed->second;
+  disk_.read(block, buffer);
+  return buffer;
 }
 
 void Volume::commit() {
-  for (const uint32_t group : changed_groups_) store_group(group);
+  if (failure_ != 0) throw Refusal{failure_};
+  for (const uint32_t group : changed_groups_) {
+    const uint32_t index = group / EXT2_DESC_PER_BLOCK(fs_->super);
+    std::memcpy(changed_[ext2fs_descriptor_block_loc2(fs_, 0, index)].data(), descriptors(fs_, index),
+                kBlockSize);
+  }
   if (!changed_groups_.empty())
     std::memcpy(&changed_block(0)[SUPERBLOCK_OFFSET], fs_->super, SUPERBLOCK_SIZE);
   if (!changed_.empty()) disk_.write_together(changed_);

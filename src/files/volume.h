@@ -75,6 +75,7 @@ class Volume {
   ~Volume();
 
   // Runs `steps` as a transaction. Functions that change the volume may be called only within one.
+  // One that runs out of memory gives ENOMEM. Taking it back needs none.
   void change(const std::function<void()>& steps);
 
   // Links on the way are followed, and a last one if `follow` is set. None leads out of the volume.
@@ -103,10 +104,14 @@ class Volume {
   void rename(const Place& from, const Place& to);
   void write(Inode file, uint64_t offset, std::string_view bytes);
   void resize(Inode file, uint64_t size);
+  // Gives zeroed blocks to the holes among these bytes. The zeros take none of the transaction's memory.
+  void fill_holes(Inode file, uint64_t first, uint64_t end);
   void touch(Inode inode);  // As a write does.
   void set(Inode inode, const Attributes& attributes);
   // What has lost its last name stays on a list on the disk, until this finds that it is no longer in use.
   void free_orphans(const std::function<bool(Inode)>& in_use);
+  // The same outside a transaction, in as many as memory calls for. If it fails, the rest stays on the list.
+  void free_orphans_in_steps(const std::function<bool(Inode)>& in_use);
 
   // A file that came from a root has the hash of its content as its stamp, until it is opened for writing,
   // resized or renamed. An earlier Keel recorded no hash, which gives kNoHash.
@@ -123,12 +128,23 @@ class Volume {
 
  private:
   friend struct Channel;
+  struct Bitmap;
 
   void open();
   void format();
   void commit();
-  void store_group(uint32_t group);
+  void roll_back();
   Block& changed_block(uint32_t block);
+  const Block& current_block(uint32_t block, Block& buffer) const;
+  Bitmap block_bitmap() const;
+  Bitmap inode_bitmap() const;
+  uint32_t first_free(const Bitmap& bitmap, uint64_t goal);
+  void mark(const Bitmap& bitmap, uint32_t bit, bool used);
+  uint32_t find_free_block(uint64_t goal);
+  void mark_block(uint32_t block, bool used);
+  bool is_free_on_disk(uint32_t block) const;
+  Inode take_inode(Inode folder);
+  void give_back_inode(Inode inode);
   ext2_inode_large load(Inode inode);
   void update(Inode inode, const std::function<void(ext2_inode_large&)>& edit);
   Inode look_up(Inode folder, std::string_view name);
@@ -138,12 +154,14 @@ class Volume {
   void drop_entry(const Place& place);
   void add_links(Inode inode, int count);
   void free_inode(Inode inode);
+  void drop_blocks(Inode inode, uint64_t first, uint64_t end);
 
   Blocks& disk_;
   std::function<timespec()> clock_;
   struct_ext2_filsys* fs_ = nullptr;
   BlockMap changed_;
   std::set<uint32_t> changed_groups_;
+  int failure_ = 0;  // Of a function that the library called in this transaction.
 };
 
 }  // namespace keel::files

@@ -53,7 +53,7 @@ enum class KernelCall : uint32_t {
 };
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
-inline constexpr uint64_t kKernelVersion = 1;
+inline constexpr uint64_t kKernelVersion = 2;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
 enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };

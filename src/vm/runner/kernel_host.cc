@@ -161,8 +161,9 @@ bool KernelHost::serve_call() {
       break;
     case KernelCall::note_file_pages:
       guest_.memory.space().for_each(pages_of(a, b), [this](Region region) {
-        const bool may = (region.kind & kMapped) != 0 && !guest_.memory.space().full();
-        if (may) guest_.memory.set(region.pages, region.kind | kFromFile);
+        const AddressSpace& space = guest_.memory.space();
+        const bool fits = !space.full() || space.region_at(region.pages.first).pages == region.pages;
+        if ((region.kind & kMapped) != 0 && fits) guest_.memory.set(region.pages, region.kind | kFromFile);
       });
       break;
     case KernelCall::region_at:

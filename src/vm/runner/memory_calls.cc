@@ -218,6 +218,10 @@ int64_t MemoryCalls::mremap(uint64_t address, uint64_t size, uint64_t new_size, 
     return start_of(old);
   }
   if (!region.pages.contains(kept)) return -EFAULT;
+  if (count > old.count() && (region.kind & kFromFile) != 0) {  // Nothing says which file it is a copy of.
+    guest_.note("refused mremap that grows a mapping of a file");
+    return -ENOMEM;
+  }
 
   if (fixed) {
     const PageRun to = pages_of(target, new_size);

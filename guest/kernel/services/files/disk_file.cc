@@ -13,7 +13,7 @@ namespace {
 // A transaction's blocks wait in the kernel's memory, so a long write is several.
 constexpr size_t kMostAtOnce = 256 * KiB;
 
-// As in Linux, a disk that is nearly full takes as much as fits.
+// As in Linux, a disk that is nearly full takes as much as fits. So does memory.
 size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
   const size_t in_first_block = files::kBlockSize - offset % files::kBlockSize;
   for (bytes = bytes.substr(0, kMostAtOnce);;
@@ -22,7 +22,7 @@ size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
       change_file(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
       return bytes.size();
     } catch (const Failure& refusal) {
-      if (refusal.error != ENOSPC || bytes.size() <= in_first_block) throw;
+      if ((refusal.error != ENOSPC && refusal.error != ENOMEM) || bytes.size() <= in_first_block) throw;
     }
   }
 }
@@ -74,12 +74,12 @@ int64_t sys_fallocate(int descriptor, int mode, int64_t offset, int64_t size) {
   if (mode != 0) return refuse("fallocate with a mode", EOPNOTSUPP);
   const uint64_t end = static_cast<uint64_t>(offset) + size;
   if (end > files::kLargestFile) return -EFBIG;
-  // Writing what is there already fills the holes.
-  for (uint64_t at = offset; at < end;) {
-    std::string bytes(std::min<uint64_t>(end - at, kMostAtOnce), '\0');
-    file.read_at(bytes, at);
-    at += write_some(file.inode, at, bytes);
-  }
+  const uint64_t before = file.status().st_size;
+  change_file(file.inode, before, before, [&] {
+    end > before ? volume().resize(file.inode, end) : volume().touch(file.inode);
+    volume().fill_holes(file.inode, offset, end);
+  });
+  if (end > before) clear_mapped(file.inode, before, end);
   return 0;
 }
 
@@ -168,7 +168,7 @@ void resize_file(files::Inode file, uint64_t size) {
   if (S_ISSOCK(volume().status(file).st_mode)) throw Failure{EINVAL};
   const uint64_t before = volume().status(file).st_size;
   change_file(file, size, files::kLargestFile, [&] { volume().resize(file, size); });
-  clear_mapped(file, std::min(before, size));
+  clear_mapped(file, std::min(before, size), std::max(before, size));
 }
 
 }  // namespace keel::kernel

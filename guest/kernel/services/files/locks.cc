@@ -37,7 +37,9 @@ const Lock* conflict_with(const Lock& wanted) {
 void put(const Lock& wanted) {
   Lock joined = wanted;
   bool freed = false;
-  for (const Lock& lock : std::exchange(locks, {})) {
+  std::vector<Lock> room;
+  room.reserve(locks.size() + 2);  // First, so that a call that finds no memory loses no lock.
+  for (const Lock& lock : std::exchange(locks, std::move(room))) {
     const bool own = lock.inode == wanted.inode && lock.owner == wanted.owner &&
                      (lock.first == kWholeFile) == (wanted.first == kWholeFile);
     if (own && lock.type == wanted.type && lock.first - 1 <= wanted.last && wanted.first - 1 <= lock.last) {

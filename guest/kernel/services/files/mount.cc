@@ -5,6 +5,7 @@
 
 #include "kernel/clocks.h"
 #include "kernel/services/files/block_cache.h"
+#include "kernel/services/files/spare_memory.h"
 
 namespace keel::kernel {
 namespace {
@@ -34,6 +35,7 @@ class VmDisk final : public files::Blocks {
 VmDisk disk;
 files::Volume* mounted = nullptr;
 std::multiset<files::Inode> held;
+bool freeing_put_off = false;
 
 std::map<size_t, Handler>& file_calls() {
   static std::map<size_t, Handler> all;
@@ -43,8 +45,9 @@ std::map<size_t, Handler>& file_calls() {
 }  // namespace
 
 void mount_root() {
+  set_memory_aside();
   mounted = new files::Volume(disk, files::Volume::Start::open, [] { return to_timespec(wall_clock()); });
-  change(free_orphans);  // Those that an earlier program had open.
+  free_orphans();  // Those that an earlier program had open.
   for (const auto& [number, handler] : file_calls()) replace_calls({{number, handler}});
 }
 
@@ -61,21 +64,26 @@ FileCalls::FileCalls(std::initializer_list<std::pair<size_t, Handler>> handlers)
 
 files::Volume& volume() { return *mounted; }
 
-void change(const std::function<void()>& steps) { mounted->change(steps); }
+void change(const std::function<void()>& steps) {
+  if (freeing_put_off) free_orphans();
+  mounted->change(steps);
+}
 
-void free_orphans() {
-  mounted->free_orphans([](files::Inode inode) { return held.contains(inode); });
+void free_orphans() try {
+  freeing_put_off = true;
+  mounted->free_orphans_in_steps([](files::Inode inode) { return held.contains(inode); });
+  freeing_put_off = false;
+} catch (const Failure& failure) {
+  freeing_put_off = failure.error == ENOMEM;
+  if (!freeing_put_off) note("the file system is damaged: a removed file could not be freed");
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
 }
 
 Held::Held(files::Inode inode) : inode_(inode) { held.insert(inode); }
 
 Held::~Held() {
   held.erase(held.find(inode_));
-  try {
-    change(free_orphans);
-  } catch (const Failure&) {
-    note("the file system is damaged: a removed file could not be freed");
-  }
+  free_orphans();
 }
 
 }  // namespace keel::kernel

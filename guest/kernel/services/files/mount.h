@@ -31,7 +31,8 @@ class Held {
   files::Inode inode_;
 };
 
-// For a transaction that has removed a name.
+// For after a transaction that has removed a name. It never fails: if memory is short, the next change goes
+// on.
 void free_orphans();
 
 // Like Calls, for handlers that take effect when the file system is mounted.

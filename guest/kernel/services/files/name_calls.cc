@@ -9,10 +9,8 @@ namespace {
 using files::Place;
 
 int64_t changed(const std::function<void()>& steps) {
-  change([&] {
-    steps();
-    free_orphans();
-  });
+  change(steps);
+  free_orphans();
   return 0;
 }
 

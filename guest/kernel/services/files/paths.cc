@@ -1,6 +1,8 @@
 // Opening files, and the working directory.
 #include "kernel/services/files/paths.h"
 
+#include <climits>
+
 #include "kernel/paths.h"
 #include "kernel/process.h"
 #include "kernel/services/files/release.h"
@@ -16,12 +18,12 @@ using files::Place;
 constexpr int kLargeFile = 0100000;  // Linux shows it for every file, and libc calls it 0.
 constexpr int kOnlyForOpening = O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC;
 
-std::optional<Held> working_folder;
+std::unique_ptr<Held> working_folder;
 std::string program_path;
 mode_t mask = S_IWGRP | S_IWOTH;
 
 Inode start_at(int folder) {
-  if (folder == AT_FDCWD) return working_folder.value();
+  if (folder == AT_FDCWD) return *working_folder;
   return file_at<DiskFile>(folder, ENOTDIR).inode;
 }
 
@@ -31,15 +33,16 @@ Inode existing(const Place& place) {
   return place.inode;
 }
 
-Inode find_to_open(int folder, uint64_t path, int flags, mode_t mode) {
+Place find_to_open(int folder, uint64_t path, int flags) {
+  if (user_string(path) == "/proc/self/exe")
+    return {.inode = existing(volume().locate(files::kRoot, program_path, true))};
   if ((flags & O_CREAT) == 0)
-    return find_inode(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
+    return {.inode = find_inode(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0)};
   Place place = locate(folder, path, false);
   if (!place.slash && (flags & (O_EXCL | O_NOFOLLOW)) == 0) place = locate(folder, path, true);
   if (place.slash && place.has_own_name()) throw Failure{EISDIR};
-  if (place.inode == 0 || (flags & O_EXCL) != 0)
-    change([&] { place.inode = volume().make(place, S_IFREG | without_umask(mode)); });
-  return place.inode;
+  if (place.inode != 0 && (flags & O_EXCL) != 0) throw Failure{EEXIST};
+  return place;
 }
 
 int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
@@ -51,19 +54,27 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if ((flags & O_CREAT) != 0 && (flags & O_DIRECTORY) != 0) return -EINVAL;
   // A call that fails must not have made or emptied a file.
   if (!has_free_descriptor()) return -EMFILE;
-  const Inode inode = user_string(path) == "/proc/self/exe"
-                          ? volume().locate(files::kRoot, program_path, true).inode
-                          : find_to_open(folder, path, flags, mode);
-  const mode_t found = volume().status(existing({.inode = inode})).st_mode;
+  const Place place = find_to_open(folder, path, flags);
+  const Inode inode = place.inode;
+  FilePointer file;
+  const auto open = [&](Inode opened) {
+    file = std::make_shared<DiskFile>(opened, flags & ~kOnlyForOpening);
+  };
+  if (inode == 0) {
+    change([&] { open(volume().make(place, S_IFREG | without_umask(mode))); });
+    return add_descriptor(std::move(file), flags);
+  }
+  const mode_t found = volume().status(inode).st_mode;
   if ((flags & O_DIRECTORY) != 0 && !S_ISDIR(found)) return -ENOTDIR;
   if (S_ISSOCK(found) && (flags & O_PATH) == 0) return -ENXIO;
   if (S_ISLNK(found) && (flags & O_PATH) == 0) return -ELOOP;
   if (S_ISDIR(found) && (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0) return -EISDIR;
+  open(inode);
   if ((flags & O_TRUNC) != 0) resize_file(inode, 0);
   // Its data may be in a journal or in memory long before the file itself is written.
   if ((flags & O_ACCMODE) != O_RDONLY && volume().stamp(inode))
     change([&] { volume().set_stamp(inode, std::nullopt); });
-  return add_descriptor(std::make_shared<DiskFile>(inode, flags & ~kOnlyForOpening), flags);
+  return add_descriptor(std::move(file), flags);
 }
 
 int64_t sys_creat(uint64_t path, mode_t mode) {
@@ -81,8 +92,7 @@ int64_t sys_readlinkat(int folder, uint64_t path, uint64_t out, int size) {
 
 int64_t enter(Inode folder) {
   if (!volume().is_folder(folder)) return -ENOTDIR;
-  const Held kept(folder);
-  working_folder.emplace(kept);
+  working_folder = std::make_unique<Held>(folder);
   return 0;
 }
 
@@ -92,6 +102,7 @@ int64_t sys_fchdir(int folder) { return enter(file_at<DiskFile>(folder, ENOTDIR)
 
 int64_t sys_getcwd(uint64_t out, size_t size) {
   const std::string path = volume().path_of(start_at(AT_FDCWD)) + '\0';
+  if (path.size() > PATH_MAX) return -ENAMETOOLONG;
   if (path.size() > size) return -ERANGE;
   return static_cast<int64_t>(path.copy(writable(out, path.size()).data(), path.size()));
 }

@@ -1,5 +1,6 @@
 #include "kernel/services/files/shared_mappings.h"
 
+#include <bit>
 #include <list>
 
 #include "kernel/mappings.h"
@@ -24,6 +25,48 @@ std::list<Mapping> mappings;
 
 uint64_t whole_pages(size_t size) { return (size + kPageSize - 1) / kPageSize * kPageSize; }
 
+// The runner's list of mirrors must stay as it is, so the next one is made beside it.
+std::vector<vm::Mirror> told;
+std::vector<vm::Mirror> draft;
+
+void send_draft() {
+  call_runner(vm::KernelCall::set_mirrors, draft.data(), draft.size());
+  told.swap(draft);
+}
+
+bool starts_run(const Mapping& mapping, size_t page) {
+  return page == 0 || mapping.blocks[page] != mapping.blocks[page - 1] + 1;
+}
+
+// After this, `tell_runner` cannot fail until a mapping is cut or gains blocks.
+void make_room_for_mirrors() {
+  size_t count = 0;
+  for (const Mapping& mapping : mappings) {
+    for (size_t i = 0; i < mapping.blocks.size(); ++i) count += starts_run(mapping, i) ? 1 : 0;
+  }
+  count = std::bit_ceil(count);
+  draft.reserve(count);
+  if (told.capacity() >= count) return;
+  draft.assign(told.begin(), told.end());
+  send_draft();
+  draft.reserve(count);
+}
+
+void tell_runner() {
+  draft.clear();
+  for (const Mapping& mapping : mappings) {
+    if (!mapping.is_writable()) continue;
+    const uint64_t size = volume().status(mapping.inode).st_size - mapping.offset;
+    for (size_t i = 0; i < mapping.blocks.size(); ++i) {
+      if (starts_run(mapping, i))
+        draft.push_back({vm::page_of(mapping.address + i * kPageSize), mapping.blocks[i], 0});
+      draft.back().bytes += std::min<uint64_t>(size - i * kPageSize, kPageSize);
+    }
+  }
+  std::ranges::sort(draft, {}, &vm::Mirror::page);
+  send_draft();
+}
+
 // The mappings at these addresses, cut to fit.
 std::vector<Mapping*> mappings_within(uint64_t address, size_t size) {
   if (address % kPageSize != 0) return {};
@@ -43,6 +86,7 @@ std::vector<Mapping*> mappings_within(uint64_t address, size_t size) {
     }
     if (mapping.address >= address && mapping.address < end) found.push_back(&mapping);
   }
+  if (!found.empty()) make_room_for_mirrors();
   return found;
 }
 
@@ -71,10 +115,11 @@ void edit_parts(files::Inode file, uint64_t offset, uint64_t size, Edit edit) {
 }
 
 // Two copies of the same bytes would drift apart if the program could write to either.
-bool would_drift(files::Inode file, uint64_t offset, uint64_t size, bool writes, const Mapping* self) {
+bool would_drift(files::Inode file, uint64_t offset, uint64_t size, bool writes,
+                 std::span<Mapping* const> apart) {
   bool found = false;
   each_part(file, offset, size, [&](const Mapping& other, uint64_t, size_t, size_t) {
-    found = found || (&other != self && (writes || other.is_writable()));
+    found = found || (std::ranges::count(apart, &other) == 0 && (writes || other.is_writable()));
   });
   return found;
 }
@@ -97,67 +142,87 @@ void store(const Mapping& mapping, uint64_t first = 0, uint64_t end = files::kLa
   }
 }
 
-// The runner cannot allocate, so a hole under a writable mapping is filled beforehand.
+// Calls `visit` with the offsets between which the file reaches pages whose blocks are not yet known.
+template <class Visit>
+void with_unknown_part(const Mapping& mapping, Visit visit) {
+  visit(mapping.offset + mapping.blocks.size() * kPageSize,
+        std::min<uint64_t>(volume().status(mapping.inode).st_size, mapping.offset + mapping.size));
+}
+
 void find_blocks(Mapping& mapping) {
-  const uint64_t size = volume().status(mapping.inode).st_size;
-  for (uint64_t at = mapping.offset + mapping.blocks.size() * kPageSize;
-       at < std::min(size, mapping.offset + mapping.size); at += kPageSize) {
-    if (volume().block_at(mapping.inode, at) == 0)
-      change([&] {
-        volume().write(mapping.inode, at, std::string(std::min<uint64_t>(size - at, kPageSize), '\0'));
-      });
-    mapping.blocks.push_back(volume().block_at(mapping.inode, at));
+  with_unknown_part(mapping, [&](uint64_t at, uint64_t end) {
+    for (; at < end; at += kPageSize) mapping.blocks.push_back(volume().block_at(mapping.inode, at));
+  });
+}
+
+// For a transaction. The runner cannot allocate, so a hole under a writable mapping is filled beforehand.
+void give_blocks(std::span<Mapping* const> writers) {
+  for (Mapping* mapping : writers) {
+    with_unknown_part(*mapping,
+                      [&](uint64_t at, uint64_t end) { volume().fill_holes(mapping->inode, at, end); });
+    find_blocks(*mapping);
   }
+  make_room_for_mirrors();
 }
 
-// Keel does not see the stores themselves, so the file counts as written from now on.
-void begin_writing(Mapping& mapping) {
-  find_blocks(mapping);
-  change([&] { volume().touch(mapping.inode); });
+// Keel does not see the stores themselves, so the files count as written from now on.
+void begin_writing(std::span<Mapping* const> writers) {
+  for (Mapping* mapping : writers) mapping->blocks.clear();
+  change([&] {
+    give_blocks(writers);
+    for (const Mapping* mapping : writers) volume().touch(mapping->inode);
+  });
 }
 
-void tell_runner() {
-  static std::vector<vm::Mirror> told;
-  std::vector<vm::Mirror> mirrors;
-  for (const Mapping& mapping : mappings) {
-    if (!mapping.is_writable()) continue;
-    const uint64_t size = volume().status(mapping.inode).st_size - mapping.offset;
-    for (size_t i = 0; i < mapping.blocks.size(); ++i) {
-      if (i == 0 || mapping.blocks[i] != mapping.blocks[i - 1] + 1)
-        mirrors.push_back({vm::page_of(mapping.address + i * kPageSize), mapping.blocks[i], 0});
-      mirrors.back().bytes += std::min<uint64_t>(size - i * kPageSize, kPageSize);
-    }
+// Makes a call that unmaps or replaces these mappings, and changes nothing if it fails. No checkpoint may
+// mirror what takes their place, so the runner forgets them first.
+template <class Call>
+int64_t replace(const std::vector<Mapping*>& within, Call call) {
+  if (within.empty()) return call();
+  for (const Mapping* mapping : within) store(*mapping);
+  std::list<Mapping> ended;
+  for (auto next = mappings.begin(); next != mappings.end();) {
+    const auto mapping = next++;
+    if (std::ranges::count(within, &*mapping) > 0) ended.splice(ended.end(), mappings, mapping);
   }
-  std::ranges::sort(mirrors, {}, &vm::Mirror::page);
-  call_runner(vm::KernelCall::set_mirrors, mirrors.data(), mirrors.size());
-  told = std::move(mirrors);
+  tell_runner();
+  const int64_t result = call();
+  if (result < 0) {
+    mappings.splice(mappings.end(), ended);
+    tell_runner();
+  }
+  return result;
 }
 
-int64_t map_shared(uint64_t address, size_t size, int protection, int flags, DiskFile& file,
-                   uint64_t offset) {
+int64_t map_private(uint64_t address, size_t size, int protection, int flags, DiskFile& file, uint64_t offset,
+                    const std::vector<Mapping*>& within) {
+  const int64_t start = replace(within, [&] { return map_blank(address, size, flags); });
+  return start < 0 ? start : fill_copy(start, size, protection, file, offset, size);
+}
+
+int64_t map_shared(uint64_t address, size_t size, int protection, int flags, DiskFile& file, uint64_t offset,
+                   const std::vector<Mapping*>& within) {
   const bool writes = (protection & PROT_WRITE) != 0;
-  if (would_drift(file.inode, offset, size, writes, nullptr)) return refuse_second();
-  const int64_t start =
-      map_copy(address, size, protection, (flags & ~MAP_TYPE) | MAP_PRIVATE, file, offset, size);
-  if (start < 0) return start;
-  Mapping mapping{file.inode, as_word(start), whole_pages(size), offset, protection, file.can_write()};
+  if (would_drift(file.inode, offset, size, writes, within)) return refuse_second();
+  const auto added = mappings.insert(mappings.end(),
+                                     {file.inode, 0, whole_pages(size), offset, PROT_NONE, file.can_write()});
+  // A call that fails should neither take a mapping away nor fill holes. Only one of the two can come last.
+  const bool fixed = (flags & MAP_FIXED) != 0;
+  int64_t start = -1;
   try {
-    if (writes) begin_writing(mapping);
-  } catch (const Failure&) {
-    forward(SYS_munmap, start, size);
+    if (writes && fixed) begin_writing(std::array{&*added});
+    start = map_private(address, size, protection, (flags & ~MAP_TYPE) | MAP_PRIVATE, file, offset, within);
+    if (start < 0) throw Failure{static_cast<int>(-start)};
+    if (writes && !fixed) begin_writing(std::array{&*added});
+  } catch (...) {
+    if (start >= 0) forward(SYS_munmap, start, size);
+    mappings.erase(added);
     throw;
   }
-  mappings.push_back(std::move(mapping));
+  added->address = start;
+  added->protection = protection;
   if (writes) tell_runner();
   return start;
-}
-
-// Stores and forgets the mappings at addresses that are about to be unmapped or replaced.
-void end_mappings(uint64_t address, size_t size) {
-  const std::vector<Mapping*> within = mappings_within(address, size);
-  for (const Mapping* mapping : within) store(*mapping);
-  mappings.remove_if([&](const Mapping& mapping) { return std::ranges::count(within, &mapping) > 0; });
-  if (!within.empty()) tell_runner();
 }
 
 int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int descriptor, uint64_t offset) {
@@ -168,31 +233,31 @@ int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int d
     if (!file->can_read() || (shared && (protection & PROT_WRITE) != 0 && !file->can_write())) return -EACCES;
     if (!S_ISREG(file->status().st_mode)) return -ENODEV;
   }
-  if ((flags & MAP_FIXED) != 0) end_mappings(address, size);
-  if (file == nullptr) return forward(SYS_mmap, address, size, protection, flags);
-  return shared ? map_shared(address, size, protection, flags, *file, offset)
-                : map_copy(address, size, protection, flags, *file, offset, size);
+  const auto within = (flags & MAP_FIXED) != 0 ? mappings_within(address, size) : std::vector<Mapping*>();
+  if (file == nullptr)
+    return replace(within, [&] { return forward(SYS_mmap, address, size, protection, flags); });
+  return (shared ? map_shared : map_private)(address, size, protection, flags, *file, offset, within);
 }
 
 int64_t sys_munmap(uint64_t address, size_t size) {
-  end_mappings(address, size);
-  return forward(SYS_munmap, address, size);
+  return replace(mappings_within(address, size), [&] { return forward(SYS_munmap, address, size); });
 }
 
 int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
   const std::vector<Mapping*> within = mappings_within(address, size);
+  std::vector<Mapping*> writers;
   for (Mapping* mapping : within) {
     if ((protection & PROT_WRITE) == 0) {
       store(*mapping);
     } else if (!mapping->may_write) {
       return -EACCES;
-    } else if (would_drift(mapping->inode, mapping->offset, mapping->size, true, mapping)) {
+    } else if (would_drift(mapping->inode, mapping->offset, mapping->size, true, std::array{mapping})) {
       return refuse_second();
     } else if (!mapping->is_writable()) {
-      mapping->blocks.clear();
-      begin_writing(*mapping);
+      writers.push_back(mapping);
     }
   }
+  if (!writers.empty()) begin_writing(writers);
   const int64_t result = forward(SYS_mprotect, address, size, protection);
   for (Mapping* mapping : within) {  // A call that fails may have changed some.
     vm::Region region;
@@ -206,8 +271,8 @@ int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
 
 int64_t sys_mremap(uint64_t address, size_t size, size_t new_size, int flags, uint64_t target) {
   if (!mappings_within(address, size).empty()) return refuse("mremap of a shared mapping of a file", ENOMEM);
-  if ((flags & MREMAP_FIXED) != 0) end_mappings(target, new_size);
-  return forward(SYS_mremap, address, size, new_size, flags, target);
+  return replace((flags & MREMAP_FIXED) != 0 ? mappings_within(target, new_size) : std::vector<Mapping*>(),
+                 [&] { return forward(SYS_mremap, address, size, new_size, flags, target); });
 }
 
 const FileCalls kCalls{
@@ -232,11 +297,23 @@ void write_mapped(files::Inode file, uint64_t offset, std::string_view bytes) {
   });
 }
 
-void clear_mapped(files::Inode file, uint64_t from) {
-  edit_parts(file, from, files::kLargestFile, [](std::span<char> part, size_t) {
-    std::ranges::replace_if(
-        part, [](char byte) { return byte != 0; }, 0);  // A clean page stays clean.
-  });
+void clear_mapped(files::Inode file, uint64_t first, uint64_t end) {
+  const auto clear = [file](uint64_t offset, uint64_t size) {
+    edit_parts(file, offset, size, [](std::span<char> part, size_t) {
+      std::ranges::replace_if(
+          part, [](char byte) { return byte != 0; }, 0);  // A clean page stays clean.
+    });
+  };
+  const uint64_t whole = whole_pages(first);
+  clear(first, whole - first);
+  // Whole pages are mapped anew, since even to read an untouched one would take memory for it.
+  each_part(file, whole, whole_pages(end) - whole,
+            [&](const Mapping& mapping, uint64_t address, size_t count, size_t skipped) {
+              if (forward(SYS_mmap, address, count, mapping.protection,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED) < 0)
+                return clear(whole + skipped, count);
+              call_runner(vm::KernelCall::note_file_pages, address, count);
+            });
 }
 
 void change_file(files::Inode file, uint64_t first, uint64_t end, const std::function<void()>& steps) {
@@ -249,27 +326,31 @@ void change_file(files::Inode file, uint64_t first, uint64_t end, const std::fun
   // A checkpoint can come while the transaction holds a copy of a block, which must not then be out of date.
   const uint64_t size = volume().status(file).st_size;
   for (const Mapping* mapping : writers) store(*mapping, std::min(first, size), end);
-  const auto stop_mirroring_from = [&](uint64_t offset) {
+  const bool shortens = end == files::kLargestFile && first < size;
+  const auto forget_last_blocks = [&] {
+    const uint64_t offset = shortens ? first : size;
     for (Mapping* mapping : writers)
       mapping->blocks.resize(
           std::min<size_t>(mapping->blocks.size(), (offset - std::min(offset, mapping->offset)) / kPageSize));
-    tell_runner();
   };
-  const auto mirror_all = [&] {
-    for (Mapping* mapping : writers) find_blocks(*mapping);
+  const auto is_resized = [&] { return std::cmp_not_equal(volume().status(file).st_size, size); };
+  if (shortens) {  // No checkpoint may write to the blocks that are freed.
+    make_room_for_mirrors();
+    forget_last_blocks();
     tell_runner();
-  };
-  const bool shortens = end == files::kLargestFile && first < size;
-  if (shortens) stop_mirroring_from(first);
+  }
   try {
-    change(steps);
-    if (shortens || std::cmp_not_equal(volume().status(file).st_size, size)) mirror_all();
-  } catch (const Failure&) {  // The disk is full.
-    stop_mirroring_from(size);
-    if (std::cmp_greater(volume().status(file).st_size, size)) change([&] { volume().resize(file, size); });
-    mirror_all();
+    change([&] {
+      steps();
+      if (is_resized()) give_blocks(writers);
+    });
+  } catch (...) {  // This only brings back what there was room for, so it cannot fail.
+    forget_last_blocks();
+    for (Mapping* mapping : writers) find_blocks(*mapping);
+    if (shortens) tell_runner();
     throw;
   }
+  if (is_resized()) tell_runner();
 }
 
 }  // namespace keel::kernel

@@ -9,7 +9,8 @@ namespace keel::kernel {
 // Lays what writable mappings hold over bytes that were read from the disk.
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes);
 void write_mapped(files::Inode file, uint64_t offset, std::string_view bytes);
-void clear_mapped(files::Inode file, uint64_t from);
+// From `first` to the end of the page that holds `end`.
+void clear_mapped(files::Inode file, uint64_t first, uint64_t end);
 
 // Runs `steps` as a transaction that changes the file's bytes from `first` to `end`, and perhaps its size. If
 // it shortens the file, `first` is the new size and `end` is kLargestFile.
