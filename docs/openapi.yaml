@@ -231,7 +231,7 @@ paths:
         - $ref: "#/components/parameters/start_within_ms"
         - {name: grace_ms, in: query, description: From SIGTERM until the old program is killed, schema: {type: integer, minimum: 0, maximum: 3600000, default: 30000}}
         - {name: back, in: query, description: A kept release to start in place of the body, schema: {type: integer}}
-        - {name: finish_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
+        - {name: finish_within_ms, in: query, description: Without it the answer is 429 while the old program waits for a swap's outcome, schema: {type: integer, minimum: 0, maximum: 3600000, default: 5000}}
         - {name: whole_root, in: query, description: Remove the old release's files that the root lacks, schema: {type: boolean, default: false}}
         - {name: root, in: query, description: The id of the root of which the body holds the differences, schema: {type: string}}
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}

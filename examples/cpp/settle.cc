@@ -6,6 +6,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <charconv>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <regex>
@@ -25,6 +26,37 @@ struct Account {
   int64_t balance = 0;  // 0 until the bank has the account.
 };
 
+// A file of balances. Without a journal, there is none.
+class Book {
+ public:
+  explicit Book(const char* ending) {
+    const char* journal = std::getenv("JOURNAL");  // NOLINT(concurrency-mt-unsafe): nothing sets any.
+    if (journal == nullptr) return;
+    path_ = std::string(journal) + ending;
+    file_ = open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_DSYNC, 0600);
+  }
+
+  void record(const std::string& name, int64_t balance) const {
+    const std::string line = name + ' ' + std::to_string(balance) + '\n';
+    if (!path_.empty() && write(file_, line.data(), line.size()) != std::ssize(line))
+      throw std::runtime_error("cannot write " + path_);
+  }
+
+  std::map<std::string, int64_t> last_balances() const {
+    std::map<std::string, int64_t> last;
+    if (path_.empty()) return last;
+    std::ifstream lines(path_);
+    for (std::string name; lines >> name;) lines >> last[name];
+    return last;
+  }
+
+ private:
+  std::string path_;
+  int file_ = -1;
+};
+
+const Book kJournal("");
+const Book kIntents(".intents");  // Has each balance before the bank is asked for it.
 boost::asio::io_context io;
 std::mutex accounts_lock;
 std::map<std::string, std::shared_ptr<Account>> accounts;
@@ -50,12 +82,14 @@ Response swap(const std::string& name, int64_t from, int64_t to) {
   return response;
 }
 
-void record(const std::string& name, int64_t balance) {
-  static const char* const kPath = std::getenv("JOURNAL");  // NOLINT(concurrency-mt-unsafe)
-  if (kPath == nullptr) return;
-  static const int kJournal = open(kPath, O_WRONLY | O_APPEND | O_CREAT | O_DSYNC, 0600);
-  const std::string line = name + ' ' + std::to_string(balance) + '\n';
-  if (write(kJournal, line.data(), line.size()) != std::ssize(line)) throw std::runtime_error("the journal");
+// A swap outlives the program that made it, so the bank may have credits that the journal lacks.
+void settle_intents() {
+  std::map<std::string, int64_t> recorded = kJournal.last_balances();
+  for (const auto& [name, balance] : kIntents.last_balances()) {
+    // No balance is negative, so the bank refuses this, and says what it holds.
+    if (recorded[name] != balance && swap(name, -1, -1).body() == std::to_string(balance))
+      kJournal.record(name, balance);
+  }
 }
 
 std::shared_ptr<Account> account_of(const std::string& name) {
@@ -72,9 +106,10 @@ Response credit(const std::string& instruction) {
   const std::shared_ptr<Account> account = account_of(words[1]);
   const std::lock_guard guard(account->lock);
   for (int64_t& balance = account->balance;;) {
+    kIntents.record(words[1], balance + amount);
     const Response outcome = swap(words[1], balance, balance + amount);
     if (outcome.result() == http::status::ok) {
-      record(words[1], balance += amount);
+      kJournal.record(words[1], balance += amount);
       return {http::status::ok, kVersion, std::to_string(balance) + '\n'};
     }
     const std::string& held = outcome.body();
@@ -111,5 +146,6 @@ void serve(Tcp::socket client) {
 
 int main() {
   Tcp::acceptor listener(io, {Tcp::v4(), 8080});
+  settle_intents();
   for (;;) std::thread(serve, listener.accept()).detach();
 }

@@ -2,14 +2,17 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +28,7 @@ var (
 	lastSwap    atomic.Int64
 	instruction = regexp.MustCompile(`^([a-zA-Z0-9]{1,64}) ([1-9][0-9]{0,8})$`)
 	journal     *os.File
+	intents     *os.File // Has each balance before the bank is asked for it.
 	outlet      = http.Client{Timeout: time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 )
 
@@ -52,15 +56,45 @@ func swap(name string, from, to int64) (made bool, held int64, err error) {
 	}
 }
 
-func record(name string, balance int64) {
-	if journal == nil {
+func record(book *os.File, name string, balance int64) {
+	if book == nil {
 		return
 	}
-	if _, err := fmt.Fprintln(journal, name, balance); err != nil {
+	if _, err := fmt.Fprintln(book, name, balance); err != nil {
 		log.Fatal(err)
 	}
-	if err := journal.Sync(); err != nil {
+	if err := book.Sync(); err != nil {
 		log.Fatal(err)
+	}
+}
+
+// Opens a file of balances, and gives each account's last.
+func openBook(path string) (*os.File, map[string]int64) {
+	book, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		log.Fatal(err)
+	}
+	last := map[string]int64{}
+	for lines := bufio.NewScanner(book); lines.Scan(); {
+		name, balance, _ := strings.Cut(lines.Text(), " ")
+		last[name], _ = strconv.ParseInt(balance, 10, 64)
+	}
+	return book, last
+}
+
+// A swap outlives the program that made it, so the bank may have credits that the journal lacks.
+func openBooks(path string) {
+	var recorded, intended map[string]int64
+	journal, recorded = openBook(path)
+	intents, intended = openBook(path + ".intents")
+	for name, balance := range intended {
+		if balance == recorded[name] {
+			continue
+		}
+		// No balance is negative, so the bank refuses this, and says what it holds.
+		if _, held, _ := swap(name, -1, -1); held == balance {
+			record(journal, name, balance)
+		}
 	}
 }
 
@@ -77,13 +111,14 @@ func credit(w http.ResponseWriter, r *http.Request) {
 	a.Lock()
 	defer a.Unlock()
 	for {
+		record(intents, words[1], a.balance+amount)
 		made, held, err := swap(words[1], a.balance, a.balance+amount)
 		if err != nil {
 			http.Error(w, "the bank holds no balance for this account", http.StatusConflict)
 			return
 		}
 		if a.balance = held; made {
-			record(words[1], a.balance)
+			record(journal, words[1], a.balance)
 			fmt.Fprintln(w, a.balance)
 			return
 		}
@@ -101,13 +136,14 @@ func balances(w http.ResponseWriter, _ *http.Request) {
 }
 
 func main() {
+	listener, err := net.Listen("tcp", ":8080")
+	if err != nil {
+		log.Fatal(err)
+	}
 	if path, given := os.LookupEnv("JOURNAL"); given {
-		var err error
-		if journal, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err != nil {
-			log.Fatal(err)
-		}
+		openBooks(path)
 	}
 	http.HandleFunc("/", credit)
 	http.HandleFunc("/balances", balances)
-	log.Fatal(http.ListenAndServe(":8080", nil))
+	log.Fatal(http.Serve(listener, nil))
 }

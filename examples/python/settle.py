@@ -25,6 +25,8 @@ accounts: defaultdict[str, Account] = defaultdict(Account)
 shared = threading.Lock()  # For `accounts` and `journal`.
 journal = sqlite3.connect(os.environ.get("JOURNAL", ""), isolation_level=None, check_same_thread=False)
 journal.executescript("pragma journal_mode=wal; create table if not exists credits (account, balance)")
+# Has an account's next balance before the bank is asked for it.
+journal.execute("create table if not exists intents (account primary key, balance)")
 
 
 def swap(name: str, before: int, after: int) -> tuple[int, bytes]:
@@ -49,6 +51,8 @@ def credit(name: str, amount: int) -> tuple[int, str]:
         account = accounts[name]
     with account.lock:
         while True:
+            with shared:
+                journal.execute("replace into intents values (?, ?)", (name, account.balance + amount))
             status, held = swap(name, account.balance, account.balance + amount)
             if status == 200:
                 account.balance += amount
@@ -58,6 +62,14 @@ def credit(name: str, amount: int) -> tuple[int, str]:
             if not held.isdigit():
                 return 409, "the bank holds no balance for this account\n"
             account.balance = int(held)
+
+
+def settle_intents() -> None:
+    """A swap outlives the program that made it, so the bank may have credits that the journal lacks."""
+    for name, balance in journal.execute("select * from intents except select * from credits").fetchall():
+        # No balance is negative, so the bank refuses this, and says what it holds.
+        if swap(name, -1, -1)[1] == b"%d" % balance:
+            journal.execute("insert into credits values (?, ?)", (name, balance))
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -75,4 +87,6 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(text.encode())
 
 
-ThreadingHTTPServer(("", 8080), Handler).serve_forever()
+server = ThreadingHTTPServer(("", 8080), Handler)
+settle_intents()
+server.serve_forever()

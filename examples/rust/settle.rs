@@ -1,7 +1,7 @@
 //! A settlement service with no Keel library. ../README.md describes it.
 
 use std::collections::BTreeMap;
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io::{BufRead, BufReader, Read, Result, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +11,8 @@ use std::{env, thread};
 
 /// A balance is 0 until the bank has the account.
 static ACCOUNTS: Mutex<Option<BTreeMap<String, Arc<Mutex<u64>>>>> = Mutex::new(None);
+/// What follows the journal's path in that of the file which has each balance before the bank is asked for it.
+const INTENTS: &str = ".intents";
 static NEXT_SWAP: AtomicU64 = AtomicU64::new(1);
 
 /// Gives the second word of a message, which is a request's path or a response's status, and the body.
@@ -60,24 +62,47 @@ fn parse(instruction: &str) -> Option<(&str, u64)> {
     ((1..=64).contains(&name.len()) && name.bytes().all(|c| c.is_ascii_alphanumeric())).then_some((name, amount))
 }
 
-fn record(name: &str, balance: u64) -> Result<()> {
-    let path = match env::var_os("JOURNAL") {
-        Some(path) => path,
-        None => return Ok(()),
-    };
-    let mut journal = OpenOptions::new().append(true).create(true).open(path)?;
-    journal.write_all(format!("{name} {balance}\n").as_bytes())?;
-    journal.sync_data()
+fn open_book(ending: &str) -> Result<Option<File>> {
+    let open = |path: String| OpenOptions::new().read(true).append(true).create(true).open(path + ending);
+    env::var("JOURNAL").ok().map(open).transpose()
+}
+
+fn record(ending: &str, name: &str, balance: u64) -> Result<()> {
+    open_book(ending)?.map_or(Ok(()), |mut book| {
+        book.write_all(format!("{name} {balance}\n").as_bytes())?;
+        book.sync_data()
+    })
+}
+
+fn last_balances(ending: &str) -> Result<BTreeMap<String, u64>> {
+    let mut last = BTreeMap::new();
+    for line in open_book(ending)?.into_iter().flat_map(|book| BufReader::new(book).lines()) {
+        last.extend(line?.split_once(' ').and_then(|(name, balance)| Some((name.into(), balance.parse().ok()?))));
+    }
+    Ok(last)
+}
+
+/// A swap outlives the program that made it, so the bank may have credits that the journal lacks.
+fn settle_intents() -> Result<()> {
+    let recorded = last_balances("")?;
+    for (name, balance) in last_balances(INTENTS)? {
+        // No balance is this large, so the bank refuses, and says what it holds.
+        if recorded.get(&name) != Some(&balance) && swap(&name, u64::MAX, u64::MAX).1 == balance.to_string() {
+            record("", &name, balance)?;
+        }
+    }
+    Ok(())
 }
 
 fn credit(name: &str, amount: u64) -> (&'static str, String) {
     let account = ACCOUNTS.lock().unwrap().get_or_insert_with(BTreeMap::new).entry(name.into()).or_default().clone();
     let mut balance = account.lock().unwrap();
     loop {
+        record(INTENTS, name, *balance + amount).expect("the intents");
         let (status, held) = swap(name, *balance, *balance + amount);
         if status == "200" {
             *balance += amount;
-            record(name, *balance).expect("the journal");
+            record("", name, *balance).expect("the journal");
             return ("200 OK", format!("{balance}\n"));
         }
         match held.parse() {
@@ -104,7 +129,9 @@ fn serve(mut stream: TcpStream) -> Result<()> {
 }
 
 fn main() -> Result<()> {
-    for stream in TcpListener::bind("0.0.0.0:8080")?.incoming() {
+    let listener = TcpListener::bind("0.0.0.0:8080")?;
+    settle_intents()?;
+    for stream in listener.incoming() {
         let stream = stream?;
         thread::spawn(|| serve(stream));
     }

@@ -73,7 +73,12 @@ Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions
     return pass_on(compared);
   }
   if (traffic != nullptr) *traffic += bytes + spec.program.size();
-  return api.restart_vm(spec, restart);
+  return api.restart_vm(spec, restart).map_error([](const Error& error) {
+    // The host that compared the files knew this parameter, and may have begun the restart.
+    if (error.code != Errc::invalid || !error.message.ends_with("has no parameter root")) return error;
+    return Error{Errc::unknown,
+                 "the VM went to a host of 0.2.0 during the restart; see which release it runs"};
+  });
 }
 
 }  // namespace keel::cli

@@ -1,6 +1,7 @@
 // keel vm create|restart|grow|stop|start|delete, and the options of keel run
 #include <filesystem>
 #include <set>
+#include <thread>
 
 #include "cli/health.h"
 #include "cli/root_sender.h"
@@ -17,6 +18,7 @@ namespace {
 
 // Longer than a restart takes with the default times, if each runs out.
 constexpr double kRestartTimeoutS = 300;
+constexpr Duration kFailoverPatience = 15s;
 
 struct Options {
   VmSpec spec{.memory_mib = kDefaultMemoryMib};
@@ -155,6 +157,18 @@ bool has_root(const Json& vm) {
   return !program.is_null() && program.at("name").get<std::string>().starts_with('/');
 }
 
+// A VM that is between two primaries does not show its program, on which the command's meaning depends.
+Result<Json> get_with_program(ApiClient& api, const std::string& name) {
+  const Time deadline = std::chrono::steady_clock::now() + kFailoverPatience;
+  for (;; std::this_thread::sleep_for(100ms)) {
+    Result<Json> vm = api.get(vm_target(name));
+    if (!vm || !vm->at("program").is_null() || (vm->at("state") != "paused" && vm->at("state") != "starting"))
+      return vm;
+    if (std::chrono::steady_clock::now() >= deadline)
+      return fail(Errc::unavailable, "{}", describe_state(*vm));
+  }
+}
+
 Result<Json> send_restart(ApiClient& api, Options& options, const RestartOptions& restart) {
   if (!options.root) return api.restart_vm(options.spec, restart);
   return files::Tree::from_tar(Bytes(std::exchange(options.spec.program, {})), limits::kRoot)
@@ -185,9 +199,9 @@ Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command,
 }
 
 Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
-  const Result<Json> vm = api.get(vm_target(options.spec.name));
-  if (!vm) return pass_on(vm);
   if (command.count("--timeout") == 0) options.wait.timeout_s = kRestartTimeoutS;
+  const Result<Json> vm = get_with_program(api, options.spec.name);
+  if (!vm) return pass_on(vm);
   const RestartOptions manner{.finish_within = options.finish_within,
                               .timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h,
                               .grace = options.grace};

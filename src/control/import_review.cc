@@ -2,6 +2,7 @@
 
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/stream.h"
+#include "protocol/secrets.h"
 
 namespace keel {
 namespace {
@@ -16,6 +17,21 @@ Generation last_recovery(const VmRecord& record, const device::Origin& origin) {
   // A rebuilt record may have forgotten one.
   return record.generation.value < origin.generation.value + kLessThanARebuild ? record.forced
                                                                                : record.generation;
+}
+
+void hide_secrets(Reviewed& review, const Secrets& secrets) {
+  const auto hide = [&](std::string& text) { text = secrets.hide(text); };
+  const auto hide_in = [&](auto& request) {
+    hide(request.key);
+    hide(request.value);
+  };
+  for (Risk& risk : review.risks) std::ranges::for_each(risk.copy.open, hide_in);
+  for (Findings& findings : review.findings) {
+    for (auto& [number, decision] : findings.decisions) {
+      if (decision.request) hide_in(*decision.request);
+      if (decision.outcome.found) hide(*decision.outcome.found);
+    }
+  }
 }
 
 class Review : public std::enable_shared_from_this<Review> {
@@ -46,6 +62,7 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void read_copy(const DeviceState& state) {
     origin_ = *state.origin;
+    secrets_ = Secrets(state);
     OutletNames outlets = state.outlets_in_use();
     in_use_ = outlets.size();
     add_missing(outlets, ports_.outlets.names());
@@ -159,9 +176,10 @@ class Review : public std::enable_shared_from_this<Review> {
       result.findings.push_back(*each.findings);
     }
     const auto store = [&](const DeviceState& state) { return hold_events(state, result.risks, reason); };
-    amend(store, [this, reason, result] {
+    amend(store, [this, reason, result]() mutable {
       if (trouble_ && result.held) return done_(fail(Errc::unavailable, "{} is held: {}", name(), reason));
       if (!result.held) std::ranges::for_each(result.risks, std::bind_front(&Review::note_acceptance, this));
+      hide_secrets(result, secrets_);
       done_(result);
     });
   }
@@ -183,6 +201,7 @@ class Review : public std::enable_shared_from_this<Review> {
   const Callback<Reviewed> done_;
   bool importing_ = false;
   device::Origin origin_;
+  Secrets secrets_;
   std::optional<Generation> forced_;
   std::map<std::string, std::optional<Generation>> senders_;  // By outlet.
   std::vector<Case> cases_;

@@ -88,7 +88,8 @@ std::optional<std::string> database_of(const std::string& path) {
   return std::nullopt;
 }
 
-ReleaseStore::ReleaseStore(Volume& volume) : volume_(volume), folder_(volume.hidden_folder()) {
+ReleaseStore::ReleaseStore(Volume& volume, Switching switching)
+    : volume_(volume), switching_(std::move(switching)), folder_(volume.hidden_folder()) {
   if (const Inode file = own("state").inode; file != 0) {
     std::string bytes(volume_.status(file).st_size, '\0');
     volume_.read(file, 0, bytes);
@@ -97,6 +98,7 @@ ReleaseStore::ReleaseStore(Volume& volume) : volume_(volume), folder_(volume.hid
 }
 
 void ReleaseStore::change(const std::function<void()>& steps) {
+  if (state_.toward && switching_) switching_();
   volume_.change([&] {
     folder_ = volume_.hidden_folder();
     if (folder_ == 0) folder_ = volume_.make_hidden_folder();

@@ -28,9 +28,11 @@ class ReleaseStore {
   using Names = std::vector<std::string>;
   // Hears of a path at which the guest's data stays, in place of what the release has there.
   using Kept = std::function<void(const std::string& path)>;
+  // Is called before each step that leaves the disk between two releases.
+  using Switching = std::function<void()>;
 
   // A disk with no hidden folder shows the release with the empty name.
-  explicit ReleaseStore(Volume& volume);
+  explicit ReleaseStore(Volume& volume, Switching switching = {});
 
   // Makes the files those of this release. Returns false if the disk does not keep it.
   bool show(const std::string& name, const Kept& kept);
@@ -102,6 +104,7 @@ class ReleaseStore {
   std::optional<Place> find_slot(const Item& item);
 
   Volume& volume_;
+  Switching switching_;
   Inode folder_;  // 0 until something is written.
   State state_;
 };

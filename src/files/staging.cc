@@ -16,8 +16,9 @@ constexpr const char* kChangedMeanwhile = "the VM's files changed while the root
 
 class Staging {
  public:
-  Staging(Volume& volume, const Errand& errand, const Parcel& parcel)
-      : volume_(volume), store_(volume), errand_(errand), parcel_(parcel) {
+  Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
+          const ReleaseStore::Switching& switching)
+      : volume_(volume), store_(volume, switching), errand_(errand), parcel_(parcel) {
     if (parcel.base && *parcel.base != errand.current) throw Rejection{kChangedMeanwhile};
     show_release(store_, errand.current, [](const std::string&) {});
     observe();
@@ -334,12 +335,12 @@ void show_release(ReleaseStore& store, const std::string& name, const ReleaseSto
 }
 
 std::string run_errand(Volume& volume, const Errand& errand, const std::string& name,
-                       const ReleaseStore::Kept& kept) try {
+                       const ReleaseStore::Kept& kept, const ReleaseStore::Switching& switching) try {
   Decoder decoder(errand.parcel);
   const auto parcel = decoder.next<Parcel>();
   if (parcel.format != kParcelFormat || !decoder.ok() || decoder.left() != 0)
     throw Rejection{"the root's differences are damaged, or come from another version of keel"};
-  Staging staging(volume, errand, parcel);
+  Staging staging(volume, errand, parcel, switching);
   if (errand.ask == Ask::inventory) return encode(staging.inventory());
   if (errand.ask == Ask::compare) return encode(staging.compare());
   staging.lay(name, kept);

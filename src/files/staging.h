@@ -14,7 +14,7 @@ struct Rejection {
 // Returns the encoded answer. For Ask::lay there is none, and the files are then those of the new release
 // `name`. Whatever it has written when it stops, the disk can still show the errand's two releases.
 std::string run_errand(Volume& volume, const Errand& errand, const std::string& name,
-                       const ReleaseStore::Kept& kept);
+                       const ReleaseStore::Kept& kept, const ReleaseStore::Switching& switching = {});
 
 // Throws Rejection if the disk does not keep it.
 void show_release(ReleaseStore& store, const std::string& name, const ReleaseStore::Kept& kept);

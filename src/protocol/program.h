@@ -62,6 +62,7 @@ struct RestartRequest {
   bool spares_requests = false;              // It gives up instead of abandoning any.
   Duration grace = kDefaultGrace;            // From SIGTERM until the old program is killed. 0 sends none.
   std::optional<uint64_t> back;              // A kept release to start, in place of `with`.
+  bool spares_swaps = false;                 // It ends no program that waits for a swap's outcome.
 };
 
 inline std::string to_string(const GuestExit& exit) {

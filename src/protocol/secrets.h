@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/devices/state.h"
 #include "protocol/environment.h"
@@ -13,12 +14,30 @@ inline constexpr const char* kSecretsVariable = "KEEL_SECRETS";
 
 // By name.
 std::map<std::string, std::string> secrets_in(const Environment& environment);
-// Puts asterisks wherever `text` has one of them. It never grows.
-std::string without_secrets(std::string text, const Environment& environment);
-// The same for all that the VM's program has, and those that its earlier programs had last.
-std::string without_secrets(std::string text, const DeviceState& state);
-// The console and the replies outlast a program. This remembers those of its secrets that `next` will not
-// have.
-std::optional<device::Extension> retire_secrets(const DeviceState& state, const Environment& next);
+
+class Secrets {
+ public:
+  Secrets() = default;
+  // Those of the VM's program and its kept releases, any that it has retired, and those in `more`.
+  explicit Secrets(const DeviceState& state, const Environment& more = {});
+
+  // Puts asterisks wherever `text` has one. It never grows.
+  std::string hide(std::string_view text) const;
+  // Those that it has.
+  std::set<std::string> found_in(std::string_view text) const;
+
+ private:
+  size_t longest_at_start(std::string_view text) const;
+
+  std::vector<std::string> values_;  // Sorted. None is empty.
+};
+
+// For one text. To hide them in many, keep a Secrets.
+inline std::string without_secrets(std::string_view text, const DeviceState& state) {
+  return Secrets(state).hide(text);
+}
+// The console and the replies outlast a program. This remembers the secrets of the one that is ending, and
+// older ones only while those texts still have them. Nothing if that is as it was.
+std::optional<device::Extension> retire_secrets(const DeviceState& state);
 
 }  // namespace keel

@@ -63,6 +63,9 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
     case FrameKind::root_laid:
       epoch_.root_laid = true;
       return {};
+    case FrameKind::switching:
+      epoch_.switching = true;
+      return {};
     default:
       return bad("an unknown frame");
   }

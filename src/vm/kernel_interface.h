@@ -35,7 +35,7 @@ enum class KernelCall : uint32_t {
   region_at,
   // (BlockWrite*, count). Writes blocks of the disk, so that each checkpoint has all of them or none.
   write_blocks,
-  // (). A restart's files are on the disk. It ends the epoch.
+  // (). The program's files are on the disk. It ends the epoch.
   root_laid,
   // (Mirror*, count). Replaces the list of mirrors, which is in order of address and must then stay as it is.
   set_mirrors,
@@ -50,6 +50,10 @@ enum class KernelCall : uint32_t {
   set_signaller = 0x140,
   // (). The program listens on its port, and so is up.
   serving,
+
+  // A runner older than wire version 6 gives -ENOSYS for this.
+  // (). The files are about to take a step from one release to another, so the program has not begun.
+  switching = 0x190,
 };
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.

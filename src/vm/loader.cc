@@ -75,11 +75,13 @@ void map_stack(AddressSpace& space, const Executable& executable) {
 
 Result<> check_arguments(const StackContent& content) {
   size_t size = 0;
-  // The first of each list is the loader's own.
+  // The first of each list is the loader's own. A policy's count is added once the rest have been accepted.
+  const std::string count = std::string(restart_policy::kCountVariable) + '=';
   for (const auto* list : {&content.arguments, &content.environment}) {
     for (const std::string& argument : *list) {
       if (argument.find('\0') != std::string::npos)
         return fail(Errc::invalid, "an argument holds a zero byte");
+      if (list == &content.environment && argument.starts_with(count)) continue;
       if (&argument != list->data()) size += argument.size() + 1 + sizeof(uint64_t);
     }
   }

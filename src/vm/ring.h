@@ -23,7 +23,8 @@ enum class FrameKind : uint32_t {
   up,
   root_laid,
   passed,
-  abandoned
+  abandoned,
+  switching
 };
 
 struct Frame {

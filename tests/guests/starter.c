@@ -6,6 +6,7 @@
 //   variable V  the number in that variable
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
+//   then STEP   the same, a little after the reply
 #include <keel/guest.h>
 #include <signal.h>
 #include <stdio.h>
@@ -17,6 +18,7 @@ static unsigned char block[KEEL_BLOCK_SIZE];
 
 static long answered;
 static long term_ms = 200;
+static int swaps_on_term, stays_on_term;
 
 static int is(const char* step, const char* prefix) { return strncmp(step, prefix, strlen(prefix)) == 0; }
 
@@ -28,9 +30,14 @@ __attribute__((constructor)) static void before_main(int count, char** arguments
 static void save_count(int signal) {
   (void)signal;
   usleep(term_ms * 1000);  // NOLINT(bugprone-signal-handler): it is one system call.
+  if (swaps_on_term) {
+    static struct keel_event outcome;
+    keel_swap("closing", 7, NULL, 0, "x", 1);
+    keel_wait_for_outcome(&outcome, KEEL_FOREVER);
+  }
   memset(block, (int)answered, sizeof block);
   keel_disk_write(0, block, 1);
-  _exit(0);
+  if (!stays_on_term) _exit(0);
 }
 
 static void start_with(char* step) {
@@ -47,12 +54,15 @@ static void start_with(char* step) {
     memset(block, (int)number, sizeof block);
     for (uint64_t i = 0; i < keel_disk_blocks(); ++i) keel_disk_write(i, block, 1);
   }
+  if (is(step, "note=")) keel_disk_write(0, memset(block, (int)number, sizeof block), 1);
   if (is(step, "swap=")) keel_swap(step + 5, strlen(step + 5), NULL, 0, "x", 1);
   if (is(step, "say=")) puts(step + 4);
   if (is(step, "cut=")) step[3] = 0;
   if (is(step, "abort-on-block=") && keel_disk_read(0, block, 1) == 0 && block[0] == number) abort();
   if (strcmp(step, "save-on-term") == 0) signal(SIGTERM, save_count);
   if (strcmp(step, "slow-term") == 0) term_ms = 3000;
+  if (strcmp(step, "swap-on-term") == 0) swaps_on_term = 1;
+  if (strcmp(step, "stay-on-term") == 0) stays_on_term = 1;
   if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
   if (strcmp(step, "abort") == 0) abort();
   if (strcmp(step, "spin") == 0) {
@@ -78,5 +88,6 @@ int main(int count, char** arguments) {
     }
     char text[24];
     keel_reply(event.ticket, text, snprintf(text, sizeof text, "%lu", result));
+    if (is(event.data, "then ") && usleep(200000) == 0) start_with(event.data + 5);
   }
 }

@@ -1,11 +1,13 @@
 """Guests that release 0.2.0 loaded get SIGTERM too, though the cluster has no copy of their programs."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
 
 from harness import BUILD, CommandFailed
+from harness.cluster import run
 from test_restart import STARTER
 from test_restart_releases import padded
 from upgrade.servers import Site, erase_data, released_build, write_folders
@@ -96,3 +98,65 @@ def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path, then):
             assert (site.cluster.vm("vm")["program"]["root"] is None) == (then == "nothing")
     finally:
         erase_data(directory)
+
+
+@contextmanager
+def below_level_5(tmp_path):
+    directory, released = tmp_path / "prod", released_build("0.2.0")
+    write_folders(released / "bin/keel", directory)
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+        with Site.open(directory, BUILD) as site:
+            site.start_all()
+            yield site
+    finally:
+        erase_data(directory)
+
+
+def test_a_crash_does_not_make_one_restart_start_its_program_twice(tmp_path):
+    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
+        site.keel("vm", "create", "vm", "--program", STARTER, "--timeout", 120)
+        restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "swap=batch",
+                              "sleep=3000")
+        primary = site.cluster.wait_for_vm("vm", lambda vm: any(one["kind"] == "applied" for one in site.cluster.audit()))["primary"]
+        site.crash(primary)
+        restart.result()
+        assert ask(site, "vm", "count") == "1"
+        site.start(primary)
+        assert site.cluster.wait_until_protected("vm", timeout=120)["swaps_issued"] == 1
+
+
+def test_a_failed_restart_of_an_ended_program_leaves_its_own_files(tmp_path):
+    for root in ("old", "new"):
+        (tmp_path / root).mkdir()
+        shutil.copy(STARTER, tmp_path / root / "app")
+        (tmp_path / root / "version").write_text(root)
+    with below_level_5(tmp_path) as site:
+        site.keel("vm", "create", "vm", "--root", tmp_path / "old", "--program", "/app", "--disk", 32,
+                  "--timeout", 120, "--", "exit=0")
+        with pytest.raises(CommandFailed, match="keeps its old program"):
+            site.keel("vm", "restart", "vm", "--root", tmp_path / "new", "--program", "/app", "--http", 8080,
+                      "--up-after", 0)
+        assert exported_file(site.cluster, "vm", "/version", tmp_path / "files") == "old"
+
+
+def test_no_checkpoint_has_half_a_switch(tmp_path):
+    """An export is a checkpoint, so it has what a host of 0.2.0 could be left with."""
+    root, count = tmp_path / "root", 1500
+    (root / "lib").mkdir(parents=True)
+    shutil.copy(STARTER, root / "app")
+
+    def release(verb, *options):
+        for n in range(count):
+            (root / f"lib/{n}").write_text(verb)
+        site.keel("vm", verb, "vm", "--root", root, "--program", "/app", "--timeout", 120, *options)
+    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
+        release("create", "--disk", 64)
+        restart = pool.submit(release, "restart")
+        while not restart.done():
+            site.keel("vm", "export", "vm", tmp_path / "export")
+            listing = run("/sbin/debugfs", "-R", "ls -p /lib", tmp_path / "export/disk.img")
+            assert listing.count("/100644/") == count
+            shutil.rmtree(tmp_path / "export")
+        restart.result()

@@ -82,7 +82,9 @@ Result<> change_outlets(Variables& variables, const std::string& list) {
     return fail(Errc::too_large, "a program has at most {} outlets", limits::kOutlets);
   if (std::set(names.begin(), names.end()).size() != names.size())
     return fail(Errc::invalid, "an outlet is named twice");
-  variables[kOutletsVariable] = list;
+  // The default can be stored in two ways, and a change of form alone would make a new release.
+  const auto old = variables.find(kOutletsVariable);
+  if (list != (old == variables.end() ? kDefaultOutlet : old->second)) variables[kOutletsVariable] = list;
   return {};
 }
 

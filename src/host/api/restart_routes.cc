@@ -75,6 +75,7 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
   const Result<bool> spare = exchange.flag("spare_requests");
   if (!spare) return pass_on(spare);
   request.spares_requests = *spare;
+  request.spares_swaps = !exchange.parameter("finish_within_ms");
   if (!exchange.parameter("back")) return request;
   const auto is_about_program = [](const auto& parameter) {
     return !std::set<std::string>{"back", "request", "finish_within_ms", "grace_ms", "spare_requests"}

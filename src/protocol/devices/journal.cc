@@ -20,6 +20,7 @@ void put_event(Encoder& encoder, const DeviceEvent& event) {
 
 Result<Journal> Journal::load(const Bytes& image) {
   Journal journal;
+  journal.reach_ = image.size();
   return journal.read(image).map([&] { return std::move(journal); });
 }
 
@@ -66,7 +67,11 @@ Result<> Journal::follow(const Checkpoint& checkpoint) {
     while (const auto patch = take_patch(rest)) {
       const PatchHeader& header = patch->header;
       if (!to_journal(header)) continue;
-      if (header.page == 0 && header.kind != PatchKind::ranges) *this = {};
+      if (header.page == 0 && header.kind != PatchKind::ranges) {
+        const size_t reach = std::max(reach_, length_);
+        *this = {};
+        reach_ = reach;
+      }
       const size_t offset = pages.size();
       if (header.page != (length_ + offset) / kPageSize || header.kind == PatchKind::clear)
         return fail(Errc::invalid, "the checkpoint does not continue the state image");
@@ -91,14 +96,23 @@ Bytes Journal::take_changes() {
   const std::string events = std::exchange(recorded_, {}).flat();
   const size_t longest =
       std::min(3 * snapshot_length_ + kShortRun, (ImageSizes::kStatePages - 1) * kPageSize);
-  if (length_ + events.size() <= longest) return write(events);
+  const bool forgets = std::exchange(forgets_, false);
+  if (!forgets && length_ + events.size() <= longest) return write(events);
   Encoder encoder;
   state_.snapshot([&](const DeviceEvent& event) { put_event(encoder, event); });
   const std::string snapshot = std::move(encoder).flat();
   snapshot_length_ = snapshot.size();
-  length_ = 0;
+  reach_ = std::max(reach_, std::exchange(length_, 0));
   last_page_.clear();
-  return write(snapshot);
+  Bytes written = write(snapshot);
+  if (!forgets) return written;
+  std::string changes(written.view());
+  const std::array<char, kPageSize> zeros{};
+  std::array<char, kMaxPatchSize> patch{};
+  const size_t end = std::exchange(reach_, 0);
+  for (auto page = static_cast<uint32_t>(length_ / kPageSize + 1); page * kPageSize < end; ++page)
+    changes.append(patch.data(), write_page_patch(patch.data(), Space::state, page, zeros.data()));
+  return Bytes(std::move(changes));
 }
 
 // A page is written whole when the run first reaches it, which clears what an older run left there and so

@@ -19,6 +19,8 @@ class Journal {
 
   const DeviceState& state() const { return state_; }
   void record(DeviceEvent event);
+  // The next changes leave nothing in the image but the present state.
+  void forget_history() { changed_ = forgets_ = true; }
   bool changed() const { return changed_; }
   // Changes to the state image for all that was recorded since the last call.
   Bytes take_changes();
@@ -30,7 +32,9 @@ class Journal {
   DeviceState state_;
   Encoder recorded_;
   bool changed_ = false;
+  bool forgets_ = false;
   size_t length_ = 0;
+  size_t reach_ = 0;  // An earlier, longer run may have left events up to here.
   size_t snapshot_length_ = 0;
   std::string last_page_;  // The events in the page that the run ends in.
 };

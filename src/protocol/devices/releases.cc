@@ -14,7 +14,8 @@ KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use)
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
-            (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure));
+            (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
+            (45, spares_swaps), (46, stops_for));
 
 namespace {
 

@@ -60,6 +60,8 @@ struct RestartProgress {
   Releases before;                    // From `stopping` on.
   std::optional<GuestExit> old_exit;  // The old program had ended by itself, so a failure must not rerun it.
   std::string failure;                // From `failed` on. Empty if the files were lost with a holder.
+  bool spares_swaps = false;
+  std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
 };
 
 // For a program that has just been loaded.

@@ -54,6 +54,7 @@ void DeviceState::apply(DeviceEvent event) {
                  },
                  [&](device::Starting& starting) { up_after = starting.up_after; },
                  [&](device::Restarted& restarted) {
+                   std::erase_if(restarts, [&](const auto& past) { return past.id == restarted.id; });
                    restarts.push_back(std::move(restarted));
                    if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
                  },

@@ -12,6 +12,8 @@ constexpr uint32_t kMeasureKind = 5;
 
 constexpr uint64_t kRequestGuess = 256 * KiB;  // Twice what the hungriest example takes.
 constexpr uint64_t kBodyCopies = 16;           // A body is buffered, copied and parsed.
+// A request that is at work has this much of the VM's memory to itself, however cheap those before it were.
+constexpr uint64_t kRequestShare = 4 * MiB;
 constexpr uint64_t kLeniency = 4;
 // So many are no backlog. What they seem to cost is mostly the program's warming up.
 constexpr uint64_t kFew = 8;
@@ -43,6 +45,7 @@ void Headroom::reset() {
   window_full_ = false;
   stuck_since_.reset();
   alarms_ = 0;
+  resting_.clear();
   free_.reset();
 }
 
@@ -54,6 +57,7 @@ void Headroom::observe(const Sample& sample, Time now) {
     measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
 
+  std::erase_if(resting_, [this](uint64_t ticket) { return !journal_.state().open.contains(ticket); });
   if (sample.replies > 0 || !moved_at_) moved_at_ = now;
   if (stuck_since_ && (sample.replies > 0 || has_open_swap())) stuck_since_.reset();
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
@@ -88,20 +92,32 @@ bool Headroom::has_open_swap() const {
   return !std::ranges::all_of(journal_.state().streams, at_rest);
 }
 
-// Open requests that have no swap to wait for may be waiting for those behind them. If they have, the one
-// behind may still need no outlet, or another.
+bool Headroom::has_idle_outlet() const {
+  const DeviceState& state = journal_.state();
+  return std::ranges::any_of(state.outlets,
+                             [&](const std::string& name) { return state.stream(name).swaps.empty(); });
+}
+
+// Open requests that have no swap to wait for may be waiting for those behind them, and those at one outlet
+// must not hold up those for another. If all outlets are waited for, the one behind may still need none.
 void Headroom::widen_without_replies(Time now) {
   const uint64_t taken = journal_.state().open.size();
   moved_at_ = now;
-  window_ = std::max(window_, has_open_swap() ? taken + 1 : 2 * taken);
+  const auto tickets = std::views::keys(journal_.state().open);
+  resting_.assign(tickets.begin(), tickets.end());
+  if (!has_idle_outlet()) {
+    window_ = std::max(window_, taken + 1);
+    return;
+  }
+  window_ = std::max(window_, 2 * taken);
+  measure_.replies = std::max(measure_.replies, 2 * taken);
   if (has_open_swap()) return;
   ++alarms_;
-  measure_.replies = std::max(measure_.replies, 2 * taken);
   stuck_since_ = stuck_since_.value_or(now);
   if (now - *stuck_since_ >= kSurelyStuck) measure_.dearest = measure_.highest = 0;
 }
 
-bool Headroom::admits(const Demand& demand, Time now) {
+bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
   window_full_ = false;
   if (demand.alone) {
     moved_at_ = now;
@@ -119,6 +135,7 @@ bool Headroom::admits(const Demand& demand, Time now) {
   const uint64_t seen = count > kFew ? cost_each(paid) : 0;
   // Any of them may be about to take it, unless they have all come to rest.
   const uint64_t unpaid = stuck_since_ ? count - std::min(count, paid) : count;
+  if (!stuck_since_ && count > std::max(kFew, memory_bytes / kRequestShare) + resting_.size()) return false;
   window_full_ = count > window_;
   return !window_full_ &&
          std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;

@@ -3,7 +3,8 @@
 //
 // Only a reply shows that a request's whole cost has been seen, so open requests have a window that replies
 // widen, as in TCP's slow start. They must also be matched by as much free memory as they cost, which leaves
-// a collector room to double its heap. journal/waiting-work.md has the reasons.
+// a collector room to double its heap. Replies say nothing sure of later requests, so they never widen it
+// past a bound that follows from the VM's memory alone. journal/waiting-work.md has the reasons.
 #pragma once
 
 #include "protocol/devices/inbox.h"
@@ -36,11 +37,12 @@ class Headroom {
   void reset();  // For a new program.
   // Call it once an epoch is in the journal, and before `admits`.
   void observe(const Sample& sample, Time now);
-  bool admits(const Demand& demand, Time now);
+  bool admits(const Demand& demand, uint64_t memory_bytes, Time now);
 
  private:
   uint64_t cost_each(uint64_t payers) const;
   bool has_open_swap() const;
+  bool has_idle_outlet() const;
   void widen_without_replies(Time now);
 
   Journal& journal_;
@@ -50,6 +52,7 @@ class Headroom {
   bool window_full_ = false;         // It has refused the request that is next in line.
   std::optional<Time> stuck_since_;  // Open requests seem to wait for those behind them.
   int alarms_ = 0;                   // How often that has doubled the window for the present crowd.
+  std::vector<uint64_t> resting_;    // The tickets of open requests that have been silent for a second.
   std::optional<uint64_t> free_;
   Time crowded_at_{};             // When over half of the peak was last open.
   std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.

@@ -12,7 +12,8 @@ class HeadroomTest : public testing::Test {
   // Offers requests until this many are open. Gives how many are.
   uint64_t offer(uint64_t count = 1000) {
     observe();
-    while (open() < count && headroom_->admits({.requests = open() + 1, .alone = open() == 0}, now_))
+    while (open() < count &&
+           headroom_->admits({.requests = open() + 1, .alone = open() == 0}, memory_mib_ * MiB, now_))
       journal_.record(device::Taken{.ticket = ++taken_});
     observe();
     return open();
@@ -37,6 +38,7 @@ class HeadroomTest : public testing::Test {
 
   Journal journal_;
   std::optional<Headroom> headroom_{journal_};
+  uint64_t memory_mib_ = 2048;
   uint64_t free_mib_ = 100;
   uint64_t taken_ = 0;
   uint64_t replied_ = 0;
@@ -128,6 +130,24 @@ TEST_F(HeadroomTest, RequestsThatWereOnlySlowAreNotTakenForStuckInEveryRound) {
 TEST_F(HeadroomTest, AStalledBankLetsInOneASecond) {
   open_a_swap();
   for (const uint64_t count : {8, 9, 10}) {
+    EXPECT_EQ(offer(), count);
+    now_ += 1s;
+  }
+}
+
+TEST_F(HeadroomTest, NoHistoryWidensTheWindowPastTheMemory) {
+  memory_mib_ = 128;
+  EXPECT_EQ(rounds(50, 300), 32);
+  for (int second = 0; second < 7; ++second, now_ += 1s) offer();
+  EXPECT_GT(open(), 32) << "they may wait for a later one";
+  reply_to_all();
+  EXPECT_EQ(rounds(1, 300), 32);
+}
+
+TEST_F(HeadroomTest, RequestsAtOneOutletDoNotHoldUpThoseForAnother) {
+  journal_.record(Program{.environment = {"KEEL_OUTLETS=default,london"}});
+  open_a_swap();
+  for (const uint64_t count : {8, 16, 32, 64}) {
     EXPECT_EQ(offer(), count);
     now_ += 1s;
   }

@@ -157,7 +157,7 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
 
 void Primary::trace(const Submission& submission, Callback<Fate> done) {
   Fate fate = inbox_.fate(submission);
-  if (fate.reply) fate.reply = without_secrets(std::move(*fate.reply), journal_.state());
+  if (fate.reply) fate.reply = without_secrets(*fate.reply, journal_.state());
   after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
 }
 
@@ -249,7 +249,9 @@ void Primary::describe(VmStatus& status) const {
     status.program->kept = all.current && all.current->kept();
     status.program->knows_root = all.current && all.current->knows_root;
   }
-  if (restart_) status.restarting = boost::describe::enum_to_string(restart_->phase, "");
+  const bool awaits_first_start = in_phase(RestartPhase::starting) && !group_.record().goal.run;
+  if (restart_ && !awaits_first_start)
+    status.restarting = boost::describe::enum_to_string(restart_->phase, "");
   status.usage = activity_.usage();
   const auto set = [&](VmState now, std::string reason) {
     status.state = now;
@@ -258,7 +260,10 @@ void Primary::describe(VmStatus& status) const {
   const bool held_unstarted = state.origin && !group_.record().goal.run;
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);
   if (state.import.open) return set(VmState::starting, kImportUnfinished);
-  if (restart_ && restart_->awaits_start)
+  if (awaits_first_start && !machine_) return set(VmState::stopped, "stopped by an operator");
+  if (restart_ && restart_->awaits_outlet)
+    return set(VmState::starting, "its old program waits for an outlet before it ends");
+  if (in_phase(RestartPhase::stopping) && restart_->awaits_start)
     return set(VmState::stopped, "its restart goes on once it is started");
   if (restart_ && restart_->phase >= RestartPhase::stopping) {
     status.exit.reset();

@@ -21,9 +21,14 @@ class Primary {
   void advance(bool handing_over);
   // No guest is running, and the log holds all that it did.
   bool at_rest() const { return !machine_ && !(restart_ && restart_->trial); }
-  bool restarting() const { return restart_ != nullptr; }
+  // A restart is under way, and will end by itself.
+  bool restarting() const {
+    return restart_ && !restart_->awaits_start && !restart_->awaits_outlet && journal_.state().halted.empty();
+  }
   // A restart keeps new requests waiting.
-  bool holds_requests() const { return restart_ && restart_->phase >= RestartPhase::finishing; }
+  bool holds_requests() const {
+    return restart_ && (restart_->phase >= RestartPhase::finishing || restart_->earlier);
+  }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
   bool leased() const { return context_.now() < group_.lease_deadline(); }
@@ -61,8 +66,15 @@ class Primary {
   struct Restart : RestartProgress {
     std::optional<NewProgram> with;  // A later holder has it only once the caller has repeated its request.
     std::vector<Callback<>> waiters;
-    size_t abandoned = 0;       // Requests that the old program left open.
-    bool awaits_start = false;  // The VM is stopped, and its old program cannot end without a swap.
+    size_t abandoned = 0;  // Requests that the old program left open.
+    // The VM is stopped, and its old program cannot end without a swap, or its new one has yet to be judged.
+    bool awaits_start = false;
+    bool awaits_outlet = false;  // The old program has SIGTERM, and a swap that gets no answer.
+    // One that awaited either. It goes on unless this one passes its rehearsal, and no guest runs until then.
+    std::unique_ptr<Restart> earlier;
+    uint64_t answered = 0;                  // Swaps, in `stopping`.
+    Duration waited_for_outlet{};           // In `finishing`.
+    std::optional<NewProgram> old_release;  // In `failed`, once it is loaded.
 
     // For the present phase.
     Duration since{};  // By `leased_`.
@@ -70,12 +82,15 @@ class Primary {
     bool asked = false;  // For a snapshot or an image, which `life` guards.
     uint32_t pages_stored = 0;
     CheckpointNumber last_stored = 0;
+    bool overdue = false;
+    std::optional<std::map<uint32_t, std::string>> switched;  // Patches that `lay_files` holds, by block.
     Lifetime life;
 
     void drop_work() {
       trial.reset();
       life.renew();
-      asked = false;
+      asked = overdue = false;
+      switched.reset();
     }
   };
 
@@ -113,6 +128,11 @@ class Primary {
   // The old program may run to its end even if the VM is stopped, since its memory can hold confirmed writes.
   bool runs_to_stop() const { return in_phase(RestartPhase::stopping) && !restart_->awaits_start; }
   bool has_requests_to_finish() const;
+  std::pair<uint64_t, uint64_t> count_swaps() const;
+  bool awaits_outcome() const;
+  Result<> may_stop_program() const;
+  bool replace_earlier_restart();
+  bool is_overdue(Duration limit);
   Result<Release> choose_release(const RestartRequest& request) const;
   void resume_restart();
   void drive_restart(bool handing_over);
@@ -123,6 +143,8 @@ class Primary {
   void stop_old_program();
   bool defers_stop(const Epoch& epoch);
   void stage();
+  std::optional<Result<>> lay_files(const NewProgram& with, ImageSizes sizes);
+  Bytes with_switch(Bytes changes) const;
   void await_new_program();
   void load_old_release();
   void await_old_release();
@@ -131,10 +153,12 @@ class Primary {
   void fail_restart(const std::string& why);
   void refuse_restart(const Error& error);
   void settle_restart(const Result<>& result, bool final = true);
+  void answer_waiters(const Result<>& result);
   void end_restart(const Result<>& result);
 
   // primary_programs.cc
   Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
+  bool bring_to_rest();
   void kill_program(const std::string& why);
   bool policy_restarts() const;
   void follow_policy();
@@ -185,6 +209,7 @@ class Primary {
   Duration launched_at_{};  // Both by `leased_`.
   std::optional<Duration> started_;
   bool finishing_ = false;
+  Secrets secrets_;
   Time lease_ = kLongAgo;
   Pace pace_;
   uint64_t epochs_ = 0;

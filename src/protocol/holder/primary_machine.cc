@@ -33,11 +33,7 @@ void Primary::drive_machine(bool handing_over) {
     if (!run || context_.now() < start_after_ || !images_ready()) return;
     start_machine();
   }
-  if (!run && !started_) {  // It has done nothing, and may never answer.
-    machine_.reset();
-    return;
-  }
-  if (!run && !std::exchange(finishing_, true)) machine_->finish();
+  if (!run && bring_to_rest()) return;
   if (const auto up_after = journal_.state().up_after;
       up_after && started_ && leased_ - *started_ >= *up_after && !serves_http()) {
     journal_.record(device::Starting{});
@@ -57,7 +53,7 @@ void Primary::drive_machine(bool handing_over) {
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
   return (group_.record().goal.run || runs_to_stop()) && !state.exit && state.halted.empty() &&
-         !state.import.open && replicated();
+         !state.import.open && replicated() && !(restart_ && restart_->earlier);
 }
 
 // A machine starts from the image files, so they must hold everything.
@@ -82,6 +78,7 @@ void Primary::start_machine() {
   launched_at_ = leased_;
   started_.reset();
   finishing_ = false;
+  secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
   pace_ = {};
   epochs_ = epoch_bytes_ = 0;
@@ -92,7 +89,7 @@ void Primary::start_machine() {
   start.on_started = [this] { started_ = leased_; };
   // After a failure, that also brings forward the epoch which shows that all is well.
   start.report_up = journal_.state().up_after || failures_ > 0;
-  if (in_phase(RestartPhase::stopping)) start.terminate = restart_->id;
+  if (in_phase(RestartPhase::stopping)) start.terminate = restart_->stops_for.value_or(restart_->id);
   machine_ = context_.ports.machines.start(std::move(start));
   if (serves_http()) {
     for (const uint64_t ticket : inbox_notes::ended_tickets(journal_.state())) machine_->abandon(ticket);
@@ -122,7 +119,8 @@ void Primary::give_requests() {
   if (serves_http()) {
     if (vitals) headroom_.observe({vitals->free_bytes, inbox_.given_untaken()}, context_.now());
     fits = [&](const Demand& demand) {
-      return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, context_.now());
+      return inbox_.given_untaken() < kMostUnaccepted &&
+             headroom_.admits(demand, uint64_t{guest_sizes().memory_pages} * kPageSize, context_.now());
     };
   }
   while (auto request = inbox_.give(fits)) machine_->deliver(untaken_.emplace_back(std::move(*request)));
@@ -146,6 +144,8 @@ void Primary::on_epoch(Epoch epoch) {
              .last = true};
   }
   if (defers_stop(epoch)) return wake();
+  // A program's time counts from when it has its files.
+  if (epoch.switching && started_ && leased_ - launched_at_ < kFilesPatience) started_ = leased_;
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
   const size_t open = inbox_.open_requests();
@@ -158,7 +158,8 @@ void Primary::on_epoch(Epoch epoch) {
   cut(std::move(epoch.changes), haste);
   unapplied_epochs_.push_back(group_.log().last().number);
   if (epoch.last || epoch.exit) {
-    if (!epoch.exit) local_.note(EventKind::guest_stopped, group_.generation());
+    if (!epoch.exit && (handing_over_ || !restarting()))
+      local_.note(EventKind::guest_stopped, group_.generation());
     machine_.reset();
   }
   wake();
@@ -182,7 +183,7 @@ void Primary::note_activity(const Epoch& epoch) {
     take_until(swap.inputs_before);
     const std::string& outlet = state.outlets[swap.outlet];
     const SwapId id{swap.outlet, state.stream(outlet).issued() + ++issued.at(swap.outlet)};
-    if (in_order || open <= 1) activity_.issued(id.pack(), outlet, without_secrets(swap.key, state), open);
+    if (in_order || open <= 1) activity_.issued(id.pack(), outlet, secrets_.hide(swap.key), open);
   }
   take_until(epoch.inputs_taken);
   for (const GuestReply& reply : epoch.replies) {
@@ -202,8 +203,7 @@ void Primary::record_epoch(Epoch& epoch) {
   for (GuestReply& reply : epoch.replies) {
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
   }
-  if (!epoch.console.empty())
-    journal_.record(device::Printed{without_secrets(std::move(epoch.console), journal_.state())});
+  if (!epoch.console.empty()) journal_.record(device::Printed{secrets_.hide(epoch.console)});
   if (journal_.state().up_after && (epoch.up || epoch.exit == GuestExit{}))
     journal_.record(device::Starting{});
   if (epoch.exit) record_exit(*epoch.exit);

@@ -24,8 +24,7 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   changes.append(image.view());
   local_.note(EventKind::restarted, group_.generation(), fmt::format("sha256 {}; {}", program.sha256, why));
   activity_.program_changed();
-  if (auto retired = retire_secrets(journal_.state(), program.environment))
-    journal_.record(std::move(*retired));
+  if (auto retired = retire_secrets(journal_.state())) journal_.record(std::move(*retired));
   journal_.record(device::Ended{});
   streams_.change_program(program, untaken_);
   journal_.record(start_of(program, up_after));
@@ -36,9 +35,16 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   return Bytes(std::move(changes));
 }
 
-// What it did since its last epoch is dropped, which nobody has seen.
+// A quiet guest has seconds of work uncut, which is safe only if it will run again. So a machine that is
+// ended on purpose cuts a last epoch first. False until that is in the log.
+bool Primary::bring_to_rest() {
+  if (machine_ && !started_) machine_.reset();  // It has done nothing, and may never answer.
+  if (machine_ && !std::exchange(finishing_, true)) machine_->finish();
+  return !machine_;
+}
+
 void Primary::kill_program(const std::string& why) {
-  machine_.reset();
+  KEEL_ASSERT(!machine_);
   if (!why.empty()) journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
   record_exit({.signal = SIGKILL});
 }

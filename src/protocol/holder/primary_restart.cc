@@ -3,7 +3,8 @@
 //
 // Invariants:
 // - Before `stopping`, the old program has noticed nothing. After it, its memory is never resumed.
-// - All that the old program does until it ends is committed as usual, so no step can lose a confirmed write.
+// - All that the old program does until it ends is committed, its last epoch too, so no step can lose a
+// confirmed write.
 // - A phase is committed together with what it changes, so a later holder goes on from it.
 // - The result is committed too, so a repeat gets it from any later holder.
 #include "base/growth.h"
@@ -21,6 +22,11 @@ constexpr size_t kMaxWaiters = 16;
 // How long a later holder waits for the caller to bring the new files again. Its host repeats within a
 // second.
 constexpr Duration kAwaitRepeat = 3s;
+// An outlet that answers sooner does not prolong a grace, so a program cannot swap its way out of ending.
+constexpr Duration kSilentOutlet = 500ms;
+
+// Below level 5, the exchange of two releases' files has to fit in one checkpoint.
+constexpr size_t kLargestSwitch = 64 * MiB;
 
 Result<> result_of(const device::Restarted& restarted) {
   if (restarted.failure.empty()) return {};
@@ -32,6 +38,12 @@ Result<> keeps_old_program(const std::string& why) {
 }
 
 std::string first_sentence(const std::string& text) { return text.substr(0, text.find(". ")); }
+
+// With a root, the environment names the files. The hash is only that of an archive, if one came.
+bool is_same_release(Program old, const Program& next) {
+  if (next.has_root()) old.sha256 = next.sha256;
+  return old == next;
+}
 
 // Gives the changes that erase what no release needs.
 Bytes tidy_shelf(Releases& releases) {
@@ -53,9 +65,20 @@ bool Primary::keeps_releases() const {
 
 void Primary::restart(RestartRequest request, Callback<> done) {
   const DeviceState& state = journal_.state();
-  if (const auto past = std::ranges::find(state.restarts, request.id, &device::Restarted::id);
-      past != state.restarts.end()) {
-    return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
+  const auto past = std::ranges::find(state.restarts, request.id, &device::Restarted::id);
+  if (past != state.restarts.end()) {
+    // Below level 5, this record is all that tells a later holder of a start that has yet to be judged.
+    const bool unjudged = !keeps_releases() && past->failure.empty() && state.up_after && program() &&
+                          state.halted.empty() && std::next(past) == state.restarts.end();
+    if (unjudged && !restart_) {
+      restart_ = std::make_unique<Restart>();
+      restart_->id = request.id;
+      restart_->phase = starting;
+      restart_->next = {.program = *program(),
+                        .start_within = std::max(request.with.start_within, request.with.up_after)};
+    }
+    if (!restart_ || restart_->id != request.id || !state.halted.empty())
+      return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
@@ -71,26 +94,29 @@ void Primary::restart(RestartRequest request, Callback<> done) {
     restart_->waiters.push_back(std::move(done));
     return wake();
   }
-  if (restart_ && !restart_->awaits_start) return done(fail(Errc::conflict, "{}", kAlreadyRestarting));
+  if (restart_ && !restart_->awaits_start && !restart_->awaits_outlet)
+    return done(fail(Errc::conflict, "{}", kAlreadyRestarting));
   if (!holds(local_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
-  if (const auto current = releases().current;
-      keeps_releases() && current && request.back == current->number && !state.exit && !restart_) {
+  if (const auto current = releases().current; keeps_releases() && current &&
+                                               request.back == current->number && !state.exit &&
+                                               (!restart_ || in_phase(starting))) {
     return commit_change({}, std::move(done));
   }
   Result<Release> next = choose_release(request);
   if (!next) return done(pass_on(next));
-  if (restart_) settle_restart(fail(Errc::conflict, "a later restart took its place"));
 
-  restart_ = std::make_unique<Restart>();
+  std::unique_ptr<Restart> earlier = std::exchange(restart_, std::make_unique<Restart>());
   static_cast<RestartProgress&>(*restart_) = {.id = request.id,
                                               .next = std::move(*next),
                                               .brings_files = !request.back && request.with.files,
                                               .sizes = *request.sizes,
                                               .finish_within = request.finish_within,
                                               .grace = request.grace,
-                                              .spares_requests = request.spares_requests};
+                                              .spares_requests = request.spares_requests,
+                                              .spares_swaps = request.spares_swaps};
+  restart_->earlier = std::move(earlier);
   if (!request.back) restart_->with = std::move(request.with);
   restart_->waiters.push_back(std::move(done));
   wake();
@@ -113,7 +139,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
     return fail(Errc::unavailable, "another restart has just changed the VM's arguments");
   if (old && old->environment != request.old_environment)
     return fail(Errc::unavailable, "another restart has just changed the VM's environment");
-  const bool same = all.current && all.current->program == with.program;
+  const bool same = all.current && is_same_release(all.current->program, with.program);
   return Release{.number = same ? all.current->number : all.last_number + 1,
                  .program = with.program,
                  .up_after = with.up_after,
@@ -136,7 +162,8 @@ void Primary::drive_restart(bool handing_over) {
   if (const bool halted = !journal_.state().halted.empty(); halted || handing_over) {
     const auto why = halted ? fail(Errc::conflict, "{}", why_closed())
                             : fail(Errc::unavailable, "the VM is moving to another host");
-    if (!holds_requests()) return end_restart(why);
+    if (restart_->phase < finishing) end_restart(why);
+    if (!restart_) return;
     // It goes on from its phase if the VM runs again. Callers follow a VM that moves.
     restart_->drop_work();
     for (const Callback<>& done : halted ? std::exchange(restart_->waiters, {}) : std::vector<Callback<>>())
@@ -160,6 +187,7 @@ void Primary::drive_restart(bool handing_over) {
 
 void Primary::enter(RestartPhase phase, Bytes changes) {
   KEEL_ASSERT(phase > restart_->phase);
+  if (restart_->earlier && !replace_earlier_restart()) return;
   restart_->phase = phase;
   restart_->since = leased_;
   restart_->drop_work();
@@ -168,6 +196,21 @@ void Primary::enter(RestartPhase phase, Bytes changes) {
     journal_.record(as_event(std::optional<RestartProgress>(*restart_)));
   }
   if (journal_.changed()) cut(std::move(changes));
+}
+
+// The earlier one has begun to end the old program, so it gives way only to one that will get as far.
+bool Primary::replace_earlier_restart() {
+  if (const Result<> allowed = may_stop_program(); !allowed) {
+    settle_restart(allowed, allowed.error().code == Errc::conflict);
+    return false;
+  }
+  std::unique_ptr<Restart> later = std::move(restart_);
+  restart_ = std::move(later->earlier);
+  const bool stopping_old = in_phase(stopping);
+  if (stopping_old) later->stops_for = restart_->stops_for.value_or(restart_->id);
+  settle_restart(stopping_old ? fail(Errc::conflict, "a later restart took its place") : Result<>());
+  restart_ = std::move(later);
+  return true;
 }
 
 // `done` gets no error that another replica could mend.
@@ -210,8 +253,9 @@ void Primary::rehearse() {
       MachineStart start = machine_start(outlets_in(restart_->next.program.environment));
       start.sizes = restart_->sizes;
       start.disk = *disk;
-      restart_->trial =
-          std::make_unique<ProgramTrial>(context_, std::move(start), *restart_->with, [this] { wake(); });
+      restart_->trial = std::make_unique<ProgramTrial>(
+          context_, std::move(start), *restart_->with,
+          Secrets(journal_.state(), restart_->next.program.environment), [this] { wake(); });
     } else {
       refuse_restart(disk.error());
     }
@@ -256,29 +300,66 @@ bool Primary::has_requests_to_finish() const {
   return !state.open.empty() || std::ranges::any_of(untaken_, is_request);
 }
 
+// How many of the program's swaps its outlets have answered, and how many not.
+std::pair<uint64_t, uint64_t> Primary::count_swaps() const {
+  const auto is_outcome = [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); };
+  uint64_t answered = std::ranges::count_if(untaken_, is_outcome);
+  uint64_t issued = 0;
+  for (const std::string& outlet : journal_.state().outlets) {
+    answered += journal_.state().stream(outlet).learned;
+    issued += journal_.state().stream(outlet).issued();
+  }
+  return {answered, issued - answered};
+}
+
+// A program with the devices may leave an outcome untaken for the next one, unless a client waits for it too.
+bool Primary::awaits_outcome() const {
+  const DeviceState& state = journal_.state();
+  if (state.exit) return false;
+  if (!serves_http() && state.open.empty()) return count_swaps().second > 0;
+  return std::ranges::any_of(state.outlets,
+                             [&](const std::string& name) { return !state.stream(name).swaps.empty(); });
+}
+
+// Only Errc::conflict is final.
+Result<> Primary::may_stop_program() const {
+  if (restart_->spares_swaps && awaits_outcome()) {
+    return fail(
+        Errc::busy,
+        "the old program waits for the outcome of a swap, and was left as it is. Try again once it has "
+        "that, or end it regardless with `--finish-within`");
+  }
+  // A stopped guest keeps its open requests for when it is started.
+  if (restart_->spares_requests && (has_requests_to_finish() || !journal_.state().open.empty()))
+    return fail(Errc::busy, "the old program still has requests open");
+  const std::string why = streams_.why_no_room(outlets_in(restart_->next.program.environment));
+  return why.empty() ? Result<>() : keeps_old_program(why);
+}
+
 void Primary::finish_requests() {
   Restart& restart = *restart_;
   const Duration waited = leased_ - restart.since;
-  if (has_requests_to_finish() && waited < restart.finish_within) return;
-  // A stopped guest keeps its open requests for when it is started.
-  if (restart.spares_requests && (has_requests_to_finish() || !journal_.state().open.empty()))
-    return settle_restart(fail(Errc::busy, "the old program still has requests open"), false);
+  // Requests that were held up by an outlet have their whole time from when it answers.
+  const bool at_outlet = restart.spares_swaps && awaits_outcome();
+  if (at_outlet) restart.waited_for_outlet = waited;
+  if (at_outlet ? group_.record().goal.run && waited < restart.finish_within
+                : has_requests_to_finish() && waited - restart.waited_for_outlet < restart.finish_within)
+    return;
+  if (const Result<> allowed = may_stop_program(); !allowed)
+    return settle_restart(allowed, allowed.error().code == Errc::conflict);
   if (restart.brings_files && !restart.with) {
     if (waited >= kAwaitRepeat) settle_restart(fail(Errc::unavailable, "the VM's primary changed"), false);
     return;
   }
-  if (const std::string why = streams_.why_no_room(outlets_in(restart.next.program.environment));
-      !why.empty())
-    return settle_restart(keeps_old_program(why));
+  if (!bring_to_rest()) return;  // Its last epoch may change any of the above.
 
   restart.before = releases();
   // One that was loaded below level 5 has no copy of its own.
   if (auto& old = restart.before.current;
       old && !old->kept() && old->program.sha256 == restart.next.program.sha256)
     old->executable = restart.next.executable;
-  restart.old_exit = journal_.state().exit;
+  if (!restart.stops_for) restart.old_exit = journal_.state().exit;
   // The next machine sends SIGTERM, and is not given the requests that this one has yet to take.
-  machine_.reset();
   take_back_requests();
   enter(stopping);
 }
@@ -291,26 +372,42 @@ void Primary::stop_old_program() {
       done(fail(
           Errc::conflict,
           "the VM is stopped, and its old program needs to make a swap before it ends. The restart goes on "
-          "at `keel vm start`; one with `--grace 0` kills that program instead"));
+          "at `keel vm start`{}; one with `--grace 0` kills that program instead",
+          restart.brings_files || !keeps_releases() ? ", unless the VM changes host first" : ""));
     }
   }
+  // The grace begins again when an outlet that it waits for answers.
+  const auto [answered, unanswered] = count_swaps();
+  if (std::exchange(restart.answered, answered) != answered || unanswered == 0) restart.since = leased_;
+  restart.awaits_outlet =
+      restart.spares_swaps && !journal_.state().exit && leased_ - restart.since >= kSilentOutlet;
+  if (restart.awaits_outlet && started_) started_ = leased_;
   if (!journal_.state().exit) {
     if (restart.grace == Duration{}) {
+      if (!bring_to_rest()) return;
       kill_program("");
-    } else if (machine_ && started_ && leased_ - *started_ >= restart.grace) {
+    } else if (is_overdue(restart.grace)) {
       kill_program(fmt::format("did not end within {:g} s of SIGTERM",
                                std::chrono::duration<double>(restart.grace).count()));
     } else {
       return;
     }
   }
+  restart.awaits_start = restart.awaits_outlet = false;
   enter(staging);
+}
+
+// True once the program has run for this long in the present phase, and its machine is at rest.
+bool Primary::is_overdue(Duration limit) {
+  if (machine_ && started_ && leased_ - *started_ >= limit) restart_->overdue = true;
+  return restart_->overdue && bring_to_rest();
 }
 
 // A stopped VM makes no swap. So the epoch is dropped, and the program goes on from the one before.
 bool Primary::defers_stop(const Epoch& epoch) {
   if (!in_phase(stopping) || group_.record().goal.run || epoch.swaps.empty()) return false;
   restart_->awaits_start = true;
+  restart_->overdue = false;
   machine_.reset();
   return true;
 }
@@ -329,8 +426,9 @@ void Primary::stage() {
       all.last_number = std::max(all.last_number, restart.next.number);
       journal_.record(as_event(all));
     }
-    enter(starting, install(restart.next.program, restart.next.up_after, *image,
-                            fmt::format("{} requests abandoned", restart.abandoned)));
+    if (!keeps_releases()) journal_.record(device::Restarted{restart.id});  // Or a repeat would run it again.
+    enter(starting, with_switch(install(restart.next.program, restart.next.up_after, *image,
+                                        fmt::format("{} requests abandoned", restart.abandoned))));
   };
   if (!restart.brings_files)
     return restart.with ? start(restart.with->image) : load(restart.next, restart.sizes, start);
@@ -338,22 +436,46 @@ void Primary::stage() {
     if (leased_ - restart.since >= kAwaitRepeat) enter(failed);
     return;
   }
+  if (const auto laid = lay_files(*restart.with, restart.sizes))
+    *laid ? start(restart.with->image) : fail_restart(laid->error().message);
+}
+
+// Nothing until it has succeeded or failed. A host of 0.2.0 cannot finish or undo a switch of releases, so
+// below level 5 its changes wait for `with_switch`.
+std::optional<Result<>> Primary::lay_files(const NewProgram& with, ImageSizes sizes) {
+  Restart& restart = *restart_;
   if (!restart.trial) {
-    if (!images_ready()) return;
-    MachineStart machine = machine_start(outlets_in(restart.next.program.environment));
-    machine.sizes = restart.sizes;
+    if (!images_ready()) return std::nullopt;
+    MachineStart machine = machine_start(outlets_in(with.program.environment));
+    machine.sizes = sizes;
+    const auto commit = [this, &restart](Bytes changes, std::string console, bool switching) {
+      if (!console.empty()) journal_.record(device::Printed{std::move(console)});
+      if (switching && !keeps_releases() && !restart.switched) restart.switched.emplace();
+      if (!restart.switched) return changes.empty() ? void() : cut(std::move(changes));
+      std::string_view rest = changes.view();
+      for (std::string_view before = rest; const auto patch = take_patch(rest); before = rest) {
+        std::string& latest = (*restart.switched)[patch->header.page];
+        if (patch->header.kind != PatchKind::ranges) latest.clear();
+        latest += before.substr(0, before.size() - rest.size());
+      }
+    };
     restart.trial = std::make_unique<ProgramTrial>(
-        context_, std::move(machine), *restart.with, [this] { wake(); },
-        [this](Bytes changes, std::string console) {
-          if (!console.empty()) journal_.record(device::Printed{std::move(console)});
-          if (!changes.empty()) cut(std::move(changes));
-        });
+        context_, std::move(machine), with, Secrets(journal_.state(), with.program.environment),
+        [this] { wake(); }, commit);
   }
-  const auto verdict = restart.trial->advance(leased_, group_.lease_deadline(), pacer_.room());
-  if (!verdict) return;
-  if (*verdict) return start(restart.with->image);
-  if (verdict->error().code == Errc::corrupt) local_.mark_damaged(verdict->error().message);
-  fail_restart(verdict->error().message);
+  if (restart.switched && restart.switched->size() > kLargestSwitch / kPageSize)
+    return fail(Errc::conflict, "a root can change this many files only after `keel host raise-level`");
+  auto verdict = restart.trial->advance(leased_, group_.lease_deadline(), pacer_.room());
+  if (verdict && !*verdict && verdict->error().code == Errc::corrupt)
+    local_.mark_damaged(verdict->error().message);
+  return verdict;
+}
+
+Bytes Primary::with_switch(Bytes changes) const {
+  if (!restart_->switched) return changes;
+  std::string all(changes.view());
+  for (const auto& [block, patches] : *restart_->switched) all += patches;
+  return Bytes(std::move(all));
 }
 
 // Nothing while the release is starting. Then why it failed, or an empty text. A stopped VM's cannot be
@@ -362,8 +484,7 @@ std::optional<std::string> Primary::start_verdict(const Release& release) {
   const DeviceState& state = journal_.state();
   if (state.exit) return why_not_up(release.program, *state.exit);
   if (!state.up_after || !group_.record().goal.run) return "";
-  if (http_guest::port_in(release.program.environment) == 0 || !machine_ || !started_ ||
-      leased_ - *started_ < release.start_within)
+  if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within))
     return std::nullopt;
   const std::string why = why_not_up(release.program, release.start_within);
   kill_program(why);
@@ -371,16 +492,30 @@ std::optional<std::string> Primary::start_verdict(const Release& release) {
 }
 
 void Primary::await_new_program() {
-  const std::optional<std::string> why = start_verdict(restart_->next);
+  Restart& restart = *restart_;
+  const DeviceState& state = journal_.state();
+  // A stopped VM's restart has done what it can, but must still go back if the program fails once started.
+  restart.awaits_start = !group_.record().goal.run && state.up_after && !state.exit;
+  if (restart.awaits_start) {
+    if (std::ranges::count(state.restarts, restart.id, &device::Restarted::id) == 0)
+      journal_.record(device::Restarted{restart.id});
+    if (journal_.changed()) cut({});
+    return answer_waiters({});
+  }
+  const std::optional<std::string> why = start_verdict(restart.next);
   if (!why) return;
-  why->empty() ? settle_restart({})
-               : fail_restart(with_last_words("the new program " + *why,
-                                              without_secrets(journal_.state().console, journal_.state())));
+  why->empty()
+      ? settle_restart({})
+      : fail_restart(with_last_words("the new program " + *why, without_secrets(state.console, state)));
 }
 
 void Primary::fail_restart(const std::string& why) {
   local_.note(EventKind::restart_failed, group_.generation(), first_sentence(why));
   restart_->failure = why;
+  if (!keeps_releases()) {
+    journal_.record(device::Restarted{restart_->id, why});
+    journal_.forget_history();  // An older host would go by the first record of this restart.
+  }
   enter(failed);
 }
 
@@ -393,18 +528,30 @@ void Primary::load_old_release() {
   const std::optional<Release>& old = restart.before.current;
   if (!old || !old->kept())
     return lost("it was loaded before `keel host raise-level`, so the cluster has no copy of it");
-  load(*old, guest_sizes(), [this, &restart, &old, lost](const Result<Bytes>& image) {
-    if (!image) return lost(image.error().message);
-    policy_ = {};
-    if (keeps_releases()) {
-      Releases all = restart.before;
-      all.last_number = releases().last_number;  // A number never means two releases.
-      journal_.record(as_event(all));
-    }
-    Bytes changes = install(old->program, old->up_after, *image, "in place of one that failed");
-    if (restart.old_exit) journal_.record(device::Ended{restart.old_exit});
-    enter(reverting, std::move(changes));
-  });
+  if (!restart.old_release) {
+    return load(*old, guest_sizes(), [this, &restart, &old, lost](const Result<Bytes>& image) {
+      if (!image) return lost(image.error().message);
+      restart.old_release = {.program = old->program, .image = *image};
+      restart.old_release->files = {*image, guest_sizes().memory_pages};
+    });
+  }
+  // Its kernel takes its files back as it starts, but one that had ended is not started. If this fails, the
+  // next start tries again.
+  if (restart.old_exit && old->program.has_root()) {
+    const auto laid = lay_files(*restart.old_release, guest_sizes());
+    if (!laid) return;
+    if (!*laid) restart.switched.reset();
+  }
+  policy_ = {};
+  if (keeps_releases()) {
+    Releases all = restart.before;
+    all.last_number = releases().last_number;  // A number never means two releases.
+    journal_.record(as_event(all));
+  }
+  Bytes changes =
+      install(old->program, old->up_after, restart.old_release->image, "in place of one that failed");
+  if (restart.old_exit) journal_.record(device::Ended{restart.old_exit});
+  enter(reverting, with_switch(std::move(changes)));
 }
 
 void Primary::await_old_release() {
@@ -432,20 +579,27 @@ void Primary::refuse_restart(const Error& error) {
 void Primary::settle_restart(const Result<>& result, bool final) {
   if (final) journal_.record(device::Restarted{restart_->id, result ? "" : result.error().message});
   Bytes erased;
-  if (holds_requests() && has_releases(journal_.state())) {
+  // A release that has been dropped may have had secrets.
+  if (restart_->phase >= staging) journal_.forget_history();
+  if (restart_->phase >= finishing && has_releases(journal_.state())) {
     Releases all = releases();
     erased = tidy_shelf(all);
     journal_.record(as_event(all));
     journal_.record(as_event(std::optional<RestartProgress>()));
   }
   if (journal_.changed()) cut(std::move(erased));
+  answer_waiters(result);
+  end_restart({});
+}
+
+void Primary::answer_waiters(const Result<>& result) {
   for (Callback<>& done : std::exchange(restart_->waiters, {}))
     after_commit([done = std::move(done), result] { done(result); });
-  end_restart({});
 }
 
 void Primary::end_restart(const Result<>& result) {
   const std::unique_ptr<Restart> ended = std::move(restart_);
+  restart_ = std::move(ended->earlier);
   ended->trial.reset();
   for (const Callback<>& done : ended->waiters) done(result);
 }

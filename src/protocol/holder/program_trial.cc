@@ -1,13 +1,11 @@
 #include "protocol/holder/program_trial.h"
 
 #include "protocol/http_guest.h"
-#include "protocol/secrets.h"
 
 namespace keel {
 namespace {
 
 constexpr Duration kRunnerPatience = 5s;
-constexpr Duration kFilesPatience = 10min;  // Only a damaged file system keeps the kernel this long.
 constexpr size_t kLastWords = 1 * KiB;
 constexpr Pace kFreePace{.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes = 1 * MiB};
 
@@ -31,42 +29,56 @@ std::string with_last_words(const std::string& why, std::string_view console) {
   return console.empty() ? why : fmt::format("{}. Its console ends:\n{}", why, last_words_of(console));
 }
 
-ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgram& program,
+ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgram& program, Secrets secrets,
                            std::function<void()> wake, Commit commit)
-    : program_(program),
+    : machines_(context.ports.machines),
+      start_(std::move(start)),
+      program_(program),
       has_port_(http_guest::port_in(program.program.environment) != 0),
+      secrets_(std::move(secrets)),
       wake_(std::move(wake)),
-      commit_(std::move(commit)),
-      disk_(start.disk),
-      awaits_files_(program.files.has_value()) {
-  KEEL_ASSERT(awaits_files_ || !commit_);
-  start.on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); };
-  start.on_failure = [this](Error error) { decide_and_wake(tl::unexpected(std::move(error))); };
-  start.on_started = [this] {
-    started_ = true;
-    waiting_since_.reset();
+      commit_(std::move(commit)) {
+  KEEL_ASSERT(program.files || !commit_);
+  start_.on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); };
+  start_.on_failure = [this](Error error) { decide_and_wake(tl::unexpected(std::move(error))); };
+  start_.on_started = [this] {
+    run_.started = true;
+    run_.waiting_since.reset();
   };
-  start.report_up = true;
-  start.trial = program.files ? program.files->image : program.image;
-  if (program.files) start.sizes.memory_pages = program.files->memory_pages;
-  machine_ = context.ports.machines.start(std::move(start));
+  start_.report_up = true;
+  start_.trial = program.files ? program.files->image : program.image;
+  if (program.files) start_.sizes.memory_pages = program.files->memory_pages;
+  // Outcomes come in order, and it gets none of the old program's.
+  for (SwapNumbers& outlet : start_.outlets) {
+    if (has_port_ && !commit_) outlet.oldest_open = outlet.next;
+  }
+  launch();
+}
+
+void ProgramTrial::launch() {
+  run_ = {};
+  run_.awaits_files = program_.files.has_value();
+  machine_ = machines_.start(start_);
 }
 
 std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time lease_deadline,
                                                            const Room& room) {
   if (verdict_) return verdict_;
-  if (std::exchange(lease_, lease_deadline) != lease_deadline) machine_->lease_until(lease_deadline);
-  const Pace pace =
-      commit_ ? Pace{epochs_ + room.epochs, bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes}
-              : kFreePace;
-  if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
+  if (std::exchange(run_.lease, lease_deadline) != lease_deadline) machine_->lease_until(lease_deadline);
+  const Pace pace = commit_ ? Pace{run_.epochs + room.epochs, run_.bytes + std::max<int64_t>(room.bytes, 0),
+                                   room.epoch_bytes}
+                            : kFreePace;
+  if (std::exchange(run_.pace, pace) != pace) machine_->pace(pace);
 
-  if (!waiting_since_) waiting_since_ = leased;
-  const Duration waited = leased - *waiting_since_;
-  if (!started_) {
+  if (!run_.launched_at) run_.launched_at = leased;
+  const bool overdue = leased - *run_.launched_at > kFilesPatience;
+  const bool at_files = run_.awaits_files || !run_.waiting_since;
+  if (!run_.waiting_since) run_.waiting_since = leased;
+  const Duration waited = leased - *run_.waiting_since;
+  if (!run_.started) {
     if (waited > kRunnerPatience) decide(fail(Errc::io, "the runner does not start"));
-  } else if (awaits_files_) {
-    if (waited > kFilesPatience) decide(failure("never had its files"));
+  } else if (at_files) {
+    if (overdue) decide(failure("never had its files"));
   } else if (has_port_) {
     if (waited >= program_.start_within) decide(failure(why_not_up(program_.program, program_.start_within)));
   } else if (waited >= program_.up_after) {
@@ -76,38 +88,52 @@ std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time
 }
 
 void ProgramTrial::on_epoch(Epoch epoch) {
-  ++epochs_;
-  bytes_ += epoch.changes.size();
+  ++run_.epochs;
+  run_.bytes += epoch.changes.size();
   // Before it is cut short, which could leave part of a secret.
-  last_words_ = without_secrets(last_words_ + epoch.console, program_.program.environment);
-  last_words_ = std::string(last_words_of(last_words_));
+  run_.last_words = std::string(last_words_of(secrets_.hide(run_.last_words + epoch.console)));
   if (epoch.exit) {
-    const std::string why = awaits_files_ ? to_string(*epoch.exit) + " before it was up"
-                                          : why_not_up(program_.program, *epoch.exit);
+    const std::string why = run_.awaits_files ? to_string(*epoch.exit) + " before it was up"
+                                              : why_not_up(program_.program, *epoch.exit);
     return decide_and_wake(why.empty() ? Verdict() : failure(why));
   }
-  if (commit_) {
-    commit_(changes_to(Space::disk, epoch.changes.view()),
-            without_secrets(std::move(epoch.console), program_.program.environment));
-  }
-  if (awaits_files_ && epoch.root_laid) {
-    awaits_files_ = false;
-    waiting_since_.reset();
+  if (commit_)
+    commit_(changes_to(Space::disk, epoch.changes.view()), secrets_.hide(epoch.console), epoch.switching);
+  if (epoch.switching) run_.waiting_since.reset();
+  if (run_.awaits_files && epoch.root_laid) {
+    run_.awaits_files = false;
+    run_.waiting_since.reset();
     if (commit_ || program_.up_after == Duration{}) return decide_and_wake({});
   }
-  // A service may wait for a swap's outcome before it listens, and here it would get none.
-  if (!awaits_files_ && (epoch.up || (has_port_ && !epoch.swaps.empty()))) return decide_and_wake({});
-  if (commit_) std::function{wake_}();
+  if (!run_.awaits_files && epoch.up) return decide_and_wake({});
+  if (commit_) return std::function{wake_}();
+  for (const GuestSwap& swap : epoch.swaps) {
+    if (has_port_ && swap.outlet < start_.outlets.size()) answer(swap);
+  }
+}
+
+void ProgramTrial::answer(const GuestSwap& swap) {
+  const SwapId id{swap.outlet, start_.outlets[swap.outlet].next + run_.swaps[swap.outlet]++};
+  machine_->deliver(
+      Outcome{.number = id.pack(), .swapped = pretence_ == Pretence::all_made || !swap.expected});
 }
 
 tl::unexpected<Error> ProgramTrial::failure(const std::string& why) const {
-  return fail(Errc::conflict, "{}", with_last_words("the new program " + why, last_words_));
+  const char* pretended = run_.swaps.empty()
+                              ? ""
+                              : ", in a rehearsal that made up the outcomes of its swaps. If it "
+                                "needs the real ones, skip the rehearsal with `--up-after 0`";
+  return fail(Errc::conflict, "{}", with_last_words("the new program " + why + pretended, run_.last_words));
 }
 
 // A failure on a disk that was a mix of checkpoints proves nothing, so the real start must decide.
 void ProgramTrial::decide(Verdict verdict) {
-  verdict_ = disk_ && disk_->lapsed() ? Verdict() : std::move(verdict);
   machine_.reset();
+  if (start_.disk && start_.disk->lapsed()) verdict = {};
+  if (!verdict && !run_.swaps.empty() &&
+      std::exchange(pretence_, Pretence::keys_absent) != Pretence::keys_absent)
+    return launch();
+  verdict_ = std::move(verdict);
 }
 
 void ProgramTrial::decide_and_wake(Verdict verdict) {

@@ -1,11 +1,15 @@
-// Runs a new program on a machine of its own, which takes no input and whose memory is thrown away.
+// Runs a new program on a machine of its own, which takes no request and whose memory is thrown away.
 #pragma once
 
 #include "protocol/context.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/program.h"
+#include "protocol/secrets.h"
 
 namespace keel {
+
+// Only a damaged file system keeps a kernel at its files for this long.
+inline constexpr Duration kFilesPatience = 10min;
 
 // Why a program that has ended so was never up. Empty if it was: without a port, it may be a job that is
 // done.
@@ -19,36 +23,52 @@ class ProgramTrial {
  public:
   // Errc::conflict is the program's failure. Any other error is the host's.
   using Verdict = Result<>;
-  using Commit = std::function<void(Bytes disk_changes, std::string console)>;
+  using Commit = std::function<void(Bytes disk_changes, std::string console, bool switching)>;
 
   // Without `commit` it is a rehearsal, which has no effect and lasts until the program is up. With it, it
   // lasts until the program's files are on the disk. `start` describes the VM, and has no callbacks. `wake`
   // must lead to `advance`, and may destroy this.
-  ProgramTrial(Context& context, MachineStart start, const NewProgram& program, std::function<void()> wake,
-               Commit commit = {});
+  ProgramTrial(Context& context, MachineStart start, const NewProgram& program, Secrets secrets,
+               std::function<void()> wake, Commit commit = {});
 
   // `leased` is a clock that runs only while the holder has its lease.
   std::optional<Verdict> advance(Duration leased, Time lease_deadline, const Room& room);
 
  private:
+  void launch();
   void on_epoch(Epoch epoch);
+  void answer(const GuestSwap& swap);
   void decide(Verdict verdict);
   void decide_and_wake(Verdict verdict);
   tl::unexpected<Error> failure(const std::string& why) const;
 
+  // A service may wait for a swap's outcome before it listens, and a rehearsal's swaps reach no bank. So it
+  // is tried with each of these in turn.
+  enum class Pretence : uint8_t { all_made, keys_absent };
+
+  // Of one machine.
+  struct Run {
+    bool started = false;
+    bool awaits_files = false;
+    std::optional<Duration> waiting_since;  // For the runner, then for the files, and then for the program.
+    std::optional<Duration> launched_at;
+    Time lease = kLongAgo;
+    Pace pace;
+    uint64_t epochs = 0;
+    uint64_t bytes = 0;
+    std::map<uint32_t, uint64_t> swaps;  // How many it has been answered, by outlet.
+    std::string last_words;
+  };
+
+  Machines& machines_;
+  MachineStart start_;
   const NewProgram program_;
   const bool has_port_;
+  const Secrets secrets_;
   std::function<void()> wake_;
   Commit commit_;
-  std::shared_ptr<const DiskSnapshot> disk_;
-  bool started_ = false;
-  bool awaits_files_;
-  std::optional<Duration> waiting_since_;  // For the runner, then for the files, and then for the program.
-  Time lease_ = kLongAgo;
-  Pace pace_;
-  uint64_t epochs_ = 0;
-  uint64_t bytes_ = 0;
-  std::string last_words_;
+  Pretence pretence_ = Pretence::all_made;
+  Run run_;
   std::optional<Verdict> verdict_;
   std::unique_ptr<Machine> machine_;
 };

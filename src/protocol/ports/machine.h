@@ -69,6 +69,8 @@ struct Epoch {
   bool up = false;         // With `report_up`: it has asked for an input, or if it has a port, listens there.
   bool root_laid = false;  // Its kernel has put a restart's files on the disk, and done nothing since.
   std::vector<Passing> passings;
+  bool switching =
+      false;  // Its kernel exchanged one release's files for another's, before the program began.
 };
 
 // Moves the inputs that an epoch took to the front, in the order in which it took them. False, with nothing

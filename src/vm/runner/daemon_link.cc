@@ -90,6 +90,10 @@ void DaemonLink::send_up() {
 
 void DaemonLink::send_root_laid() { uncut_.output_bytes += send(FrameKind::root_laid, {"!"}); }
 
+void DaemonLink::send_switching() {
+  if (!std::exchange(uncut_.switching, true)) send(FrameKind::switching, {"!"});
+}
+
 void DaemonLink::send_started() {
   control_.started = 1;
   ring_doorbell();

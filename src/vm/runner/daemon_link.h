@@ -22,6 +22,7 @@ class DaemonLink {
     size_t replies = 0;
     size_t output_bytes = 0;  // Of the swaps and replies.
     size_t console_bytes = 0;
+    bool switching = false;
   };
 
   Pace pace() const { return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied}; }
@@ -49,6 +50,7 @@ class DaemonLink {
   // Tells the daemon, once and if it asked, that the guest is ready for input.
   void send_up();
   void send_root_laid();
+  void send_switching();  // It marks the epoch, and does not hasten its end.
   void send_started();
   // `write` gets room for kMaxPatchSize bytes, and returns the end of what it wrote.
   template <class Write>

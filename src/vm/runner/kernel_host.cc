@@ -177,6 +177,9 @@ bool KernelHost::serve_call() {
       while (guest_.link.uncut().output_bytes > 0)
         scheduler_.wait(guest_.clock() + Duration(1ms).count(), kNoInput);
       break;
+    case KernelCall::switching:
+      guest_.link.send_switching();
+      break;
     case KernelCall::set_mirrors:
       result = guest_.mirrors.read(guest_.memory, a, b, guest_.sizes.disk_pages) ? 0 : -EINVAL;
       if (result == 0) std::tie(state_.mirrors, state_.mirror_count) = std::pair(a, b);

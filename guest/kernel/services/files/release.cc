@@ -17,6 +17,8 @@ void note_kept(const std::string& path) {
     note("kept " + path + ", which the guest has written, in place of the release's");
 }
 
+void note_switching() { call_runner(vm::KernelCall::switching); }
+
 void answer(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size(); at += KEEL_MAX_REPLY)
     keel_reply(0, &bytes[at], std::min<size_t>(bytes.size() - at, KEEL_MAX_REPLY));
@@ -24,7 +26,7 @@ void answer(std::string_view bytes) {
 
 void run_errand(size_t size, const std::string& release) {
   const auto errand = Decoder({nullptr, readable(vm::kPieBase, size)}).next<files::Errand>();
-  with_cache([&] { answer(files::run_errand(volume(), errand, release, note_kept)); });
+  with_cache([&] { answer(files::run_errand(volume(), errand, release, note_kept, note_switching)); });
   if (errand.ask != files::Ask::lay) exit_guest(0);
 }
 
@@ -35,12 +37,12 @@ void take_release() try {
   vm::Region region;
   call_runner(vm::KernelCall::region_at, vm::page_of(vm::kPieBase), &region);
   if ((region.kind & vm::kMapped) == 0) {
-    files::ReleaseStore store(volume());
+    files::ReleaseStore store(volume(), note_switching);
     if (!store.is_at_rest_in(release)) with_cache([&] { files::show_release(store, release, note_kept); });
-    return;
+  } else {
+    run_errand(region.pages.bytes(), release);
+    forward(SYS_munmap, vm::kPieBase, region.pages.bytes());
   }
-  run_errand(region.pages.bytes(), release);
-  forward(SYS_munmap, vm::kPieBase, region.pages.bytes());
   call_runner(vm::KernelCall::root_laid);
 } catch (const files::Rejection& rejection) {
   note(rejection.why);

@@ -1,0 +1,11 @@
+# Many secrets stalled a host
+
+Found by the tester `access`, a model. Case: `many-secrets-stall-the-host`.
+
+**How it showed.** 1,000 payments to a VM with 2,000 secrets stalled its three hosts in turn, and their other VMs.
+
+**Cause.** For each swap, the holder looked up each secret's name by a linear search, sorted the values, and searched the key once for each.
+
+**Fix.** `Secrets` is built once for each machine, and makes one pass over a text with a binary search at each byte.
+
+**Test.** `test_many_secrets_do_not_slow_a_vms_swaps` in `tests/test_restart_ends.py`.

@@ -1,0 +1,199 @@
+"""How a restart ends the old program and judges the new one, when they are quiet, waiting or stopped."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from conftest import running_cluster
+from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
+from test_restart_releases import releases
+from test_services import exported_journal, parsed, start_example
+from test_waiting_work import stalled_bank
+
+CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
+
+
+@pytest.fixture(scope="module")
+def c(tmp_path_factory):
+    with running_cluster(tmp_path_factory.mktemp("ends") / "cluster", stand_ins=True) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("grace", [30, 0])
+def test_what_a_quiet_program_has_written_outlives_it(c, grace):
+    vm = f"quiet-{grace}"
+    started(c, "create", vm, "--disk", "1")
+    # Reading it back would commit it, so only time can show that it has been written.
+    c.send(vm, "then note=7")
+    time.sleep(2)
+    started(c, "restart", vm, "--grace", grace, "--up-after", 0)
+    assert c.send(vm, "block") == "7"
+
+
+def test_what_a_program_writes_in_its_grace_outlives_it(c):
+    started(c, "create", "lingers", "--disk", 1, "--", "save-on-term", "stay-on-term")
+    c.send("lingers", "count")
+    started(c, "restart", "lingers", "--grace", 3, "--")
+    assert c.send("lingers", "block") == "1"
+
+
+def test_a_restart_leaves_a_program_that_waits_for_the_bank(c):
+    c.create_vm("teller")
+    with ThreadPoolExecutor() as pool:
+        with stalled_bank(c):
+            paid = pool.submit(c.call, "PUT", "/v1/vms/teller/inbox/a/1", b"settle k v", patience=90, timeout=0)
+            c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1)
+            refused = start(c, "restart", "teller", program=SETTLE)
+            assert refused.returncode != 0 and "waits for the outcome" in refused.stderr
+        assert paid.result().body.startswith(b"settled")
+
+
+def test_the_grace_does_not_run_out_while_the_bank_is_silent(c):
+    started(c, "create", "closer", *CLOSING)
+    c.send("closer", "count")
+    with ThreadPoolExecutor() as pool:
+        with stalled_bank(c):
+            restart = pool.submit(started, c, "restart", "closer", "--grace", 2, "--")
+            c.wait_for_vm("closer", lambda vm: vm["swaps_issued"] == 1)
+            time.sleep(3)
+        restart.result()
+    assert c.send("closer", "block") == "1"
+
+
+@pytest.mark.parametrize("language", ["go", "rust", "cpp", "python"])
+def test_an_example_records_a_credit_that_was_made_after_it_ended(c, language, tmp_path):
+    service = start_example(c, language, tmp_path / "root")
+    assert service.ask(f"{language} 5".encode()).body == b"5\n"
+    with ThreadPoolExecutor() as pool, stalled_bank(c):
+        target = f"/v1/vms/{service.name}/inbox/cut/1"
+        cut = pool.submit(c.call, "PUT", target, f"{language} 7".encode(), patience=90, timeout=0)
+        c.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 2)
+        started(c, "restart", service.name, "--finish-within", 0, "--grace", 0, "--up-after", 0,
+                program=service.program)
+        assert cut.result().status == 409
+    reply = c.call("PUT", f"/v1/vms/{service.name}/inbox/cut/2", f"{language} 1".encode(), patience=90, timeout=0)
+    assert parsed(reply.body).body == b"13\n"
+    assert exported_journal(service, language, tmp_path / "export") == {language: [5, 12, 13]}
+
+
+def park(c, vm, *options):
+    """Leaves a stopped VM whose restart waits for its start."""
+    started(c, "create", vm, *options, *CLOSING)
+    c.send(vm, "count")
+    c.keel("vm", "stop", vm)
+    assert "goes on at" in start(c, "restart", vm, "--env", "V=2", "--").stderr
+
+
+def test_a_failed_restart_does_not_cancel_one_that_waits(c):
+    park(c, "waits")
+    assert "keeps its old program" in start(c, "restart", "waits", "--", "abort").stderr
+    c.keel("vm", "start", "waits")
+    assert [c.send("waits", text) for text in ("variable V", "block")] == ["2", "1"]
+
+
+def test_a_restart_that_waits_does_not_hold_up_a_move(c):
+    park(c, "parked")
+    primary = c.vm("parked")["primary"]
+    c.keel("vm", "move", "parked")
+    c.keel("vm", "start", "parked")
+    assert c.vm("parked")["primary"] != primary
+    assert [c.send("parked", text) for text in ("variable V", "block")] == ["2", "1"]
+
+
+def test_a_stopped_vm_goes_back_if_its_new_program_fails_once_started(c):
+    started(c, "create", "late", "--disk", 1, "--env", "V=1", "--", "save-on-term")
+    c.send("late", "count")
+    c.keel("vm", "stop", "late")
+    started(c, "restart", "late", "--env", "V=2", "--", "abort-on-block=1")
+    c.keel("vm", "move", "late")
+    keel(c, "vm", "start", "late")
+    assert c.send("late", "variable V") == "1"
+
+
+def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):
+    shutil.copy(STARTER, tmp_path / "app")
+    started(c, "create", "same", "--root", tmp_path, "--disk", 32, program="/app")
+    for options in ([], ["--outlet", "default"]):
+        started(c, "restart", "same", *options, program="/app")
+        assert releases(c, "same") == (1, None)
+
+
+def test_a_service_that_swaps_and_then_fails_does_not_pass_its_rehearsal(c):
+    started(c, "create", "rehearsed")
+    c.send("rehearsed", "count")
+    failed = start(c, "restart", "rehearsed", "--http", 8080, "--", "swap=hello", "sleep=300", "exit=1")
+    assert failed.returncode == REFUSED and "made up the outcomes" in failed.stderr
+    assert c.send("rehearsed", "count") == "2"
+
+
+def test_a_policy_restarts_a_program_whose_arguments_fill_their_limit(c):
+    policy = len("KEEL_RESTART=always") + 9
+    started(c, "create", "full", "--restart", "always", "--", "x" * (2**16 - 9 - policy))
+    c.call("PUT", "/v1/vms/full/inbox/a/1", b"do exit=1", patience=30)
+    assert c.send("full", "variable KEEL_RESTARTS") == "1"
+
+
+def test_a_replaced_secret_stays_hidden_and_leaves_with_its_release(c, tmp_path):
+    (tmp_path / "old").write_text("first-hunter2")
+    started(c, "create", "vault", "--secret", f"TOKEN={tmp_path}/old")
+    failed = start(c, "restart", "vault", "--unset-env", "TOKEN", "--", "say=first-hunter2", "abort")
+    assert "********" in failed.stderr and "hunter2" not in failed.stderr
+    for release in (2, 3):
+        started(c, "restart", "vault", "--unset-env", "TOKEN", "--env", f"V={release}")
+    c.keel("vm", "export", "vault", tmp_path / "export")
+    assert b"hunter2" not in (tmp_path / "export/state.img").read_bytes()
+
+
+def test_an_import_lists_no_secret(c, tmp_path):
+    (tmp_path / "token").write_text("hunter2")
+    c.keel("vm", "create", "payer", "--program", SETTLE, "--secret", f"TOKEN={tmp_path}/token")
+    c.keel("vm", "export", "payer", tmp_path / "export")
+    c.send("payer", "settle invoice/hunter2 hunter2")
+    listed = keel(c, "vm", "import", "copy", tmp_path / "export")
+    assert "invoice/*******" in listed.stdout + listed.stderr and "hunter2" not in listed.stdout + listed.stderr
+
+
+def test_many_secrets_do_not_slow_a_vms_swaps(c, tmp_path):
+    (tmp_path / "secret").write_text("zz")
+    secrets = [f"--secret=S{n}={tmp_path}/secret" for n in range(2000)]
+    c.keel("vm", "create", "many", "--program", SETTLE, *secrets)
+    primary = c.wait_until_protected("many")["primary"]
+    pid, = (server["pid"] for server in c.dev("status")["servers"] if server["name"] == primary)
+
+    def cpu_seconds():
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+    before = cpu_seconds()
+    for n in range(200):
+        c.send("many", f"settle many-{n} v")
+    assert cpu_seconds() - before < 1
+
+
+def test_the_time_that_files_take_to_switch_is_not_the_programs(c, tmp_path):
+    shutil.copy(STARTER, tmp_path / "app")
+    for verb, text in (("create", "1"), ("restart", "2")):
+        for n in range(2500):
+            (tmp_path / f"a-file-with-a-name-that-makes-its-folder-long-{n}").write_text(text)
+        steps = ["abort"] if verb == "create" else []
+        start(c, verb, "switcher", "--root", tmp_path, "--up-after", 0.5, "--timeout", 100, "--", *steps,
+              program="/app")
+    assert c.send("switcher", "count") == "1"
+    assert keel(c, "vm", "restart", "switcher", "--back").returncode == REFUSED
+    assert c.send("switcher", "count") == "2"
+
+
+def test_a_restart_in_a_failover_takes_its_program_from_the_root(c, tmp_path):
+    shutil.copy(STARTER, tmp_path / "app")
+    started(c, "create", "paused", "--root", tmp_path, "--disk", 32, "--hosts", "h2,h3,h4", program="/app")
+    c.dev("pause", "h2", "h3")
+    with ThreadPoolExecutor() as pool:
+        try:
+            c.wait_for_vm("paused", lambda vm: vm["program"] is None)
+            restart = pool.submit(started, c, "restart", "paused", "--env", "V=2", program="/app")
+            time.sleep(3)
+        finally:
+            c.dev("resume", "h2", "h3")
+        restart.result()
+    assert c.send("paused", "variable V") == "2"
