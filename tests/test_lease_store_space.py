@@ -25,7 +25,8 @@ def test_vms_run_on_while_it_is_full_and_fail_over_once_the_documented_steps_are
     with Load.start(cluster, ["h2", "h3"]) as load:
         wait_for(lambda: b"space exceeded" in add_ballast().stderr, "etcd to be full")
         load.wait_for_progress()
-        assert "NOSPACE" in json.dumps(cluster.get("/v1/status")["lease_store"])
+        store = cluster.get("/v1/status")["lease_store"]
+        assert not store["ok"] and "NOSPACE" in store["error"]
 
         cluster.dev("kill", "h1")
         cluster.wait_for_vm("teller", lambda vm: vm["primary"] != "h1" or "space" in vm["reason"], ["h2"])

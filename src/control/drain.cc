@@ -1,7 +1,6 @@
 #include "control/drain.h"
 
 #include <algorithm>
-#include <set>
 
 #include "control/unexplained.h"
 
@@ -29,21 +28,52 @@ Result<> refuse_if_any(const Fleet& fleet, const std::vector<HostId>& hosts, std
               more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
+std::vector<ReplicaSet> unexplained_on(const Fleet& fleet, const HostId& name) {
+  UnexplainedVms found;
+  if (const FleetHost* host = fleet.host(name); host != nullptr && host->report)
+    found.look_at(name, *host->report, std::bind_front(&Fleet::vm, &fleet));
+  return found.list();
+}
+
+std::string complaint_of(const ReplicaSet& vm) {
+  return fmt::format("no record explains the replica of {}; `keel status` says what to do", describe(vm));
+}
+
+Result<> refuse_if_unexplained(const Fleet& fleet, const std::vector<HostId>& hosts) {
+  for (const HostId& host : hosts) {
+    if (const auto vms = unexplained_on(fleet, host); !vms.empty())
+      return fail(Errc::conflict, "{}", complaint_of(vms.front()));
+  }
+  return {};
+}
+
+// A holder claims for its heir first, and only then stops the guest and hands it over. If it has not
+// answered, only the heir can show that this is done.
+bool may_still_run(const Fleet& fleet, const VmRecord& vm, const HostId& name) {
+  if (const FleetHost* host = fleet.host(name); host != nullptr && host->report)
+    return std::ranges::count(host->report->vms, vm.id, &VmStatus::id) > 0;
+  const VmStatus* status = fleet.status(vm);
+  return status == nullptr || status->state == VmState::starting;
+}
+
 }  // namespace
 
 Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
   Placer placer(fleet);
   Drain drain;
   DrainProgress& progress = drain.progress;
-  // A holder claims for its heir first, and only then stops the guest and hands it over.
-  std::set<VmId> running;
-  if (const FleetHost* drained = fleet.host(host); drained != nullptr && drained->report) {
-    for (const VmStatus& status : drained->report->vms) running.insert(status.id);
+  // Without its record a VM can neither be handed over nor get another replica.
+  for (const ReplicaSet& vm : unexplained_on(fleet, host)) {
+    const bool holds = std::ranges::count(fleet.host(host)->report->vms, vm.id, &VmStatus::id) > 0;
+    ++progress.replicas;
+    progress.primaries += holds ? 1 : 0;
+    if (holds || for_removal) progress.stuck.push_back(complaint_of(vm));
   }
   for (const auto& vm : fleet.vms) {
     if (vm->goal.deleted || !vm->involves(host)) continue;
     ++progress.replicas;
-    progress.primaries += vm->holder == host || vm->goal.primary == host || running.contains(vm->id) ? 1 : 0;
+    progress.primaries +=
+        vm->holder == host || vm->goal.primary == host || may_still_run(fleet, *vm, host) ? 1 : 0;
 
     if (vm->holder == host) {
       const auto goal = leaving_goal(fleet, placer, *vm);
@@ -60,15 +90,18 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
 
 Result<> check_ok_to_stop(const Fleet& fleet, const std::vector<HostId>& hosts) {
   const auto stops = [&](const Member& member) { return std::ranges::count(hosts, member.host) > 0; };
-  return refuse_if_any(fleet, hosts, "these VMs would have no current majority", [&](const VmRecord& vm) {
-    const size_t left = std::ranges::count_if(vm.members, [&](const Member& member) {
-      // A holder takes a moment to notice a dead backup, so the host must have answered too.
-      const FleetHost* host = fleet.host(member.host);
-      return !stops(member) && host != nullptr && host->up() && !host->report->leaving &&
-             fleet.current(vm, member.host);
-    });
-    return left < kMajority && std::ranges::any_of(vm.members, stops);
-  });
+  return refuse_if_any(fleet, hosts, "these VMs would have no current majority",
+                       [&](const VmRecord& vm) {
+                         const size_t left = std::ranges::count_if(vm.members, [&](const Member& member) {
+                           // A holder takes a moment to notice a dead backup, so the host must have answered
+                           // too.
+                           const FleetHost* host = fleet.host(member.host);
+                           return !stops(member) && host != nullptr && host->up() && !host->report->leaving &&
+                                  fleet.current(vm, member.host);
+                         });
+                         return left < kMajority && std::ranges::any_of(vm.members, stops);
+                       })
+      .and_then([&] { return refuse_if_unexplained(fleet, hosts); });
 }
 
 Result<> check_unused(const Fleet& fleet, const HostId& name) {
@@ -81,14 +114,8 @@ Result<> check_unused(const Fleet& fleet, const HostId& name) {
                                             name);
   Result<> unused =
       refuse_if_any(fleet, {name}, problem, [&](const VmRecord& vm) { return vm.involves(name); });
-  if (!unused || !answers) return unused;
   // Nobody would ask a removed host for them again.
-  UnexplainedVms found;
-  found.look_at(name, *host->report, std::bind_front(&Fleet::vm, &fleet));
-  const std::vector<ReplicaSet> vms = found.list();
-  if (vms.empty()) return {};
-  return fail(Errc::conflict, "no record explains the replica of {}; `keel status` says what to do",
-              describe(vms.front()));
+  return unused.and_then([&] { return refuse_if_unexplained(fleet, {name}); });
 }
 
 }  // namespace keel

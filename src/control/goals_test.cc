@@ -92,6 +92,28 @@ TEST_F(GoalsTest, ADrainWaitsForAHolderThatHasOnlyClaimedForItsHeir) {
   EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
 }
 
+TEST_F(GoalsTest, ADrainOfASilentHostWaitsUntilTheHeirRuns) {
+  vm.holder = host(1);
+  Fleet view = fleet.view();
+  view.hosts.at(host(0)).report.reset();
+  EXPECT_TRUE(plan_drain(view, host(0), false).progress.finished);
+  view.hosts.at(host(1)).report->vms.at(0).state = VmState::starting;
+  EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
+}
+
+TEST_F(GoalsTest, AVmWithNoRecordHoldsUpADrainAndAStop) {
+  Fleet view = fleet.view();
+  view.vms.clear();
+  const DrainProgress progress = plan_drain(view, host(0), false).progress;
+  EXPECT_FALSE(progress.finished);
+  EXPECT_THAT(progress.stuck, ElementsAre(HasSubstr("no record explains")));
+  EXPECT_TRUE(plan_drain(view, host(1), false).progress.finished);
+  EXPECT_FALSE(plan_drain(view, host(1), true).progress.finished);
+  EXPECT_FALSE(check_ok_to_stop(view, {host(0)}));
+  EXPECT_FALSE(check_ok_to_stop(view, {host(1), host(2)}));
+  EXPECT_TRUE(check_ok_to_stop(view, {host(4)}));
+}
+
 TEST_F(GoalsTest, ADrainSaysWhatIsStuck) {
   fleet.behind = {host(1), host(2)};
   EXPECT_THAT(plan_drain(fleet.view(), host(0), false).progress.stuck, ElementsAre(HasSubstr("no current")));

@@ -186,14 +186,17 @@ Json problems_json(const std::vector<VmView>& views) {
 
 Json lease_store_json(const Overview& overview) {
   Json members = Json::array();
+  std::optional<std::string> error = overview.lease_store_error;
   for (const EtcdMember& member : overview.lease_members) {
+    // Such a store still answers reads.
+    if (member.alarmed && !error) error = "it refuses writes: " + member.problem;
     members.push_back({{"address", to_string(member.address)},
                        {"answers", member.answers},
                        {"leader", member.leader},
                        {"problem", member.problem}});
   }
-  return {{"ok", !overview.lease_store_error},
-          {"error", overview.lease_store_error ? Json(*overview.lease_store_error) : Json()},
+  return {{"ok", !error},
+          {"error", error ? Json(*error) : Json()},
           {"needs_rebuild", overview.needs_rebuild},
           {"members", std::move(members)}};
 }
