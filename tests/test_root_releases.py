@@ -74,7 +74,7 @@ def test_a_root_with_a_newer_database_is_refused(cluster, tmp_path):
     cluster.keel("vm", "restart", "py", "--root", root, "--overwrite", "/data/rows.db", *RUN_PYTHON)
     assert ask(cluster, "add first") == "1 1 1 ok"
     cluster.keel("vm", "restart", "py", "--back")
-    assert ask(cluster, "count") == "1 0 1 ok"
+    assert ask(cluster, "count") == "1 0 100 ok"
 
 
 def test_python_sees_each_change_although_the_times_are_fixed(cluster, tmp_path):

@@ -40,7 +40,9 @@ enum class Ask : uint8_t { inventory, compare, lay };
 enum class Rest : uint8_t {
   stays,    // Except for Parcel::removed.
   goes,     // The parcel has every item.
-  returns,  // If the release before had this very root, its files come back. Otherwise as `stays`.
+  returns,  // If the release before had this very root and no more, its files come back. Otherwise as
+            // `stays`.
+  shrinks,  // The last release has this very root already, so only Parcel::removed can change anything.
 };
 
 inline constexpr uint32_t kParcelFormat = 1;

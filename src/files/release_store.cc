@@ -79,7 +79,25 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 
 }  // namespace
 
-bool is_cache(std::string_view path) { return path.ends_with(".pyc") || path.ends_with(".jsa"); }
+bool is_named_as_cache(std::string_view path) { return path.ends_with(".pyc") || path.ends_with(".jsa"); }
+
+bool is_cache(Volume& volume, std::string_view path, Inode file) {
+  if (!is_named_as_cache(path) || !S_ISREG(volume.status(file).st_mode)) return false;
+  std::string magic(4, '\0');
+  if (volume.read(file, 0, magic) == 0) return true;
+  // Python's differs by version in its first two bytes. Java has one for static archives and one for dynamic.
+  if (path.ends_with(".pyc")) return magic.ends_with("\r\n");
+  return magic == "\xa2\xab\x0b\xf0" || magic == "\xa8\xab\x0b\xf0";
+}
+
+std::string id_of(const Listing& listing) {
+  Encoder encoder;
+  for (const auto& [path, item] : listing)
+    encoder.put(Item{.path = path, .mode = item.mode, .hash = item.hash});
+  const std::string bytes = std::move(encoder).flat();
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return hex(hash.high64, 16) + hex(hash.low64, 16);
+}
 
 std::optional<std::string> database_of(const std::string& path) {
   for (const std::string_view ending : kJournalEndings) {
@@ -172,7 +190,10 @@ bool ReleaseStore::show(const std::string& name, const Kept& kept) {
     change([&] { write_state(); });
   }
   if (name != state_.shown && listing_file(name) == 0) return false;
-  if (name != state_.shown) switch_to(name, kept);
+  if (name != state_.shown) {
+    make_room_for_loans(name, kept);
+    switch_to(name, kept);
+  }
   end_loans();
   return true;
 }
@@ -182,17 +203,15 @@ void ReleaseStore::borrow(const std::string& path) {
   change([&] { write_state(); });
 }
 
-void ReleaseStore::end_loans() {
-  const auto is_due = [this](const Loan& loan) { return loan.release == state_.shown; };
-  if (std::ranges::none_of(state_.loans, is_due)) return;
-  change([&] {
-    for (const Loan& loan : state_.loans) {
-      const Inode file = is_due(loan) ? place_of(volume_, loan.path).inode : 0;
-      if (file != 0) volume_.set_stamp(file, std::nullopt);
-    }
-    std::erase_if(state_.loans, is_due);
-    write_state();
-  });
+void ReleaseStore::each_spent(const std::function<void(const Item&)>& visit) {
+  if (folder_ == 0) return;
+  for (const Place& other : places_in(volume_, folder_)) {
+    if (!other.name.starts_with(kListingPrefix)) continue;
+    each_pair(listing_file(state_.shown), other.inode, [&](const Item* shown, const Item* item) {
+      if (item == nullptr || item->is_folder() || (shown != nullptr && shown->hash == item->hash)) return;
+      if (in_slot(*item) == 0) visit(*item);
+    });
+  }
 }
 
 void ReleaseStore::begin_release(const std::string& name, const Listing& listing, const Names& keep) {

@@ -15,8 +15,13 @@
 
 namespace keel::files {
 
-// Whether a runtime makes such a file again by itself, so that it is never data.
-bool is_cache(std::string_view path);
+// Whether a runtime gives such a name to files that it makes again by itself.
+bool is_named_as_cache(std::string_view path);
+// Whether the file is one of those, so that it is never data.
+bool is_cache(Volume& volume, std::string_view path, Inode file);
+
+// In hexadecimal. Times, owners and hard links are accidents of how a folder was copied, and are left out.
+std::string id_of(const Listing& listing);
 
 // A database's file is nothing without these, which have its name and one of the endings.
 inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
@@ -53,6 +58,9 @@ class ReleaseStore {
   std::optional<Listing> listing(const std::string& name);
   void write_listing(const std::string& name, const Listing& listing);
 
+  // Visits the files that the guest removed or made its own while another release was shown.
+  void each_spent(const std::function<void(const Item&)>& visit);
+
   // Frees all that neither `listing` nor the releases in `keep` need. Slots can then be filled. If no
   // `finish_release` follows, the next `show` frees them again.
   void begin_release(const std::string& name, const Listing& listing, const Names& keep);
@@ -87,10 +95,11 @@ class ReleaseStore {
   void write_state();
   Inode listing_file(const std::string& name);
   void each_pair(Inode from, Inode to, const VisitPair& visit);
-  void end_loans();
   void collect(const Names& keep);
 
   // In switching.cc.
+  void make_room_for_loans(const std::string& name, const Kept& kept);
+  void end_loans();
   void switch_to(const std::string& name, const Kept& kept);
   void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
   void change_with_reserve(const std::function<void()>& steps);

@@ -122,6 +122,10 @@ struct Vm {
     });
   }
 
+  void remove(const std::string& path) {
+    as_guest([&](Volume& volume) { volume.remove(volume.locate(kRoot, path, false)); });
+  }
+
   struct stat status(const std::string& path) {
     Volume volume(disk, Volume::Start::open, no_clock);
     return volume.status(volume.locate(kRoot, path, false).inode);
@@ -263,7 +267,7 @@ TEST(Release, ItStopsAtTheGuestsDataUnlessToldToOverwrite) {
   vm.write("/db", "rows");
   vm.write("/db-wal", "more rows");
   vm.write("/log", "lines");
-  vm.write("/x.pyc", "compiled again");
+  vm.write("/x.pyc", "v3\r\ncompiled again");
   const Files before = vm.files();
   EXPECT_THAT(vm.give({{"db", "newer"}, {"log", ""}, {"x", "2"}}), HasSubstr("changes /db, /log, which"));
   EXPECT_THAT(vm.comparison.conflicts, ElementsAre("/db", "/log"));
@@ -290,25 +294,97 @@ TEST(Release, GoingBackKeepsWhatTheGuestHasWritten) {
   EXPECT_EQ(vm.files()["/x"] + vm.files()["/new/db"], "1rows");
 }
 
-TEST(Release, NoJournalReturnsToAnotherDatabase) {
+TEST(Release, EachReleaseGetsBackItsOwnDataAfterAnOverwrite) {
   Vm vm{{"db", "seed"}};
   vm.write("/db-wal", "rows");
+  std::map<std::string, Files> expected{{vm.current, vm.files()}};
   vm.give({{"db", "newer"}}, {.overwrite = {"/db"}});
   vm.write("/db", "other rows");
-  vm.go_back();
-  EXPECT_EQ(vm.files()["/db"], "other rows");
-  EXPECT_FALSE(vm.files().contains("/db-wal"));
+  vm.write("/db-shm", "index");
+  expected[vm.current] = vm.files();
+  vm.disk.watch = [&](const SparseDisk& crashed) {
+    for (const auto& [release, files] : expected) {
+      SparseDisk disk = crashed;
+      show(disk, release);
+      ASSERT_EQ(files_on(disk), files);
+    }
+  };
+  for (int turn = 0; turn < 3; ++turn) {
+    vm.go_back();
+    EXPECT_EQ(vm.files(), expected[vm.current]);
+  }
+
+  vm.disk.watch = nullptr;
+  for (const char* content : {"1", "2", "3"}) ASSERT_EQ(vm.give({{"x", content}}), "");
+  std::vector<std::string> aside;
+  vm.as_guest([&](Volume& volume) {
+    volume.list(volume.find(kRoot, "lost+found"), 0, [&](const Entry& entry) {
+      if (S_ISREG(entry.type)) aside.push_back("/lost+found/" + std::string(entry.name));
+      return true;
+    });
+  });
+  for (std::string& path : aside) path = contents(vm.disk, path);
+  EXPECT_THAT(aside, testing::UnorderedElementsAre("other rows", "index"));
+  expect_sound(vm.disk.disk);
 }
 
-TEST(Release, ARemovedFileReturnsButNoOldJournal) {
-  const std::vector<TarEntry> root{{"job", "run"}, {"db", "seed"}, {"db-wal", "stale"}};
-  Vm vm(root, Vm::Maker::now);
-  vm.as_guest([](Volume& volume) {
-    for (const char* path : {"/job", "/db-wal"}) volume.remove(volume.locate(kRoot, path, false));
-  });
-  vm.give(root);
+TEST(Release, ANameAloneMakesNoCache) {
+  Vm vm{{"x", "1"}};
+  vm.write("/today.jsa", "payments");
+  vm.write("/today.pyc", "payments");
+  vm.write("/classes.jsa", "\xa8\xab\x0b\xf0 classes");
+  vm.give({{"today.jsa", "a"}, {"today.pyc", "b"}, {"classes.jsa", "c"}});
+  EXPECT_THAT(vm.comparison.conflicts, ElementsAre("/today.jsa", "/today.pyc"));
+}
+
+TEST(Release, ARemovedFileStaysRemovedUnlessTheRootChangesOrOverwritesIt) {
+  Vm vm{{"job", "run"}, {"db", "seed"}, {"db-wal", "stale"}};
+  vm.remove("/job");
+  vm.remove("/db-wal");
+  const Files before = vm.files();
+  vm.give({{"job", "run"}, {"db", "seed"}, {"db-wal", "stale"}}, {.whole = true});
+  EXPECT_EQ(vm.files(), before);
+  vm.give({{"job", "run"}}, {.overwrite = {"/job"}, .overwrites_only_changes = true});
+  EXPECT_EQ(vm.files(), before);
+  vm.give({{"job", "run"}}, {.overwrite = {"/job"}});
   EXPECT_EQ(vm.files()["/job"], "run");
-  EXPECT_FALSE(vm.files().contains("/db-wal"));
+  vm.remove("/job");
+  vm.give({{"job", "another"}});
+  EXPECT_EQ(vm.files()["/job"], "another");
+}
+
+TEST(Release, WhatAWithdrawnReleaseHasConsumedDoesNotComeAgain) {
+  Vm vm{{"x", "1"}};
+  vm.give({{"x", "2"}, {"paid", "batch"}, {"unpaid", "batch"}});
+  vm.remove("/paid");
+  vm.go_back();
+  ASSERT_EQ(vm.give({{"x", "3"}, {"paid", "batch"}, {"unpaid", "batch"}}), "");
+  EXPECT_FALSE(vm.files().contains("/paid"));
+  EXPECT_EQ(vm.files()["/unpaid"], "batch");
+}
+
+TEST(Release, TheCurrentRootAsAWholeOneOnlyRemovesWhatItLacks) {
+  Vm vm{{"left over", ""}};
+  const std::vector<TarEntry> root{{"job", "run"}, {"rates", "1"}};
+  vm.give(root);
+  vm.remove("/job");
+  vm.write("/rates", "2");
+  Files expected = vm.files();
+  expected.erase("/left over");
+  for (const int changes : {1, 0}) {
+    ASSERT_EQ(vm.give(root, {.whole = true, .is_current = true}), "");
+    EXPECT_EQ(vm.comparison.changes, changes);
+    EXPECT_EQ(vm.files(), expected);
+  }
+}
+
+TEST(Release, APartialRootOfTheReleaseBeforeUndoesNothing) {
+  Vm vm{{"fee", "5"}, {"limit", "none"}};
+  vm.give({{"fee", "7"}});
+  vm.give({{"limit", "500"}, {"blocked", "13"}});
+  const Files before = vm.files();
+  vm.give({{"fee", "7"}}, {.whole_if_known = true});
+  EXPECT_EQ(vm.files(), before);
 }
 
 TEST(Release, OnAnEarlierKeelsDiskAJournalShowsTheData) {

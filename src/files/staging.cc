@@ -47,7 +47,9 @@ class Staging {
     found.wanted.assign(wanted.begin(), wanted.end());
     for (const auto& [path, item] : base_) {
       const auto next = next_.find(path);
-      if (next == next_.end()) ++found.changes;
+      if (next == next_.end() &&
+          (parcel_.rest != Rest::shrinks || (!item.is_folder() && untouched(item) != 0)))
+        ++found.changes;
       const bool may_help = next == next_.end() ? !wanted.empty() : wanted.contains(next->second.hash);
       const Inode file = may_help && S_ISREG(item.mode) ? untouched(item) : 0;
       if (file == 0 || !found.conflicts.empty()) continue;
@@ -94,8 +96,7 @@ class Staging {
   }
 
   // Brings the current release's listing up to date. An earlier Keel lays a root's files and lists none. What
-  // the guest has removed is dropped, so that a root can bring it again; but an old journal would ruin its
-  // database.
+  // the guest has removed stays listed, so that a root with the same file does not bring it again.
   void observe() {
     std::optional<Listing> stored = store_.listing(errand_.current);
     base_changed_ = !stored;
@@ -109,16 +110,18 @@ class Staging {
       if (item == base_.end() || (item->second.is_folder() && !S_ISDIR(type))) return unlisted;
       present.insert(path);
       if (stamp) by_hash_[item->second.hash] = path;
-      if (!stamp && !S_ISDIR(type) && !is_cache(path)) kept_.insert(path);
+      if (!stamp && !S_ISDIR(type) && !is_cache(volume_, path, inode)) kept_.insert(path);
       return true;
     });
-    const auto is_gone = [&](const auto& entry) {
+    const auto is_displaced = [&](const auto& entry) {
       const auto& [path, item] = entry;
-      if (present.contains(path) || database_of(path)) return false;
-      const Inode inode = at(path).inode;
-      return inode == 0 || (item.is_folder() && !volume_.is_folder(inode));
+      const Inode inode = item.is_folder() && !present.contains(path) ? at(path).inode : 0;
+      return inode != 0 && !volume_.is_folder(inode);
     };
-    if (std::erase_if(base_, is_gone) > 0) base_changed_ = true;
+    store_.each_spent([this](const Item& item) {
+      if (!is_named_as_cache(item.path)) spent_[item.path].insert(item.hash);
+    });
+    if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
   }
 
   void list_next() {
@@ -126,7 +129,10 @@ class Staging {
                          root_of(*errand_.previous) == parcel_.root &&
                          root_of(errand_.current) != parcel_.root;
     if (parcel_.rest != Rest::goes) next_ = base_;
-    if (returns) next_ = store_.listing(*errand_.previous).value_or(base_);
+    // After a partial root, it would undo whatever other roots have brought since.
+    if (auto before = returns ? store_.listing(*errand_.previous) : std::nullopt;
+        before && (*errand_.previous == parcel_.root || id_of(*before) == parcel_.root))
+      next_ = std::move(*before);
     const std::set<uint64_t> removed(parcel_.removed.begin(), parcel_.removed.end());
     std::erase_if(next_, [&](const auto& entry) { return removed.contains(entry.second.fingerprint()); });
     std::map<std::string, std::string> folders;  // Where each of the root's is on the disk.
@@ -145,6 +151,12 @@ class Staging {
       } else if (onto_folder) {
         kept_.insert(item.path);
         continue;
+      }
+      if (parcel_.rest == Rest::shrinks && !given_.contains(parent_of(item.path))) {
+        const auto last = base_.find(item.path);
+        if (last == base_.end()) continue;
+        next_[item.path] = last->second;
+        if (last->second.is_folder() == item.is_folder()) continue;
       }
       given_[item.path] = &given;
       next_[item.path] = item;
@@ -177,8 +189,11 @@ class Staging {
         base_[path] = describe(volume_, path, at(path).inode);
         base_changed_ = true;
       }
+      const bool overwrites = std::ranges::count(parcel_.overwrite, given->item.path) > 0;
+      if (overwrites) spent_.erase(path);
+      if (overwrites && at(path).inode == 0 && base_.erase(path) > 0) base_changed_ = true;
       if (file == 0) continue;
-      if (std::ranges::count(parcel_.overwrite, given->item.path) == 0) {
+      if (!overwrites) {
         if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
         continue;
       }
@@ -215,7 +230,8 @@ class Staging {
   bool is_in_no_way(const Item& item, const Place& place) {
     if (volume_.is_folder(place.inode)) return item.is_folder() || holds_no_data(item.path, place.inode);
     const auto last = base_.find(item.path);
-    if (is_cache(item.path) || (last != base_.end() && store_.is_untouched(place, last->second.hash)))
+    if (is_cache(volume_, item.path, place.inode) ||
+        (last != base_.end() && store_.is_untouched(place, last->second.hash)))
       return true;
     return std::cmp_equal(volume_.status(place.inode).st_size, item.size) &&
            describe(volume_, item.path, place.inode).hash == item.hash;
@@ -247,6 +263,10 @@ class Staging {
 
   bool needs_slot(const Item& item) {
     if (!given_.contains(item.path) || !has_new_content(item)) return false;
+    // A release that was taken back may have paid this very batch.
+    if (const auto spent = spent_.find(item.path);
+        spent != spent_.end() && spent->second.contains(item.hash) && at(item.path).inode == 0)
+      return false;
     const Inode slot = store_.in_slot(item);
     return slot == 0 || (!item.is_folder() && volume_.stamp(slot) != item.hash);
   }
@@ -309,8 +329,9 @@ class Staging {
   const Parcel& parcel_;
   Listing base_;  // The current release.
   bool base_changed_ = false;
-  std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
-  std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
+  std::map<Inode, uint64_t> claimed_;                // Their stamps, yet to be set.
+  std::map<uint64_t, std::string> by_hash_;          // A path at which the current release has each content.
+  std::map<std::string, std::set<uint64_t>> spent_;  // Contents, by path. See ReleaseStore::each_spent.
   Listing next_;
   std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.
   std::map<uint64_t, const Content*> contents_;

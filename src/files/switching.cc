@@ -1,10 +1,107 @@
 // Making a volume's files those of another kept release. Only paths at which the two differ are touched, and
 // the guest's data never is. Each step looks at what is there, so it can be repeated or reversed.
 #include <algorithm>
+#include <climits>
 
+#include "base/hash.h"
 #include "files/release_store.h"
 
 namespace keel::files {
+namespace {
+
+constexpr size_t kLongestAsideName = 200;
+
+// A file and its journals go together.
+std::vector<std::string> with_journals(const std::string& path) {
+  std::vector<std::string> paths{path};
+  for (const std::string_view ending : kJournalEndings) paths.push_back(path + std::string(ending));
+  return paths;
+}
+
+// Where a release's data waits while another's has its path. Nothing frees it there, and no program that
+// reads the file's own folder takes it for more work.
+std::string aside_of(const std::string& path, const std::string& release) {
+  return "/lost+found/" + std::to_string(hash64(path, hash64(release))) + '-' +
+         path.substr(path.rfind('/') + 1, kLongestAsideName);
+}
+
+Inode inode_at(Volume& volume, const std::string& path) {
+  return path.size() - path.rfind('/') <= NAME_MAX + 1 ? place_of(volume, path).inode : 0;
+}
+
+bool is_taken(Volume& volume, const std::string& path) {
+  return std::ranges::any_of(with_journals(path),
+                             [&](const auto& one) { return inode_at(volume, one) != 0; });
+}
+
+// The guest may have put a file in place of a folder on the way.
+bool can_take(Volume& volume, const std::string& path) {
+  std::string above = parent_of(path);
+  while (inode_at(volume, above) == 0) above = parent_of(above);
+  return volume.is_folder(inode_at(volume, above)) && !is_taken(volume, path);
+}
+
+void rename_with_journals(Volume& volume, const std::string& from, const std::string& to) {
+  for (const std::string& path : with_journals(from)) {
+    if (inode_at(volume, path) != 0)
+      volume.rename(place_of(volume, path), volume.make_way(to + path.substr(from.size())));
+  }
+}
+
+}  // namespace
+
+// Where release `name` has data to take back, and the guest has since made another file its own, that becomes
+// a loan in its turn.
+void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept) {
+  std::set<std::string> lent;
+  for (const Loan& loan : state_.loans) {
+    if (loan.release == name) lent.insert(loan.path);
+  }
+  if (lent.empty()) return;
+  std::set<std::string> returning;
+  each_pair(listing_file(name), 0, [&](const Item* item, const Item*) {
+    const auto is_lent = [&](const std::string& path) { return lent.contains(path); };
+    if (item->is_folder() || std::ranges::none_of(with_journals(item->path), is_lent) || in_slot(*item) == 0)
+      return;
+    // A journal goes with its database, or stays with it.
+    const std::optional<std::string> database = database_of(item->path);
+    if (!database || inode_at(volume_, *database) == 0) returning.insert(item->path);
+  });
+  for (const std::string& path : lent) {
+    if (is_taken(volume_, aside_of(path, name))) returning.insert(path);
+  }
+  const auto is_the_guests = [this](const std::string& path) {
+    const Inode inode = inode_at(volume_, path);
+    return inode != 0 && (volume_.is_folder(inode) || !volume_.stamp(inode));
+  };
+  for (const std::string& path : returning) {
+    const std::string aside = aside_of(path, state_.shown);
+    if (std::ranges::none_of(with_journals(path), is_the_guests) || !can_take(volume_, aside)) continue;
+    state_.loans.push_back({state_.shown, path});
+    change_with_reserve([&] {
+      rename_with_journals(volume_, path, aside);
+      write_state();
+    });
+    kept(aside);
+  }
+}
+
+void ReleaseStore::end_loans() {
+  const auto is_due = [this](const Loan& loan) { return loan.release == state_.shown; };
+  if (std::ranges::none_of(state_.loans, is_due)) return;
+  for (const Loan& loan : state_.loans) {
+    if (!is_due(loan)) continue;
+    change_with_reserve([&] {
+      const std::string aside = aside_of(loan.path, loan.release);
+      if (is_taken(volume_, aside) && can_take(volume_, loan.path))
+        rename_with_journals(volume_, aside, loan.path);
+      const Inode file = inode_at(volume_, loan.path);
+      if (file != 0 && !volume_.is_folder(file)) volume_.set_stamp(file, std::nullopt);
+    });
+  }
+  std::erase_if(state_.loans, is_due);
+  change([&] { write_state(); });
+}
 
 void ReleaseStore::switch_to(const std::string& name, const Kept& kept) {
   state_.toward = name;
@@ -59,7 +156,7 @@ void ReleaseStore::take_away(const Item& item, const Item* next, const Kept& kep
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
   if (!is_untouched(place, item.hash)) {
-    if (is_cache(item.path)) return volume_.remove(place);
+    if (is_cache(volume_, item.path, place.inode)) return volume_.remove(place);
     if (next == nullptr) kept(item.path);
     return;
   }
@@ -87,7 +184,7 @@ void ReleaseStore::clear_caches(Inode folder) {
   const Inode holder = has_own_folder ? place.inode : folder;
   std::vector<Place> caches;
   volume_.list(holder, 0, [&](const Entry& entry) {
-    if (S_ISREG(entry.type) && is_cache(entry.name))
+    if (S_ISREG(entry.type) && is_named_as_cache(entry.name))
       caches.push_back({holder, std::string(entry.name), entry.inode});
     return true;
   });
@@ -110,7 +207,7 @@ void ReleaseStore::put_in_place(const Item& item, const Kept& kept) {
   if (const Place place = place_of(volume_, item.path); place.inode != 0) {
     const bool is_folder = volume_.is_folder(place.inode);
     if (item.is_folder() ? is_folder : volume_.stamp(place.inode) == item.hash) return;
-    if (is_folder || !is_cache(item.path)) return kept(item.path);
+    if (!is_cache(volume_, item.path, place.inode)) return kept(item.path);
     volume_.remove(place);
   }
   if (!slot && !item.is_folder()) return;

@@ -29,16 +29,6 @@ std::pair<Listing, std::map<std::string, Inode>> list_all(Volume& volume) {
   return {std::move(listing), std::move(inodes)};
 }
 
-// Times, owners and hard links are accidents of how a folder was copied.
-std::string id_of(const Listing& listing) {
-  Encoder encoder;
-  for (const auto& [path, item] : listing)
-    encoder.put(Item{.path = path, .mode = item.mode, .hash = item.hash});
-  const std::string bytes = std::move(encoder).flat();
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
 void add_piece(std::vector<Piece>& pieces, Piece piece) {
   Piece* last = pieces.empty() ? nullptr : &pieces.back();
   if (last != nullptr && last->literal.empty() && piece.literal.empty() && last->source == piece.source &&
@@ -76,13 +66,15 @@ Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& 
     if (!listing_.contains(path) || listing_.at(path).is_folder())
       return fail(Errc::invalid, "the root has no file {} to overwrite the guest's with", path);
   }
-  Parcel parcel{.root = id_,
-                .base = inventory.release,
-                .rest = options.whole_if_known && !options.whole ? Rest::returns : Rest::stays,
-                .overwrite = options.overwrite};
+  Parcel parcel{.root = id_, .base = inventory.release};
+  if (options.whole_if_known && !options.whole) parcel.rest = Rest::returns;
+  if (options.is_current) parcel.rest = Rest::shrinks;
   std::set<uint64_t> unmatched(inventory.fingerprints.begin(), inventory.fingerprints.end());
   for (const auto& [path, item] : listing_) {
-    if (unmatched.erase(item.fingerprint()) > 0 && !overwrite.contains(path)) continue;
+    const bool same = unmatched.erase(item.fingerprint()) > 0;
+    const bool overwrites = overwrite.contains(path) && !(same && options.overwrites_only_changes);
+    if (overwrites) parcel.overwrite.push_back(path);
+    if (same && !overwrites) continue;
     parcel.items.push_back({item, same_as_.contains(path) ? same_as_.at(path) : ""});
   }
   if (options.whole) parcel.removed.assign(unmatched.begin(), unmatched.end());

@@ -9,9 +9,11 @@
 namespace keel::files {
 
 struct RootOptions {
-  bool whole = false;                  // The last release's files that the root lacks are removed.
-  bool whole_if_known = false;         // See Rest::returns.
-  std::vector<std::string> overwrite;  // See Parcel.
+  bool whole = false;                    // The last release's files that the root lacks are removed.
+  bool whole_if_known = false;           // See Rest::returns.
+  std::vector<std::string> overwrite;    // See Parcel.
+  bool overwrites_only_changes = false;  // Not where the root has the same as the last release.
+  bool is_current = false;               // See Rest::shrinks.
 };
 
 // For any thread.
