@@ -183,6 +183,32 @@ def test_a_program_that_was_never_applied_is_put_back_too(c, declare):
     assert (applying.returncode, c.send("teller", "count")) == (REFUSED, "settled 0 refused 0")
 
 
+@pytest.mark.parametrize("change", ["a failed rehearsal", "more memory"])
+def test_a_job_that_has_finished_is_not_run_again(c, declare, change):
+    job = {"program": "starter", "args": [f"swap=wages after {change}", "exit=0"]}
+    c.keel("apply", declare(**job), watch=0)
+    c.wait_for_vm("teller", lambda vm: vm["state"] == "exited")
+    if change == "more memory":
+        job["memory"] = 32
+        c.keel("apply", declare(**job), yes=True, watch=0)
+    elif change == "a failed rehearsal":
+        assert refusal(c, "apply", declare(program="starter", args=["exit=2"]), yes=True)[0] == REFUSED
+    else:
+        file = declare(program="starter", args=["sleep=1500", "abort"], up_after_s=0.2)
+        assert refusal(c, "apply", file, yes=True, watch=600)[0] == REFUSED
+    vm = c.wait_for_vm("teller", lambda vm: vm["state"] == "exited")
+    assert vm["swaps_issued"] == 1
+
+
+def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, declare):
+    c.keel("apply", file := declare(program="starter", restart="always"), watch=0)
+    c.call("PUT", "/v1/vms/teller/inbox/a/1", b"do abort")
+    c.wait_for_vm("teller", lambda vm: vm["program"]["restarts"] and vm["program"]["up"])
+    c.keel("vm", "label", "teller", "keel.rollout=1-0-0-0")
+    c.keel("apply", file, watch=0)
+    assert c.vm("teller")["labels"] == {}
+
+
 def test_a_restart_that_may_abandon_nothing_leaves_an_open_request_open(c):
     c.create_vm("slow", guest="starter")
     with pytest.raises(TimeoutError):

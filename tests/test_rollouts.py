@@ -4,8 +4,10 @@ import itertools
 import os
 import re
 import shutil
+import signal
 import subprocess
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -85,13 +87,23 @@ def settings(c):
     return [(vm["program"]["env"], vm["state"], vm["labels"]) for vm in map(c.vm, VMS)]
 
 
-def kill_apply_at_its_first_vm(c, file):
-    command = [BUILD / "bin/keel", "--profile", c.profile, "apply", file, "--yes", "--watch", "600"]
-    with subprocess.Popen(command) as applying:
+@contextmanager
+def running_apply(c, file, *options):
+    keel = [BUILD / "bin/keel", "--profile", c.profile]
+    with subprocess.Popen([*keel, "apply", file, "--yes", *options]) as command:
         try:
-            c.wait_for_vm(VMS[0], lambda vm: vm["program"] and vm["program"]["env"]["FLAW"])
+            yield command
         finally:
-            applying.kill()
+            command.kill()
+
+
+def await_flaw(c, name):
+    c.wait_for_vm(name, lambda vm: vm["program"] and vm["program"]["env"]["FLAW"] and not vm["restarting"])
+
+
+def kill_apply_at_its_first_vm(c, file):
+    with running_apply(c, file, "--watch", "600"):
+        await_flaw(c, VMS[0])
 
 
 @pytest.mark.parametrize("flaw, keys, complaint", [
@@ -230,3 +242,84 @@ def test_the_plan_stops_at_a_file_that_the_guest_has_written(c, declare, program
     assert [ask(c, vm)[:5] for vm in VMS] == ["fee=5", "fee=5", "fee=6"]
     c.keel("apply", declare(files=files | {"fee": b"7"}, overwrite=["/app/fee"]), yes=True, watch=0, batch=2)
     assert [ask(c, vm)[:5] for vm in VMS] == ["fee=7"] * 3
+
+
+@pytest.mark.parametrize("keys", [{}, {"whole_root": True, "overwrite": ["/app/fee"]}], ids=["laid", "whole"])
+def test_an_unchanged_root_leaves_alone_what_the_guest_has_done(c, declare, program, keys):
+    keys = keys | {"files": {"shop": program.read_bytes(), "fee": b"5"}, "count": 2}
+    c.keel("apply", declare(**keys), watch=0)
+    ask(c, "shop-1", "/remove")
+    ask(c, "shop-2", "/write?6")
+    assert c.keel("apply", declare(**keys), plan=True)["changes"] == []
+    c.keel("apply", declare(env={"KEY": "1"}, **keys), yes=True, watch=0)
+    assert [ask(c, vm) for vm in VMS[:2]] == ["fee= TOKEN= KEY=1", "fee=6 TOKEN= KEY=1"]
+
+
+@pytest.mark.parametrize("first", ["created", "restarted"])
+def test_a_vm_that_crashes_after_its_own_watch_stops_the_pruning(c, declare, first):
+    c.create_vm("old")
+    if first == "restarted":
+        c.keel("apply", declare(count=1), watch=0)
+    with running_apply(c, declare("exits", count=2), "--prune", "name=old", "--watch", "2") as command:
+        wait_for(lambda: c.call("GET", "/v1/vms/shop-2").status == 200, "the second VM")
+        command.send_signal(signal.SIGSTOP)
+        c.call("PUT", "/v1/vms/shop-1/inbox/a/1")
+        command.send_signal(signal.SIGCONT)
+        assert command.wait(60) == REFUSED
+    assert c.vm("old")["state"] == "running"
+    assert c.vm("shop-1")["program"]["env"] == {"FLAW": "" if first == "restarted" else "exits"}
+
+
+def test_the_later_of_two_commands_takes_over_with_the_way_back(c, declare):
+    c.keel("apply", declare(), watch=0)
+    before, bad = settings(c), declare("panics")
+    with running_apply(c, bad, "--watch", "600") as earlier:
+        await_flaw(c, "shop-1")
+        with running_apply(c, bad, "--watch", "600") as later:
+            assert earlier.wait(30) == UNKNOWN
+            ask(c, "shop-1")
+            assert later.wait(60) == REFUSED
+    assert settings(c) == before
+
+
+def test_the_old_file_takes_back_an_interrupted_rollout_that_hangs(c, declare):
+    c.keel("apply", good := declare(count=1), watch=0)
+    kill_apply_at_its_first_vm(c, declare("hangs", count=1))
+    with pytest.raises(TimeoutError):
+        c.call("PUT", "/v1/vms/shop-1/inbox/stuck/1", patience=0.3, timeout=0)
+    c.wait_for_vm("shop-1", lambda vm: vm["open_requests"])
+    c.keel("apply", good, yes=True, watch=0)
+    assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
+
+
+def test_a_health_path_that_waits_behind_a_silent_bank_condemns_no_release(c, declare):
+    c.keel("apply", declare(count=1, health="/health"), watch=0)
+    kill_apply_at_its_first_vm(c, file := declare("harmless", count=1, health="/health"))
+    with ThreadPoolExecutor(2) as pool:
+        fault = c.dev("pause", "bank")["fault"]
+        try:
+            payment = pool.submit(c.call, "PUT", "/v1/vms/shop-1/inbox/a/1?path=/pay?rent", timeout=90)
+            c.wait_for_vm("shop-1", lambda vm: vm["swaps_issued"])
+            file.write_text(file.read_text() + "start_within_s = 2\n")
+            command = pool.submit(c.keel, "apply", file, watch=0)
+            time.sleep(6)  # Longer than the health path has to pass.
+        finally:
+            c.dev("heal", fault)
+        command.result()
+        assert payment.result().status == 200
+    assert c.vm("shop-1")["program"]["env"] == {"FLAW": "harmless"}
+
+
+def test_a_stopped_vm_is_no_trial_of_a_release(c, declare):
+    c.keel("apply", declare(), watch=0)
+    c.keel("vm", "stop", "shop-1")
+    with running_apply(c, declare("harmless"), "--batch", "2", "--watch", "600"):
+        await_flaw(c, "shop-2")
+        assert [vm["name"] for vm in c.keel("vm", "list", "keel.rollout=*")["vms"]] == ["shop-2"]
+
+
+@pytest.mark.xfail(strict=True, reason="k33-apply-passes-an-idle-bad-release: nothing but a request shows it")
+def test_a_bad_release_that_no_request_has_reached_does_not_pass(c, declare):
+    c.keel("apply", declare(count=1), watch=0)
+    with running_apply(c, declare("panics", count=1), "--watch", "0.2") as command:
+        assert command.wait(60) != 0

@@ -11,6 +11,7 @@ class HealthCheck {
 
   // Nothing if the program answers with 2xx, and otherwise what it did instead. It waits only a moment.
   std::optional<std::string> ask(ApiClient& api);
+  bool is_unanswered() const { return unanswered_.has_value(); }
 
  private:
   std::string vm_;

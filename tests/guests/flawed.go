@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log"
 	"net/http"
+	"net/url"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,7 +33,23 @@ func main() {
 		fee, _ := os.ReadFile("/app/fee")
 		fmt.Fprintf(w, "fee=%s TOKEN=%s KEY=%s", fee, os.Getenv("TOKEN"), os.Getenv("KEY"))
 	})
+	var books sync.Mutex
+	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
+		books.Lock()
+		defer books.Unlock()
+		form := url.Values{"number": {"1"}, "key": {r.URL.RawQuery}, "value": {"paid"}}
+		if _, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form); err != nil {
+			log.Fatal(err)
+		}
+	})
+	http.HandleFunc("/remove", func(http.ResponseWriter, *http.Request) {
+		if err := os.Remove("/app/fee"); err != nil {
+			log.Fatal(err)
+		}
+	})
 	http.HandleFunc("/health", func(w http.ResponseWriter, _ *http.Request) {
+		books.Lock()
+		defer books.Unlock()
 		if flaw == "unhealthy" || flaw == "warms up" && time.Since(began) < time.Second {
 			w.WriteHeader(503)
 		}

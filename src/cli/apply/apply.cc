@@ -64,6 +64,15 @@ Result<> relabel(Crew& crew, const Plan& plan) {
   });
 }
 
+// Those that a rollout will not restart.
+Result<> grow(Crew& crew, const Plan& plan) {
+  const auto steps = plan.those([](const Step& step) { return step.grows && step.replaces.empty(); });
+  return crew.run("growing", steps.size(), [&](ApiClient& api, size_t index) {
+    const VmSpec& spec = steps[index]->declared->spec;
+    return api.grow_vm(steps[index]->name, spec.memory_mib, spec.disk_mib).map([](const Json&) {});
+  });
+}
+
 Result<> await_protection(Crew& crew, const std::vector<const Step*>& steps) {
   std::set<std::string> waiting;
   for (const Step* step : steps) waiting.insert(step->name);
@@ -85,7 +94,7 @@ Result<> all_serve(Watch& watch) {
   });
 }
 
-Result<> create(Crew& crew, const std::vector<const Step*>& steps, double watch_s) {
+Result<> create(Crew& crew, const std::vector<const Step*>& steps, Watch& watch) {
   if (steps.empty()) return {};
   const auto create_one = [&](ApiClient& api, size_t index) {
     const Declaration& declared = *steps[index]->declared;
@@ -96,7 +105,6 @@ Result<> create(Crew& crew, const std::vector<const Step*>& steps, double watch_
       return Error{error.code, spec.name + ": " + error.message};
     });
   };
-  Watch watch(crew, watch_s);
   for (const Step* step : steps) watch.add_new(*step, {});
   return crew.run("creating", steps.size(), create_one)
       .and_then([&] { return await_protection(crew, steps); })
@@ -104,34 +112,41 @@ Result<> create(Crew& crew, const std::vector<const Step*>& steps, double watch_
 }
 
 // A declaration's first VM shows that its program serves, before there are thousands.
-Result<> create_all(Crew& crew, const Plan& plan, double watch_s) {
+Result<> create_all(Crew& crew, const Plan& plan, Watch& watch) {
   std::vector<const Step*> first;
   std::vector<const Step*> rest;
   for (const Step* step : plan.those(&Step::creates))
     (first.empty() || first.back()->declared != step->declared ? first : rest).push_back(step);
-  return create(crew, first, watch_s).and_then([&] { return create(crew, rest, watch_s); });
+  return create(crew, first, watch).and_then([&] { return create(crew, rest, watch); });
 }
 
 // A repeated command must not call a fleet well that the first one left down.
-Result<> check_all(Crew& crew, const Plan& plan) {
-  Watch watch(crew, 0);
+Result<> check_all(const Plan& plan, Watch& watch) {
   std::vector<std::string> stopped;
   for (const Step* step : plan.those(std::not_fn(&Step::deletes))) {
     if (!step->creates() && step->now.at("state") == "stopped") stopped.push_back(step->name);
-    if (!step->creates() && step->replaces.empty()) watch.add_old(*step);
+    if (!watch.has(*step)) watch.add_old(*step);
   }
   if (!stopped.empty())
     fmt::print(stderr, "keel: stopped by an operator, and so not checked: {}\n", some_of(stopped));
-  return all_serve(watch);
+  return all_serve(watch).map([&] {
+    if (const auto untried = watch.untried(); !untried.empty())
+      fmt::print(stderr, "keel: no request has tried the new program of {}\n", some_of(untried));
+  });
 }
 
-Result<> prune(Crew& crew, const Plan& plan) {
+Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
   const auto steps = plan.those(&Step::deletes);
-  return crew.run("deleting", steps.size(), [&](ApiClient& api, size_t index) -> Result<> {
+  if (steps.empty()) return {};
+  const auto delete_one = [&](ApiClient& api, size_t index) -> Result<> {
     const Result<Json> deleted =
         api.json("DELETE", vm_target(steps[index]->name) + "?id=" + steps[index]->id());
     return deleted || deleted.error().code == Errc::not_found ? Result<>() : pass_on(deleted);
-  });
+  };
+  // Removing a large rollout's marks takes a while, and so does this.
+  return all_serve(watch)
+      .and_then([&] { return crew.run("deleting", steps.size(), delete_one); })
+      .and_then([&] { return all_serve(watch); });
 }
 
 Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
@@ -139,13 +154,16 @@ Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& 
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (options.only_plan) return {};
+  Watch watch(crew, options.rollout.watch_s);
+  const auto create_and_check = [&] {
+    return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); });
+  };
   return (options.no_way_back ? Result<>() : check_way_back(plan))
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })
       .and_then([&] { return relabel(crew, plan); })
-      .and_then([&] { return roll_out(crew, plan, options.rollout); })
-      .and_then([&] { return create_all(crew, plan, options.rollout.watch_s); })
-      .and_then([&] { return check_all(crew, plan); })
-      .and_then([&] { return prune(crew, plan); });
+      .and_then([&] { return grow(crew, plan); })
+      .and_then([&] { return roll_out(crew, plan, options.rollout, watch, create_and_check); })
+      .and_then([&] { return prune(crew, plan, watch); });
 }
 
 Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {

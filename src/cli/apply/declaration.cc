@@ -70,7 +70,8 @@ void read_files(const TomlTable& in, const fs::path& declarations, Declaration& 
     in.reject("program", "must be a path in the root, such as /app");
   declared.root_options = {.whole = in.get<bool>("whole_root", false),
                            .whole_if_known = true,
-                           .overwrite = in.get<std::vector<std::string>>("overwrite", {})};
+                           .overwrite = in.get<std::vector<std::string>>("overwrite", {}),
+                           .overwrites_only_changes = true};
   const auto tree = read_tree(in.get<fs::path>("root"), {declarations});
   if (!tree) return in.reject("root", "cannot be used: " + tree.error().message);
   declared.root = *tree;

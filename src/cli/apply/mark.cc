@@ -7,30 +7,44 @@
 
 namespace keel::cli {
 
+namespace {
+
+constexpr std::string_view kDown = "down";
+
+}  // namespace
+
 Mark Mark::describing(const Json& vm) {
-  const bool down = has_exited_badly(vm) || (vm.at("state") == "running" && !is_up(vm));
-  return {down ? std::nullopt : std::optional(release_of(vm)), latest_replies(vm)};
+  const bool down =
+      vm.at("exit").is_null() ? vm.at("state") == "running" && !is_up(vm) : !is_finished_job(vm);
+  return {release_of(vm), down, latest_replies(vm)};
 }
 
-// The value is RELEASE-REPLIES-ERRORS-KEELS, or has `down` for the release.
+// The value is RELEASE-REPLIES-ERRORS-KEELS.OWNER, and may have `down` before the release.
 std::optional<Mark> Mark::on(const Json& vm) {
   std::vector<std::string> parts;
-  boost::split(parts, vm.at("labels").value(kRolloutLabel, ""), [](char c) { return c == '-'; });
-  if (parts.size() != 4) return std::nullopt;
-  const auto count = [&](size_t index) {
-    return static_cast<uint32_t>(parse_number(parts[index], "").value_or(0));
-  };
-  const Result<uint64_t> release = parse_number(parts[0], "");
-  return Mark{release ? std::optional(*release) : std::nullopt, {count(1), count(2), count(3)}};
+  boost::split(parts, vm.at("labels").value(kRolloutLabel, ""), [](char c) { return c == '-' || c == '.'; });
+  if (parts.size() < 4) return std::nullopt;
+  const bool down = parts[0].starts_with(kDown);
+  if (down) parts[0].erase(0, kDown.size());
+  const auto number = [&](size_t index) { return parse_number(parts[index], "").value_or(0); };
+  const auto count = [&](size_t index) { return static_cast<uint32_t>(number(index)); };
+  return Mark{number(0), down, {count(1), count(2), count(3)}, parts.size() > 4 ? parts[4] : ""};
 }
+
+bool Mark::is_release_of(const Json& vm) const { return release != 0 && release == release_of(vm); }
 
 Result<> set_mark(ApiClient& api, const std::string& vm, const std::optional<Mark>& mark) {
   Json value;
   if (mark) {
-    value = fmt::format("{}-{}-{}-{}", mark->release ? std::to_string(*mark->release) : "down",
-                        mark->replies.count, mark->replies.errors, mark->replies.by_keel);
+    value = fmt::format("{}{}-{}-{}-{}.{}", mark->down ? kDown : "", mark->release, mark->replies.count,
+                        mark->replies.errors, mark->replies.by_keel, mark->owner);
   }
   return change_labels(api, vm, {{kRolloutLabel, value}});
+}
+
+Result<> check_owner(const Json& vm, const std::string& owner) {
+  const std::optional<Mark> mark = Mark::on(vm);
+  return mark && mark->owner == owner ? Result<>() : fail(Errc::unknown, "{}", kOvertaken);
 }
 
 }  // namespace keel::cli

@@ -9,6 +9,7 @@
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "host/api/environment.h"
+#include "protocol/restart_policy.h"
 
 namespace keel::cli {
 namespace {
@@ -64,9 +65,10 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
 Result<bool> has_other_files(ApiClient& api, Step& step) {
   const Declaration& declared = *step.declared;
   const Json& program = step.now.at("program");
-  if (digest_of(program) == declared.digest && !declared.root_options.whole) return false;
-  if (!declared.root) return true;
-  const Result<RootCheck> check = check_root(api, step.name, *declared.root, declared.root_options);
+  if (!declared.root) return digest_of(program) != declared.digest;
+  const std::optional<RootOptions> options = step.root_options();
+  if (!options) return false;
+  const Result<RootCheck> check = check_root(api, step.name, *declared.root, *options);
   // A host that is yet to be upgraded cannot compare files.
   if (!check) return check.error().code == Errc::not_found ? Result<bool>(true) : pass_on(check);
   if (!check->conflicts.empty()) step.obstacle = conflict_message(check->conflicts);
@@ -88,6 +90,10 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
       if (program.value(setting, Json()) != wanted.at(setting)) step.replaces.emplace_back(setting);
     }
     if (program.at("secrets_sha256") != wanted.at("secrets_sha256")) step.replaces.emplace_back("secrets");
+    // More room is no reason to do a job again.
+    if (step.replaces.empty() && is_finished_job(step.now) &&
+        program.at("restart") != restart_policy::kAlways)
+      return;
     if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
   });
 }
@@ -108,6 +114,15 @@ Result<> compare(ApiClient& api, Step& step) {
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
   return step.obstacle.empty() ? compare_programs(api, step, program_of(*step.declared, salt)) : Result<>();
+}
+
+std::optional<RootOptions> Step::root_options() const {
+  if (!declared->root) return std::nullopt;
+  const Json& program = now.at("program");
+  if (program.is_null() || digest_of(program) != declared->digest) return declared->root_options;
+  // An earlier root may have left files that this one lacks.
+  if (declared->root_options.whole) return RootOptions{.whole = true, .is_current = true};
+  return std::nullopt;
 }
 
 std::vector<std::string> Step::changes() const {

@@ -20,6 +20,8 @@ struct Step {
   bool deletes() const { return declared == nullptr; }
   std::string id() const { return now.at("id"); }
   std::vector<std::string> changes() const;
+  // How to bring the declared root to the VM. Nothing if there is none, or nothing to bring.
+  std::optional<files::RootOptions> root_options() const;
 };
 
 struct Plan {

@@ -1,16 +1,17 @@
 #include "cli/apply/rollout.h"
 
+#include <deque>
 #include <mutex>
+#include <random>
 #include <set>
 
-#include "cli/apply/errors.h"
 #include "cli/apply/mark.h"
-#include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
 #include "cli/root_sender.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "protocol/program.h"
+#include "protocol/version.h"
 
 namespace keel::cli {
 namespace {
@@ -33,32 +34,130 @@ bool may_pass(const Error& error) {
 }
 
 Result<> for_the_crew(const std::string& vm, const Result<>& result) {
-  if (result) return {};
+  if (result || result.error().message == kOvertaken) return result;
   const Error& error = result.error();
   return fail(may_pass(error) ? Errc::unavailable : error.code, "{}: {}", vm, printable(error.message));
 }
 
+tl::unexpected<Error> overtaken() { return fail(Errc::unknown, "{}", kOvertaken); }
+
+// What a VM's present program says of how it serves. It has had its time to start.
+Declaration as_it_runs(const Json& vm) {
+  const Json& program = vm.at("program");
+  Declaration present;
+  const Json port = program.value("http", Json()), health = program.value("health", Json());
+  present.spec.http_port = port.is_null() ? 0 : port.get<uint16_t>();
+  if (!health.is_null()) present.spec.health = health;
+  present.spec.start_within = kHealthPatience;
+  return present;
+}
+
+// A VM with clients shows best whether a release works, and a stopped one shows nothing.
+int rank_as_trial(const Step* step) {
+  if (step->now.at("state") == "stopped") return 2;
+  return latest_replies(step->now).count > 0 ? 0 : 1;
+}
+
 class Rollout {
  public:
-  Rollout(Crew& crew, const RolloutOptions& options)
-      : crew_(crew), options_(options), watch_(crew, options.watch_s) {}
+  Rollout(Crew& crew, const RolloutOptions& options, Watch& watch)
+      : crew_(crew), options_(options), name_(fmt::format("{:08x}", std::random_device()())), watch_(watch) {}
 
-  Result<> run(const Plan& plan) {
-    for (const Step& step : plan.steps) {
-      const auto mark = step.creates() || step.deletes() ? std::nullopt : Mark::on(step.now);
-      if (!mark) continue;
-      marked_.emplace(&step, *mark);
-      // An earlier run restarted it, and may not have seen it fail.
-      if (step.replaces.empty()) watch_.add_new(step, mark->replies);
+  Result<> run(const Plan& plan, const std::function<Result<>()>& then) {
+    const auto unfinished =
+        plan.those([](const Step& step) { return !step.creates() && !step.deletes() && Mark::on(step.now); });
+    Result<> result = read_level(plan)
+                          .and_then([&] { return for_each("taking over", unfinished, &Rollout::take_over); })
+                          .and_then([&] { return withdraw_if_failed(unfinished); })
+                          .and_then([&] {
+                            // An earlier run may have restarted it, and not have seen it fail.
+                            for (const Step* step : unfinished) {
+                              if (step->replaces.empty()) add_to_watch(*step, step->now);
+                            }
+                            return watch();
+                          })
+                          .and_then([&] { return replace_all(plan); });
+    if (!result) return failure_.empty() ? result : go_back();
+    result = then();
+    if (!result && changed_.contains(watch_.culprit())) {
+      failure_ = watch_.complaint();
+      return go_back();
     }
-    Result<> result = watch().and_then([&] { return replace_all(plan); });
-    if (result) return remove_marks();
-    return failure_.empty() ? result : go_back();
+    if (!result && result.error().code != Errc::conflict) return result;
+    watch_.forget_owners();
+    return for_each("finishing", marked(), &Rollout::finish).and_then([&] { return result; });
   }
 
  private:
+  // A host of an earlier level would run a finished job again on going back to it.
+  Result<> read_level(const Plan& plan) {
+    const auto may_be_job = [](const Step& step) {
+      const Json program = step.replaces.empty() ? Json() : step.now.at("program");
+      return !program.is_null() && program.value("http", Json()).is_null();
+    };
+    if (plan.those(may_be_job).empty()) return {};
+    return crew_.run("asking the level", 1, [this](ApiClient& api, size_t) {
+      return api.get("/v1/status").map([this](const Json& status) {
+        jobs_stay_finished_ = status.at("versions").at("level") >= kSixthLevel;
+      });
+    });
+  }
+
+  Result<> take_over(ApiClient& api, const Step& step) {
+    const Result<Json> now = api.get(vm_target(step.name));
+    if (!now) return pass_on(now);
+    const std::optional<Mark> mark = Mark::on(*now);
+    return mark ? own(api, step, *mark) : overtaken();
+  }
+
+  Result<> own(ApiClient& api, const Step& step, Mark mark) {
+    const std::string former = std::exchange(mark.owner, name_);
+    return set_mark(api, step.name, mark).map([&] {
+      const std::lock_guard lock(mutex_);
+      marked_[&step] = mark;
+      displaced_.insert(former);
+    });
+  }
+
+  Mark mark_of(const Step& step) {
+    const std::lock_guard lock(mutex_);
+    return marked_.at(&step);
+  }
+
+  // The cluster keeps one earlier release. If an interrupted rollout has left a bad one, the next restart
+  // would make that the one to go back to, so its VMs go back first.
+  Result<> withdraw_if_failed(const std::vector<const Step*>& unfinished) {
+    std::vector<const Step*> steps;
+    std::deque<Declaration> declarations;
+    std::deque<Step> present;
+    Watch watch(crew_, 0);
+    for (const Step* step : unfinished) {
+      const Mark& mark = marked_.at(step);
+      if (step->replaces.empty() || mark.release == release_of(step->now) ||
+          step->now.at("program").is_null())
+        continue;
+      steps.push_back(step);
+      watch.add_new(present.emplace_back(
+                        Step{step->name, &declarations.emplace_back(as_it_runs(step->now)), step->now}),
+                    mark);
+    }
+    Result<> watched = watch.run();
+    if (watch.culprit() == nullptr) return watched;
+    fmt::print(stderr, "keel: taking back the interrupted rollout, because of {}\n", watch.complaint());
+    return for_each("going back", steps, &Rollout::withdraw);
+  }
+
+  Result<> withdraw(ApiClient& api, const Step& step) {
+    const Result<> back =
+        settled_vm(api, step.name).and_then([&](const Json& now) { return start_old(api, step, now); });
+    // The new release may be the only thing that can mend it.
+    return !back && may_pass(back.error()) ? back : Result<>();
+  }
+
   Result<> replace_all(const Plan& plan) {
-    const auto steps = plan.those([](const Step& step) { return !step.replaces.empty(); });
+    auto steps = plan.those([](const Step& step) { return !step.replaces.empty(); });
+    std::ranges::stable_sort(steps, {},
+                             [](const Step* step) { return std::pair(step->declared, rank_as_trial(step)); });
     const size_t batch = options_.batch > 0 ? options_.batch : (steps.size() + kBatches - 1) / kBatches;
     std::set<const Declaration*> tried;
     for (auto next = steps.begin(); next != steps.end();) {
@@ -69,14 +168,20 @@ class Rollout {
         those.push_back(*next++);
       Result<> done = for_each("marking", those, &Rollout::mark)
                           .and_then([&] { return for_each("restarting", those, &Rollout::replace); })
-                          .and_then([&] {
-                            for (const Step* step : those) watch_.add_new(*step, marked_.at(step).replies);
-                            return watch();
-                          });
+                          .and_then([&] { return for_each("restarting", those, &Rollout::mend_mark); })
+                          .and_then([&] { return watch(); });
       if (!done) return done;
       fmt::print(stderr, "{} of {} VMs run their new program\n", next - steps.begin(), steps.size());
     }
     return {};
+  }
+
+  // A program that no rollout has started need not answer for its past.
+  void add_to_watch(const Step& step, const Json& now) {
+    const std::lock_guard lock(mutex_);
+    const Mark& mark = marked_.at(&step);
+    if (!mark.is_release_of(now)) changed_.insert(&step);
+    if (changed_.contains(&step)) watch_.add_new(step, mark);
   }
 
   Result<> for_each(std::string_view doing, const std::vector<const Step*>& steps,
@@ -88,7 +193,7 @@ class Rollout {
 
   Result<> watch() {
     Result<> watched = watch_.run();
-    if (!watched && watched.error().code == Errc::conflict) failure_ = watched.error().message;
+    if (watch_.culprit() != nullptr) failure_ = watch_.complaint();
     return watched;
   }
 
@@ -99,47 +204,66 @@ class Rollout {
     return restart;
   }
 
-  // The cluster keeps one earlier release. If an interrupted rollout has left a bad one on this VM, the next
-  // restart would make that the one to go back to, so the VM goes back first.
+  // Of two commands, the one that has found the other's marks in its plan goes on.
+  bool may_mark(const Step& step, const std::optional<Mark>& found) {
+    const std::lock_guard lock(mutex_);
+    if (found && found->owner == name_) return true;
+    return !marked_.contains(&step) && (!found || displaced_.contains(found->owner));
+  }
+
   Result<> mark(ApiClient& api, const Step& step) {
-    Result<Json> now = settled_vm(api, step.name);
+    const Result<Json> now = settled_vm(api, step.name);
     if (!now) return pass_on(now);
-    std::optional<Mark> mark = Mark::on(*now);
-    if (mark && mark->release != release_of(*now)) {
-      Result<> healthy = await_health(api, *now, kHealthPatience);
-      if (!healthy && may_pass(healthy.error())) return healthy;
-      const bool bad =
-          !healthy || fault_of_new(*now, mark->replies) || mostly_fails(mark->replies, latest_replies(*now));
-      Result<> back = bad ? start_old(api, step, *mark) : Result<>();
-      if (!back && may_pass(back.error())) return back;
-      // The new release may be the only thing that can mend it.
-      if (!bad || !back) mark.reset();
-    }
-    mark = mark.value_or(Mark::describing(*now));
-    return set_mark(api, step.name, mark).map([&] {
-      const std::lock_guard lock(mutex_);
-      marked_[&step] = *mark;
-    });
+    const std::optional<Mark> found = Mark::on(*now);
+    if (!may_mark(step, found)) return overtaken();
+    // Only a release that withdraw_if_failed has judged may take the marked one's place.
+    const bool judged = Mark::on(step.now) && release_of(*now) == release_of(step.now);
+    Mark mark = found && (found->release == release_of(*now) || !judged) ? *found : Mark::describing(*now);
+    if (!jobs_stay_finished_ && mark.release == release_of(*now) && is_finished_job(*now)) mark.down = true;
+    return own(api, step, mark);
   }
 
   Result<> replace(ApiClient& api, const Step& planned) {
     Step step = planned;
-    if (Result<> compared = compare(api, step); !compared) return compared;
+    if (Result<> mine = compare(api, step).and_then([&] { return check_owner(step.now, name_); }); !mine)
+      return mine;
     if (!step.obstacle.empty()) return blame(step, {Errc::conflict, step.obstacle});
-    if (step.replaces.empty()) return {};
+    if (step.replaces.empty()) {
+      add_to_watch(planned, step.now);
+      return {};
+    }
+    const Mark mark = mark_of(planned);
+    if (mark.release != release_of(step.now)) return overtaken();
+    if (const Result<Json> restarted = restart(api, step); !restarted)
+      return may_pass(restarted.error()) ? pass_on(restarted) : blame(step, restarted.error());
+    {
+      const std::lock_guard lock(mutex_);
+      changed_.insert(&planned);
+    }
+    add_to_watch(planned, step.now);
+    return {};
+  }
+
+  Result<Json> restart(ApiClient& api, const Step& step) const {
     const Declaration& declared = *step.declared;
     VmSpec spec = declared.spec;
     spec.name = step.name;
     remove_the_rest(spec, step.now.at("program"));
-    RestartOptions restart = restart_options(step);
-    restart.spare_requests = !options_.finish_within_s;
+    RestartOptions manner = restart_options(step);
+    manner.spare_requests = !options_.finish_within_s;
     const Result<Json> grown = step.grows ? api.grow_vm(step.name, spec.memory_mib, spec.disk_mib) : Json();
-    const Result<Json> restarted = grown.and_then([&](const Json&) {
-      return declared.root ? restart_with_root(api, spec, restart, *declared.root, declared.root_options)
-                           : api.restart_vm(spec, restart);
+    return grown.and_then([&](const Json&) {
+      const std::optional<RootOptions> root = step.root_options();
+      return root ? restart_with_root(api, spec, manner, *declared.root, *root)
+                  : api.restart_vm(spec, manner);
     });
-    if (restarted) return {};
-    return may_pass(restarted.error()) ? pass_on(restarted) : blame(step, restarted.error());
+  }
+
+  // Another command may have come and gone while the restart was on its way.
+  Result<> mend_mark(ApiClient& api, const Step& step) {
+    return api.get(vm_target(step.name)).and_then([&](const Json& now) {
+      return Mark::on(now) ? Result<>() : set_mark(api, step.name, mark_of(step));
+    });
   }
 
   tl::unexpected<Error> blame(const Step& step, const Error& error) {
@@ -151,10 +275,14 @@ class Rollout {
   }
 
   // It spares no request: a program that is being withdrawn may never answer what it has taken.
-  Result<> start_old(ApiClient& api, const Step& step, const Mark& mark) const {
-    if (!mark.release) return {};
-    if (*mark.release == 0) return fail(Errc::conflict, "the cluster did not keep its old release");
-    return api.restart_back(step.name, *mark.release, restart_options(step)).map([](const Json&) {});
+  Result<> start_old(ApiClient& api, const Step& step, const Json& now) {
+    if (Result<> mine = check_owner(now, name_); !mine) return mine;
+    const Mark mark = mark_of(step);
+    // New sizes alone make no new release, and the program may have crashed on them.
+    if (mark.down || (mark.is_release_of(now) && !(changed_.contains(&step) && has_exited_badly(now))))
+      return {};
+    if (mark.release == 0) return fail(Errc::conflict, "the cluster did not keep its old release");
+    return api.restart_back(step.name, mark.release, restart_options(step)).map([](const Json&) {});
   }
 
   // One VM that cannot go back must not keep the others from it.
@@ -162,9 +290,11 @@ class Rollout {
     const Result<Json> now = settled_vm(api, step.name);
     if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
     if (now->at("id") != step.id()) return {};
-    Result<> back = start_old(api, step, marked_.at(&step));
+    Result<> back = start_old(api, step, *now);
     if (!back && may_pass(back.error())) return back;
+    const Mark mark = mark_of(step);
     const std::lock_guard lock(mutex_);
+    left_on_[&step] = back && !mark.down ? mark.release : release_of(*now);
     if (!back) left_.push_back(fmt::format("{} ({})", step.name, printable(back.error().message)));
     return {};
   }
@@ -172,7 +302,7 @@ class Rollout {
   Result<> go_back() {
     fmt::print(stderr, "keel: going back, because of {}\n", failure_);
     return for_each("going back", marked(), &Rollout::put_back)
-        .and_then([this] { return remove_marks(); })
+        .and_then([this] { return for_each("finishing", marked(), &Rollout::finish); })
         .and_then([this]() -> Result<> {
           if (!left_.empty())
             return fail(Errc::io, "the rollout failed at {}\nThese VMs could not go back: {}", failure_,
@@ -188,28 +318,38 @@ class Rollout {
     return {steps.begin(), steps.end()};
   }
 
-  Result<> remove_marks() {
-    const std::vector<const Step*> steps = marked();
-    return crew_.run("finishing", steps.size(), [&](ApiClient& api, size_t index) {
-      const Result<> removed = set_mark(api, steps[index]->name, std::nullopt);
-      return !removed && removed.error().code == Errc::not_found ? Result<>()
-                                                                 : for_the_crew(steps[index]->name, removed);
-    });
+  // The mark stays if another command's restart has landed since this one last looked.
+  Result<> finish(ApiClient& api, const Step& step) {
+    const Result<Json> now = settled_vm(api, step.name);
+    if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
+    if (now->at("id") != step.id() || !Mark::on(*now)) return {};
+    std::optional<uint64_t> expected = mark_of(step).release;
+    if (changed_.contains(&step)) expected = watch_.judged_release(step);
+    if (!failure_.empty()) expected = left_on_.at(&step);
+    if (!check_owner(*now, name_) || expected.value_or(release_of(*now)) != release_of(*now))
+      return overtaken();
+    return set_mark(api, step.name, std::nullopt);
   }
 
   Crew& crew_;
   const RolloutOptions& options_;
-  Watch watch_;
-  std::mutex mutex_;  // For the rest, while the crew is at work.
+  const std::string name_;  // In its marks.
+  bool jobs_stay_finished_ = false;
+  std::mutex mutex_;  // For the rest, while the crew changes them.
+  Watch& watch_;
   std::map<const Step*, Mark> marked_;
-  std::string failure_;            // The first of a new program.
-  std::vector<std::string> left_;  // VMs that could not go back, and why.
+  std::set<std::string> displaced_;          // The owners whose marks it has taken over.
+  std::set<const Step*> changed_;            // By this command, or by one that it goes on from.
+  std::string failure_;                      // The first of a new program.
+  std::map<const Step*, uint64_t> left_on_;  // Each VM's release after going back.
+  std::vector<std::string> left_;            // VMs that could not go back, and why.
 };
 
 }  // namespace
 
-Result<> roll_out(Crew& crew, const Plan& plan, const RolloutOptions& options) {
-  return Rollout(crew, options).run(plan);
+Result<> roll_out(Crew& crew, const Plan& plan, const RolloutOptions& options, Watch& watch,
+                  const std::function<Result<>()>& then) {
+  return Rollout(crew, options, watch).run(plan, then);
 }
 
 }  // namespace keel::cli

@@ -1,7 +1,7 @@
 // Replaces VMs' programs a batch at a time, and puts the old ones back if a new one does not serve.
 #pragma once
 
-#include "cli/apply/plan.h"
+#include "cli/apply/serving.h"
 
 namespace keel::cli {
 
@@ -11,7 +11,9 @@ struct RolloutOptions {
   std::optional<double> finish_within_s;  // Without it, no request is ever abandoned.
 };
 
-// It goes on with one that the VMs' marks show to be unfinished.
-Result<> roll_out(Crew& crew, const Plan& plan, const RolloutOptions& options);
+// It goes on with one that the VMs' marks show to be unfinished. Its VMs stay in `watch` while `then` runs,
+// and go back if one of them fails even then.
+Result<> roll_out(Crew& crew, const Plan& plan, const RolloutOptions& options, Watch& watch,
+                  const std::function<Result<>()>& then);
 
 }  // namespace keel::cli

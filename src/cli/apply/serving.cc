@@ -15,8 +15,8 @@ namespace {
 // For a VM to run again after a failover, or to answer a request that it has.
 constexpr Duration kPatience = 30s;
 
-tl::unexpected<Error> does_not_serve(const Json& vm, const std::string& why) {
-  return fail(Errc::conflict, "{}: {}", word(vm.at("name")), printable(why));
+tl::unexpected<Error> does_not_serve(const Step& step, const std::string& why) {
+  return fail(Errc::conflict, "{}: {}", step.name, printable(why));
 }
 
 // The rate includes health checks, and for a moment the old program. The count does not, but a host from
@@ -26,15 +26,7 @@ bool sits_on_requests(const Json& vm) {
   return vm.at("open_requests") > 0 && (never_replied || vm.at("usage").at("requests_per_s") == 0);
 }
 
-// A program cannot be blamed for a silent bank.
-tl::unexpected<Error> unless_waiting_for_outlet(ApiClient& api, const std::string& name, const Error& fault) {
-  const Result<Json> vm = api.get(vm_target(name));
-  if (vm && vm->at("swaps_issued") == vm->at("swaps_answered")) return tl::unexpected(fault);
-  return fail(Errc::busy, "{}, but it may be waiting for an outlet", fault.message);
-}
-
-}  // namespace
-
+// Why a new program is to be withdrawn, as far as one look at its VM shows.
 std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& before, size_t vms) {
   if (has_exited_badly(vm)) return word(vm.at("reason"));
   if (!vm.at("program").is_null() && vm.at("program").at("restarts") > 0)
@@ -42,6 +34,8 @@ std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& bef
   const LatestReplies now = latest_replies(vm);
   return errors_have_risen(before, now, vms) ? std::optional(to_string(now)) : std::nullopt;
 }
+
+}  // namespace
 
 Watch::Watch(Crew& crew, double watch_s) : crew_(crew), watch_(seconds(watch_s)) {}
 
@@ -51,15 +45,28 @@ void Watch::Vm::enter(Stage next) {
   unhealthy = health ? std::optional("waiting for its health path") : std::nullopt;
 }
 
-void Watch::add_new(const Step& step, const LatestReplies& before) { add(step, true, before); }
+void Watch::add_new(const Step& step, const Mark& before) { add(step, true, before); }
 
 void Watch::add_old(const Step& step) { add(step, false, {}); }
 
-void Watch::add(const Step& step, bool is_new, const LatestReplies& before) {
+void Watch::add(const Step& step, bool is_new, const Mark& before) {
   Vm& vm = vms_.insert_or_assign(step.name, Vm{&step, is_new, before}).first->second;
   if (!step.creates() && step.replaces.empty()) vm.release = release_of(step.now);
   if (const std::string path = step.declared->spec.health.value_or(""); !path.empty())
     vm.health.emplace(step.name, path);
+}
+
+void Watch::forget_owners() {
+  for (auto& [name, vm] : vms_) vm.before.owner.clear();
+}
+
+std::vector<std::string> Watch::untried() const {
+  std::vector<std::string> names;
+  for (const auto& [name, vm] : vms_) {
+    if (vm.is_new && !vm.step->creates() && vm.step->declared->spec.http_port != 0 && !vm.has_replied)
+      names.push_back(name);
+  }
+  return names;
 }
 
 Result<> Watch::run() {
@@ -88,6 +95,10 @@ Pending Watch::look(const Json& listing) {
     if (vm == vms_.end()) continue;
     ++found;
     Pending pending = judge(vm->second, now);
+    if (!pending && pending.error().code == Errc::conflict) {
+      culprit_ = vm->second.step;
+      complaint_ = pending.error().message;
+    }
     if (!pending) return pending;
     if (*pending && !waiting) waiting = fmt::format("{}: {}", vm->first, printable(**pending));
   }
@@ -97,6 +108,8 @@ Pending Watch::look(const Json& listing) {
 
 Pending Watch::judge(Vm& vm, const Json& now) {
   vm.check_due = false;
+  if (!vm.before.owner.empty() && !check_owner(now, vm.before.owner))
+    return fail(Errc::busy, "{}", kOvertaken);
   // Some VM of a large fleet may always be on the move, so that alone undoes no verdict.
   if (!is_settled(now)) {
     if (vm.stage == Stage::serves) return kDone;
@@ -112,8 +125,9 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   const uint64_t generation = now.at("generation");
   if (std::exchange(vm.generation, generation) != generation && vm.stage != Stage::serves)
     vm.enter(Stage::starting);
-  if (const auto fault = vm.is_new ? fault_of_new(now, vm.before, vms_.size()) : std::nullopt)
-    return does_not_serve(now, *fault);
+  if (const auto fault = vm.is_new ? fault_of_new(now, vm.before.replies, vms_.size()) : std::nullopt)
+    return does_not_serve(*vm.step, *fault);
+  vm.has_replied = vm.has_replied || latest_replies(now).count > 0;
   if (now.at("state") == "running") return advance(vm, now);
   // An operator has stopped it, or it was a job with an end.
   const bool finished =
@@ -123,17 +137,14 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   if (!vm.is_new && vm.step->declared->spec.restart != restart_policy::kNever &&
       steady_now() - vm.since < kHealthPatience)
     return describe_state(now);
-  return does_not_serve(now, word(now.at("reason")));
+  return does_not_serve(*vm.step, word(now.at("reason")));
 }
 
 Pending Watch::advance(Vm& vm, const Json& now) {
   const VmSpec& spec = vm.step->declared->spec;
   const Duration start_within = spec.start_within.value_or(kDefaultStartWithin);
   const bool has_port = spec.http_port != 0;
-  const auto wait = [&](Duration patience, const std::string& why) -> Pending {
-    if (steady_now() - vm.since < patience) return why;
-    return does_not_serve(now, why);
-  };
+  const auto wait = std::bind_front(&Watch::wait_or_blame, this, std::ref(vm));
   if (vm.stage == Stage::starting) {
     if (!is_up(now) && !has_port) return "its program is not up yet";
     if (!is_up(now)) return wait(start_within, fmt::format("nothing listens on port {}", *spec.http_port));
@@ -146,14 +157,11 @@ Pending Watch::advance(Vm& vm, const Json& now) {
     vm.enter(Stage::answering);
   }
   if (vm.stage == Stage::answering) {
-    if (mostly_fails(vm.before, latest_replies(now)))
-      return does_not_serve(now, to_string(latest_replies(now)));
-    if (has_port && sits_on_requests(now)) {
-      Pending pending = wait(
-          kPatience, fmt::format("it answers none of its {} open requests", word(now.at("open_requests"))));
-      if (pending) return pending;
-      return unless_waiting_for_outlet(crew_.api(), vm.step->name, pending.error());
-    }
+    if (mostly_fails(vm.before.replies, latest_replies(now)))
+      return does_not_serve(*vm.step, to_string(latest_replies(now)));
+    if (has_port && sits_on_requests(now))
+      return wait(kPatience,
+                  fmt::format("it answers none of its {} open requests", word(now.at("open_requests"))));
     vm.enter(Stage::healthy);
   }
   if (vm.stage == Stage::healthy) {
@@ -162,6 +170,27 @@ Pending Watch::advance(Vm& vm, const Json& now) {
     vm.enter(Stage::serves);
   }
   return kDone;
+}
+
+// A program cannot be blamed for a silent bank, and has a moment to catch up once that answers.
+Pending Watch::wait_or_blame(Vm& vm, Duration patience, const std::string& why) {
+  const Time now = steady_now();
+  const Duration waited = now - vm.since;
+  if (waited >= std::max<Duration>(1s, patience - kHealthPatience) && waits_for_outlet(vm)) vm.excused = now;
+  if (waited < patience) return why;
+  if (!vm.excused || now - *vm.excused >= kHealthPatience) return does_not_serve(*vm.step, why);
+  if (waited < kPatience) return why;
+  return fail(Errc::busy, "{}: {}, but it may be waiting for an outlet", vm.step->name, printable(why));
+}
+
+bool Watch::waits_for_outlet(Vm& vm) {
+  const Result<Json> now = crew_.api().get(vm_target(vm.step->name));
+  if (!now) return true;
+  const Json& answered = now->at("swaps_answered");
+  const bool stands_still = std::exchange(vm.swaps_answered, answered) == answered;
+  // A busy program always has some swap open. That explains its silence, but not a bad answer.
+  const bool has_answered = vm.check_due && !vm.health->is_unanswered();
+  return now->at("swaps_issued") != answered && (stands_still || !has_answered);
 }
 
 Result<> Watch::check_health() {

@@ -1,6 +1,7 @@
 // Whether VMs serve. docs/apply.md says what that means.
 #pragma once
 
+#include "cli/apply/mark.h"
 #include "cli/apply/plan.h"
 #include "cli/health.h"
 #include "protocol/status.h"
@@ -14,14 +15,25 @@ class Watch {
  public:
   Watch(Crew& crew, double watch_s);
 
-  // For a program that has just been started in place of one that gave `before`. It may take a while to
+  // For a program that has just been started in place of the one that is marked. It may take a while to
   // become healthy, and is then watched. A crash counts against it even if its policy has restarted it.
-  void add_new(const Step& step, const LatestReplies& before);
+  void add_new(const Step& step, const Mark& before);
   // For one that only has to serve now.
   void add_old(const Step& step);
   // Returns once all of them serve. Errc::conflict, with its name and why, for the first that does not. VMs
   // of an earlier call are judged again, since a fault can take a while to show.
   Result<> run();
+
+  // The VMs' marks are about to be removed.
+  void forget_owners();
+
+  bool has(const Step& step) const { return vms_.contains(step.name); }
+  // The VM that has been found not to serve, if any, and why.
+  const Step* culprit() const { return culprit_; }
+  const std::string& complaint() const { return complaint_; }
+  std::optional<uint64_t> judged_release(const Step& step) const { return vms_.at(step.name).release; }
+  // New services that no client's request has tried.
+  std::vector<std::string> untried() const;
 
  private:
   // Each VM goes through these in order. One that stops running, as in a failover, goes back to the first.
@@ -35,7 +47,7 @@ class Watch {
   struct Vm {
     const Step* step;
     bool is_new;
-    LatestReplies before;
+    Mark before;
     std::optional<HealthCheck> health;
     Stage stage = Stage::starting;
     Time since;  // In this stage.
@@ -43,22 +55,26 @@ class Watch {
     std::optional<uint64_t> release;  // That is being judged.
     bool check_due = false;
     std::optional<std::string> unhealthy;  // Why its health path has not passed in this stage.
+    bool has_replied = false;
+    Json swaps_answered;          // When it was last asked.
+    std::optional<Time> excused;  // When it was last seen to wait for an outlet.
 
     void enter(Stage next);
   };
 
-  void add(const Step& step, bool is_new, const LatestReplies& before);
+  void add(const Step& step, bool is_new, const Mark& before);
   Pending look(const Json& listing);
   Pending judge(Vm& vm, const Json& now);
   Pending advance(Vm& vm, const Json& now);
+  Pending wait_or_blame(Vm& vm, Duration patience, const std::string& why);
+  bool waits_for_outlet(Vm& vm);
   Result<> check_health();
 
   Crew& crew_;
   Duration watch_;
   std::map<std::string, Vm> vms_;  // By name.
+  const Step* culprit_ = nullptr;
+  std::string complaint_;
 };
-
-// Why a new program is to be withdrawn, as far as one look at its VM shows.
-std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& before, size_t vms = 1);
 
 }  // namespace keel::cli

@@ -20,6 +20,12 @@ bool has_exited_badly(const Json& vm) {
   return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
 }
 
+bool is_finished_job(const Json& vm) {
+  const Json& program = vm.at("program");
+  return !vm.at("exit").is_null() && !has_exited_badly(vm) &&
+         (program.is_null() || program.value("http", Json()).is_null());
+}
+
 bool is_up(const Json& vm) { return vm.at("program").is_null() || vm.at("program").at("up"); }
 
 bool is_settled(const Json& vm) {
