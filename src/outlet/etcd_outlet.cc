@@ -50,15 +50,21 @@ class BatchQueue {
     bool decided() const { return outcomes.size() == batch.requests.size(); }
   };
 
+  struct Contested {
+    uint64_t first;
+    int64_t read_at;
+  };
+
   // An etcd transaction cannot write a key twice, so a run ends before a repeated one.
   Run next_run() {
     Run run{.first = waiting_.front().next(), .dropped = memory_.dropped};
+    if (contested_ && contested_->first == run.first) run.read_at = contested_->read_at;
     for (Waiting& waiting : waiting_) {
       if (waiting.next() != run.first + run.requests.size()) break;
       waiting.sent = true;
       run.settled = std::max(run.settled, waiting.batch.settled);
       for (const SwapRequest& request : std::span(waiting.batch.requests).subspan(waiting.outcomes.size())) {
-        if (run.requests.size() == memory_.width ||
+        if (run.requests.size() == memory_.width || (run.read_at != 0 && !values_.contains(request.key)) ||
             std::ranges::count(run.requests, request.key, &SwapRequest::key)) {
           return run;
         }
@@ -88,6 +94,8 @@ class BatchQueue {
     const bool shorten = !result || (!result->values.empty() && !values_.empty());
     memory_.width =
         std::clamp<size_t>(shorten ? (run.requests.size() + 1) / 2 : memory_.width + 1, 1, Run::kMost);
+    contested_.reset();
+    if (result && shorten) contested_ = {run.first, result->read_at};
     if (!result) return finish([&](const Waiting&) { return result.error(); }, {});
     values_ = std::move(result->values);
     memory_.dropped = std::max(memory_.dropped, result->dropped);
@@ -128,6 +136,7 @@ class BatchQueue {
   const std::function<void()> drained_;
   std::list<Waiting> waiting_;  // In the order of their numbers.
   std::map<std::string, Guess> values_;
+  std::optional<Contested> contested_;  // The run whose guesses have been wrong twice.
   bool busy_ = false;
   Timer timer_;
   Lifetime lifetime_;

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <list>
 #include <random>
+#include <sstream>
 
 #include "lease/etcd_client.h"
 #include "lease/test_etcd.h"
@@ -74,16 +75,27 @@ class EtcdOutletTest : public testing::Test {
   void check_history(const std::list<Primary>& primaries) {
     std::map<std::string, std::string> model;
     std::map<std::string, uint64_t> applied;
+    std::map<std::string, int64_t> decided_at;
     for (int64_t revision = 1, latest = keys_at(0).second; revision <= latest; ++revision) {
       auto keys = keys_at(revision).first;
       for (const Primary& primary : primaries) {
         const uint64_t last = std::stoull("0" + keys["streams/" + primary.stream + "/last"]);
         ASSERT_GE(last, applied[primary.stream]);
+        // The refusals up to a number may say that they were read earlier, but not before they were due.
+        int64_t read_at = 0;
+        uint64_t read_up_to = 0;
+        std::istringstream(keys["streams/" + primary.stream + "/read"]) >> read_at >> read_up_to;
+        if (read_up_to > applied[primary.stream]) {
+          ASSERT_GE(read_at, decided_at[primary.stream]);
+        }
+        if (last > applied[primary.stream]) decided_at[primary.stream] = revision;
         for (uint64_t& number = applied[primary.stream]; number < last;) {
           const SwapRequest& request = primary.script.at(number++);
           const std::string key = "keys/" + request.key;
-          const auto held = model.contains(key) ? std::optional(model[key]) : std::nullopt;
+          const auto then = number <= read_up_to ? keys_at(read_at).first : model;
+          const auto held = then.contains(key) ? std::optional(then.at(key)) : std::nullopt;
           const bool swapped = held == request.expected;
+          ASSERT_FALSE(swapped && number <= read_up_to);
           if (swapped) model[key] = request.value;
           ASSERT_EQ(primary.outcomes.at(number), (Outcome{number, swapped, swapped ? std::nullopt : held}));
         }
@@ -127,6 +139,29 @@ TEST_F(OutletToOneEtcd, DeletesOnlyTheOutcomesThatAreNewlySettled) {
   const auto keys = keys_at(0).first;
   EXPECT_TRUE(keys.contains(outcome(1)) && keys.contains(outcome(3)));
   EXPECT_FALSE(keys.contains(outcome(2)));
+}
+
+TEST_F(OutletToOneEtcd, RefusesASwapOfAKeyThatAnotherProgramKeepsWriting) {
+  ASSERT_TRUE(test::await<Opened>(context, [&](auto done) { outlet->open("a", {}, done); }));
+  // Several writers, so that some write falls between any two of the outlet's transactions.
+  std::list<EtcdClient> writers;
+  uint64_t writes = 0;
+  const std::function<void(EtcdClient&)> write = [&](EtcdClient& writer) {
+    etcd::TxnRequest put;
+    set_put(put.add_success(), "/keel-outlet/v1/keys/busy", std::to_string(++writes));
+    writer.run(put, nullptr, [&](const auto&) { write(writer); });
+  };
+  for (int i = 0; i < 16; ++i) write(writers.emplace_back(context.get_executor(), tls, etcd.options()));
+  ASSERT_TRUE(test::run_until(context, [&] { return writes > 200; }));
+  for (uint64_t first = 1; first < 60; first += 3) {
+    const Batch batch{
+        first,
+        {{fmt::format("a{}", first), {}, "v"}, {"busy", "never", "v"}, {fmt::format("b{}", first), {}, "v"}}};
+    const auto outcomes =
+        test::await<std::vector<Outcome>>(context, [&](auto done) { outlet->send("a", {}, batch, done); });
+    ASSERT_TRUE(outcomes) << outcomes.error().message;
+    EXPECT_TRUE(outcomes->at(0).swapped && outcomes->at(1).found && outcomes->at(2).swapped);
+  }
 }
 
 // Together they are more than one answer from etcd may be.

@@ -110,11 +110,19 @@ etcd::TxnRequest EtcdStream::decide(const Run& run) const {
 
   require_value(txn, last_key_, run.first == 1 ? std::nullopt : std::optional(sortable(run.first - 1)));
   set_put(txn.add_success(), last_key_, sortable(end - 1));
+  // A later refusal cannot be dated back, since it would then come before a swap that it follows.
+  size_t refused = 0;
+  while (run.read_at != 0 && refused < run.requests.size() && !outcome_of(run, refused).swapped) ++refused;
+  if (refused > 0) {
+    set_put(txn.add_success(), folder_ + "read",
+            sortable(run.read_at) + " " + sortable(run.first + refused - 1));
+  }
   for (size_t i = 0; i < run.requests.size(); ++i) {
     const std::string key = kKeys + run.requests[i].key;
     const Outcome outcome = outcome_of(run, i);
     const Guess& guess = run.guesses[i];
-    guess.revision != 0 ? require_revision(txn, key, guess.revision) : require_value(txn, key, guess.value);
+    if (i >= refused)
+      guess.revision != 0 ? require_revision(txn, key, guess.revision) : require_value(txn, key, guess.value);
     if (outcome.swapped) set_put(txn.add_success(), key, run.requests[i].value);
     set_put(txn.add_success(), outcome_key(outcome.number), text_of(outcome));
     set_get(txn.add_failure(), key);
@@ -140,6 +148,7 @@ Result<RunResult> EtcdStream::decided(const Run& run, const etcd::TxnResponse& r
     return result;
   }
   result.early = *last + 1 < run.first;
+  result.read_at = response.header().revision();
   for (size_t i = 0; i < run.requests.size() && !result.early; ++i) {
     result.values[run.requests[i].key] = guess_from(found_at(response, 3 + i));
   }

@@ -29,6 +29,9 @@ struct Run {
   // The outcomes up to this one are known to be gone. Until it is compacted, etcd visits every deleted key in
   // a range, so deleting from the start each time would grow ever slower.
   uint64_t dropped = 0;
+  // Set if the guesses were read at this revision, while the run was due, and others keep changing the keys.
+  // The refusals with which it begins took place then, so their keys are not compared again.
+  int64_t read_at = 0;
 };
 
 struct RunResult {
@@ -36,6 +39,7 @@ struct RunResult {
   uint64_t dropped = 0;                 // By this transaction, the outcomes up to this one.
   bool early = false;                   // The stream has not reached the run.
   std::map<std::string, Guess> values;  // If a guess was wrong: what the keys hold.
+  int64_t read_at = 0;                  // Their revision.
 };
 
 class EtcdStream {

@@ -1,9 +1,11 @@
 """Replays etcd's history against what the clients sent and were told.
 
 A reply names its swap's number, and etcd writes that number's outcome in the same revision as the swap. So
-each revision must hold just what its instructions do to the keys as they then stood.
+each revision must hold just what its instructions do to the keys as they then stood. The refusals
+with which a revision begins may name an earlier revision, at which they were due and their keys were read.
 """
 
+import bisect
 import itertools
 import re
 from collections import Counter, defaultdict
@@ -26,7 +28,8 @@ class Instruction:
 class Judge:
     def __init__(self, instructions: list[Instruction]) -> None:
         self.problems: defaultdict[str, list[str]] = defaultdict(list)
-        self.keys: dict[str, str] = {}
+        self.values: defaultdict[str, list[tuple[int, str]]] = defaultdict(list)  # With their revisions.
+        self.decided_at: Counter[str] = Counter()
         self.tokens: dict[str, str] = {}
         self.last: Counter[str] = Counter()
         self.undecided: dict[tuple[str, int], Instruction] = {}
@@ -39,21 +42,31 @@ class Judge:
     def replay(self, revision: int, writes: list[Write]) -> None:
         written: dict[str, str] = {}
         wanted: dict[str, str] = {}
+        read_at, read_up_to = 0, 0
         for write in writes:
             match write.key.split("/"):
                 case ["keys", key]:
                     written[key] = write.value
                 case ["streams", stream, "outcomes", number]:
-                    wanted |= self.decide(stream, int(number), write.value)
+                    as_of = read_at if int(number) <= read_up_to else revision
+                    if as_of < self.decided_at[stream] or (as_of != revision and write.value == "swapped"):
+                        self.problems["out_of_order"].append(f"{write} is dated back to revision {as_of}")
+                    wanted |= self.decide(stream, int(number), write.value, as_of)
+                case ["streams", _, "read"]:
+                    read_at, read_up_to = map(int, write.value.split())
                 case ["streams", stream, "token"]:
                     if write.value < self.tokens.get(stream, ""):
                         self.problems["unfenced"].append(f"{write} lowers the token")
                     self.tokens[stream] = write.value
         if written != wanted:
             self.problems["wrong_writes"].append(f"revision {revision} wrote {written}, and not {wanted}")
-        self.keys |= written
+        for key, value in written.items():
+            self.values[key].append((revision, value))
+        for write in writes:
+            if "/outcomes/" in write.key:
+                self.decided_at[write.key.split("/")[1]] = revision
 
-    def decide(self, stream: str, number: int, outcome: str) -> dict[str, str]:
+    def decide(self, stream: str, number: int, outcome: str, as_of: int) -> dict[str, str]:
         """Returns what the swap must have written."""
         if number != self.last[stream] + 1:
             self.problems["out_of_order"].append(f"swap {number} of {stream} follows {self.last[stream]}")
@@ -62,7 +75,9 @@ class Judge:
         if not instruction:
             self.problems["duplicated"].append(f"swap {number} of {stream} is no instruction's first")
             return {}
-        held = self.keys.get(instruction.key)
+        values = self.values[instruction.key]
+        known = bisect.bisect_right(values, as_of, key=lambda each: each[0])
+        held = values[known - 1][1] if known else None
         if held == instruction.expected:
             right = ("swapped", f"settled {number}")
         elif held is None:
