@@ -17,6 +17,7 @@ using Outcomes = std::vector<Outcome>;
 constexpr Token kFirst{{2}, 5};
 constexpr Token kRetry{{2}, 6};
 constexpr Token kNextHost{{3}, 1};
+constexpr Token kFence{{(1ULL << 53) - 1}, 1};
 constexpr Duration kAnswerWait = 15s;
 
 void require(bool condition, const char* failure) {
@@ -46,6 +47,11 @@ class Trial {
   }
 
   Trial another() const { return {context_, outlet_}; }
+  Trial with_suffix(std::string_view suffix) const {
+    Trial other = *this;
+    other.stream_ += suffix;
+    return other;
+  }
   std::string key(std::string_view name = "key") const { return fmt::format("{}/{}", stream_, name); }
   // Requests that all succeed only if each is applied once, after the one before.
   Batch chain(uint64_t first, uint64_t count, uint64_t settled = 0) const {
@@ -65,6 +71,9 @@ class Trial {
   }
   Result<Opened> open(Token token) { return wait(start_open(token)); }
   Result<Outcomes> send(Token token, const Batch& batch) { return wait(start_send(token, batch)); }
+  Result<StreamHistory> read(uint64_t first, size_t count) {
+    return wait(start<StreamHistory>([&](auto done) { outlet_.read(stream_, first, count, done); }));
+  }
   Result<> ping() {
     return wait(start<void>([&](auto done) { outlet_.ping(done); }));
   }
@@ -138,6 +147,77 @@ void lower_tokens_are_fenced(Trial& trial) {
   require(fenced(trial.send(kRetry, trial.chain(1, 1))), "a lower generation's send was not fenced");
   require(fenced(trial.open(kRetry)), "a lower generation's open was not fenced");
   require(accepted(trial.send(kNextHost, trial.chain(1, 1))) == all_swapped(1, 1), "a fenced send applied");
+}
+
+void attempt_zero_asks(Trial& trial) {
+  accepted(trial.open({kFirst.generation, 0}));
+  accepted(trial.open(kFirst));
+  require(fenced(trial.open({kFirst.generation, 0})),
+          "attempt 0 of a generation that has opened was not fenced");
+  accepted(trial.open({kNextHost.generation, 0}));
+}
+
+// They stand on both sides of what 31 and 32 bits hold. A copy signs with an attempt of up to 31 bits.
+void large_tokens_keep_their_order(Trial& trial) {
+  const Token rising[] = {{{1}, INT32_MAX - 1},
+                          {{1}, INT32_MAX},
+                          {{INT32_MAX}, 1},
+                          {{1ULL << 31}, 1},
+                          {{1ULL << 32}, 1},
+                          {{kFence.generation.value - 1}, 1},
+                          kFence};
+  std::optional<Token> before;
+  for (const Token token : rising) {
+    accepted(trial.open(token));
+    require(!before || fenced(trial.open(*before)), "a lower token's open was not fenced");
+    before = token;
+  }
+}
+
+void every_name_is_its_own_stream(Trial& trial) {
+  accepted(trial.open(kNextHost));
+  accepted(trial.send(kNextHost, trial.chain(1, 1)));
+  const std::string longest(63 - trial.key("").size() + 1, 'x');
+  for (const std::string& suffix : {std::string(".copied"), std::string(".copier"), std::string("_A-z"),
+                                    longest, longest.substr(1) + "y"}) {
+    Trial other = trial.with_suffix(suffix);
+    require(accepted(other.open(kFirst)).last_applied == 0, "two names share a stream");
+    accepted(other.open(kRetry));
+  }
+}
+
+// A guest may take outcomes, and issue as many swaps again, before the checkpoint that settles them commits.
+void many_outcomes_stay(Trial& trial) {
+  constexpr uint64_t kCount = 2 * limits::kOpenSwaps;
+  accepted(trial.open(kFirst));
+  for (uint64_t first = 1; first <= kCount; first += kMaxBatchRequests) {
+    Batch batch{.first = first};
+    for (uint64_t i = 0; i < kMaxBatchRequests; ++i)
+      batch.requests.push_back({trial.key(std::to_string(first + i)), {}, "v"});
+    accepted(trial.send(kFirst, batch));
+  }
+  require(accepted(trial.open(kNextHost)).outcomes == all_swapped(1, kCount),
+          "an unsettled outcome was dropped");
+}
+
+// The call is optional, so only an answer can be wrong.
+void reading_tells_the_truth(Trial& trial) {
+  const Result<StreamHistory> unknown = trial.read(1, 4);
+  require(!unknown || (unknown->last_applied == 0 && unknown->decisions.empty()),
+          "a new stream has a history");
+  accepted(trial.open(kFirst));
+  const Batch batch{1, {{trial.key(), {}, "a"}, {trial.key(), "b", "c"}, {trial.key(), "a", "d"}}};
+  const Outcomes outcomes = accepted(trial.send(kFirst, batch));
+  const Result<StreamHistory> history = trial.read(2, 4);
+  require(!history || history->last_applied == 3, "the last applied number is wrong");
+  for (const Decision& each : history.value_or(StreamHistory{}).decisions) {
+    const uint64_t index = each.outcome.number - 1;
+    require(index < outcomes.size() && each.outcome == outcomes[index], "an outcome differs from the send's");
+    const SwapRequest& sent = batch.requests.at(index);
+    require(!each.request || (each.request->key == sent.key && each.request->value == sent.value),
+            "a request differs from the one that was sent");
+  }
+  require(accepted(trial.open(kFirst)).outcomes == outcomes, "reading changed the stream");
 }
 
 void send_needs_open(Trial& trial) {
@@ -233,6 +313,11 @@ const std::pair<std::string_view, void (*)(Trial&)> kRules[] = {
     {"a swap compares, and an empty value is not an absent one", swaps_compare},
     {"the largest batch of binary keys and values arrives unchanged", largest_batch_keeps_its_bytes},
     {"lower generations and attempts are fenced", lower_tokens_are_fenced},
+    {"an open may have attempt 0", attempt_zero_asks},
+    {"generations up to 2^53 - 1 keep their order", large_tokens_keep_their_order},
+    {"every allowed name is a stream of its own", every_name_is_its_own_stream},
+    {"thousands of unsettled outcomes are kept", many_outcomes_stay},
+    {"reading a stream, if it is offered, tells the truth and changes nothing", reading_tells_the_truth},
     {"a send needs the token that opened the stream", send_needs_open},
     {"outcomes are kept until they are settled", outcomes_stay_until_settled},
     {"no number is decided twice", repeats_are_not_decided_again},

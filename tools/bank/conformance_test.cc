@@ -22,6 +22,11 @@ enum class Flaw {
   renumbers_batches,
   refuses_early_batches,
   keeps_keys_by_stream,
+  refuses_attempt_zero,
+  has_32_bit_generations,
+  refuses_dots,
+  keeps_few_outcomes,
+  reads_nothing,
 };
 
 class FlawedOutlet final : public Outlet {
@@ -30,7 +35,13 @@ class FlawedOutlet final : public Outlet {
 
   void open(const std::string& stream, Token token, Callback<Opened> done) override {
     if (flaw_ == Flaw::ignores_attempts) token.attempt = 0;
+    if (flaw_ == Flaw::has_32_bit_generations) token.generation.value &= UINT32_MAX;
     auto opened = ledger_.open(stream, token);
+    if ((flaw_ == Flaw::refuses_attempt_zero && token.attempt == 0) ||
+        (flaw_ == Flaw::refuses_dots && stream.find('.') != std::string::npos))
+      opened = fail(Errc::invalid, "malformed");
+    if (opened && flaw_ == Flaw::keeps_few_outcomes && opened->outcomes.size() > 100)
+      opened->outcomes.erase(opened->outcomes.begin(), opened->outcomes.end() - 100);
     if (opened) latest_[stream] = token;
     if (opened && flaw_ == Flaw::settles_at_once) opened->outcomes.clear();
     run_soon(executor_, [done, opened] { done(opened); });
@@ -41,6 +52,10 @@ class FlawedOutlet final : public Outlet {
     if (flaw_ != Flaw::checks_then_applies || token != latest_[stream])
       return apply(stream, token, batch, done);
     run_soon(executor_, [=, this] { apply(stream, latest_[stream], batch, done); });
+  }
+
+  void read(const std::string& stream, uint64_t first, size_t count, Callback<StreamHistory> done) override {
+    flaw_ == Flaw::reads_nothing ? done(StreamHistory{}) : Outlet::read(stream, first, count, done);
   }
 
   void ping(Callback<> done) override {
@@ -89,7 +104,9 @@ TEST(Conformance, NamesTheRuleThatEachFlawBreaks) {
       {Flaw::checks_then_applies, "an open reports all"}, {Flaw::takes_empty_for_absent, "an empty value"},
       {Flaw::cuts_values_at_nul, "binary keys"},          {Flaw::settles_at_once, "outcomes are kept"},
       {Flaw::renumbers_batches, "decided twice"},         {Flaw::refuses_early_batches, "an early batch"},
-      {Flaw::keeps_keys_by_stream, "race for a key"}};
+      {Flaw::keeps_keys_by_stream, "race for a key"},     {Flaw::refuses_attempt_zero, "attempt 0"},
+      {Flaw::has_32_bit_generations, "keep their order"}, {Flaw::refuses_dots, "allowed name"},
+      {Flaw::keeps_few_outcomes, "thousands of"},         {Flaw::reads_nothing, "reading a stream"}};
   for (const auto& [flaw, rule] : expected) {
     EXPECT_THAT(broken_rules(flaw), testing::Contains(testing::HasSubstr(rule)));
   }
