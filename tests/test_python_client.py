@@ -213,6 +213,7 @@ def test_a_streamed_answer_arrives_whole(teller):
 
 SILENCE, HANG_UP, SLOW_REFUSAL, SLOW_REPLY = "silence", "hang up", "slow refusal", "slow reply"
 LET_IN = b"a request that is outside the script"
+LET_IN_LARGE, LARGE_REPLY = b"another such request", b"x" * 16_000
 
 
 @pytest.fixture
@@ -224,8 +225,10 @@ def scripted(teller):
         protocol_version = "HTTP/1.1"
 
         def do_PUT(self):
-            if self.rfile.read(int(self.headers["Content-Length"])) == LET_IN:
-                return self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+            request = self.rfile.read(int(self.headers["Content-Length"]))
+            if (reply := {LET_IN: b"", LET_IN_LARGE: LARGE_REPLY}.get(request)) is not None:
+                head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(reply)
+                return self.wfile.write(head + reply)
             asked.append(self.path)
             answer = answers.pop(0) if answers[1:] else answers[0]
             if answer in (SILENCE, HANG_UP):
@@ -241,6 +244,9 @@ def scripted(teller):
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
         do_POST = do_PUT
+
+        def do_GET(self):
+            self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\n{"id":"00c0ffee00c0ffee"}')
 
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*(teller.directory / "servers/h1" / name for name in ("certificate.pem", "key.pem")))
@@ -312,6 +318,38 @@ def test_requests_whose_connections_died_silently_do_not_queue_to_be_repeated(sc
     client, _ = scripted(*[SILENCE] * 60, 200)
     inbox = client.inbox("vm", "a", patience=0.25)
     assert all(future.result() for future in [inbox.submit("x", timeout=10) for _ in range(60)])
+
+
+def test_later_requests_do_not_outrun_one_whose_connection_died(scripted):
+    """The VM would forget enough replies to refuse its number, long before the patience is over."""
+    client, asked = scripted(SILENCE, 200)
+    inbox = client.inbox("vm", "a", patience=100)
+    stuck = inbox.submit("x")
+    wait_for(lambda: asked, "the request")
+    for _ in range(4 * 2**20 // len(LARGE_REPLY)):
+        inbox.send(LET_IN_LARGE)
+    assert len(asked) == 2 and stuck.result()
+
+
+def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_path):
+    cluster.create_vm("teller")
+    with Client(cluster.profile) as client:
+        other = client.inbox("teller", "other")
+        other.send("count")
+        cluster.dev("pause", "bank")
+        inbox = client.inbox("teller", "a", journal=tmp_path / "journal")
+        inbox.send("count", key="first")
+        with pytest.raises(OutcomeUnknown):
+            inbox.send("settle a paid", key="a", timeout=2)
+        cluster.keel("vm", "delete", "teller")
+        cluster.dev("heal")
+        cluster.create_vm("teller")
+        assert other.send("count") == b"settled 0 refused 0"
+    with Client(cluster.profile) as client:
+        inbox = client.inbox("teller", "a", journal=tmp_path / "journal")
+        with pytest.raises(keel_client.Abandoned):
+            inbox.resend(*inbox.unfinished())
+        assert inbox.unfinished() == [] and inbox.send("count", key="b") == b"settled 0 refused 0"
 
 
 def test_an_attempt_on_a_slow_line_is_left_to_finish(scripted):

@@ -1,9 +1,12 @@
 """HTTP/1.1 over open TLS connections. The standard library has no client that works with asyncio."""
 
 import asyncio
+import socket
 import ssl
+import struct
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from keel_client.response import Response
@@ -12,6 +15,7 @@ Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 FAILURES = (OSError, EOFError, ValueError, asyncio.LimitOverrunError)
 # With one host. Hundreds at once would all finish late, and the host would seem silent.
 MOST_HANDSHAKES = 16
+NO_LINGER = struct.pack("ii", 1, 0)
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -26,9 +30,12 @@ class Message:
     method: str
     target: str
     body: bytes
+    vm_id: str | None = None  # No other VM of the target's name may run it.
 
     def encode(self, address: str) -> bytes:
         head = f"{self.method} {self.target} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(self.body)}"
+        if self.vm_id:
+            head += f"\r\nKeel-Vm-Id: {self.vm_id}"
         return b"%b\r\n\r\n%b" % (head.encode(), self.body)
 
 
@@ -55,6 +62,13 @@ async def read_response(reader: asyncio.StreamReader) -> Response:
     elif response.status != 204:
         raise ValueError("the answer has no length")
     return response
+
+
+def reset(writer: asyncio.StreamWriter) -> None:
+    """After an orderly close the kernel would go on sending the request, until a dead link returns."""
+    with suppress(OSError, AttributeError):  # It may be closed already.
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, NO_LINGER)
+    writer.transport.abort()
 
 
 class Connections:
@@ -84,7 +98,7 @@ class Connections:
             return failure
         finally:
             if writer:
-                writer.transport.abort()
+                reset(writer)
 
     async def connect(self, address: str) -> Connection:
         async with self.handshakes[address]:

@@ -24,7 +24,7 @@ MOST_OPEN = 3
 QUICK_SCOUTS = 5  # Once this many have met silence, it is probably the guest that is slow.
 SLOW_FACTOR = 4
 LONGEST_BACKOFF_S = 0.2
-LINGER_S = 1  # An attempt that lost the race may still end in time to save its connection.
+OUTRUN_PATIENCE_S = 0.1  # New requests wait meanwhile.
 BUSY, UNAVAILABLE, UNKNOWN = 429, 503, 504
 
 
@@ -42,16 +42,20 @@ class Delivery:
 
     A VM stops taking a number some time after it has answered a later one. So while no attempt can have been
     taken, a message with `overtaken` is not sent once that is true, and `run` raises Stale.
+
+    An attempt that lost the race stays open for `linger` seconds, which may save its connection. A change
+    must have none, since a host that wakes would carry it out after its caller's later ones.
     """
 
     def __init__(self, hosts: Hosts, trail: Trail, message: Message, patience: float,
-                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool) -> None:
+                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool, linger: float = 0) -> None:
         self.hosts = hosts
         self.trail = trail
         self.message = message
         self.patience = patience
         self.in_doubt = in_doubt
         self.overtaken = overtaken
+        self.linger = linger
         self.open: dict[asyncio.Future[Response | Exception], Attempt] = {}
         self.started_at = time.monotonic()
         self.asked_at = 0.0
@@ -65,7 +69,8 @@ class Delivery:
         """The first answer that is final."""
         try:
             while (now := time.monotonic()) < deadline:
-                for attempt, result in await self.results(min(self.ask_if_due(now), deadline) - now):
+                look_at = min(self.ask_if_due(now), now + OUTRUN_PATIENCE_S, deadline)
+                for attempt, result in await self.results(look_at - now):
                     if isinstance(result, Stale):
                         if self.stale():
                             raise result
@@ -85,6 +90,7 @@ class Delivery:
                 self.hosts.suspect(address)
             raise considering(self.doubt(), self.problem or Unavailable("no host answered in time"))
         finally:
+            self.trail.asked.pop(self, None)
             for asking in self.open:
                 asking.cancel()
 
@@ -105,6 +111,8 @@ class Delivery:
             self.ask(self.hosts.best(primary, asked), now)
         elif not asked:
             return self.retry_at
+        elif trail.is_outrun(self) and now >= self.asked_at + OUTRUN_PATIENCE_S:
+            self.ask(primary or trail.heard_from, now)
         elif now < (due := self.silent_at(asked)):
             return min(due, self.retry_at)
         elif trail.heard_at.get(trail.heard_from, 0) > self.asked_at and (
@@ -143,6 +151,7 @@ class Delivery:
         asking = self.hosts.connections.ask(attempt, self.message, self.stale)
         self.open[asyncio.create_task(asking)] = attempt
         self.asked_at, self.retry_at = now, math.inf
+        self.trail.note_asking(self)
 
     async def results(self, timeout: float) -> Iterator[tuple[Attempt, Response | Exception]]:
         """Lazily, so that one which the caller does not reach still counts as open."""
@@ -155,10 +164,14 @@ class Delivery:
         self.hosts.trust(attempt.address)
         if response.status == 200:
             self.trail.hear(attempt.address)
+            self.trail.count_reply(len(response.body))
         response.in_doubt = self.doubt()
         for asking, other in self.open.items():
             # One that has not been sent must not start now, after its caller has moved on.
-            asyncio.get_running_loop().call_later(LINGER_S, asking.cancel) if other.sent else asking.cancel()
+            if other.sent and self.linger:
+                asyncio.get_running_loop().call_later(self.linger, asking.cancel)
+            else:
+                asking.cancel()
         self.open = {}
         return response
 

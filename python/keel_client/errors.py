@@ -1,6 +1,6 @@
 """Errors, grouped by what the caller may conclude from them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -10,6 +10,7 @@ class Request:
     number: int
     body: bytes
     key: str | None = None
+    vm_id: str | None = field(default=None, compare=False)  # Of the VM that it was numbered for.
 
 
 class KeelError(Exception):
@@ -53,7 +54,7 @@ class Conflict(KeelError):
 
 
 class Abandoned(Conflict):
-    """The guest took the request, and ended or was replaced without replying. It is never run again."""
+    """The guest may have taken the request, and it or its VM ended without a reply. It is never run again."""
 
 
 class TooOld(KeelError):

@@ -8,6 +8,9 @@ from keel_client.connections import Connections
 from keel_client.profile import Profile
 
 SUSPICION_S = 5  # For so long, a host that was silent is not asked first even if it is a primary.
+# A VM remembers 4 MiB of a certificate's replies, or 8,192 of them, and refuses the numbers below those.
+LEAST_REPLY_BYTES = 512
+MOST_BYTES_AHEAD = 1 << 20  # Of replies that may come while one request's attempt says nothing.
 
 
 class Hosts:
@@ -41,6 +44,8 @@ class Trail:
         self.heard_from = ""  # The last of `heard_at`.
         self.heard_at: dict[str, float] = {}
         self.scouted_at = 0.0
+        self.reply_bytes = 0
+        self.asked: dict[object, int] = {}  # Each delivery's `reply_bytes` when it last asked, lowest first.
         self.news = asyncio.get_running_loop().create_future()  # Done when another host is heard from.
 
     def hear(self, address: str) -> None:
@@ -48,3 +53,17 @@ class Trail:
             self.news.set_result(None)
             self.news = asyncio.get_running_loop().create_future()
         self.heard_from, self.heard_at[address] = address, time.monotonic()
+
+    def count_reply(self, size: int) -> None:
+        self.reply_bytes += max(size, LEAST_REPLY_BYTES)
+
+    def note_asking(self, delivery: object) -> None:
+        self.asked.pop(delivery, None)
+        self.asked[delivery] = self.reply_bytes
+
+    def is_outrun(self, delivery: object) -> bool:
+        """If its connection is dead, more replies could make the VM forget its reply, or refuse it."""
+        return self.reply_bytes - self.asked.get(delivery, self.reply_bytes) > MOST_BYTES_AHEAD
+
+    def any_outrun(self) -> bool:
+        return self.is_outrun(next(iter(self.asked), None))

@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, suppress
+from http import HTTPStatus
 from urllib.parse import quote
 
 from keel_client.connections import Message, Stale
@@ -12,11 +13,14 @@ from keel_client.delivery import Delivery
 from keel_client.errors import (Abandoned, Conflict, Invalid, KeelError, OutcomeUnknown, Refused, Request,
                                 TooOld, Unavailable)
 from keel_client.hosts import Hosts, Trail
+from keel_client.identity import Identity
 from keel_client.journal import Journal
-from keel_client.response import considering
+from keel_client.response import Response, considering
 from keel_client.worker import Worker
 
 TIMEOUT_S = 60.0
+LINGER_S = 1
+OUTRUN_POLL_S = 0.005
 FINAL_ERRORS = {error.__name__: error for error in (Abandoned, Conflict, TooOld)}
 
 
@@ -31,7 +35,9 @@ class Inbox:
                  in_flight: int, patience: float, follow_primary: bool) -> None:
         self._worker = worker
         self._hosts = hosts
-        self._prefix = f"/v1/vms/{quote(vm, safe='')}/inbox/{quote(client, safe='')}/"
+        vm_target = f"/v1/vms/{quote(vm, safe='')}"
+        self._prefix = f"{vm_target}/inbox/{quote(client, safe='')}/"
+        self._identity = Identity(hosts, vm_target, patience)
         self._journal = journal
         self._patience = patience
         self._follow_primary = follow_primary
@@ -117,9 +123,9 @@ class Inbox:
             async with self._turn(deadline, sent_before):
                 response = None
                 while response is None:
-                    request = request if sent_before else await self._number(request)
+                    request = request if sent_before else await self._number(request, deadline)
                     with suppress(Stale):
-                        response = await self._delivery(request, sent_before).run(deadline)
+                        response = await self._deliver(request, sent_before, deadline)
             reply = response.check().body
         except asyncio.CancelledError:
             raise self._about(request, OutcomeUnknown("the client was closed first")) from None
@@ -137,10 +143,21 @@ class Inbox:
             self._journal.finish(request, reply)
         return reply
 
-    def _delivery(self, request: Request, sent_before: bool) -> Delivery:
-        message = Message("PUT", f"{self._prefix}{request.number}", request.body)
-        return Delivery(self._hosts, self._trail, message, self._patience, sent_before,
-                        overtaken=lambda: request.number < self._highest_answered)
+    async def _deliver(self, request: Request, sent_before: bool, deadline: float) -> Response:
+        """Raises Stale if it has not run, and needs a new number."""
+        message = Message("PUT", f"{self._prefix}{request.number}", request.body, request.vm_id)
+        delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before,
+                            overtaken=lambda: request.number < self._highest_answered, linger=LINGER_S)
+        response = await delivery.run(deadline)
+        if response.status != HTTPStatus.NOT_FOUND:
+            return response
+        self._identity.doubt(request.vm_id)
+        if b"is now another VM" in response.body:
+            if response.in_doubt:
+                raise Abandoned("the VM that it was sent to was deleted, and may have run it")
+            if await self._identity.learn(deadline) != request.vm_id:
+                raise Stale
+        return response
 
     @asynccontextmanager
     async def _turn(self, deadline: float, sent_before: bool) -> AsyncIterator[None]:
@@ -154,10 +171,13 @@ class Inbox:
         finally:
             self._room.release()
 
-    async def _number(self, request: Request) -> Request:
+    async def _number(self, request: Request, deadline: float) -> Request:
+        vm_id = await self._identity.learn(deadline)
+        while self._trail.any_outrun() and time.monotonic() < deadline:
+            await asyncio.sleep(OUTRUN_POLL_S)
         # The time, so that a process which remembers nothing does not meet its predecessor's replies.
         self._last_number = max(self._last_number + 1, time.time_ns())
-        request = Request(self._last_number, request.body, request.key)
+        request = Request(self._last_number, request.body, request.key, vm_id)
         if self._journal:
             await self._journal.begin(request)
         return request

@@ -77,6 +77,9 @@ class Journal:
             raise ValueError("it is damaged, or was copied in the middle of a commit")
         # This takes in an earlier release's log. In this mode alone, a child's close touches no file.
         execute("PRAGMA journal_mode = TRUNCATE")
+        # An earlier release names its columns, so it can still use the file.
+        if not execute("SELECT 1 FROM pragma_table_info('requests') WHERE name = 'vm_id'").fetchall():
+            execute("ALTER TABLE requests ADD COLUMN vm_id TEXT")
 
     def query(self, sql: str, *values: object) -> list[Any]:
         with self.guard.lock:
@@ -92,17 +95,19 @@ class Journal:
 
     def find(self, key: str) -> tuple[Request, bytes | None, str | None, str | None] | None:
         """The request, its reply, and its error's name and message."""
-        rows = self.query("SELECT number, body, reply, error, message FROM requests WHERE key = ?", key)
-        return next(((Request(number, body, key), reply, error, message)
-                     for number, body, reply, error, message in rows), None)
+        rows = self.query("SELECT number, body, vm_id, reply, error, message FROM requests WHERE key = ?",
+                          key)
+        return next(((Request(number, body, key, vm_id), reply, error, message)
+                     for number, body, vm_id, reply, error, message in rows), None)
 
     def unfinished(self) -> list[Request]:
         return [Request(*row) for row in self.query(
-            "SELECT number, body, key FROM requests WHERE reply IS NULL AND error IS NULL ORDER BY number")]
+            "SELECT number, body, key, vm_id FROM requests WHERE reply IS NULL AND error IS NULL "
+            "ORDER BY number")]
 
     async def begin(self, request: Request) -> None:
-        self.query("REPLACE INTO requests (number, key, body) VALUES (?, ?, ?)",
-                   request.number, request.key, request.body)
+        self.query("REPLACE INTO requests (number, key, body, vm_id) VALUES (?, ?, ?, ?)",
+                   request.number, request.key, request.body, request.vm_id)
         await self.sync()
 
     async def withdraw(self, request: Request) -> None:

@@ -1,0 +1,46 @@
+"""Which VM has a name. One that is created anew remembers no request, so it must not get its namesake's."""
+
+import asyncio
+import math
+import time
+
+from keel_client.connections import Message
+from keel_client.delivery import Delivery
+from keel_client.errors import Unavailable
+from keel_client.hosts import Hosts, Trail
+
+OLD_HOST_S = 10  # For so long, a cluster that cannot tell is not asked again.
+
+
+class Identity:
+    """For the event loop's thread."""
+
+    def __init__(self, hosts: Hosts, vm_target: str, patience: float) -> None:
+        self.hosts = hosts
+        self.question = Message("GET", f"{vm_target}/id", b"")
+        self.patience = patience
+        self.asking = asyncio.Lock()
+        self.vm_id: str | None = None
+        self.good_until = 0.0
+
+    async def learn(self, deadline: float) -> str | None:
+        """None from a host of a release before 0.4.0."""
+        if time.monotonic() < self.good_until:
+            return self.vm_id
+        try:
+            async with asyncio.timeout(deadline - time.monotonic() if self.asking.locked() else None):
+                await self.asking.acquire()
+        except TimeoutError:
+            raise Unavailable("no host answered in time") from None
+        try:
+            if time.monotonic() >= self.good_until:
+                answer = await Delivery(self.hosts, Trail(), self.question, self.patience).run(deadline)
+                self.vm_id = None if b"no such route" in answer.body else str(answer.json()["id"])
+                self.good_until = math.inf if self.vm_id else time.monotonic() + OLD_HOST_S
+            return self.vm_id
+        finally:
+            self.asking.release()
+
+    def doubt(self, vm_id: str | None) -> None:
+        if vm_id == self.vm_id:
+            self.good_until = 0
