@@ -21,6 +21,8 @@ paths:
         - {name: method, in: query, description: For a VM with an HTTP port, schema: {type: string, default: POST}}
         - {name: path, in: query, description: For a VM with an HTTP port, schema: {type: string, default: /}}
         - {name: content_type, in: query, description: For a VM with an HTTP port, schema: {type: string}}
+        - {name: Keel-Vm-Id, in: header, description: No other VM of that name runs it, schema: {type: string}}
+        - {name: Keel-Tag, in: header, description: The same number with another tag is a conflict, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
         "200":
@@ -100,6 +102,22 @@ paths:
       parameters:
         - {name: owner, in: query, required: true, example: "client:branch-7", schema: {type: string}}
       responses: *done
+  /v1/vms/{vm}/id:
+    parameters: [{$ref: "#/components/parameters/vm"}]
+    get:
+      operationId: identifyVm
+      summary: Get the id of the VM that has this name, which its clients may do too
+      responses:
+        "200":
+          description: For the header Keel-Vm-Id
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vm: {$ref: "#/components/schemas/Name"}
+                  id: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/requests:
     parameters: [{$ref: "#/components/parameters/vm"}]
     get:

@@ -1,4 +1,5 @@
 keel_guest(example ../examples/cpp/settle.cc)
+keel_guest(napper guests/napper.c)
 keel_guest(one_thread guests/one_thread.c)
 keel_guest(pool guests/pool.cc)
 keel_guest(spinner guests/spinner.c)

@@ -122,7 +122,7 @@ def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(telle
             assert status in (200, 403), pattern
             allowed |= {pattern} if status == 200 else set()
         assert api.once("PUT", "/v1/vms/teller2/inbox/e/1").status == 403
-    assert allowed == {"/v1/vms/{vm}/inbox/{client}/{number}", "/healthz", "/readyz"}
+    assert allowed == {"/v1/vms/{vm}/inbox/{client}/{number}", "/v1/vms/{vm}/id", "/healthz", "/readyz"}
 
 
 def closed(schema):

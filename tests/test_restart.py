@@ -140,7 +140,7 @@ def test_a_request_that_cannot_finish_is_abandoned(shared_cluster, tmp_path):
         assert (answer.status, json.loads(answer.body)["error"]) == (409, "abandoned")
     assert json.loads(c.call("PUT", "/v1/vms/stuck/inbox/me/1", b"other").body)["error"] == "conflict"
     sent = keel(c, "--json", "vm", "send", "stuck", "hang", "--client", "me", "--number", 1)
-    assert (sent.returncode, json.loads(sent.stdout)["error"]) == (REFUSED, "abandoned")
+    assert (sent.returncode, json.loads(sent.stdout)["error"]) == (5, "abandoned")
 
     with Client(c.profile) as client, ThreadPoolExecutor() as pool:
         inbox = client.inbox("stuck", "python", journal=tmp_path / "journal")

@@ -93,6 +93,11 @@ class ApiClient::Session {
     return std::move(*pending.result);
   }
 
+  // The next call goes to another host, if any answers.
+  void shun_front() {
+    if (!choose(1)) leave_front();
+  }
+
   void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
 
   Result<HttpResponse> ask_any(const HttpCall& call, Kind kind) {
@@ -114,7 +119,7 @@ class ApiClient::Session {
       if (response && response->status == kUnavailable && !unavailable && !may_have_acted &&
           kind != Kind::once && order_.size() > 1) {
         unavailable = std::move(*response);
-        leave_front();
+        shun_front();
         continue;
       }
       if (response) return may_have_acted ? after_doubt(call, kind, std::move(*response)) : response;
@@ -249,6 +254,8 @@ Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view r
   if (!response) return fail(Errc::unavailable, "{} does not answer: {}", host, response.error().message);
   return check_response(std::move(*response));
 }
+
+void ApiClient::change_host() { session_->shun_front(); }
 
 Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
 

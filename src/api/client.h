@@ -60,6 +60,9 @@ class ApiClient {
   // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
   Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});
 
+  // Leaves the host that has been answering, as when it lacks the lease store.
+  void change_host();
+
   Result<Json> get(std::string target);
   Result<Json> json(std::string method, std::string target);
   Result<Json> get_from(const HostId& host, std::string_view route);

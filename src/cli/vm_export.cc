@@ -97,6 +97,22 @@ Result<Journal> read_devices(const ExportFolder& folder) {
   });
 }
 
+// Only a running VM's primary has shown that it has the lease. Any other may be cut off, and long replaced.
+Result<> check_not_replaced(ApiClient& api, const Json& vm) {
+  if (vm.at("state") == "running") return {};
+  for (const Json& member : vm.at("replicas")) {
+    const HostId host{word(member.at("host"))};
+    const Result<Json> report = api.call_host(host, "/report", {.timeout = 2s}).and_then(body_json);
+    const auto is_later = [&](const Json& replica) {
+      return replica.at("vm_id") == vm.at("id") && replica.at("stamp") > vm.at("generation");
+    };
+    if (!report || std::ranges::none_of(report->at("replicas"), is_later)) continue;
+    return fail(Errc::unavailable, "{} has a later history of {} than the host that was asked; try again",
+                host, word(vm.at("name")));
+  }
+  return {};
+}
+
 Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {
   const HostId host{options.host.empty() ? word(vm.at("primary")) : options.host};
   Manifest manifest{.name = vm.at("name"),
@@ -132,11 +148,21 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   return folder.finish(manifest);
 }
 
-Result<Manifest> save(ApiClient& api, const Options& options) {
+Result<Json> describe_for_export(ApiClient& api, const std::string& name) {
   const Result<Json> vm =
-      api.get(vm_target(options.vm)).and_then([&](const Json& first) { return await_primary(api, first); });
-  if (!vm) return pass_on(vm);
+      api.get(vm_target(name)).and_then([&](const Json& first) { return await_primary(api, first); });
+  if (!vm) return vm;
   if (vm->at("memory_mib").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
+  return check_not_replaced(api, *vm).map([&] { return *vm; });
+}
+
+Result<Manifest> save(ApiClient& api, const Options& options) {
+  Result<Json> vm = describe_for_export(api, options.vm);
+  if (!vm && vm.error().code == Errc::unavailable) {
+    api.change_host();
+    vm = describe_for_export(api, options.vm);
+  }
+  if (!vm) return pass_on(vm);
   if (mkdir(options.folder.c_str(), 0700) != 0) {
     return fail(Errc::invalid, "cannot make the folder {}: {}", options.folder, std::strerror(errno));
   }

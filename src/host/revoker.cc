@@ -8,6 +8,7 @@
 #include "api/revocation_time.h"
 #include "api/sha256.h"
 #include "host/api/deadline.h"
+#include "host/api/forward.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
 #include "host/durable_file.h"
@@ -123,7 +124,10 @@ Revoker::Revoker(const Services& services, Executor disk)
 void Revoker::add_routes(Router& router) {
   const auto on_core_of_this = [this](auto handler) {
     return [this, handler](const Exchange& exchange) {
-      services_.on_core([this, handler, exchange] { (this->*handler)(exchange); });
+      services_.on_core([this, handler, exchange] {
+        const Result<> timely = may_begin(exchange);
+        timely ? (this->*handler)(exchange) : exchange.refuse(timely.error());
+      });
     };
   };
   router.add(

@@ -89,14 +89,13 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   std::optional<HttpClient::CallId> call_;  // Until it has ended.
 };
 
-// A host that wakes from a stall may not yet have heard that the caller left.
+}  // namespace
+
 Result<> may_begin(const Exchange& exchange) {
   if (exchange.request().method == "GET" || exchange.request().unread_for < kStall)
     return exchange.still_wanted();
   return fail(Errc::unavailable, "the request waited through a stall of this host; send it again");
 }
-
-}  // namespace
 
 // Anybody can send the header, and would so stay out of the audit trail.
 bool is_forwarded(const HttpRequest& request) {

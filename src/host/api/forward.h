@@ -9,6 +9,8 @@ namespace keel::host {
 
 // A request that has lain unread for this long may have been repeated at another host meanwhile.
 inline constexpr Duration kStall = 1s;
+// For each handler of a change, as it starts. A host that wakes may not yet have heard that the caller left.
+Result<> may_begin(const Exchange& exchange);
 
 // Answers the exchange with what `host` answers. A request is passed on once at most. The call ends early if
 // that host falls silent, or if the caller of a change leaves.

@@ -270,6 +270,28 @@ TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
   EXPECT_EQ(again->value().error().code, Errc::abandoned);
 }
 
+TEST_F(InboxTest, ATagTellsARepeatFromAnotherRequestThatDrewTheSameNumber) {
+  const auto tagged = [&](uint64_t number, const std::string& tag) {
+    std::string told;
+    const auto done = [&](const Result<std::string>& answer) { told = answer.value_or("refused"); };
+    if (auto request = inbox->submit({"vm", "keel", number, "pay", kEast, {}, tag}, done, ""))
+      queue.push_back(*request);
+    run();
+    commit();
+    return told;
+  };
+  EXPECT_EQ(tagged(1, "first"), "run 1");
+  reload();
+  EXPECT_EQ(tagged(1, "second"), "refused");
+  EXPECT_EQ(tagged(1, "first"), "run 1");
+  EXPECT_EQ(tagged(1, ""), "run 1");
+
+  const uint64_t last = 5 * limits::kRememberedReplies;
+  for (uint64_t number = 2; number <= last; ++number) tagged(number, "first");
+  EXPECT_EQ(tagged(last - limits::kRememberedReplies + 1, "second"), "refused");
+  EXPECT_LT(journal.state().extensions.size(), 2 * limits::kRememberedReplies);
+}
+
 class ShortLivedNames : public InboxTest {
  protected:
   static constexpr uint64_t kStart = 1'800'000'000'000'000'000;
@@ -300,6 +322,14 @@ TEST_F(ShortLivedNames, GoOnWorkingAndShutOutNobody) {
   EXPECT_EQ(ask(kWest, "idle", 2), "forbidden");
   EXPECT_TRUE(ask(kEast, "new", 1).starts_with("run"));
   EXPECT_TRUE(ask(kWest, "counter", 2).starts_with("run"));
+}
+
+TEST_F(ShortLivedNames, DoNotRetireOneThatHasHadAnotherOwner) {
+  const uint64_t number = kStart + kJobs / 5;  // Among those that are retired.
+  ask(kEast, "passed-on", number);
+  ASSERT_TRUE(inbox->assign_client("passed-on", kWest));
+  run_jobs([](uint64_t) { return kWest; });
+  EXPECT_EQ(ask(kEast, "passed-on", number), "forbidden");
 }
 
 TEST_F(ShortLivedNames, GoOnWorkingWithACertificateEach) {

@@ -36,6 +36,23 @@ TEST(Replies, ANumberThatGotAheadDoesNotShutOutThoseBelowIt) {
   EXPECT_EQ(replies.find({"client", ahead})->text, "early");
 }
 
+TEST(Replies, ThoseKeptBeyondTheirShareDoNotPushOutAnotherOwners) {
+  Replies replies;
+  replies.claim("quiet", "east");
+  replies.add({"quiet", 1}, {0, "only"});
+  const std::string large(limits::kReply, 'r');
+  for (int job = 0; job < 1100; ++job) {
+    const std::string name = std::to_string(job);
+    replies.claim(name, "west");
+    for (const uint64_t number : {2, 1}) replies.add({name, number}, {0, large});
+  }
+  const ClientTable::Owners owners = replies.clients().save_owners();
+  replies = Replies(replies.save());
+  replies.load_owners(owners);
+  for (const uint64_t number : {2, 3}) replies.add({"quiet", number}, {0, large});
+  EXPECT_TRUE(replies.find({"quiet", 1}));
+}
+
 TEST(Replies, ForgetsSoonerWhenRepliesAreLarge) {
   Replies replies;
   const std::string large(limits::kReply, 'r');

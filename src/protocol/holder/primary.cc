@@ -143,8 +143,9 @@ std::string Primary::why_closed() const {
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() >= kMaxHeld) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   if (!leased()) done = without_stale_refusal(std::move(done));
-  // A copy knows its original's requests, up to the export.
-  if (submission.vm_id && submission.vm_id != local_.meta().vm && !inbox_.knows(submission)) {
+  // A copy knows its original's requests up to the export, once its import has ended.
+  const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;
+  if (for_another && !journal_.state().import.open && !inbox_.knows(submission)) {
     return done(fail(Errc::not_found, "{} is now another VM, with id {}", submission.vm,
                      to_hex(local_.meta().vm.value)));
   }
@@ -256,6 +257,10 @@ void Primary::describe(VmStatus& status) const {
   const auto set = [&](VmState now, std::string reason) {
     status.state = now;
     status.reason = std::move(reason);
+    // Its committed swaps are still owed.
+    if ((now == VmState::stopped || now == VmState::exited) && status.swaps_answered < status.swaps_issued &&
+        !streams_.trouble().empty())
+      status.reason += "; " + streams_.trouble();
   };
   const bool held_unstarted = state.origin && !group_.record().goal.run;
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);

@@ -15,6 +15,7 @@ constexpr Duration kAskStore = 2s;
 
 // For the host that was sent a call to say that it never gave it to a primary.
 constexpr Duration kAwaitDecline = 400ms;
+constexpr std::string_view kNoSuchVm = "there is no VM named";
 
 // These come from what the VM has committed about the number, so they speak for every try.
 bool is_final(Errc code) {
@@ -67,7 +68,7 @@ void Router::on(const HostId& from, Submitted submitted) {
   }
   Error error = std::get<Error>(std::move(submitted.answer));
   // An older host also says this of a request that its VM took before it was deleted.
-  if (error.code == Errc::not_found && context_.level() < kSixthLevel) error.code = Errc::unknown;
+  if (error.message.starts_with(kNoSuchVm) && context_.level() < kSixthLevel) error.code = Errc::unknown;
   finish(submitted.call, tl::unexpected(std::move(error)));
 }
 
@@ -169,7 +170,7 @@ void Router::end_with_its_vm(uint64_t id) {
   if (found == calls_.end()) return;
   const Call& call = found->second;
   const std::string& name = call.submission.vm;
-  if (!call.may_have_run()) return finish(id, fail(Errc::not_found, "there is no VM named {}", name));
+  if (!call.may_have_run()) return finish(id, fail(Errc::not_found, "{} {}", kNoSuchVm, name));
   if (call.tries == 1 && context_.now() - call.sent_at < kAwaitDecline) return;
   finish(id, fail(Errc::unknown, "the VM {} was deleted, and may have run the request before that", name));
 }

@@ -1,0 +1,273 @@
+"""An answer is true, and a call that comes late, twice or beside another does no harm."""
+
+import io
+import json
+import os
+import re
+import subprocess
+import tarfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
+
+import pytest
+
+from harness import BUILD, CommandFailed, keel, wait_for
+from test_api import documented_routes
+from test_services import Service, program  # noqa: F401
+
+SETTLE = (BUILD / "guests/settle").read_bytes()
+NO_QUORUM, UNKNOWN = 4, 5
+
+
+@pytest.fixture
+def c(start_cluster):
+    return start_cluster(stand_ins=True)
+
+
+def connect(c, host):
+    link = HTTPSConnection(c.servers[host]["address"], context=c.tls, timeout=60)
+    link.request("GET", "/healthz")
+    link.getresponse().read()
+    return link
+
+
+def once(c, host, method, target, body=b"", headers=None):
+    with closing(connect(c, host)) as link:
+        link.request(method, target, body, headers or {})
+        response = link.getresponse()
+        return response.status, response.read()
+
+
+def profile_of(c, *hosts):
+    """One that lists only these hosts."""
+    others = "|".join(host for host in c.hosts if host not in hosts)
+    path = c.directory / f"{'-'.join(hosts)}.toml"
+    path.write_text(re.sub(rf'(?m)^"?({others})"? *=.*\n', "", c.profile.read_text()))
+    return path
+
+
+def failure(*arguments, **options):
+    with pytest.raises(CommandFailed) as failed:
+        keel(*arguments, **options)
+    return failed.value
+
+
+LATE_QUERIES = {
+    ("PUT", "/v1/vms/{vm}/import"): "?memory_mib=8&generation=1&hosts=h1,h2,h4",
+    ("POST", "/v1/vms/{vm}/inbox/{client}"): "?owner=client:late",
+    ("POST", "/v1/vms/{vm}/abandon"): "?client=waits",
+    ("POST", "/v1/vms/{vm}/restart"): "?back=1&finish_within_ms=0",
+    ("POST", "/v1/vms/{vm}/labels"): "?labels=%7B%22late%22:%22yes%22%7D",
+    ("POST", "/v1/vms/{vm}/grow"): "?memory_mib=32",
+    ("POST", "/v1/revocations"): "?holder=operator:late",
+}
+
+
+@pytest.mark.parametrize("caller_leaves", [True, False])
+def test_no_change_is_carried_out_by_a_host_that_wakes_with_it(c, caller_leaves):
+    """A caller that seems to stay may be one whose leaving has yet to reach the host."""
+    c.create_vm("a", guest="starter", hosts=["h1", "h2", "h3"])
+    c.create_vm("stopped", hosts=["h1", "h2", "h3"])
+    c.keel("vm", "restart", "a", program=BUILD / "guests/starter", env="RELEASE=2")
+    c.keel("vm", "stop", "stopped")
+    c.keel("host", "cordon", "h3")
+    assert once(c, "h1", "PUT", "/v1/vms/a/inbox/done/1", b"count")[0] == 200
+    with pytest.raises(TimeoutError):
+        c.call("PUT", "/v1/vms/a/inbox/waits/1", b"hang", patience=1, timeout=0)
+    c.wait_for_vm("a", lambda vm: vm["open_requests"] == 1)
+    changes = [route for route in documented_routes()
+               if route[0] != "GET" and "inbox/{client}/" not in route[1]]
+    assert set(LATE_QUERIES) < set(changes)
+
+    def state():
+        vms = c.get("/v1/vms", via=["h1"])["vms"]
+        return ([[vm["name"], vm["id"], vm["labels"], vm["memory_mib"], vm["goal"]["run"]] for vm in vms],
+                c.wait_for_vm("a", lambda vm: vm["program"])["program"]["release"], c.events(detail="move"),
+                c.get("/v1/vms/a/inbox", via=["h1"]), c.get("/v1/hosts/h1/revocations", via=["h1"]),
+                [(host["name"], host["mode"]) for host in c.get("/v1/hosts", via=["h1"])["hosts"]])
+
+    before = state()
+    with ExitStack() as stack:
+        links = [stack.enter_context(closing(connect(c, "h4"))) for _ in changes]
+        c.dev("pause", "h4")
+        for link, (method, pattern) in zip(links, changes):
+            vm = "new" if method == "PUT" else "stopped" if pattern.endswith("/start") else "a"
+            host = "h3" if pattern.endswith("/uncordon") else "h2"
+            target = pattern.format(vm=vm, client="done", number=1, host=host)
+            link.request(method, target + LATE_QUERIES.get((method, pattern), ""))
+        stack.close() if caller_leaves else time.sleep(1.5)
+        c.dev("resume", "h4")
+        if not caller_leaves:
+            statuses = {route: link.getresponse().status for route, link in zip(changes, links)}
+            assert statuses == dict.fromkeys(changes, 503)
+    c.get("/v1/status", via=["h4"], patience=30)
+    time.sleep(1)  # In which they would take effect.
+    assert state() == before
+
+
+@pytest.mark.network_faults
+def test_a_change_that_waits_for_a_dead_link_ends_with_its_caller(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    assert once(c, "h1", "PUT", "/v1/vms/teller/inbox/branch/1", b"count")[0] == 200
+    c.dev("partition", "h4", from_=["h1", "h2", "h3"])
+    with closing(connect(c, "h4")) as link:
+        link.request("DELETE", "/v1/vms/teller/inbox/branch")
+        time.sleep(0.5)
+    time.sleep(0.5)
+    c.dev("heal")
+    assert c.get("/v1/vms/teller/inbox", via=["h4"], patience=30)["clients"]
+    time.sleep(3)  # TCP tries again within this.
+    assert c.get("/v1/vms/teller/inbox")["clients"]
+
+
+def test_a_repeated_create_does_not_bring_back_its_deleted_vm(shared_cluster):
+    c, target = shared_cluster, "/v1/vms/job?memory_mib=16&request="
+    assert once(c, "h1", "PUT", target + "1", SETTLE)[0] == 201
+    c.keel("vm", "delete", "job")
+    assert once(c, "h4", "PUT", target + "1", SETTLE)[0] == 409
+    assert c.call("PUT", target + "2", SETTLE, patience=30).status == 201
+
+
+def test_a_request_that_was_taken_is_not_refused_when_its_vm_is_deleted(shared_cluster):
+    c = shared_cluster
+    c.create_vm("doomed", guest="starter", hosts=["h1", "h2", "h3"])
+    with ThreadPoolExecutor() as pool:
+        answers = [pool.submit(once, c, host, "PUT", f"/v1/vms/doomed/inbox/{host}/1", b"hang")
+                   for host in c.hosts]
+        c.wait_for_vm("doomed", lambda vm: vm["open_requests"] == len(c.hosts))
+        c.keel("vm", "delete", "doomed")
+    assert [answer.result()[0] for answer in answers] == [504] * len(c.hosts)
+    assert {once(c, host, "PUT", "/v1/vms/doomed/inbox/later/1")[0] for host in c.hosts} == {404}
+
+
+@pytest.mark.network_faults
+def test_a_former_primary_that_is_cut_off_answers_nothing_from_its_old_state(c, tmp_path):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.send("teller", "settle a paid")
+    c.dev("partition", "h1")
+    c.send("teller", "settle b paid", via=["h2"])
+    calls = [("GET", "requests"), ("GET", "console"), ("GET", "inbox"), ("POST", "abandon?client=harness"),
+             ("POST", "restart?back=1"), ("DELETE", "inbox/unknown")]
+    with ThreadPoolExecutor(len(calls) + 1) as pool:
+        profile = profile_of(c, "h1")
+        export = pool.submit(failure, "--profile", profile, "vm", "export", "teller", tmp_path / "e")
+        answers = pool.map(lambda call: once(c, "h1", call[0], f"/v1/vms/teller/{call[1]}")[0], calls)
+        assert list(answers) == [503] * len(calls)
+        assert export.result().code == NO_QUORUM
+
+
+@pytest.mark.network_faults
+@pytest.mark.parametrize("cut_from, command", [("h1", ["send", "teller", "count"]),
+                                               ("lease-store", ["start", "teller"])])
+def test_a_command_gets_past_a_host_that_is_cut_off(c, cut_from, command):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.dev("partition", "h4", from_=[cut_from])
+    profile = profile_of(c, "h2", "h4")
+    with ThreadPoolExecutor(12) as pool:  # Each picks its first host at random.
+        list(pool.map(lambda _: keel("--profile", profile, "vm", *command), range(12)))
+
+
+def test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store(start_cluster):
+    c = start_cluster(hosts=6, racks=3, stand_ins=True)
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.keel("vm", "delete", "teller")
+    target = "/v1/vms/teller?memory_mib=16&hosts=h4,h5,h6"
+    assert c.call("PUT", target, SETTLE, via=["h4"], patience=30).status == 201
+    c.wait_until_protected("teller", via=["h4"])
+    c.dev("pause", "lease-store")
+    assert {once(c, host, "PUT", f"/v1/vms/teller/inbox/{host}/1", b"count")[0] for host in c.hosts} == {200}
+    c.dev("heal")
+
+
+def test_commands_that_read_the_same_time_are_different_requests(shared_cluster, tmp_path):
+    c = shared_cluster
+    c.create_vm("clocked", guest="starter")
+    source = f"""#include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec* now) {{
+          *now = (struct timespec){{{int(time.time())}, 0}};
+          return clock == CLOCK_REALTIME ? 0 : syscall(SYS_clock_gettime, clock, now);
+        }}"""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"], input=source,
+                   text=True, check=True)
+
+    def send(name):
+        command = [BUILD / "bin/keel", "--profile", c.profile, "--json", "vm", "send", "clocked", "count"]
+        environment = os.environ | {"LD_PRELOAD": str(tmp_path / "clock.so"),
+                                    "ASAN_OPTIONS": "verify_asan_link_order=0"}
+        return json.loads(subprocess.check_output([*command, "--client", name], env=environment))
+
+    with ThreadPoolExecutor(8) as pool:
+        sent = list(pool.map(send, ["keel", "branch"] * 8))
+    assert min(one["number"] for one in sent) % 10**9 == 0
+    assert sorted(int(one["reply"]) for one in sent) == list(range(1, 17))
+
+
+def test_vm_send_says_neither_done_nor_refused_of_what_may_have_run(shared_cluster, program):  # noqa: F811
+    c = shared_cluster
+    service = Service(c, program, "--env", "LISTEN=:8080")
+    send = ["--profile", c.profile, "vm", "send", service.name, ""]
+    with ThreadPoolExecutor() as pool:
+        held = pool.submit(failure, *send, path="/hold")
+        c.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 1)
+        c.keel("vm", "abandon", service.name, client="keel")
+    assert held.result().code == UNKNOWN
+    own = failure(*send, path="/raw")
+    assert (own.code, "Keel's own" in own.message) == (UNKNOWN, True)
+    c.keel("vm", "stop", service.name)
+    assert (failure(*send).code, failure(*send, number=time.time_ns()).code) == (NO_QUORUM, UNKNOWN)
+
+
+def test_a_queued_request_that_is_abandoned_never_runs(shared_cluster):
+    c = shared_cluster
+    c.create_vm("busy", guest="napper")
+    assert c.send("busy", "nap") == "1"
+    with ThreadPoolExecutor() as pool:
+        answers = [pool.submit(once, c, "h4", "PUT", f"/v1/vms/busy/inbox/late/{n}") for n in (1, 2, 3)]
+        c.wait_for_vm("busy", lambda vm: vm["queued_requests"] == 3)
+        assert c.keel("vm", "abandon", "busy", client="late")["abandoned"] == 3
+    assert {json.loads(answer.result()[1])["error"] for answer in answers} == {"abandoned"}
+    assert c.send("busy", "count") == "2"
+
+
+@pytest.mark.parametrize("interruption", ["stop", "failover"])
+def test_a_program_hears_of_an_abandoned_request_when_it_next_runs(c, program, interruption):  # noqa: F811
+    service = Service(c, program, "--env", "LISTEN=:8080", "--hosts", "h1,h2,h3")
+    with pytest.raises(TimeoutError):
+        c.call("PUT", f"/v1/vms/{service.name}/inbox/stuck/1?path=/hold", patience=1, timeout=0)
+    wait_for(lambda: service.json(path="/holding") == 1, "the handler")
+    if interruption == "stop":
+        c.keel("vm", "stop", service.name)
+    assert c.keel("vm", "abandon", service.name, client="stuck")["abandoned"] == 1
+    if interruption == "stop":
+        c.keel("vm", "start", service.name)
+    else:
+        c.dev("kill", "h1")
+        c.dev("restart", "h1")
+    wait_for(lambda: service.json(path="/holding") == 0, "its connection to close", timeout=20)
+
+
+def test_a_waiting_requests_body_crosses_the_network_once(shared_cluster):
+    c, sent = shared_cluster, 'keel_network_bytes_total{direction="sent"}'
+    c.create_vm("dozing", guest="napper", hosts=["h1", "h2", "h3"])
+    c.send("dozing", "nap")
+    before = c.metric("h4", sent)
+    with ThreadPoolExecutor(40) as pool:
+        answers = pool.map(lambda n: once(c, "h4", "PUT", f"/v1/vms/dozing/inbox/a/{n}", bytes(60_000)),
+                           range(1, 41))
+        assert {status for status, _ in answers} == {200}
+    assert 1 <= (c.metric("h4", sent) - before) / (40 * 60_000) < 3
+
+
+@pytest.mark.network_faults
+def test_a_root_may_take_long_to_reach_its_primary(c):
+    with tarfile.open(fileobj=(tar := io.BytesIO()), mode="w") as archive:
+        archive.add(BUILD / "guests/starter", "app")
+        (padding := tarfile.TarInfo("padding")).size = 56 << 20
+        archive.addfile(padding, io.BytesIO(bytes(padding.size)))
+    c.dev("slow-net", "h1", mbit_s=40)  # 12 s for the root.
+    target = "/v1/vms/large/root?memory_mib=16&disk_mib=256&program=/app&hosts=h1,h2,h3"
+    assert once(c, "h4", "PUT", target, tar.getvalue())[0] == 201
