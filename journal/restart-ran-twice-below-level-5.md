@@ -7,9 +7,13 @@ root, the repeat failed its rehearsal instead, and the command reported a failur
 
 **Cause.** Below level 5 a restart's phase is not recorded, and its id was recorded only once the program was up.
 
-**Fix.** Below that level the id is recorded in the checkpoint that installs the program, and replaced if the start fails. A later holder that gets a repeat while
-the program is not up waits for its verdict.
+The tester `ledger`, a model, showed the same gap in `stopping` (`failover-in-stopping-below-level-5`): the next holder gave a waiting request to the dying program,
+and its policy ran the old release again.
 
-**Cost.** That holder does not know the release before, so if the start then fails the VM stays `exited`, and the command says so.
+**Fix.** Below that level the phase goes into an extension of its own, from `stopping` on. An older holder could end the restart and leave that behind, so it names its
+writer's generation, and counts only if that generation cut the last checkpoint. For older holders, the restart's id is also recorded in the checkpoint that installs the
+program, and replaced if the start fails.
 
-**Test.** `test_a_crash_does_not_make_one_restart_start_its_program_twice` in `tests/upgrade/test_restarts.py`.
+**What is left.** A holder of 0.2.0 or 0.3.0 still knows nothing of `stopping`.
+
+**Tests.** `test_a_crash_does_not_make_one_restart_start_its_program_twice` and `test_a_later_holder_knows_that_the_old_program_was_told_to_end` in `tests/upgrade/test_restarts.py`.

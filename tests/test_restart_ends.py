@@ -22,6 +22,10 @@ def c(tmp_path_factory):
         yield cluster
 
 
+def put(c, vm, number, text):
+    return c.call("PUT", f"/v1/vms/{vm}/inbox/desk/{number}", text.encode(), patience=90, timeout=0)
+
+
 @pytest.mark.parametrize("grace", [30, 0])
 def test_what_a_quiet_program_has_written_outlives_it(c, grace):
     vm = f"quiet-{grace}"
@@ -44,7 +48,7 @@ def test_a_restart_leaves_a_program_that_waits_for_the_bank(c):
     c.create_vm("teller")
     with ThreadPoolExecutor() as pool:
         with stalled_bank(c):
-            paid = pool.submit(c.call, "PUT", "/v1/vms/teller/inbox/a/1", b"settle k v", patience=90, timeout=0)
+            paid = pool.submit(put, c, "teller", 1, "settle k v")
             c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1)
             refused = start(c, "restart", "teller", program=SETTLE)
             assert refused.returncode != 0 and "waits for the outcome" in refused.stderr
@@ -68,14 +72,12 @@ def test_an_example_records_a_credit_that_was_made_after_it_ended(c, language, t
     service = start_example(c, language, tmp_path / "root")
     assert service.ask(f"{language} 5".encode()).body == b"5\n"
     with ThreadPoolExecutor() as pool, stalled_bank(c):
-        target = f"/v1/vms/{service.name}/inbox/cut/1"
-        cut = pool.submit(c.call, "PUT", target, f"{language} 7".encode(), patience=90, timeout=0)
+        cut = pool.submit(put, c, service.name, 1, f"{language} 7")
         c.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 2)
         started(c, "restart", service.name, "--finish-within", 0, "--grace", 0, "--up-after", 0,
                 program=service.program)
         assert cut.result().status == 409
-    reply = c.call("PUT", f"/v1/vms/{service.name}/inbox/cut/2", f"{language} 1".encode(), patience=90, timeout=0)
-    assert parsed(reply.body).body == b"13\n"
+    assert parsed(put(c, service.name, 2, f"{language} 1").body).body == b"13\n"
     assert exported_journal(service, language, tmp_path / "export") == {language: [5, 12, 13]}
 
 
@@ -121,6 +123,14 @@ def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):
         assert releases(c, "same") == (1, None)
 
 
+def test_going_back_to_the_present_release_is_remembered(c):
+    started(c, "create", "back", "--env", "V=1")
+    for value in (2, 3):
+        assert c.call("POST", "/v1/vms/back/restart?back=1&request=incident", patience=30).status == 200
+        assert c.send("back", "variable V") == str(value - 1)
+        started(c, "restart", "back", "--env", f"V={value}")
+
+
 def test_a_service_that_swaps_and_then_fails_does_not_pass_its_rehearsal(c):
     started(c, "create", "rehearsed")
     c.send("rehearsed", "count")
@@ -132,7 +142,7 @@ def test_a_service_that_swaps_and_then_fails_does_not_pass_its_rehearsal(c):
 def test_a_policy_restarts_a_program_whose_arguments_fill_their_limit(c):
     policy = len("KEEL_RESTART=always") + 9
     started(c, "create", "full", "--restart", "always", "--", "x" * (2**16 - 9 - policy))
-    c.call("PUT", "/v1/vms/full/inbox/a/1", b"do exit=1", patience=30)
+    put(c, "full", 1, "do exit=1")
     assert c.send("full", "variable KEEL_RESTARTS") == "1"
 
 
@@ -153,7 +163,8 @@ def test_an_import_lists_no_secret(c, tmp_path):
     c.keel("vm", "export", "payer", tmp_path / "export")
     c.send("payer", "settle invoice/hunter2 hunter2")
     listed = keel(c, "vm", "import", "copy", tmp_path / "export")
-    assert "invoice/*******" in listed.stdout + listed.stderr and "hunter2" not in listed.stdout + listed.stderr
+    said = listed.stdout + listed.stderr
+    assert "invoice/*******" in said and "hunter2" not in said
 
 
 def test_many_secrets_do_not_slow_a_vms_swaps(c, tmp_path):

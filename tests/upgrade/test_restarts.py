@@ -6,7 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import BUILD, CommandFailed
+from harness import BUILD, CommandFailed, wait_for
 from harness.cluster import run
 from test_restart import STARTER
 from test_restart_releases import padded
@@ -119,11 +119,25 @@ def test_a_crash_does_not_make_one_restart_start_its_program_twice(tmp_path):
         site.keel("vm", "create", "vm", "--program", STARTER, "--timeout", 120)
         restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "swap=batch",
                               "sleep=3000")
-        primary = site.cluster.wait_for_vm("vm", lambda vm: any(one["kind"] == "applied" for one in site.cluster.audit()))["primary"]
+        wait_for(lambda: any(one["kind"] == "applied" for one in site.cluster.audit()), "the batch", 60)
+        primary = site.cluster.vm("vm")["primary"]
         site.crash(primary)
         restart.result()
         assert ask(site, "vm", "count") == "1"
         site.start(primary)
+        assert site.cluster.wait_until_protected("vm", timeout=120)["swaps_issued"] == 1
+
+
+def test_a_later_holder_knows_that_the_old_program_was_told_to_end(tmp_path):
+    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
+        site.keel("vm", "create", "vm", "--program", STARTER, "--disk", 1, "--restart", "always", "--timeout",
+                  120, "--", "swap=batch", "save-on-term", "slow-term")
+        restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "sleep=4000")
+        seen = site.cluster.wait_for_vm("vm", lambda vm: vm["restarting"] == "stopping")
+        site.cluster.wait_for_vm("vm", lambda vm: vm["committed"] >= seen["checkpoint"])
+        site.crash(seen["primary"])
+        restart.result()
+        site.start(seen["primary"])
         assert site.cluster.wait_until_protected("vm", timeout=120)["swaps_issued"] == 1
 
 

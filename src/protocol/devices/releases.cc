@@ -16,11 +16,13 @@ KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finis
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
             (45, spares_swaps), (46, stops_for));
+KEEL_FIELDS(InterimProgress, (1, vm), (2, generation), (3, restart));
 
 namespace {
 
 constexpr uint32_t kReleasesKind = 3;
 constexpr uint32_t kRestartKind = 4;
+constexpr uint32_t kInterimKind = 25;
 
 bool valid(const Release& release) { return !release.executable || release.executable->valid(); }
 
@@ -33,6 +35,8 @@ bool valid(const Releases& releases) {
 bool valid(const RestartProgress& restart) {
   return restart.phase >= RestartPhase::finishing && valid(restart.next) && valid(restart.before);
 }
+
+bool valid(const InterimProgress& interim) { return valid(interim.restart); }
 
 // An import can bring any state at all.
 template <class T>
@@ -81,6 +85,14 @@ device::Extension as_event(const Releases& releases) {
 
 device::Extension as_event(const std::optional<RestartProgress>& restart) {
   return {kRestartKind, "", restart ? protobuf::encode(*restart) : ""};
+}
+
+std::optional<InterimProgress> interim_restart_in(const DeviceState& state) {
+  return read<InterimProgress>(state, kInterimKind);
+}
+
+device::Extension as_event(const std::optional<InterimProgress>& interim) {
+  return {kInterimKind, "", interim ? protobuf::encode(*interim) : ""};
 }
 
 bool is_about_releases(const DeviceEvent& event) {

@@ -74,6 +74,17 @@ std::optional<RestartProgress> restart_in(const DeviceState& state);
 
 device::Extension as_event(const Releases& releases);
 device::Extension as_event(const std::optional<RestartProgress>& restart);
+
+// Below level 5, an older holder may end a restart and leave its record. So there the record names who wrote
+// it, and counts only if that holder also cut the VM's last checkpoint.
+struct InterimProgress {
+  VmId vm;
+  Generation generation;
+  RestartProgress restart;
+};
+std::optional<InterimProgress> interim_restart_in(const DeviceState& state);
+device::Extension as_event(const std::optional<InterimProgress>& interim);
+
 bool is_about_releases(const DeviceEvent& event);
 
 }  // namespace keel

@@ -135,6 +135,7 @@ class Primary {
   bool is_overdue(Duration limit);
   Result<Release> choose_release(const RestartRequest& request) const;
   void resume_restart();
+  void record_progress();
   void drive_restart(bool handing_over);
   void enter(RestartPhase phase, Bytes changes = {});
   void rehearse();

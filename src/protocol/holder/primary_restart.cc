@@ -65,20 +65,11 @@ bool Primary::keeps_releases() const {
 
 void Primary::restart(RestartRequest request, Callback<> done) {
   const DeviceState& state = journal_.state();
-  const auto past = std::ranges::find(state.restarts, request.id, &device::Restarted::id);
-  if (past != state.restarts.end()) {
-    // Below level 5, this record is all that tells a later holder of a start that has yet to be judged.
-    const bool unjudged = !keeps_releases() && past->failure.empty() && state.up_after && program() &&
-                          state.halted.empty() && std::next(past) == state.restarts.end();
-    if (unjudged && !restart_) {
-      restart_ = std::make_unique<Restart>();
-      restart_->id = request.id;
-      restart_->phase = starting;
-      restart_->next = {.program = *program(),
-                        .start_within = std::max(request.with.start_within, request.with.up_after)};
-    }
-    if (!restart_ || restart_->id != request.id || !state.halted.empty())
-      return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
+  // One whose program has begun can have a record before it has ended.
+  const bool under_way = restart_ && restart_->id == request.id && state.halted.empty();
+  if (const auto past = std::ranges::find(state.restarts, request.id, &device::Restarted::id);
+      past != state.restarts.end() && !under_way) {
+    return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
@@ -102,6 +93,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   if (const auto current = releases().current; keeps_releases() && current &&
                                                request.back == current->number && !state.exit &&
                                                (!restart_ || in_phase(starting))) {
+    journal_.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
     return commit_change({}, std::move(done));
   }
   Result<Release> next = choose_release(request);
@@ -149,6 +141,11 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
 
 void Primary::resume_restart() {
   std::optional<RestartProgress> progress = restart_in(journal_.state());
+  const std::optional<InterimProgress> interim = interim_restart_in(journal_.state());
+  if (interim) journal_.record(as_event(std::optional<InterimProgress>()));
+  if (interim && !progress && interim->vm == local_.meta().vm &&
+      interim->generation == group_.log().last().generation)
+    progress = interim->restart;
   if (!progress) return;
   // Only a damaged import can claim these.
   const bool between_programs = progress->phase == staging || progress->phase == failed;
@@ -156,6 +153,16 @@ void Primary::resume_restart() {
   restart_ = std::make_unique<Restart>();
   static_cast<RestartProgress&>(*restart_) = std::move(*progress);
   restart_->since = leased_;
+  if (interim) record_progress();
+}
+
+void Primary::record_progress() {
+  if (restart_->phase >= finishing && keeps_releases()) {
+    if (!has_releases(journal_.state())) journal_.record(as_event(releases()));
+    journal_.record(as_event(std::optional<RestartProgress>(*restart_)));
+  } else if (restart_->phase >= stopping) {
+    journal_.record(as_event(InterimProgress{local_.meta().vm, generation(), *restart_}));
+  }
 }
 
 void Primary::drive_restart(bool handing_over) {
@@ -191,10 +198,7 @@ void Primary::enter(RestartPhase phase, Bytes changes) {
   restart_->phase = phase;
   restart_->since = leased_;
   restart_->drop_work();
-  if (phase >= finishing && keeps_releases()) {
-    if (!has_releases(journal_.state())) journal_.record(as_event(releases()));
-    journal_.record(as_event(std::optional<RestartProgress>(*restart_)));
-  }
+  record_progress();
   if (journal_.changed()) cut(std::move(changes));
 }
 
@@ -426,12 +430,13 @@ void Primary::stage() {
       all.last_number = std::max(all.last_number, restart.next.number);
       journal_.record(as_event(all));
     }
-    if (!keeps_releases()) journal_.record(device::Restarted{restart.id});  // Or a repeat would run it again.
+    if (!keeps_releases())
+      journal_.record(device::Restarted{restart.id});  // Or an older holder would run it again.
     enter(starting, with_switch(install(restart.next.program, restart.next.up_after, *image,
                                         fmt::format("{} requests abandoned", restart.abandoned))));
   };
-  if (!restart.brings_files)
-    return restart.with ? start(restart.with->image) : load(restart.next, restart.sizes, start);
+  if (!restart.brings_files && restart.with) return start(restart.with->image);
+  if (!restart.brings_files && restart.next.kept()) return load(restart.next, restart.sizes, start);
   if (!restart.with) {
     if (leased_ - restart.since >= kAwaitRepeat) enter(failed);
     return;
@@ -522,6 +527,8 @@ void Primary::fail_restart(const std::string& why) {
 void Primary::load_old_release() {
   Restart& restart = *restart_;
   const auto lost = [this, &restart](const std::string& why) {
+    if (restart.failure.empty())
+      return settle_restart(fail(Errc::unavailable, "the VM's primary changed"), false);
     settle_restart(fail(Errc::conflict, "the old program was stopped, and cannot be started again: {}. {}",
                         why, restart.failure));
   };
@@ -579,6 +586,8 @@ void Primary::refuse_restart(const Error& error) {
 void Primary::settle_restart(const Result<>& result, bool final) {
   if (final) journal_.record(device::Restarted{restart_->id, result ? "" : result.error().message});
   Bytes erased;
+  if (restart_->phase >= stopping && interim_restart_in(journal_.state()))
+    journal_.record(as_event(std::optional<InterimProgress>()));
   // A release that has been dropped may have had secrets.
   if (restart_->phase >= staging) journal_.forget_history();
   if (restart_->phase >= finishing && has_releases(journal_.state())) {
