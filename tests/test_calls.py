@@ -145,16 +145,18 @@ def test_a_request_that_was_taken_is_not_refused_when_its_vm_is_deleted(shared_c
 @pytest.mark.network_faults
 def test_a_former_primary_that_is_cut_off_answers_nothing_from_its_old_state(c, tmp_path):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
-    c.send("teller", "settle a paid")
+    repeat = ("PUT", "inbox/forgotten/1")
+    assert once(c, "h1", repeat[0], f"/v1/vms/teller/{repeat[1]}")[0] == 200
     c.dev("partition", "h1")
     c.send("teller", "settle b paid", via=["h2"])
-    calls = [("GET", "requests"), ("GET", "console"), ("GET", "inbox"), ("POST", "abandon?client=harness"),
+    assert c.call("DELETE", "/v1/vms/teller/inbox/forgotten", via=["h2"]).status == 200
+    calls = [repeat, ("GET", "requests"), ("GET", "console"), ("GET", "inbox"), ("POST", "abandon?client=a"),
              ("POST", "restart?back=1"), ("DELETE", "inbox/unknown")]
     with ThreadPoolExecutor(len(calls) + 1) as pool:
         profile = profile_of(c, "h1")
         export = pool.submit(failure, "--profile", profile, "vm", "export", "teller", tmp_path / "e")
         answers = pool.map(lambda call: once(c, "h1", call[0], f"/v1/vms/teller/{call[1]}")[0], calls)
-        assert list(answers) == [503] * len(calls)
+        assert list(answers) == [504] + [503] * (len(calls) - 1)
         assert export.result().code == NO_QUORUM
 
 
@@ -248,6 +250,21 @@ def test_a_program_hears_of_an_abandoned_request_when_it_next_runs(c, program, i
         c.dev("kill", "h1")
         c.dev("restart", "h1")
     wait_for(lambda: service.json(path="/holding") == 0, "its connection to close", timeout=20)
+
+
+def test_a_stopped_vm_shows_the_swaps_that_it_owes_and_is_not_deleted_with_them(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.dev("kill", "bank")
+    with pytest.raises(TimeoutError):
+        c.call("PUT", "/v1/vms/teller/inbox/a/1", b"settle a paid", patience=1, timeout=0)
+    c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1)
+    c.keel("vm", "stop", "teller")
+    wait_for(lambda: any("output waits" in one["reason"] for one in c.keel("status")["problems"]), "status")
+    assert sum(c.metric(host, "keel_vms_output_waiting") for host in c.hosts) == 1
+    assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
+    c.dev("restart", "bank")
+    c.wait_for_vm("teller", lambda vm: vm["swaps_answered"] == 1)
+    c.keel("vm", "delete", "teller")
 
 
 def test_a_waiting_requests_body_crosses_the_network_once(shared_cluster):

@@ -145,7 +145,9 @@ def test_redis_keeps_its_data_through_a_failover_and_a_restart(cluster, tmp_path
                  "--http", 6379, "--", "--appendonly", "yes", "--save", "", "--unixsocket", "/tmp/redis")
 
     def command(name, key="/"):
-        return cluster.keel("vm", "send", "db", "", method=name, path=key)
+        """Its hanging up is no response, so the reply is Keel's own."""
+        target = f"/v1/vms/db/inbox/test/{next(cluster.numbers)}?method={name}&path={key}"
+        assert cluster.call("PUT", target).status == 200
 
     with ThreadPoolExecutor(1) as pool:
         pushing = pool.submit(lambda: [command("RPUSH", "/list") for _ in range(40)])

@@ -29,6 +29,7 @@ struct Options {
   std::optional<Duration> finish_within;
   std::optional<Duration> grace;
   bool back = false;
+  bool accept_loss = false;
   std::optional<uint64_t> release;
   WaitOptions wait;
 };
@@ -227,10 +228,11 @@ Result<> grow(const Cli& cli, ApiClient& api, const CLI::App& command, const VmS
       });
 }
 
-Result<> remove(const Cli& cli, ApiClient& api, const std::string& name) {
+Result<> remove(const Cli& cli, ApiClient& api, const std::string& name, bool accept_loss) {
   // The id keeps a late repeat from deleting a newer VM of this name.
   const Result<Json> vm = api.get(vm_target(name));
   if (!vm) return pass_on(vm);
+  if (const Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
   const Result<Json> deleted = api.json("DELETE", vm_target(name) + "?id=" + word(vm->at("id")));
   if (!deleted && deleted.error().code != Errc::not_found) return pass_on(deleted);
   cli.print({{"deleted", name}, {"id", vm->at("id")}}, name + " is deleted\n");
@@ -415,10 +417,12 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   for (const char* size : {"--memory", "--disk"})
     growing.get_option(size)->description("The new size, in MiB or such as 2G");
 
-  cli.api_command(vm, "delete", "Delete a VM and its replicas",
-                  [&cli, options](ApiClient& api) { return remove(cli, api, options->spec.name); })
-      ->add_option("VM", spec.name)
-      ->required();
+  CLI::App& deleting = *cli.api_command(
+      vm, "delete", "Delete a VM and its replicas",
+      [&cli, options](ApiClient& api) { return remove(cli, api, options->spec.name, options->accept_loss); });
+  deleting.add_option("VM", spec.name)->required();
+  deleting.add_flag("--accept-loss", options->accept_loss,
+                    "Even if it has ended with swaps that its outlet lacks");
 }
 
 }  // namespace keel::cli

@@ -46,6 +46,30 @@ Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions
   return wait_for(options, [&] { return api.get(vm_target(name)).and_then(look); }).map([&] { return last; });
 }
 
+Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
+  const auto owed = [](const Json& now) {
+    uint64_t count = 0;
+    for (const Json& stream : now.value("streams", Json::array())) {
+      // A stopped copy has swaps that it must not send, and so no trouble with them.
+      if (now.at("state") == "exited" || (now.at("state") == "stopped" && stream.at("trouble") != ""))
+        count += stream.at("swaps_issued").get<uint64_t>() - stream.at("swaps_answered").get<uint64_t>();
+    }
+    return count;
+  };
+  if (owed(vm) == 0) return {};
+  const Time until = std::chrono::steady_clock::now() + 3s;
+  const auto made = [&](const Json& now) -> Pending {
+    if (owed(now) == 0) return kDone;
+    if (std::chrono::steady_clock::now() < until) return describe_state(now);
+    return fail(
+        Errc::conflict,
+        "{0} has {1} swaps that its outlet has not answered, and deleting it would drop them. Wait, or use "
+        "`keel vm delete {0} --accept-loss`",
+        word(now.at("name")), owed(now));
+  };
+  return wait_for_vm(api, vm, {}, made).map([](const Json&) {});
+}
+
 std::string describe_state(const Json& vm) {
   std::string text = fmt::format("{} is {}", word(vm.at("name")), word(vm.at("state")));
   if (vm.at("state") == "running") text += " on " + word(vm.at("primary"));

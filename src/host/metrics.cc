@@ -11,6 +11,7 @@
 
 #include "api/errors.h"
 #include "host/api/views.h"
+#include "host/api/vm_view.h"
 #include "host/process_usage.h"
 
 namespace keel::host {
@@ -71,10 +72,8 @@ void add_condition(Registry& out, const Readings& readings) {
   }
   put(gauges(out, "keel_vms_unprotected", "VMs held here that lack three current replicas."), {},
       std::ranges::count(report.vms, false, &VmStatus::fully_protected));
-  put(gauges(out, "keel_vms_output_waiting", "Running VMs whose swaps the external service does not take."),
-      {}, std::ranges::count_if(report.vms, [](const VmStatus& vm) {
-        return vm.state == VmState::running && !vm.reason.empty();
-      }));
+  put(gauges(out, "keel_vms_output_waiting", "VMs whose swaps the external service does not take."), {},
+      std::ranges::count_if(report.vms, output_waits));
   put(gauges(out, "keel_vms_failing", "HTTP services held here whose latest replies are mostly errors."), {},
       std::ranges::count_if(report.vms, [](const VmStatus& vm) { return vm.usage.latest.failing(); }));
   put(gauges(out, "keel_replicas", "Replicas on this host."), {}, report.replicas.size());

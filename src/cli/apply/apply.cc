@@ -139,8 +139,11 @@ Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
   const auto steps = plan.those(&Step::deletes);
   if (steps.empty()) return {};
   const auto delete_one = [&](ApiClient& api, size_t index) -> Result<> {
+    const std::string target = vm_target(steps[index]->name);
     const Result<Json> deleted =
-        api.json("DELETE", vm_target(steps[index]->name) + "?id=" + steps[index]->id());
+        api.get(target).and_then([&](const Json& vm) { return check_swaps_are_made(api, vm); }).and_then([&] {
+          return api.json("DELETE", target + "?id=" + steps[index]->id());
+        });
     return deleted || deleted.error().code == Errc::not_found ? Result<>() : pass_on(deleted);
   };
   // Removing a large rollout's marks takes a while, and so does this.

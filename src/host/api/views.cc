@@ -164,7 +164,7 @@ std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::halted) return 0;
   if (view.state() == VmState::paused || !view.state()) return 1;
   if (view.state() == VmState::starting) return 2;
-  if (view.state() == VmState::running && !view.status->reason.empty()) return 3;
+  if (output_waits(*view.status)) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
   if (view.status->usage.latest.failing()) return 4;
   if (!view.is_protected()) return 5;

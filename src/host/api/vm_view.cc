@@ -46,6 +46,15 @@ std::vector<HostId> VmView::awaited() const {
   return {hosts.begin(), hosts.end()};
 }
 
+bool output_waits(const VmStatus& vm) {
+  if (vm.state == VmState::running) return !vm.reason.empty();
+  const auto owes = [](const StreamStatus& stream) {
+    return stream.answered < stream.issued && !stream.trouble.empty();
+  };
+  return (vm.state == VmState::stopped || vm.state == VmState::exited) &&
+         std::ranges::any_of(vm.streams, owes);
+}
+
 std::string shared_rack(const VmRecord& vm, const std::map<HostId, HostRecord>& hosts) {
   std::set<std::string_view> racks;
   for (const Member& member : vm.members) {

@@ -31,6 +31,8 @@ struct VmView {
 // A rack that two of the VM's members are on, as happens when a host comes back under another rack's name.
 std::string shared_rack(const VmRecord& vm, const std::map<HostId, HostRecord>& hosts);
 
+bool output_waits(const VmStatus& vm);
+
 // By name, without deleted VMs.
 std::vector<VmView> view_vms(const Overview& overview);
 

@@ -31,7 +31,7 @@ Sighting* Activity::at(Serial serial) {
 void Activity::admit(uint64_t ticket, const std::string& client, uint64_t number, std::string_view owner,
                      std::optional<Time> now) {
   if (ring_.size() < kSightings) ring_.emplace_back();
-  // A request that is abandoned or withdrawn gets no reply to remove its ticket.
+  // A request that is withdrawn, or whose guest ends, gets no reply to remove its ticket.
   if (by_ticket_.size() > 2 * kSightings)
     erase_if(by_ticket_, [this](const auto& entry) { return at(entry.second) == nullptr; });
   by_ticket_[ticket] = next_;
@@ -74,13 +74,14 @@ void Activity::took(const GuestInput& input) {
   }
 }
 
-void Activity::issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests) {
+void Activity::issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests,
+                      bool in_order) {
   Sighting* seen = cause_ ? at(*cause_) : nullptr;
   if (seen == nullptr) return;
   by_swap_[id] = {*cause_, seen->swaps.size()};
   if (seen->swaps.size() == kSwapsEach) return void(++seen->more_swaps);
-  seen->swaps.push_back(
-      {step_of(*cause_), outlet, SwapId::unpack(id).number, key, open_requests == (seen->replied ? 0 : 1)});
+  seen->swaps.push_back({step_of(*cause_), outlet, SwapId::unpack(id).number, key,
+                         in_order && open_requests == (seen->replied ? 0 : 1)});
 }
 
 std::optional<ServiceError> Activity::replied(const GuestReply& reply) {
@@ -91,6 +92,15 @@ std::optional<ServiceError> Activity::replied(const GuestReply& reply) {
   const std::optional<ServiceError> error = tally_ ? tally_->replied(reply) : std::nullopt;
   totals_.errors += error ? 1 : 0;
   return error;
+}
+
+void Activity::abandoned(const std::vector<uint64_t>& tickets) {
+  for (const uint64_t ticket : tickets) {
+    const auto found = by_ticket_.find(ticket);
+    if (found == by_ticket_.end()) continue;
+    if (cause_ == found->second) cause_.reset();
+    by_ticket_.erase(found);
+  }
 }
 
 // The new one may number its swaps in another way.

@@ -24,7 +24,7 @@ struct Sighting {
     std::string outlet;
     uint64_t number = 0;
     std::string key;
-    bool alone = false;  // The guest had no other request open.
+    bool alone = false;  // The guest can have issued it for no other request.
     std::optional<Time> answered;
     bool swapped = false;
   };
@@ -55,10 +55,13 @@ class Activity {
   // These describe one epoch, in the guest's order. It will be in the checkpoint that `open_epoch` names.
   void open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program = {});
   void took(const GuestInput& input);
-  // `id` is the guest's. `open_requests` counts those that the guest has taken and not answered.
-  void issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests);
+  // `id` is the guest's. `open_requests` counts those that the guest has taken and not answered. Unless it
+  // handles its inputs `in_order`, it may be at work on one that is no longer open.
+  void issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests,
+              bool in_order = true);
   std::optional<ServiceError> replied(const GuestReply& reply);
 
+  void abandoned(const std::vector<uint64_t>& tickets);
   void program_changed();
   void answered(const Outcome& outcome, Time now);
   void committed(CheckpointNumber checkpoint, size_t bytes, Time now);

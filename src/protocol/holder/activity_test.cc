@@ -39,6 +39,18 @@ TEST_F(Activities, ASwapFollowsTheInputBeforeItAndATimersFollowsNone) {
   EXPECT_FALSE(seen(2).swaps[0].alone);
 }
 
+TEST_F(Activities, AnAbandonedRequestGetsNoOthersSwapAndAServicesTieIsNeverCertain) {
+  activity.open_epoch(1, now);
+  take(1);
+  take(2);
+  activity.abandoned({2});
+  activity.issued(1, "default", "of the first", 1);
+  EXPECT_TRUE(seen(2).swaps.empty());
+  take(3);
+  activity.issued(2, "default", "of any", 1, false);
+  EXPECT_FALSE(seen(3).swaps.at(0).alone);
+}
+
 TEST_F(Activities, WhatADeposedPrimaryHadNotCommittedNeverIs) {
   activity.open_epoch(5, now);
   take(1);

@@ -22,16 +22,6 @@ std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
                      stuck_requests, timing::kSubmit / 1s);
 }
 
-// Another primary may since have assigned or forgotten the name, or changed the program.
-Callback<std::string> without_stale_refusal(Callback<std::string> done) {
-  return [done = std::move(done)](Result<std::string> answer) {
-    const Errc code = answer ? Errc::unknown : answer.error().code;
-    const bool stale =
-        code == Errc::forbidden || code == Errc::invalid || code == Errc::conflict || code == Errc::too_old;
-    done(stale ? fail(Errc::unavailable, "the VM is paused") : std::move(answer));
-  };
-}
-
 }  // namespace
 
 Primary::Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake)
@@ -99,8 +89,9 @@ void Primary::cut(Bytes changes, Haste haste) {
 void Primary::after_commit(std::function<void()> action) {
   // Events not yet in the log will be in its next checkpoint.
   const CheckpointNumber number = group_.log().last().number + (journal_.changed() ? 1 : 0);
-  if (number <= group_.committed() && replicated()) return action();
-  held_.push_back({number, std::move(action)});
+  if (number > group_.committed() || !replicated()) return held_.push_back({number, std::move(action)});
+  // No commit will show that this is still the VM's primary, so only the lease can.
+  leased() ? action() : awaiting_lease_.push_back(std::move(action));
 }
 
 void Primary::release_committed() {
@@ -116,6 +107,9 @@ void Primary::release_committed() {
     const Held held = std::move(held_.front());
     held_.pop_front();
     held.action();
+  }
+  if (leased()) {
+    for (const auto& action : std::exchange(awaiting_lease_, {})) action();
   }
   if (has_started()) streams_.pump(group_.lease_deadline());
 }
@@ -141,13 +135,14 @@ std::string Primary::why_closed() const {
 }
 
 void Primary::submit(Submission submission, Callback<std::string> done) {
-  if (held_.size() >= kMaxHeld) return done(fail(Errc::busy, "too many answers are waiting for a commit"));
-  if (!leased()) done = without_stale_refusal(std::move(done));
+  if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
+    return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   // A copy knows its original's requests up to the export, once its import has ended.
   const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;
   if (for_another && !journal_.state().import.open && !inbox_.knows(submission)) {
-    return done(fail(Errc::not_found, "{} is now another VM, with id {}", submission.vm,
-                     to_hex(local_.meta().vm.value)));
+    const auto refusal = fail(Errc::not_found, "{} is now another VM, with id {}", submission.vm,
+                              to_hex(local_.meta().vm.value));
+    return after_commit([done = std::move(done), refusal] { done(refusal); });
   }
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";
   auto request = inbox_.submit(std::move(submission), std::move(done), why_closed());
@@ -210,6 +205,7 @@ void Primary::settle_abandonments() {
   if (machine_) return;
   for (Abandonment& each : std::exchange(abandonments_, {})) {
     const size_t count = inbox_.abandon(each.tickets);
+    activity_.abandoned(each.tickets);
     commit_change({}, [done = std::move(each.done), count](const Result<>&) { done(count); });
   }
 }

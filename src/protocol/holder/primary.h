@@ -190,6 +190,7 @@ class Primary {
   Streams streams_;
   Pacer pacer_;
   std::deque<Held> held_;
+  std::vector<std::function<void()>> awaiting_lease_;
   std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
   std::optional<bool> old_kernel_;  // As a runner last said.

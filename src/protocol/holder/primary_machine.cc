@@ -183,7 +183,7 @@ void Primary::note_activity(const Epoch& epoch) {
     take_until(swap.inputs_before);
     const std::string& outlet = state.outlets[swap.outlet];
     const SwapId id{swap.outlet, state.stream(outlet).issued() + ++issued.at(swap.outlet)};
-    if (in_order || open <= 1) activity_.issued(id.pack(), outlet, secrets_.hide(swap.key), open);
+    if (in_order || open <= 1) activity_.issued(id.pack(), outlet, secrets_.hide(swap.key), open, in_order);
   }
   take_until(epoch.inputs_taken);
   for (const GuestReply& reply : epoch.replies) {
