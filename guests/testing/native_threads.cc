@@ -106,6 +106,34 @@ void first_thread_exits(uint64_t) {
   pthread_exit(nullptr);
 }
 
+// Only for a VM: it ends once its clock has leapt.
+void two_spin(uint64_t) {
+  const auto spin = [end = std::chrono::steady_clock::now() + 1h] {
+    while (std::chrono::steady_clock::now() < end) continue;
+  };
+  const std::jthread other(spin);
+  spin();
+}
+
+void robust_mutexes(uint64_t) {
+  static std::array<pthread_mutex_t, 3> mutexes;
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+  for (pthread_mutex_t& mutex : mutexes) SHOW(pthread_mutex_init(&mutex, &kind));
+  std::thread([] { pthread_mutex_lock(&mutexes[0]), pthread_mutex_lock(&mutexes[1]); }).join();
+  SHOW(pthread_mutex_trylock(&mutexes[0]));
+  SHOW(pthread_mutex_trylock(&mutexes[1]));
+  pthread_mutex_lock(&mutexes[2]);
+  std::thread([] {
+    const timespec limit{time(nullptr) + 20, 0};
+    SHOW(pthread_mutex_timedlock(&mutexes[2], &limit));
+  }).detach();
+  rest();
+  pthread_exit(nullptr);
+}
+
 void futexes(uint64_t) {
   static std::array<uint32_t, 2> words;
   const auto futex = [](int word, int operation, int value, const void* timeout = nullptr, int last = 0) {
@@ -304,6 +332,8 @@ const Scenarios kScenarios{{"thread-crash", thread_crash},
                            {"spinning", spinning},
                            {"many-threads", many_threads},
                            {"first-thread-exits", first_thread_exits},
+                           {"two-spin", two_spin},
+                           {"robust-mutexes", robust_mutexes},
                            {"futexes", futexes},
                            {"faults", faults},
                            {"stepping", stepping},

@@ -293,6 +293,21 @@ TEST_P(Resume, MonotonicTimeNeverGoesBackWhenTheNewHostsClocksAreBehind) {
   EXPECT_GT(ask("clock", CLOCK_MONOTONIC), first);
 }
 
+TEST_P(Resume, AThreadsTurnMayHaveEndedBeforeTheHostBooted) {
+  start({.guest = "native", .arguments = {"two-spin"}});
+  StatePage page;
+  ASSERT_TRUE(vm->run_until([&] {
+    std::memcpy(page.bytes(), vm->memory.read(0).data(), kPageSize);
+    return page.state.kernel.turn != 0 && page.state.kernel.limits.deadline != kNever;
+  }));
+  vm->crash();
+  page.state.wall_ns -= Duration(24h * 3650).count();  // It has been down for longer than this host is up.
+  vm->memory.apply({{.sum = page_sum(page.bytes())}, {page.bytes(), kPageSize}});
+  vm->resume();
+  ASSERT_TRUE(ends());
+  EXPECT_EQ(vm->exit, GuestExit{});
+}
+
 TEST_P(Resume, SleepLastsItsTimeAcrossResumes) {
   const int64_t before = ask("clock", CLOCK_MONOTONIC);
   const uint64_t ticket = tell("sleep", 300);

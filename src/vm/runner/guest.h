@@ -15,10 +15,11 @@ class Guest {
   // Waits for the first lease, and only then reads the images: until then another host's guest changes them.
   void resume();
 
-  // The guest's monotonic clock at a host's time, and the reverse.
+  // The guest's monotonic clock at a host's time, and the reverse. The guest may be older than the host's
+  // boot, and Linux's timers take no time before that.
   int64_t clock(Time now = host_now()) const { return (now - clock_zero_).count(); }
   Time host_time(int64_t clock) const {
-    return clock > INT64_MAX / 2 ? Time::max() : clock_zero_ + Duration(clock);
+    return clock > INT64_MAX / 2 ? Time::max() : std::max(clock_zero_ + Duration(clock), Time(1ns));
   }
 
   // Writes a line of the runner's own to the console.
