@@ -72,9 +72,44 @@ int64_t sys_futex(User<uint32_t> word, int operation, uint32_t value, User<times
   }
 }
 
-const Calls kCalls{{SYS_futex, handler<sys_futex>}};
+int64_t sys_set_robust_list(uint64_t head, size_t size) {
+  if (size != sizeof(robust_list_head)) return -EINVAL;
+  current_thread().robust_list = head;
+  return 0;
+}
+
+int64_t sys_get_robust_list(int id, User<uint64_t> head, User<size_t> size) {
+  const Thread* thread = id == 0 ? &current_thread() : find_thread(id);
+  if (thread == nullptr) return -ESRCH;
+  size.write(sizeof(robust_list_head));
+  head.write(thread->robust_list);
+  return 0;
+}
+
+const Calls kCalls{{SYS_futex, handler<sys_futex>},
+                   {SYS_set_robust_list, handler<sys_set_robust_list>},
+                   {SYS_get_robust_list, handler<sys_get_robust_list>}};
 
 }  // namespace
+
+// As in Linux, the walk ends at an entry that cannot be read. The lowest bit of a link is a flag.
+void abandon_robust_futexes() try {
+  const Thread& thread = current_thread();
+  if (thread.robust_list == 0) return;
+  const auto [first, offset, pending] = User<std::array<uint64_t, 3>>{thread.robust_list}.read();
+  const auto abandon = [&thread, offset = offset](uint64_t link) {
+    const User<uint32_t> word{(link & ~uint64_t{1}) + offset};
+    const uint32_t value = word.read();
+    if (std::cmp_not_equal(value & FUTEX_TID_MASK, thread.id)) return;
+    word.write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED);
+    wake_futex(word.address);
+  };
+  uint64_t link = first;
+  for (int count = 0; link != thread.robust_list && count < ROBUST_LIST_LIMIT; ++count)
+    abandon(std::exchange(link, User<uint64_t>{link & ~uint64_t{1}}.read()));
+  if (pending != 0) abandon(pending);
+} catch (const Failure&) {  // NOLINT(bugprone-empty-catch)
+}
 
 // Like Linux, this wakes one even if asked for none.
 int wake_futex(uint64_t address, int count, uint32_t bits) {

@@ -8,4 +8,7 @@ namespace keel::kernel {
 // Wakes up to `count` threads that wait on `address` with one of `bits`, and returns how many.
 int wake_futex(uint64_t address, int count = 1, uint32_t bits = UINT32_MAX);
 
+// For a thread that ends: tells whoever takes its robust mutexes next that their owner has died.
+void abandon_robust_futexes();
+
 }  // namespace keel::kernel

@@ -30,6 +30,8 @@ TEST_P(Kernel, ThreadsEndInEachWay) {
   EXPECT_EQ(expect_as_on_linux("cancelled"), 0);
 }
 
+TEST_P(Kernel, ARobustMutexReportsItsDeadOwner) { EXPECT_EQ(expect_as_on_linux("robust-mutexes"), 0); }
+
 TEST_P(Kernel, HandlersSeeFaultsAndCanChangeRegisters) {
   EXPECT_EQ(expect_as_on_linux("faults"), SIGSEGV);
   EXPECT_EQ(expect_as_on_linux("stepping"), 0);

@@ -1,6 +1,7 @@
 // The guest's kernel. The runner starts it inside a VM whose program has just made a system call that needs
 // it.
 #include <malloc.h>
+#include <sys/syscall.h>
 
 #include "kernel/console.h"
 #include "kernel/exec.h"
@@ -22,6 +23,8 @@ int main() {
   first.turn.registers = handover.registers;
   if (handover.registers.rip == 0) load_program(first.turn.registers);
   first.clear_tid = handover.clear_tid;
+  size_t list_size = 0;
+  forward(SYS_get_robust_list, 0, &first.robust_list, &list_size);
   first.signals.blocked = handover.blocked_signals;
   for (int signal = 1; signal < NSIG; ++signal) {
     if ((handover.pending_signals & set_of(signal)) != 0) send_signal(signal_info(signal, SI_TKILL), &first);

@@ -53,6 +53,7 @@ int64_t sys_exit(int code) {
   if (all_threads().size() == 1) return dispatch({SYS_exit_group, {as_word(first_threads_code)}});
   thread.state = Thread::State::exited;
   pass_on_signals();
+  abandon_robust_futexes();
   if (thread.clear_tid != 0) {
     User<int>{thread.clear_tid}.write(0);
     wake_futex(thread.clear_tid);

@@ -37,6 +37,7 @@ struct Thread {
   Timer timer;
   ThreadSignals signals;
   uint64_t clear_tid = 0;
+  uint64_t robust_list = 0;
   int64_t cpu_time = 0;
   std::array<char, 16> name{"guest"};
 };

@@ -158,7 +158,7 @@ struct KernelState {
 // over what is noted here. Otherwise a call that takes longer than the guest stays on a host would never end.
 struct CallProgress {
   PageRun zeroed;
-  uint64_t copied = 0;  // Pages or blocks, from the first.
+  uint64_t copied = 0;  // Pages, blocks or bytes, from the first.
 };
 
 // Everything about a guest besides its memory and page table. Nothing here names a host resource.
@@ -189,6 +189,7 @@ struct GuestState {
   uint64_t terminated_for = 0;  // The restart that last sent SIGTERM.
   uint64_t not_serving = 0;     // The program has a port, and has yet to listen there.
   uint64_t kernel_version = 0;
+  uint64_t robust_list = 0;  // The first thread's, from before the kernel was loaded.
 };
 
 // The first page of the image.

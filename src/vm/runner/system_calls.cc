@@ -153,9 +153,14 @@ std::optional<int64_t> SystemCalls::serve(const SystemCall& call) {
       const rlim_t size = address_of(stack_pages(guest_.sizes.memory_pages));
       return put(d, rlimit{size, size});
     }
-    case SYS_rseq:  // libc tries these by itself, and needs them only for threads.
-    case SYS_set_robust_list:
+    case SYS_rseq:  // libc tries it by itself, and does without.
       return -ENOSYS;
+    case SYS_set_robust_list:  // A kernel that passes this on walks no list.
+      if (state.kernel.heap_start != 0) return -ENOSYS;
+      state.robust_list = a;
+      return 0;
+    case SYS_get_robust_list:
+      return put(c, sizeof(robust_list_head)) != 0 ? -EFAULT : put(b, state.robust_list);
     default:
       return std::nullopt;
   }
@@ -239,11 +244,13 @@ int64_t SystemCalls::stat(uint64_t fd, uint64_t address) {
 }
 
 int64_t SystemCalls::random(uint64_t address, uint64_t size) {
-  size = std::min<uint64_t>(size, address_of(Image::kMaxRead));
+  size = std::min<uint64_t>(size, INT_MAX);
   if (!guest_.memory.allows(address, size, PROT_WRITE)) return -EFAULT;
-  char* out = guest_.memory.writable(address, size);
-  for (uint64_t done = 0; done < size;) {
-    done += must(TEMP_FAILURE_RETRY(getrandom(out + done, size - done, 0)), "get random bytes");
+  for (uint64_t& done = guest_.state.call.copied; done < size;) {
+    if (done > 0) scheduler_.yield();
+    const uint64_t piece = std::min<uint64_t>(size - done, address_of(Image::kMaxRead));
+    char* out = guest_.memory.writable(address + done, piece);
+    done += must(TEMP_FAILURE_RETRY(getrandom(out, piece, 0)), "get random bytes");
   }
   return static_cast<int64_t>(size);
 }
