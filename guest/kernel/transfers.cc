@@ -48,19 +48,35 @@ int64_t with_flags(int descriptor, User<iovec> vectors, size_t count, int64_t of
   return Call(file_at(descriptor), read_vectors(vectors, count), options);
 }
 
-int64_t sys_sendfile(int to, int from, User<int64_t> given, size_t count) {
+// What a call gives when it runs out of memory, perhaps after it has moved some bytes.
+int64_t done_or_no_memory() {
+  return current_call().done > 0 ? static_cast<int64_t>(current_call().done) : -ENOMEM;
+}
+
+// As in Linux, it stops early only for a pipe that it has filled, and where `write` would.
+int64_t sys_sendfile(int to, int from, User<int64_t> given, size_t count) try {
   File& out = file_at(to);
   File& in = file_at(from);
   if (!out.can_write() || !in.can_read()) return -EBADF;
-  const int64_t offset = given ? given.read() : in.seek(0, SEEK_CUR);
+  int64_t offset = given ? given.read() : in.seek(0, SEEK_CUR);
   if (offset < 0 || !S_ISREG(in.status().st_mode) || (out.flags & O_APPEND) != 0) return -EINVAL;
+  count = std::min(count, kMostBytes);
   std::string bytes(std::min(count, 64 * KiB), '\0');
-  int64_t result = in.read_at(bytes, offset);
-  if (result > 0) result = out.write(std::string_view(bytes).substr(0, result));
-  if (result == -EPIPE) send_signal(signal_info(SIGPIPE), &current_thread());
-  if (result < 0) return result == -EAGAIN ? wait_for(out, true, {}) : result;
-  given ? given.write(offset + result) : static_cast<void>(in.seek(offset + result, SEEK_SET));
-  return result;
+  size_t& done = current_call().done;
+  while (done < count) {
+    int64_t result = in.read_at(std::span(bytes).first(std::min(count - done, bytes.size())), offset);
+    const std::string_view piece(bytes.data(), std::max<int64_t>(result, 0));
+    if (result > 0) result = done == 0 ? out.write(piece) : out.write_more(piece);
+    if (result == -EPIPE) send_signal(signal_info(SIGPIPE), &current_thread());
+    if (result == -EAGAIN && (done == 0 || !S_ISFIFO(out.status().st_mode))) result = wait_for(out, true, {});
+    if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);
+    done += result;
+    offset += result;
+    given ? given.write(offset) : static_cast<void>(in.seek(offset, SEEK_SET));
+  }
+  return static_cast<int64_t>(done);
+} catch (const std::bad_alloc&) {
+  return done_or_no_memory();
 }
 
 // Unlike an empty write or sendmsg, this does not reach the file.
@@ -171,7 +187,7 @@ int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions o
   }
   return static_cast<int64_t>(done);
 } catch (const std::bad_alloc&) {
-  return current_call().done > 0 ? static_cast<int64_t>(current_call().done) : -ENOMEM;
+  return done_or_no_memory();
 }
 
 }  // namespace keel::kernel
