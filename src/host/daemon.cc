@@ -114,6 +114,7 @@ class Daemon : Observer {
     api_.stop();
     wire_.stop();
     worker_.stop();
+    roots_.stop();
     files_.stop();
   }
 
@@ -266,8 +267,8 @@ class Daemon : Observer {
 
   Result<> serve() {
     services_.emplace(Services{config_, boot_, tls_, *events_, metrics_, pulse_, core_.executor(),
-                               worker_.executor(), files_.executor(), *node_, *control_, *addresses_, *peers_,
-                               *leases_, *store_, *machines_, *http_});
+                               worker_.executor(), roots_.executor(), files_.executor(), *node_, *control_,
+                               *addresses_, *peers_, *leases_, *store_, *machines_, *http_});
     add_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
     Result<> listening;
@@ -352,6 +353,7 @@ class Daemon : Observer {
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};
   IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
+  IoThread roots_{"keel-roots"};
   EventLoop core_{EventLoop::Works::in_team};
   SystemClock clock_{core_.executor()};
   const BootId boot_{clock_.random()};

@@ -1,8 +1,8 @@
 // keeld: the protocol's Node and the controller, wired to the real disk, network, lease store and guests.
 //
 // Threads: the core (the caller's) runs the Node, and never waits for a disk; "api" speaks HTTP and TLS to
-// clients; "worker" and "files" are described in services.h. The store, the network and the logs have their
-// own.
+// clients; "worker", "roots" and "files" are described in services.h. The store, the network and the logs
+// have their own.
 #pragma once
 
 #include "config/host_config.h"

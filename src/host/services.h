@@ -22,6 +22,7 @@ struct Services {
   const Pulse& pulse;
   Executor core;
   Executor worker;  // For what would hold up commits: large JSON, loading programs, calling other hosts.
+  Executor roots;   // For unpacking them, which can take a minute.
   Executor files;   // For what a slow disk can hold up.
 
   // For the core thread.

@@ -20,7 +20,7 @@ constexpr size_t kSlowestBytesPerS = 128 * KiB;  // For the primary to receive a
 
 enum class Source : uint8_t { program, root, import };
 
-// On the worker.
+// Not on the core.
 Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
   const bool for_import = source == Source::import;
   const Result<ImageSizes> sizes = read_sizes(exchange);
@@ -148,7 +148,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
 template <Source source>
 void create(const Services& services, const Exchange& exchange) {
-  services.on_worker([&services, exchange, level = services.node.level()] {
+  const Executor& thread = source == Source::root ? services.roots : services.worker;
+  run_soon(thread, [&services, exchange, level = services.node.level()] {
     Result<NewVm> vm = read_new_vm(exchange, source);
     if (!vm) return exchange.refuse(vm.error());
     if (const Result<> known = check_outlets(vm->program.environment, services.config);

@@ -121,8 +121,9 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   if (!old) return exchange.refuse(old.error());
   request.old_environment = old->value_or(Program{}).environment;
   const Release previous = services.node.releases(record.id).value().previous.value_or(Release{});
-  services.on_worker([&services, exchange, record, request, previous,
-                      arguments = std::move(arguments)]() mutable {
+  const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
+  run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, previous,
+                                                            arguments = std::move(arguments)]() mutable {
     Result<NewProgram> with = read_program(exchange, arguments, record.sizes.memory_pages,
                                            request.old_environment, {}, previous.program.environment);
     if (!with) return exchange.refuse(with.error());

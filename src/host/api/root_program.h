@@ -7,7 +7,7 @@
 
 namespace keel::host {
 
-// All of these are for the worker. A program's name is its path, and one that gets new files gets the
+// None of these is for the core. A program's name is its path, and one that gets new files gets the
 // variable that names them too.
 
 // The changes that start `program`, and fill a disk of zeros from the archive.
