@@ -7,17 +7,25 @@
 namespace keel::kernel {
 namespace {
 
+// glibc resolves no name, not even `localhost`, unless these can be read or are plainly missing.
+bool is_resolvers_setting(uint64_t path) {
+  return user_string(path) == "/etc/nsswitch.conf" || user_string(path) == "/etc/resolv.conf";
+}
+
 // glibc's fstat.
 int64_t sys_newfstatat(int descriptor, uint64_t path, User<struct stat> status, int flags) {
   if ((flags & AT_EMPTY_PATH) == 0 || !user_string(path).empty()) {
-    return forward(SYS_newfstatat, descriptor, path, status.address, flags);
+    return is_resolvers_setting(path) ? -ENOENT
+                                      : forward(SYS_newfstatat, descriptor, path, status.address, flags);
   }
   status.write(file_at(descriptor).status());
   return 0;
 }
 
 int64_t sys_openat(int folder, uint64_t path, int flags) {
-  FilePointer file = open_special(user_string(path), flags);
+  if (is_resolvers_setting(path)) return -ENOENT;
+  const bool reads_hosts = user_string(path) == kHostsPath && (flags & O_ACCMODE) == O_RDONLY;
+  FilePointer file = reads_hosts ? open_hosts() : open_special(user_string(path), flags);
   return file ? add_descriptor(std::move(file), flags) : forward(SYS_openat, folder, path, flags);
 }
 

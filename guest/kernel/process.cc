@@ -55,6 +55,24 @@ int64_t sys_getresid(User<uid_t> real, User<uid_t> effective, User<uid_t> saved)
   return 0;
 }
 
+bool stays_root(uint32_t id) { return id == 0 || id == UINT32_MAX; }
+
+int64_t sys_setresid(uint32_t real, uint32_t effective, uint32_t saved) {
+  if (stays_root(real) && stays_root(effective) && stays_root(saved)) return 0;
+  return refuse("a user or group other than root", EPERM);
+}
+
+int64_t sys_setreid(uint32_t real, uint32_t effective) { return sys_setresid(real, effective, 0); }
+
+int64_t sys_setid(uint32_t id) { return sys_setresid(id, 0, 0); }
+
+int64_t sys_setgroups(unsigned count, User<gid_t> groups) {
+  for (unsigned i = 0; i < count; ++i) {
+    if (const int64_t result = sys_setid(groups[i].read()); result < 0) return result;
+  }
+  return 0;
+}
+
 // The program is root, and alone.
 const Calls kCalls{
     {SYS_prlimit64, handler<sys_prlimit64>},
@@ -63,6 +81,13 @@ const Calls kCalls{
     {SYS_uname, handler<sys_uname>},
     {SYS_getresuid, handler<sys_getresid>},
     {SYS_getresgid, handler<sys_getresid>},
+    {SYS_setuid, handler<sys_setid>},
+    {SYS_setgid, handler<sys_setid>},
+    {SYS_setreuid, handler<sys_setreid>},
+    {SYS_setregid, handler<sys_setreid>},
+    {SYS_setresuid, handler<sys_setresid>},
+    {SYS_setresgid, handler<sys_setresid>},
+    {SYS_setgroups, handler<sys_setgroups>},
     {SYS_getuid, returns<0>},
     {SYS_geteuid, returns<0>},
     {SYS_getgid, returns<0>},

@@ -6,8 +6,6 @@
 #include <cstdio>
 #include <map>
 
-#include "kernel/byte_queue.h"
-
 namespace keel::kernel {
 namespace {
 
@@ -46,12 +44,25 @@ class Device final : public File {
 
 class Text final : public File {
  public:
-  explicit Text(std::string_view text) : File(O_RDONLY) { rest_.push(text); }
+  explicit Text(std::string_view text) : File(O_RDONLY), text_(text) {}
 
-  int64_t read(std::span<char> out) override { return static_cast<int64_t>(rest_.pop(out)); }
+  int64_t read(std::span<char> out) override {
+    const size_t count = text_.copy(out.data(), out.size(), std::min(position_, text_.size()));
+    position_ += count;
+    return static_cast<int64_t>(count);
+  }
+
+  // glibc reads no hosts from a file that it cannot rewind.
+  int64_t seek(int64_t offset, int whence) override {
+    if (whence == SEEK_CUR && offset <= INT32_MAX) offset += static_cast<int64_t>(position_);
+    if (offset < 0 || offset > INT32_MAX || (whence != SEEK_SET && whence != SEEK_CUR)) return -EINVAL;
+    position_ = offset;
+    return offset;
+  }
 
  private:
-  ByteQueue rest_;
+  std::string text_;
+  size_t position_ = 0;
 };
 
 // libc finds the first thread's stack here.
@@ -82,7 +93,9 @@ FilePointer open_special(std::string_view path, int flags) {
                                                           {"/dev/random", kRandom},
                                                           {"/dev/urandom", kUrandom}};
   static const std::map<std::string_view, int> kStandard{
-      {"/dev/stdin", 0}, {"/dev/stdout", 1}, {"/dev/stderr", 2}};
+      {"/dev/stdin", 0},      {"/dev/stdout", 1},     {"/dev/stderr", 2},
+      {"/dev/fd/0", 0},       {"/dev/fd/1", 1},       {"/dev/fd/2", 2},
+      {"/proc/self/fd/0", 0}, {"/proc/self/fd/1", 1}, {"/proc/self/fd/2", 2}};
   static const std::map<std::string_view, std::string_view> kTexts{
       {"/proc/sys/net/core/somaxconn", "4096\n"},
       {"/sys/devices/system/cpu/online", "0\n"},
@@ -95,5 +108,9 @@ FilePointer open_special(std::string_view path, int flags) {
   if (kStandard.contains(path)) return find_file(kStandard.at(path));
   return kTexts.contains(path) ? std::make_shared<Text>(kTexts.at(path)) : nullptr;
 }
+
+bool is_special(std::string_view path) { return open_special(path, O_PATH) != nullptr; }
+
+FilePointer open_hosts() { return std::make_shared<Text>("127.0.0.1 localhost\n::1 localhost\n"); }
 
 }  // namespace keel::kernel

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <unistd.h>
@@ -288,6 +291,42 @@ void random_mappings(uint64_t seed) {
   unlink((path + "other").c_str());
 }
 
+// Linux gives each of these calls whole, except to a pipe.
+void long_transfers(uint64_t) {
+  const Scratch scratch;
+  std::string bytes(3'000'000, '\0');
+  SHOW(getrandom(bytes.data(), bytes.size(), 0));
+  SHOW(bytes.find(std::string(16, '\0')) == std::string::npos);
+  const int from = open("from", O_CREAT | O_RDWR, 0600);
+  const int to = open("to", O_CREAT | O_RDWR, 0600);
+  SHOW(pwrite(from, bytes.data(), bytes.size(), 0));
+  SHOW(sendfile(to, from, nullptr, 2 * bytes.size()));
+  std::array<int, 2> ends{};
+  off_t offset = 0;
+  SHOW(pipe(ends.data()) + sendfile(ends[1], to, &offset, bytes.size()));
+  SHOW(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  std::string received(bytes.size(), '\0');
+  std::thread reader([&] { recv(ends[0], received.data(), received.size(), MSG_WAITALL); });
+  offset = 0;
+  SHOW(sendfile(ends[1], to, &offset, bytes.size()));
+  close(ends[1]);
+  reader.join();
+  SHOW(received == bytes);
+}
+
+void links_to_devices(uint64_t) {
+  const Scratch scratch;
+  SHOW(symlink("/dev/null", "quiet") + symlink("quiet", "chain") + symlink("/proc/self/fd/1", "loud"));
+  SHOW(symlink("../../../../../../../../../../../../dev/null", "relative"));
+  for (const char* path : {"quiet", "chain", "relative"}) {
+    struct stat status {};
+    SHOW(write(open(path, O_WRONLY | O_CREAT | O_APPEND, 0600), "x", 1));
+    SHOW(stat(path, &status) == 0 && S_ISCHR(status.st_mode));
+    SHOW(lstat(path, &status) == 0 && S_ISLNK(status.st_mode));
+  }
+  dprintf(open("loud", O_WRONLY | O_CREAT | O_APPEND, 0600), "logged\n");
+}
+
 // The last two are only for a VM. This one prints nothing unless it finds something wrong.
 void full_disk(uint64_t seed) {
   const auto expect = [](bool holds, const char* what) {
@@ -331,8 +370,9 @@ void left_open(uint64_t crashes) {
   if (crashes != 0) std::abort();
 }
 
-const Scenarios kScenarios{{"random-files", random_files}, {"folders", folders},
-                           {"mapped-files", mapped_files}, {"random-mappings", random_mappings},
-                           {"full-disk", full_disk},       {"left-open", left_open}};
+const Scenarios kScenarios{{"random-files", random_files},     {"folders", folders},
+                           {"long-transfers", long_transfers}, {"links-to-devices", links_to_devices},
+                           {"mapped-files", mapped_files},     {"random-mappings", random_mappings},
+                           {"full-disk", full_disk},           {"left-open", left_open}};
 
 }  // namespace

@@ -83,6 +83,10 @@ TEST_P(Files, FoldersLocksAndMappingsAreAsOnLinux) {
   }
 }
 
+TEST_P(Files, LongTransfersAreNotCutShort) { EXPECT_EQ(expect_as_on_linux("long-transfers"), 0); }
+
+TEST_P(Files, ALinkLeadsToADevice) { EXPECT_EQ(expect_as_on_linux("links-to-devices"), 0); }
+
 // A restart or an export may take the disk of any checkpoint, and so may the end of a guest that has no
 // memory.
 TEST_P(Files, TheDiskAloneHasWhatWasStoredThroughAMapping) {

@@ -71,7 +71,7 @@ Inode Volume::look_up(Inode folder, std::string_view name) {
   return found;
 }
 
-Place Volume::locate(Inode from, std::string_view path, bool follow) {
+Place Volume::locate(Inode from, std::string_view path, bool follow, bool (*is_elsewhere)(std::string_view)) {
   if (path.empty()) throw Refusal{ENOENT};
   Place place{.inode = from};
   std::string rest(path);
@@ -82,6 +82,8 @@ Place Volume::locate(Inode from, std::string_view path, bool follow) {
       continue;
     }
     if (place.inode == 0) throw Refusal{ENOENT};
+    if (place.inode == kRoot && is_elsewhere != nullptr && is_elsewhere('/' + rest))
+      return {.name = '/' + rest};
     const std::string name = rest.substr(0, rest.find('/'));
     const std::string after = rest.substr(name.size());
     place = {place.inode, name, find(place.inode, name), !after.empty()};

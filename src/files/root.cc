@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/changes.h"
+#include "files/listing.h"
 
 namespace keel::files {
 namespace {
@@ -18,6 +19,7 @@ using Archive = std::unique_ptr<archive, decltype(&archive_free)>;
 
 constexpr size_t kRecord = 512;
 constexpr size_t kPiece = 1 * MiB;
+constexpr size_t kMostPathBytes = 64 * MiB;  // All of a root's together.
 
 std::string complaint_of(const Archive& source) {
   const char* why = archive_error_string(source.get());
@@ -47,9 +49,13 @@ timespec wall_clock() {
   return time;
 }
 
+std::filesystem::path from_top(const std::string& path) {
+  return std::filesystem::path("/" + path).lexically_normal().relative_path();
+}
+
 // A root that was copied out of an export has the hidden folder too.
 bool is_keels_own(const std::string& path) {
-  const auto below_top = std::filesystem::path("/" + path).lexically_normal().relative_path();
+  const auto below_top = from_top(path);
   return !below_top.empty() && *below_top.begin() == kHiddenName;
 }
 
@@ -82,6 +88,16 @@ class Unpacker {
       if (const Place place = volume_.locate(kRoot, current, false); place.inode == 0)
         volume_.make(place, S_IFDIR | S_ISVTX | ACCESSPERMS);
     });
+    // Links make a path longer than its entry's, and the root's listing holds each whole.
+    size_t path_bytes = 0;
+    walk(volume_, [&](const std::string& path, Inode, mode_t) {
+      current = path;
+      if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
+      path_bytes += path.size();
+      if (path_bytes > kMostPathBytes)
+        throw Error{Errc::too_large, fmt::format("its paths take more than {} MiB", kMostPathBytes / MiB)};
+      return true;
+    });
   }
 
   void check_program(const std::string& path) {
@@ -103,7 +119,10 @@ class Unpacker {
     const mode_t mode = archive_entry_mode(&entry);
     const char* original = archive_entry_hardlink(&entry);
     const char* target = S_ISLNK(mode) ? archive_entry_symlink(&entry) : nullptr;
-    if (original == nullptr && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return;
+    const bool kept = original != nullptr ? !left_out_.contains(from_top(original))
+                                          : S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
+    if (!kept) return static_cast<void>(left_out_.insert(from_top(path)));
+    left_out_.erase(from_top(path));
     if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
     if (is_keels_own(path)) return;
     Inode inode = 0;
@@ -149,7 +168,47 @@ class Unpacker {
   Volume volume_;
   Volume::Usage free_at_first_;
   size_t most_bytes_;
+  std::set<std::string> left_out_;  // Devices and pipes, whose hard links go with them.
 };
+
+la_ssize_t append(archive*, void* out, const void* data, size_t size) {
+  static_cast<std::string*>(out)->append(static_cast<const char*>(data), size);
+  return static_cast<la_ssize_t>(size);
+}
+
+// The bytes of a file that are not in holes.
+uint64_t data_bytes(archive_entry* entry) {
+  if (archive_entry_sparse_reset(entry) == 0) return archive_entry_size(entry);
+  uint64_t total = 0;
+  for (la_int64_t at = 0, size = 0; archive_entry_sparse_next(entry, &at, &size) == ARCHIVE_OK;)
+    total += size;
+  return total;
+}
+
+// One entry with no end after it, in the pax format: libarchive writes holes in no other.
+std::string pack_sparse_file(const Archive& source, archive_entry* entry, const std::string& piece) {
+  std::string tar;
+  const Archive sink(archive_write_new(), archive_free);
+  archive_write_set_format_pax_restricted(sink.get());
+  archive_write_set_options(sink.get(), "hdrcharset=BINARY");
+  archive_write_set_bytes_per_block(sink.get(), 0);
+  archive_entry_unset_atime(entry);
+  archive_entry_unset_ctime(entry);
+  proceeds(sink, archive_write_open(sink.get(), &tar, nullptr, append, nullptr));
+  proceeds(sink, archive_write_header(sink.get(), entry));
+  const void* data = nullptr;
+  size_t size = 0;
+  for (la_int64_t at = 0, done = 0;
+       proceeds(source, archive_read_data_block(source.get(), &data, &size, &at));) {
+    // It must be given the holes too, but does not look at them.
+    for (; done < at; done = std::min(at, done + std::ssize(piece)))
+      archive_write_data(sink.get(), piece.data(), std::min(at - done, std::ssize(piece)));
+    archive_write_data(sink.get(), data, size);
+    done += static_cast<la_int64_t>(size);
+  }
+  proceeds(sink, archive_write_finish_entry(sink.get()));
+  return std::exchange(tar, {});
+}
 
 }  // namespace
 
@@ -201,14 +260,11 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
 Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
                                 const std::vector<std::filesystem::path>& left_out) try {
   std::string tar;
+  std::string sparse_files;  // Those that fit only without their holes.
   const Archive source(archive_read_disk_new(), archive_free);
   const Archive sink(archive_write_new(), archive_free);
   const std::unique_ptr<archive_entry_linkresolver, decltype(&archive_entry_linkresolver_free)> links(
       archive_entry_linkresolver_new(), archive_entry_linkresolver_free);
-  const auto append = [](archive*, void* out, const void* data, size_t size) {
-    static_cast<std::string*>(out)->append(static_cast<const char*>(data), size);
-    return static_cast<la_ssize_t>(size);
-  };
   archive_write_set_format_gnutar(sink.get());  // It keeps names as bytes, and no time of access.
   archive_entry_linkresolver_set_strategy(links.get(), ARCHIVE_FORMAT_TAR_GNUTAR);
   proceeds(sink, archive_write_open(sink.get(), &tar, nullptr, append, nullptr));
@@ -227,8 +283,13 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
                                 std::string(archive_entry_pathname(entry)).substr(top.size() - 1).c_str());
     archive_entry* spare = nullptr;
     archive_entry_linkify(links.get(), &entry, &spare);
-    if (tar.size() + archive_entry_size(entry) > most_bytes)
-      return fail(Errc::too_large, "{} holds more than {} MiB", folder.native(), most_bytes / MiB);
+    const size_t used = sparse_files.size() + tar.size();
+    if (used + archive_entry_size(entry) > most_bytes) {
+      if (used + data_bytes(entry) > most_bytes)
+        return fail(Errc::too_large, "{} holds more than {} MiB", folder.native(), most_bytes / MiB);
+      sparse_files += pack_sparse_file(source, entry, piece);
+      continue;
+    }
     proceeds(sink, archive_write_header(sink.get(), entry));
     for (la_ssize_t size = archive_entry_size(entry); size > 0;) {
       size = archive_read_data(source.get(), piece.data(), piece.size());
@@ -237,6 +298,7 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
     }
   }
   proceeds(sink, archive_write_close(sink.get()));
+  tar.insert(0, sparse_files);
   return tar;
 } catch (const Error& error) {
   return fail(error.code, "cannot read {}: {}", folder.native(), error.message);

@@ -105,6 +105,36 @@ TEST(Root, ADamagedHeaderIsRefused) {
   EXPECT_THAT(refusal(damaged), HasSubstr("malformed pax"));
 }
 
+TEST(Root, LinksCannotMakeAPathTooLong) {
+  std::string chain(250, 'd');
+  for (int i = 0; i < 9; ++i) chain += '/' + chain.substr(0, 250);
+  EXPECT_THAT(
+      refusal(make_tar({kProgram, {chain, "", S_IFDIR}, {"n", chain, S_IFLNK}, {"n/" + chain, "", S_IFDIR}})),
+      HasSubstr("File name too long"));
+}
+
+TEST(Root, AHardLinkToADeviceIsLeftOutWithIt) {
+  SparseDisk disk =
+      unpacked(make_tar({kProgram, {"./a", "", S_IFCHR}, {"b", "a", 0}, {"a", "x"}, {"c", "a", 0}}));
+  EXPECT_EQ(contents(disk, "/b"), "");
+  EXPECT_EQ(contents(disk, "/c"), "x");
+}
+
+TEST(Root, AFoldersHolesTakeNoRoom) {
+  const std::filesystem::path folder = testing::TempDir() + "keel-holes-" + std::to_string(getpid());
+  std::filesystem::create_directories(folder / "log");
+  std::ofstream(folder / "app") << kProgram.content;
+  (std::ofstream(folder / "log/l\xff") << "first").seekp(9 * MiB) << "last";
+  std::filesystem::resize_file(folder / "log/l\xff", 20 * MiB);
+  std::filesystem::create_hard_link(folder / "log/l\xff", folder / "same");
+  const Result<std::string> tar = pack_folder(folder, 8 * MiB);
+  std::filesystem::remove_all(folder);
+  ASSERT_TRUE(tar) << tar.error().message;
+  SparseDisk disk = unpacked(*tar);
+  const std::string expected = std::string(20 * MiB, '\0').replace(0, 5, "first").replace(9 * MiB, 4, "last");
+  EXPECT_TRUE(contents(disk, "/log/l\xff") == expected && contents(disk, "/same") == expected);
+}
+
 // A fifth extent needs a block for the tree, besides the folder's own.
 TEST(Volume, AFolderThatCannotGrowGivesNoSpace) {
   SparseDisk disk(MiB / kBlockSize);

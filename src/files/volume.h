@@ -79,7 +79,10 @@ class Volume {
   void change(const std::function<void()>& steps);
 
   // Links on the way are followed, and a last one if `follow` is set. None leads out of the volume.
-  Place locate(Inode from, std::string_view path, bool follow);
+  // If the way passes the top, and `is_elsewhere` takes the rest as an absolute path, that is the place's
+  // name.
+  Place locate(Inode from, std::string_view path, bool follow,
+               bool (*is_elsewhere)(std::string_view) = nullptr);
   Inode find(Inode folder, std::string_view name);
   std::string path_of(Inode folder);
   struct stat status(Inode inode);

@@ -8,7 +8,6 @@
 
 #include "kernel/clocks.h"
 #include "kernel/services/files/paths.h"
-#include "kernel/special_files.h"
 
 namespace keel::kernel {
 namespace {
@@ -16,8 +15,8 @@ namespace {
 struct stat status_of(int folder, uint64_t path, int flags) {
   const std::string_view text = user_string(path);
   if ((flags & AT_EMPTY_PATH) != 0 && text.empty() && folder != AT_FDCWD) return file_at(folder).status();
-  if (const FilePointer special = open_special(text, O_PATH)) return special->status();
-  return volume().status(find_inode(folder, path, flags));
+  const Target target = find_target(folder, path, flags, O_PATH);
+  return target.special ? target.special->status() : volume().status(target.inode);
 }
 
 int64_t sys_newfstatat(int folder, uint64_t path, User<struct stat> out, int flags) {
@@ -134,7 +133,22 @@ int64_t sys_fstatfs(int descriptor, User<struct statfs> out) {
   return describe_volume(out);
 }
 
+// Programs that copy files go on after this error, which a file system without them gives.
+int64_t sys_xattr() { return refuse("extended attributes", EOPNOTSUPP); }
+
 const FileCalls kCalls{
+    {SYS_getxattr, handler<sys_xattr>},
+    {SYS_lgetxattr, handler<sys_xattr>},
+    {SYS_fgetxattr, handler<sys_xattr>},
+    {SYS_setxattr, handler<sys_xattr>},
+    {SYS_lsetxattr, handler<sys_xattr>},
+    {SYS_fsetxattr, handler<sys_xattr>},
+    {SYS_listxattr, handler<sys_xattr>},
+    {SYS_llistxattr, handler<sys_xattr>},
+    {SYS_flistxattr, handler<sys_xattr>},
+    {SYS_removexattr, handler<sys_xattr>},
+    {SYS_lremovexattr, handler<sys_xattr>},
+    {SYS_fremovexattr, handler<sys_xattr>},
     {SYS_newfstatat, handler<sys_newfstatat>},
     {SYS_stat, handler<sys_stat<0>>},
     {SYS_lstat, handler<sys_stat<AT_SYMLINK_NOFOLLOW>>},

@@ -33,29 +33,52 @@ Inode existing(const Place& place) {
   return place.inode;
 }
 
-Place find_to_open(int folder, uint64_t path, int flags) {
+bool follows(uint64_t path, int flags) {
+  return (flags & AT_SYMLINK_NOFOLLOW) == 0 || user_string(path).ends_with('/');
+}
+
+Place locate_any(int folder, uint64_t path, bool follow) {
+  const std::string_view text = user_string(path);
+  return volume().locate(text.starts_with('/') ? files::kRoot : start_at(folder), text, follow, is_special);
+}
+
+// The place is one that `locate_any` gave.
+FilePointer special_at(const Place& place, int flags) {
+  return place.name.starts_with('/') ? open_special(place.name, flags) : nullptr;
+}
+
+// A root from `docker export` has an empty one, since Docker mounts its own there.
+bool lacks_hosts_file(uint64_t path) try {
+  if (user_string(path) != kHostsPath) return false;
+  return volume().status(find_inode(AT_FDCWD, path)).st_size == 0;
+} catch (const Failure& failure) {
+  return failure.error == ENOENT;
+}
+
+Target find_to_open(int folder, uint64_t path, int flags, Place& place) {
   if (user_string(path) == "/proc/self/exe")
     return {.inode = existing(volume().locate(files::kRoot, program_path, true))};
+  if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY && lacks_hosts_file(path)) return {open_hosts()};
   if ((flags & O_CREAT) == 0)
-    return {.inode = find_inode(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0)};
-  Place place = locate(folder, path, false);
-  if (!place.slash && (flags & (O_EXCL | O_NOFOLLOW)) == 0) place = locate(folder, path, true);
+    return find_target(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0, flags);
+  place = locate_any(folder, path, false);
+  if (!place.slash && (flags & (O_EXCL | O_NOFOLLOW)) == 0) place = locate_any(folder, path, true);
   if (place.slash && place.has_own_name()) throw Failure{EISDIR};
   if (place.inode != 0 && (flags & O_EXCL) != 0) throw Failure{EEXIST};
-  return place;
+  return {special_at(place, flags), place.inode};
 }
 
 int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
-  if (FilePointer special = open_special(user_string(path), flags))
-    return add_descriptor(std::move(special), flags);
   flags =
       (flags & O_PATH) != 0 ? flags & (O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW) : flags | kLargeFile;
   if ((flags & O_TMPFILE) == O_TMPFILE) return -EOPNOTSUPP;  // Libraries then make a name and remove it.
   if ((flags & O_CREAT) != 0 && (flags & O_DIRECTORY) != 0) return -EINVAL;
   // A call that fails must not have made or emptied a file.
   if (!has_free_descriptor()) return -EMFILE;
-  const Place place = find_to_open(folder, path, flags);
-  const Inode inode = place.inode;
+  Place place;  // Where to make it, if it is missing.
+  const Target target = find_to_open(folder, path, flags, place);
+  if (target.special) return add_descriptor(target.special, flags);
+  const Inode inode = target.inode;
   FilePointer file;
   const auto open = [&](Inode opened) {
     file = std::make_shared<DiskFile>(opened, flags & ~kOnlyForOpening);
@@ -153,8 +176,14 @@ Place locate(int folder, uint64_t path, bool follow) {
 
 Inode find_inode(int folder, uint64_t path, int flags) {
   if ((flags & AT_EMPTY_PATH) != 0 && user_string(path).empty()) return start_at(folder);
-  return existing(
-      locate(folder, path, (flags & AT_SYMLINK_NOFOLLOW) == 0 || user_string(path).ends_with('/')));
+  return existing(locate(folder, path, follows(path, flags)));
+}
+
+Target find_target(int folder, uint64_t path, int flags, int open_flags) {
+  if ((flags & AT_EMPTY_PATH) != 0 && user_string(path).empty()) return {.inode = start_at(folder)};
+  const Place place = locate_any(folder, path, follows(path, flags));
+  if (FilePointer special = special_at(place, open_flags)) return {std::move(special)};
+  return {.inode = existing(place)};
 }
 
 mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~mask; }

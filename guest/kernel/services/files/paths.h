@@ -10,6 +10,12 @@ files::Place locate(int folder, uint64_t path, bool follow);
 // What a call with these AT_ flags names. Throws ENOENT.
 files::Inode find_inode(int folder, uint64_t path, int flags = 0);
 
+// The same for a call that also takes special files, by whatever links the path leads to one.
+struct Target {
+  FilePointer special;
+  files::Inode inode = 0;
+};
+Target find_target(int folder, uint64_t path, int flags, int open_flags);
 mode_t without_umask(mode_t mode);
 
 // Makes a call's older form of its *at form.
