@@ -243,7 +243,7 @@ def test_the_last_release_is_upgraded_under_load_with_a_clients_journal(site, ro
         operator.crash(H2)
         assert refusals(cluster) == 0
         operator.restart("python", "--program", "/usr/bin/python3")
-        operator.restart("go", "--program", roots / "go/settle")
+        operator.restart("go", "--program", roots / "go/settle", "--env", "RELEASE=2")
         cluster.keel("vm", "restart", "go", back=True, timeout=120)
         operator.settle()
         after = payroll(Path(__file__).parents[2], 30)
@@ -274,4 +274,5 @@ def test_a_copy_that_the_first_release_ran_holds_the_next_copy(site, tmp_path):
     site.build = BUILD
     site.start(*HOSTS)
     assert all(site.await_start(host) for host in HOSTS)
-    assert "could repeat swaps 1-" in site.cluster.keel("vm", "import", "second", tmp_path / "export")["reason"]
+    second = site.cluster.keel("vm", "import", "second", tmp_path / "export")
+    assert "could repeat swaps 1-" in second["reason"]

@@ -1,0 +1,210 @@
+"""Hosts that are sick but not dead, with default settings. With a quorum, a VM must answer within 3 s."""
+
+import json
+import os
+import resource
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+from open_bugs import open_bug
+from test_named_outlets import London
+
+from harness import BUILD, CommandFailed, Teller, wait_for
+from harness.processes import children_of
+
+MEMBERS = ["h1", "h2", "h3"]
+PROMISED_S = 3
+
+pytestmark = pytest.mark.network_faults
+
+
+@pytest.fixture
+def start(start_cluster):
+    """start(hosts=5) gives a cluster whose `teller` has just paid, on h1, h2 and h3."""
+    def started(**options):
+        cluster = start_cluster(stand_ins=True, **options)
+        cluster.create_vm("teller", hosts=MEMBERS)
+        cluster.send("teller", "settle first paid")
+        clusters.append(cluster)
+        return cluster
+    clusters = []
+    yield started
+    for cluster in clusters:
+        cluster.dev("heal")
+
+
+def pays(cluster, *via, timeout=PROMISED_S):
+    request = f"settle {next(cluster.numbers)} paid"
+    return cluster.send("teller", request, via=via, timeout=timeout).startswith("settled")
+
+
+@open_bug("primary-cut-from-bank-and-etcd-keeps-vm, sick-primary-without-etcd-keeps-its-vms-for-ever")
+def test_a_primary_that_reaches_neither_the_bank_nor_the_lease_store_lets_go(start):
+    cluster = start()
+    cluster.dev("partition", "h1", from_=["bank", "lease-store"])
+    assert pays(cluster, "h2", "h3")
+
+
+@open_bug("primary-cut-from-the-bank, primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
+def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
+    cluster = start()
+    cluster.dev("partition", "h1", from_=["bank"])
+    assert pays(cluster, "h2", "h3")
+
+
+@open_bug("rack-lost-during-a-move, k23-proposal-outlives-holder-and-newcomer")
+def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
+    cluster = start(hosts=6, racks=3)
+    groups = [os.getpgid(cluster.server(host)["pid"]) for host in ("h1", "h4")]
+    with open(cluster.servers["h4"]["events"]) as events:
+        assert cluster.call("POST", "/v1/vms/teller/move?to=h4", via=["h2"]).status == 200
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline and '"members_changing"' not in events.read():
+            pass
+    time.sleep(0.001)
+    for group in groups:
+        os.killpg(group, signal.SIGSTOP)
+    cluster.dev("kill", "r1")
+    assert pays(cluster, "h2", "h3")
+
+
+@open_bug("create-never-ends-beside-hung-disk, host-with-a-stalled-disk-is-given-new-vms-and-repairs")
+def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
+    cluster = start()
+    cluster.dev("slow-disk", "h4", mib_per_s=0)
+    time.sleep(5)
+    program = (BUILD / "guests/settle").read_bytes()
+    cluster.call("PUT", "/v1/vms/new?memory_mib=16", program, via=["h1"], patience=5, timeout=5)
+    cluster.wait_until_protected("new", timeout=5)
+
+
+@open_bug("drain-bounces-off-host-cut-from-bank, rebalancer-feeds-host-cut-from-bank")
+def test_a_drain_hands_nothing_to_a_host_that_cannot_reach_the_bank(start):
+    cluster = start(hosts=3)
+    cluster.keel("host", "cordon", "h2")
+    cluster.dev("partition", "h3", from_=["bank"])
+    time.sleep(3)
+    with suppress(CommandFailed):
+        cluster.keel("host", "drain", "h1", timeout=2)
+    assert not cluster.events(kind="resumed", host="h3")
+
+
+@open_bug("rebuild-stops-all-vms-beside-hung-disk")
+def test_a_rebuild_that_a_hung_disk_would_hold_up_pauses_nothing(start):
+    cluster = start()
+    cluster.create_vm("other", hosts=["h1", "h2", "h4"])
+    cluster.dev("slow-disk", "h4", mib_per_s=0)
+    cluster.send("other", "settle other paid")
+    cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
+    time.sleep(4)
+    with suppress(CommandFailed):
+        cluster.keel("lease-store", "rebuild")
+    assert pays(cluster, "h1", "h2")
+
+
+@open_bug("known-retired-outlet-keeps-vm-down, rebuild-stops-vms-while-an-outlet-is-down")
+def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_has(start, tmp_path):
+    cluster = start(hosts=3)
+    london = London(cluster, tmp_path / "london")  # It never starts.
+    for host in cluster.hosts:
+        london.tell(host)
+        cluster.wait_until_protected("teller")
+    for outlets in (["default", "--outlet", "london"], ["default"]):
+        cluster.keel("vm", "restart", "teller", "--outlet", *outlets, program=BUILD / "guests/settle")
+    cluster.dev("kill", *cluster.hosts)
+    cluster.dev("restart", *cluster.hosts)
+    assert pays(cluster, timeout=5)
+
+
+@open_bug("distant-backup-stalls-a-light-guest, slow-former-primary-holds-its-vm-back")
+def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
+    cluster = start(hosts=3)
+    cluster.create_vm("writer", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
+    cluster.dev("slow-net", "h3", delay_ms=300)
+    began = time.monotonic()
+    for seed in range(100):
+        cluster.send("writer", f"scribble 0 16 1 4096 {seed + 1}", via=["h1"])
+        time.sleep(0.02)
+        assert time.monotonic() < began + 8
+
+
+@open_bug("out-of-descriptors, known-slow-backup-delays-failover, known-failover-waits-for-a-copy")
+def test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file(start):
+    cluster = start()
+    supervisor = cluster.server("h2")["pid"]
+    for pid in (supervisor, *children_of(supervisor)):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (8, resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]))
+    time.sleep(1)
+    cluster.dev("kill", "h1")
+    assert pays(cluster, "h3", "h4")
+
+
+@open_bug("two-emptied-backups-never-refilled")
+def test_a_primary_that_has_run_on_refills_two_emptied_backups(start):
+    cluster = start(hosts=3)
+    cluster.dev("heal", cluster.dev("kill", "h2", "h3", wipe=True)["fault"])
+    assert pays(cluster, "h1", timeout=8)
+
+
+@open_bug("recover-refused-after-two-emptied-backups")
+def test_the_primary_is_the_survivor_beside_two_emptied_backups(start):
+    cluster = start(hosts=3)
+    cluster.keel("vm", "move", "teller", to="h3")
+    cluster.dev("heal", cluster.dev("kill", "h1", "h2", wipe=True)["fault"])
+    time.sleep(3)
+    plan = cluster.call("GET", "/v1/vms/teller/recover", via=["h3"])
+    assert pays(cluster, "h3") if plan.status == 409 else json.loads(plan.body)["survivor"] == "h3"
+
+
+@open_bug("known-two-good-replicas-pause-without-etcd")
+def test_a_vm_with_two_good_replicas_goes_on_without_the_lease_store(start):
+    cluster = start(hosts=3)
+    with Teller(cluster, "teller", via=["h1"]):
+        away = cluster.dev("pause", "h3")["fault"]
+        time.sleep(2)
+        cluster.dev("kill", "lease-store")
+        cluster.dev("heal", away)
+        time.sleep(2)
+    cluster.dev("kill", "h2")
+    assert pays(cluster, "h1")
+
+
+@open_bug("no-stand-in-for-a-second-lost-backup, no-repair-while-controller-is-cut-from-primary")
+def test_a_spare_stands_in_for_a_second_lost_backup(start):
+    cluster = start(hosts=6)
+    with Teller(cluster, "teller", via=["h1"]):
+        for lost in ("h2", "h3"):
+            cluster.dev("kill", lost)
+            cluster.wait_for_vm("teller", lambda vm: vm["protected"] and not any(
+                one["host"] == lost and one["member"] for one in vm["replicas"]), via=["h1"], timeout=8)
+
+
+@open_bug("known-crash-and-reboot-together-pause-for-good")
+def test_a_vm_resumes_when_one_host_dies_as_another_reboots(start):
+    cluster = start()
+    cluster.dev("kill", "h1", "h2")
+    cluster.dev("restart", "h2")
+    assert pays(cluster, "h3", timeout=5)
+
+
+@open_bug("paused-vm-is-not-exported-after-a-restart")
+def test_a_paused_vm_is_exported_from_a_host_that_has_restarted(start, tmp_path):
+    cluster = start(hosts=3)
+    cluster.dev("kill", *MEMBERS)
+    cluster.dev("restart", "h1", "h2")
+    wait_for(lambda: cluster.vm("teller", via=["h1"])["state"] == "paused", "the pause")
+    cluster.keel("vm", "export", "teller", tmp_path / "export", host="h1")
+
+
+@open_bug("stale-write-false-alarm")
+def test_a_replica_that_does_not_vote_is_not_said_to_have_taken_a_stale_write(start):
+    cluster = start(hosts=3)
+    cluster.keel("vm", "move", "teller", to="h2")
+    cluster.dev("kill", "lease-store")
+    cluster.dev("kill", "h3", only_daemon=True)
+    cluster.dev("restart", "h3")
+    with pytest.raises(CommandFailed) as failure:
+        cluster.keel("replica", "stale-write", "teller")
+    assert failure.value.code == 4
