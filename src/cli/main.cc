@@ -1,11 +1,13 @@
 #include <sstream>
 
+#include "base/standard_streams.h"
 #include "cli/cli.h"
 #include "cli/each_vm.h"
 #include "cli/terminal.h"
 
 int main(int argc, char** argv) {
   using namespace keel::cli;
+  keel::fill_closed_standard_streams();
   guard_terminal();
   CLI::App app("Runs VMs that survive the loss of their host.", "keel");
   app.set_version_flag("--version", "keel " KEEL_VERSION);

@@ -9,6 +9,7 @@
 
 #include "api/json.h"
 #include "base/scheduling.h"
+#include "base/standard_streams.h"
 #include "host/daemon.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
@@ -58,6 +59,7 @@ void prepare_process() {
 
 int main(int argc, char** argv) {
   using namespace keel;
+  fill_closed_standard_streams();
   std::string file;
   bool check_only = false;
   bool supervised = false;

@@ -8,6 +8,7 @@
 #include "bank/operator_json.h"
 #include "bank/service.h"
 #include "base/scheduling.h"
+#include "base/standard_streams.h"
 #include "net/descriptors.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
@@ -197,6 +198,7 @@ void add_test_commands(CLI::App& app, Arguments& in, Result<>& result) {
 
 int main(int argc, char** argv) {
   using namespace keel::bank;
+  keel::fill_closed_standard_streams();
   CLI::App app("A reference compare-and-swap service for Keel's outlet.", "keel-bank");
   app.require_subcommand(1);
   Arguments arguments;
