@@ -126,6 +126,81 @@ def test_a_volume_that_is_unmounted_or_mounted_over_is_missed(cluster, mistake):
     assert tally(cluster, teller).exactly_once()
 
 
+@pytest.mark.network_faults  # For its user namespace.
+def test_volumes_that_are_mounted_late_keep_their_stores(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", hosts=MEMBERS)
+    with Teller(cluster, "vm") as teller:
+        teller.wait_for_progress()
+    for host in MEMBERS:
+        cluster.dev("kill", host)
+        shell(cluster, host, "mv data volume; mkdir data")
+    on_hosts = [restart_with_mounts(cluster, host, "true") for host in MEMBERS]
+    cluster.create_vm("meanwhile", hosts=MEMBERS)  # So that the stores in the bare folders are not empty.
+    for on_host in on_hosts:
+        on_host("mount --no-canonicalize --bind volume data")
+    with Teller(cluster, "vm", name="later") as later:
+        later.wait_for_progress()
+    assert tally(cluster, teller, later).exactly_once()
+    for host in MEMBERS:
+        shell(cluster, host, "test -s data/key-* && ! ls -d volume/set-aside-*")
+
+
+def fill_most_of_a_volume(start_cluster):
+    """Leaves h1 less free room than its store takes."""
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    on_h1 = restart_with_mounts(cluster, "h1", "rm data/*; mount -t tmpfs -o size=200m keel data")
+    cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=16, hosts=MEMBERS)
+    cluster.send("vm", "scribble 0 100 1 4096 1")
+    for block in range(0, 3000, 100):
+        cluster.send("vm", f"write {block} 0 100")
+    cluster.wait_until_protected("vm")
+    on_h1("fallocate -l $(($(df -B1 --output=avail data | tail -1) - 4000000)) data/ballast")
+    return cluster, on_h1
+
+
+@pytest.mark.network_faults  # For its user namespace.
+@pytest.mark.parametrize("mistake", ["rm data/data", "mv data/data data/elsewhere"])
+def test_files_are_put_back_where_a_second_copy_does_not_fit(start_cluster, mistake):
+    cluster, on_h1 = fill_most_of_a_volume(start_cluster)
+    digest = cluster.send("vm", "digest 0 100")
+    on_h1(mistake)
+    wait_for(lambda: len(cluster.events(kind="host_ready", host="h1")) == 3, "h1 to return")
+    on_h1("rm data/ballast")
+    cluster.wait_until_protected("vm")
+    cluster.keel("vm", "move", "vm", to="h1")
+    assert cluster.send("vm", "read 2900 100 100") == "0"
+    assert cluster.send("vm", "digest 100 100") == digest
+    assert not cluster.events(kind="replica_damaged")
+
+
+def test_a_host_does_not_exit_with_the_only_copy_of_its_files(cluster):
+    cluster.create_vm("vm", hosts=MEMBERS)
+    pid = cluster.server("h1")["pid"]
+    usual = resource.prlimit(pid, resource.RLIMIT_FSIZE, (1 << 20, resource.RLIM_INFINITY))
+    shell(cluster, "h1", f"rm data/data; kill {pid}")
+    output = Path(cluster.servers["h1"]["data"]).parent / "output.log"
+    wait_for(lambda: "not exiting" in output.read_text(), "h1 to say why it stays")
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, usual)
+    wait_for(lambda: cluster.server("h1")["state"] == "exited", "h1 to stop")
+    cluster.dev("restart", "h1")
+    cluster.wait_until_protected("vm")
+    assert len(cluster.events(kind="disk_renewed", host="h1")) == 1  # When it was empty.
+    assert not cluster.events(kind="replica_damaged")
+
+
+@pytest.mark.parametrize("closed", ["<&-", ">&- 2>&-"])
+def test_a_host_with_a_standard_stream_closed_runs_guests(start_cluster, closed):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    restart_with(cluster, "h2", closed)
+    cluster.create_vm("vm", guest="probe", memory_mib=8, hosts=MEMBERS)
+    cluster.send("vm", "scribble 0 100 1 4096 1")
+    digest = cluster.send("vm", "digest 0 100")
+    cluster.keel("vm", "move", "vm", to="h2")
+    assert cluster.send("vm", "digest 0 100") == digest
+    assert not cluster.events(kind="runner_failed")
+
+
 def test_a_disk_that_fails_for_a_while_returns_to_service_by_itself(cluster):
     cluster.create_vm("vm", hosts=MEMBERS)
     pid = cluster.server("h1")["pid"]

@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <thread>
 
 #include "base/time.h"
 
@@ -54,7 +55,11 @@ Result<> live(storage::DataFolder& folder, const std::function<Result<Ending>()>
     if (again && !ended) spdlog::error("{}", ended.error().message);
   }
   // Files that vanished in the last moment would go with the process.
-  const Result<> left = folder.check().or_else([&](const Error&) { return mend(folder); });
+  Result<> left = folder.check().or_else([&](const Error&) { return mend(folder); });
+  for (; !left && folder.has_only_copy(); left = mend(folder)) {
+    spdlog::error("not exiting, since this process has the only copy of deleted files: {}", left.error().message);
+    std::this_thread::sleep_for(kTryAgain);
+  }
   return ended ? left : pass_on(ended);
 }
 

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/changes.h"
 #include "storage/disk_store.h"
 #include "storage/posix_file_system.h"
@@ -17,18 +19,34 @@ namespace fs = std::filesystem;
 constexpr const char* kDraftName = "being-put-back";
 constexpr uint64_t kPastAnyEnd = uint64_t{1} << 42;
 constexpr size_t kCopyPiece = 256 * KiB;
+constexpr uint64_t kMostUnfreed = 64 * MiB;
 // One bad block is rot, which the store's checksums find and repair at less cost. An older copy differs in at
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
 
-// Keeps holes. Errc::corrupt if it is the source that fails.
-Result<> copy_contents(File& from, File& to) {
+std::string path_of_descriptor(const File& file) { return fmt::format("/proc/self/fd/{}", file.descriptor()); }
+
+struct stat status_of(const File& file) {
+  struct stat status {};
+  status.st_nlink = 1;  // If it cannot be told, nothing is punched out of it.
+  fstat(file.descriptor(), &status);
+  return status;
+}
+
+bool is_deleted(const File& file) { return status_of(file).st_nlink == 0; }
+
+// Keys have numbers in their names, as have the logs and images of format 1. The files of an empty store do not.
+bool is_of_a_replica(const std::string& name) {
+  return is_store_file(name) && name.find_first_of("0123456789") != std::string::npos;
+}
+
+// Keeps holes. `on_copied` hears how far it has come. Errc::corrupt if it is the source that fails.
+Result<> copy_contents(File& from, File& to, const std::function<Result<>(uint64_t end)>& on_copied) {
   const auto unreadable = [](const auto& result) {
     return fail(Errc::corrupt, "{}", result.error().message);
   };
   const auto size = from.size();
   if (!size) return unreadable(size);
-  KEEL_TRY(to.resize(0));
   alignas(kBlockSize) std::array<char, kCopyPiece> piece;  // The source may be open for direct access.
   for (uint64_t offset = 0; offset < *size; offset += kCopyPiece) {
     const auto data = from.next_data(offset);
@@ -40,9 +58,22 @@ Result<> copy_contents(File& from, File& to) {
       while (end < kCopyPiece && !all_zeros(piece.data() + end)) end += kBlockSize;
       if (end > first) KEEL_TRY(to.write(offset + first, {piece.data() + first, end - first}));
     }
+    KEEL_TRY(on_copied(offset + kCopyPiece));
   }
   KEEL_TRY(to.resize(*size));
   return to.sync();
+}
+
+// The store may have it open only for reading.
+Result<> punch_out(const File& file, uint64_t end) {
+  const std::string path = path_of_descriptor(file);
+  const int writable = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  if (writable < 0) return os_error(Errc::io, "open", path);
+  Result<> punched;
+  if (fallocate(writable, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(end)) != 0)
+    punched = os_error(Errc::io, "free the room of", path);
+  close(writable);
+  return punched;
 }
 
 Result<> move_file(const fs::path& from, const fs::path& to) {
@@ -54,12 +85,17 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
 Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path) {
   const std::shared_ptr<DataFolder> folder(new DataFolder(path));
   KEEL_TRY(folder->enter());
-  const auto names = folder->list();
+  KEEL_TRY(folder->hold_all());
+  return folder;
+}
+
+Result<> DataFolder::hold_all() {
+  const auto names = list();
   KEEL_TRY(names);
   for (const std::string& name : *names) {
-    if (is_store_file(name)) KEEL_TRY(folder->open(name, Access::read));
+    if (is_store_file(name)) KEEL_TRY(open(name, Access::read));
   }
-  return folder;
+  return {};
 }
 
 Result<DataFolder::Inode> DataFolder::inode_at(const fs::path& path) {
@@ -198,6 +234,14 @@ Result<std::string> DataFolder::mend() {
   }
   std::ignore = check_contents();  // For the files that it marks.
   KEEL_TRY(enter());
+  const auto yields = yields_to_newcomer();
+  KEEL_TRY(yields);
+  if (*yields) {
+    held_.clear();
+    return hold_all().map([this] {
+      return fmt::format("{} now leads to another store, which this host uses from now on", path_.native());
+    });
+  }
   // All go before any comes back. A crash in between then leaves files missing, which a start notices, and
   // not a mix of old and new ones.
   auto done = set_aside_strangers();
@@ -205,13 +249,14 @@ Result<std::string> DataFolder::mend() {
   std::erase_if(held_, [](const auto& entry) { return entry.second.spoiled; });
 
   size_t put = 0;
-  for (auto& [name, held] : all_held()) {
+  for (auto next = held_.begin(); next != held_.end();) {
+    const auto entry = next++;
+    auto& [name, held] = *entry;
     if (inode_at(path_ / name) != held.inode) {
-      const auto back = put_back(name, *held.file);
+      const auto back = put_back(name, held);
       if (!back && back.error().code != Errc::corrupt) return pass_on(back);
-      held.file.reset();  // Frees a deleted file's room for the next.
       if (!back) {
-        held_.erase(name);
+        held_.erase(entry);
         continue;
       }
       ++put;
@@ -220,11 +265,30 @@ Result<std::string> DataFolder::mend() {
     auto fresh = open_anew(name, Access::read);
     KEEL_TRY(fresh);
     fresh->watch = held.watch;
-    held_[name] = std::move(*fresh);
+    held = std::move(*fresh);
   }
   if (put > 0)
     *done += fmt::format("{}put {} files back in {}", done->empty() ? "" : ", and ", put, path_.native());
   return done;
+}
+
+// A host that starts before its volume is mounted makes a store in the bare folder, and that one must not
+// displace the real one. Giving way destroys nothing: this store has no replica, or lies whole under the mount.
+Result<bool> DataFolder::yields_to_newcomer() {
+  auto found = files_->list();
+  KEEL_TRY(found);
+  std::erase_if(*found, std::not_fn(is_of_a_replica));
+  // One that shares a replica with this store is an older copy of it.
+  if (found->empty() || std::ranges::any_of(*found, [this](const auto& name) { return held_.contains(name); }))
+    return false;
+  std::error_code error;
+  const fs::path folder = fs::canonical(path_, error);
+  return std::ranges::all_of(held_, [&](const auto& entry) {
+    const auto& [name, held] = entry;
+    // The kernel still gives a file that has been mounted over the path that it had.
+    const bool covered = fs::read_symlink(path_of_descriptor(*held.file), error) == folder / name;
+    return inode_at(path_ / name) != held.inode && (covered || !is_of_a_replica(name));
+  });
 }
 
 // They may be somebody's backup, or another host's data, so they are never deleted.
@@ -245,16 +309,49 @@ Result<std::string> DataFolder::set_aside_strangers() {
   return fmt::format("moved {} files that cannot be trusted to {}", names->size(), aside);
 }
 
-Result<> DataFolder::put_back(const std::string& name, File& file) {
-  const auto copied = files_->open(kDraftName, Access::write).and_then([&](const auto& draft) {
-    return copy_contents(file, *draft);
-  });
-  if (!copied) {
+// A deleted file keeps its room, and the volume may have none for a second copy. So each part of it is freed
+// once the draft has that durably, and the draft is kept for the next try.
+Result<> DataFolder::copy_to_draft(Held& held) {
+  if (!held.draft) {
     KEEL_TRY(files_->remove(kDraftName));
-    return pass_on(copied);
+    KEEL_TRY(files_->open(kDraftName, Access::write).map([&](auto draft) { held.draft = std::move(draft); }));
   }
+  const bool deleted = is_deleted(*held.file);
+  const uint64_t step = std::min(kMostUnfreed, files_->free_bytes() / 2);
+  uint64_t freed = 0;
+  return copy_contents(*held.file, *held.draft, [&](uint64_t end) -> Result<> {
+    if (!deleted || end - freed + kCopyPiece < step) return {};
+    KEEL_TRY(held.draft->sync());
+    held.watch->forget();  // Or the holes would pass for another program's writes.
+    return punch_out(*held.file, freed = end);
+  });
+}
+
+Result<> DataFolder::put_back(const std::string& name, Held& held) {
+  constexpr uint64_t kStatBlock = 512;
+  // A file that was only moved frees nothing, but if it is still on this volume it can have its name again.
+  if (!held.draft && status_of(*held.file).st_blocks * kStatBlock > files_->free_bytes() &&
+      linkat(AT_FDCWD, path_of_descriptor(*held.file).c_str(), AT_FDCWD, (path_ / name).c_str(),
+             AT_SYMLINK_FOLLOW) == 0)
+    return files_->sync();
+  if (const auto copied = copy_to_draft(held); !copied) {
+    if (copied.error().code == Errc::corrupt || !is_deleted(*held.file)) {
+      held.draft.reset();
+      KEEL_TRY(files_->remove(kDraftName));
+    }
+    return copied;
+  }
+  // The draft is the file from now on, even if it has been deleted or moved in its turn.
+  held.file = std::exchange(held.draft, nullptr);
+  const struct stat status = status_of(*held.file);
+  held.inode = {status.st_dev, status.st_ino};
+  if (inode_at(path_ / kDraftName) != held.inode) return displaced(kDraftName);
   KEEL_TRY(move_file(path_ / kDraftName, path_ / name));
   return files_->sync();
+}
+
+bool DataFolder::has_only_copy() {
+  return std::ranges::any_of(all_held(), [](const auto& entry) { return is_deleted(*entry.second.file); });
 }
 
 }  // namespace keel::storage

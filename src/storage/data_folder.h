@@ -25,8 +25,11 @@ class DataFolder final : public FileSystem {
   Result<> probe() const;
   // Makes `check` pass again, and says what that took; nothing if all was well. Files that were deleted or
   // replaced are written back. Whatever stood in their place, and files that others wrote into, are set aside
-  // in a subfolder. No store may be open. It can be repeated after a failure.
+  // in a subfolder. But another store that has come late to the path is taken in place of this one.
+  // No store may be open. It can be repeated after a failure.
   Result<std::string> mend();
+  // Whether some file has lost its name, and would go with the process.
+  bool has_only_copy();
 
   Result<std::unique_ptr<File>> open(const std::string& name, Access access) override;
   Result<> remove(const std::string& name) override;
@@ -43,6 +46,7 @@ class DataFolder final : public FileSystem {
     Inode inode;
     std::shared_ptr<Watch> watch = std::make_shared<Watch>();
     bool spoiled = false;  // Somebody else has written into it, so what it held is gone.
+    std::shared_ptr<File> draft;  // Holds what has been punched out of `file`, while that is being put back.
   };
 
   explicit DataFolder(std::filesystem::path path) : path_(std::move(path)) {}
@@ -55,7 +59,10 @@ class DataFolder final : public FileSystem {
   tl::unexpected<Error> displaced(const std::string& name) const;
   Result<> check_contents();
   Result<std::string> set_aside_strangers();
-  Result<> put_back(const std::string& name, File& file);
+  Result<> hold_all();
+  Result<bool> yields_to_newcomer();
+  Result<> put_back(const std::string& name, Held& held);
+  Result<> copy_to_draft(Held& held);
 
   const std::filesystem::path path_;
   std::shared_ptr<FileSystem> files_;

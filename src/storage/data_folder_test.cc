@@ -145,6 +145,15 @@ TEST_F(Folder, WhatStoodInTheWayIsKept) {
   EXPECT_TRUE(found_at("kept/mark") == contents('a'));
 }
 
+TEST_F(Folder, AStoreWithNoReplicaGivesWayToOneThatComesLate) {
+  ASSERT_TRUE(folder->remove("log-1"));
+  ASSERT_EQ(shell("mv data bare && mv old data"), 0);
+  EXPECT_THAT(folder->mend().value(), HasSubstr("another store"));
+  EXPECT_EQ(complaint(), "");
+  for (const auto& [name, access] : kFiles)
+    EXPECT_TRUE(found_at(fs::path("data") / name) == contents('a')) << name;
+}
+
 TEST_F(Folder, AnotherDaemonsFolderIsLeftAlone) {
   const auto other = DataFolder::at(root / "old").value();
   ASSERT_EQ(shell("mv data gone && ln -s old data"), 0);
