@@ -126,6 +126,47 @@ TEST_F(StoreTest, RoomThatOthersFreeIsFoundThoughNoWriteWasRefused) {
   EXPECT_TRUE(finished);
 }
 
+TEST_F(StoreTest, AStartOnAFullDiskFindsTheSegmentsThatWereKept) {
+  ASSERT_TRUE(commit(filling(1, 0, 1, 'a')));
+  const uint64_t held = store->stats().held_bytes;
+  reopen_after_crash();  // Its root now says that no old bytes are left to purge.
+  files->set_full(true);
+  reopen_after_crash();
+  EXPECT_GE(store->stats().held_bytes, held);
+  EXPECT_TRUE(append(filling(2, 0, 1, 'b')));
+}
+
+// Each removal leads to a sweep, and the first ones free nothing, since every segment has pages of every VM.
+TEST_F(StoreTest, AStoreThatManySmallVmsHaveFilledRecoversAsTheyAreDeleted) {
+  constexpr uint64_t kVms = 32;
+  options.settings.segment = options.settings.write = 256 * KiB;
+  options.settings.limit = 40 * options.settings.segment;
+  options.settings.replay = options.settings.memory = GiB;
+  close();
+  files->restore({});
+  open();
+  uint64_t removed = 0;
+  const std::function<void(VmId, CheckpointNumber)> grow = [&](VmId vm, CheckpointNumber number) {
+    const Checkpoint next = filling(number, number, 1, 'b');
+    store->append(vm, next, [&, vm, number, next] {
+      if (vm.value <= removed) return;
+      store->apply(vm, next, [] {});
+      if (number < 150) grow(vm, number + 1);
+    });
+  };
+  for (uint64_t vm = 1; vm <= kVms; ++vm) ASSERT_TRUE(save(test_meta(VmId{vm}, {200, 0})));
+  for (uint64_t vm = 1; vm <= kVms; ++vm) grow(VmId{vm}, 1);
+  settle();
+  ASSERT_TRUE(store->stats().full);
+  while (removed < kVms - 4) {
+    // A vote changes no page, but a sweep follows once enough of them are logged.
+    for (int vote = 0; vote < 80; ++vote) ASSERT_TRUE(save(test_meta(VmId{kVms}, {200, 0}))) << removed;
+    ASSERT_TRUE(completes([&](auto done) { store->remove(VmId{++removed}, done); })) << removed;
+  }
+  EXPECT_FALSE(store->stats().full);
+  EXPECT_EQ(read_files(*store, VmId{kVms}).pages.size(), 150);
+}
+
 // One VM grows until it must wait. The others go on for many laps of the store, and it can be deleted.
 TEST_F(StoreTest, AFullStoreStillCleansDeletesAndServesTheOthers) {
   constexpr VmId kGreedy{8};
@@ -566,6 +607,45 @@ TEST_F(StoreTest, RemovingAReplicaEndsItsExport) {
   store->export_images(kVm, exported.export_sink(), [&](auto given) { result = given; });
   ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
   EXPECT_EQ(result.value().error().code, Errc::not_found);
+}
+
+TEST_F(StoreTest, AnExportOrADigestThatMeetsRotReportsIt) {
+  ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
+  flip_bit(segments::kDataName, address_of_page(1));
+  ModelImages exported;
+  EXPECT_FALSE(get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.export_sink(), done); }));
+  EXPECT_THAT(corrupt, testing::ElementsAre(kVm));
+  EXPECT_TRUE(get<Result<ImageDigests>>([&](auto done) { store->digest(kVm, done); }));
+  EXPECT_THAT(corrupt, testing::ElementsAre(kVm, kVm));
+}
+
+TEST_F(StoreTest, AHostThatRestartsOftenStillScrubsItsLastVm) {
+  constexpr VmId kLast{12};
+  for (uint64_t vm = 8; vm <= kLast.value; ++vm)
+    ASSERT_TRUE(save(test_meta(VmId{vm})) && commit(filling(1, 0, 2, 'a'), VmId{vm}));
+  ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));  // It makes the store sweep.
+  flip_bit(segments::kDataName, address_of_page(1, kLast));
+  options.scrub_bytes_per_s = MiB;
+  for (int start = 0; start < 100 && corrupt.empty(); ++start) {
+    reopen_after_crash();
+    run_timers(3);
+  }
+  EXPECT_THAT(corrupt, testing::Contains(kLast));
+}
+
+TEST_F(StoreTest, KeysAndRootsThatRotAreWrittenAgain) {
+  options.scrub_bytes_per_s = KiB;
+  reopen_after_crash();
+  ASSERT_TRUE(commit(filling(1, 0, 2, 'a')) && commit(filling(2, 0, 1, 'b')));
+  const std::vector<std::string> names = files->list().value();
+  for (const std::string& name : names) {
+    if (name.starts_with("key-") || name.starts_with("root-")) flip_bit(name, 3);
+  }
+  run_timers(50);
+  reopen_after_power_loss();
+  EXPECT_EQ(recovered.damage, "");
+  EXPECT_EQ(recovered.replicas.at(0).damage, "");
+  EXPECT_EQ(last_of(recovered.replicas.at(0)), 2);
 }
 
 TEST_F(StoreTest, TheScrubFindsRotInPagesAndInTheIndex) {

@@ -246,6 +246,16 @@ Result<std::optional<FoundRoot>> read_root(FileSystem& files) {
   return newest;
 }
 
+Result<> mend_root(FileSystem& files, const stored::Root& root, uint32_t format) {
+  for (size_t copy = 0; copy < kRootNames.size(); ++copy) {
+    bool unreadable = false;
+    const auto found = read_copy(files, copy, unreadable);
+    KEEL_TRY(found);
+    if (!*found) return write_root(files, root, format, 1 - copy);
+  }
+  return {};
+}
+
 Result<> write_root(FileSystem& files, const stored::Root& root, uint32_t format, size_t last) {
   const std::string body = root.SerializeAsString();
   const RootHead head{.version = format, .size = body.size(), .sum = hash64(body, format)};

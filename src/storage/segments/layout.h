@@ -62,5 +62,7 @@ struct FoundRoot {
 Result<std::optional<FoundRoot>> read_root(FileSystem& files);
 // Writes and syncs one copy and then the other, so that one is always intact if `last` was.
 Result<> write_root(FileSystem& files, const stored::Root& root, uint32_t format, size_t last = 1);
+// The same, but only if a copy on the device is damaged.
+Result<> mend_root(FileSystem& files, const stored::Root& root, uint32_t format);
 
 }  // namespace keel::storage::segments

@@ -68,6 +68,12 @@ void Pool::keep_free(uint64_t count) {
   adjust();
 }
 
+void Pool::borrow() {
+  borrowing_ = true;
+  adjust();
+  look_again_soon();
+}
+
 void Pool::look_again_soon() {
   if (std::exchange(looking_, true)) return;
   disk_.after(Disk::kRetryWhenFull, [this] {
@@ -85,6 +91,8 @@ void Pool::shrink_to(uint64_t count) {
 void Pool::adjust() {
   if (adjusting_) return;
   if (free() < wanted_free_ && to_be_had() > 0) return grow();
+  borrowing_ = borrowing_ && free() == 0 && retired_ == 0;
+  if (borrowing_ && held() < limit_ && disk_free_ >= segment_size()) return grow();
   refused_ = false;
   if (const auto number = tainted_and_free()) return begin_filling(*number);
   if (free() > 2 * wanted_free_ && held() > most_held_) return give_back();
@@ -114,8 +122,16 @@ void Pool::grow() {
   adjusting_ = true;
   const auto reserve = [this, number]() -> Result<bool> {
     KEEL_TRY(health());
-    const auto reserved = open_.data->reserve(number * segment_size(), segment_size());
-    if (!reserved && reserved.error().code == Errc::busy) return false;
+    File& data = *open_.data;
+    const uint64_t start = number * segment_size();
+    // Blocks that are only set aside look like a hole, so one is written for the next start to find.
+    const auto reserved = data.reserve(start, segment_size()).and_then([&] {
+      return data.write(start, std::string(kBlockSize, '\0'));
+    });
+    if (!reserved && reserved.error().code == Errc::busy) {
+      std::ignore = data.discard(start, segment_size());  // A part must not pass for the whole.
+      return false;
+    }
     return reserved.map([] { return true; });
   };
   disk_.run(Crew::log, reserve, [this, number](bool reserved) {

@@ -85,6 +85,8 @@ class Pool {
   void keep_written(bool wanted);
   // Grows until this many are free, or the disk or the limit refuses.
   void keep_free(uint64_t count);
+  // A sweep cannot go on without a segment, and only its end frees any. So it may have what is left to others.
+  void borrow();
   // Something waits for room, which others may free on the disk at any time.
   void look_again_soon();
   // Gives free segments back to the disk, down to `count` held in all.
@@ -139,6 +141,7 @@ class Pool {
   bool adjusting_ = false;
   bool refused_ = false;
   bool looking_ = false;
+  bool borrowing_ = false;
   uint64_t zeros_written_ = 0;
   std::mutex mutex_;
   Result<> health_;  // For the workers, under `mutex_`: a write already queued must not follow a failed one.

@@ -23,7 +23,7 @@ class IndexReader final : public ImageReader {
       return sink(space, page, bytes);
     };
     // A page that the disk cannot read needs the same repair as one that fails its sum.
-    return read_range(index->view(first, end), first, end, true, give).map_error([](Error error) {
+    return read_range(index->view(first, end), first, end, give).map_error([](Error error) {
       if (error.code == Errc::io) error.code = Errc::corrupt;
       return error;
     });
@@ -113,9 +113,9 @@ Result<std::vector<uint64_t>> checked_sums(const View& view, PageRange range,
   return sums;
 }
 
-Result<> read_range(const View& view, PageKey first, PageKey end, bool check_sums, const PageSink& sink) {
+Result<> read_range(const View& view, PageKey first, PageKey end, const PageSink& sink) {
   return view.visit(first, end, [&](const Page& page, const char* content) -> Result<> {
-    if (check_sums && page_sum(content) != page.sum)
+    if (page_sum(content) != page.sum)
       return corrupt_page(space_of(page.key), page_of(page.key));
     return all_zeros(content) ? Result<>{}
                               : sink(space_of(page.key), page_of(page.key), {content, kPageSize});

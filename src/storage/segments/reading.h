@@ -16,7 +16,7 @@ Result<Bytes> read_pages(const View& view, Space space, std::span<const uint32_t
 Result<std::vector<uint64_t>> checked_sums(const View& view, PageRange range,
                                            std::span<const uint32_t> doubted);
 // Gives `sink` each page that is not zeros.
-Result<> read_range(const View& view, PageKey first, PageKey end, bool check_sums, const PageSink& sink);
+Result<> read_range(const View& view, PageKey first, PageKey end, const PageSink& sink);
 
 // It fails once the index is gone.
 std::unique_ptr<ImageReader> make_reader(std::weak_ptr<const Index> index);

@@ -215,6 +215,15 @@ void Replica::write_pages(Bytes changes, Done done) {
   });
 }
 
+// In its turn, so that it never brings back a key that a removal has destroyed.
+void Replica::mend_key() {
+  order_.add(Kind::images, [this, life = life_] {
+    parts_.disk.run(
+        Crew::images, [this, life] { return life->vault->mend_key(parts_.disk.files(), life->key); },
+        finishing(Kind::images, {}));
+  });
+}
+
 void Replica::take_instant(Callback<Instant> done) {
   order_.add(Kind::at_once, [this, life = life_, done = std::move(done)] {
     if (life->doomed) return done(was_removed());

@@ -5,11 +5,13 @@
 
 #include "storage/segments/exporter.h"
 #include "storage/segments/start.h"
+#include "storage/try.h"
 
 namespace keel::storage::segments {
 namespace {
 
 constexpr Duration kCheckEvery = 500ms;
+constexpr Duration kCheckKeysAndRootEvery = 10min;
 constexpr uint64_t kScrubbedPages = 64;  // At a time.
 static_assert(kLeafPages % kScrubbedPages == 0);
 
@@ -37,7 +39,10 @@ class SegmentStore final : public DiskStore {
     sweeper_.go_on();
     if (!pool_.tainted().empty()) writer_.go_on();
     if (options_.check) keep_checking();
-    if (options_.scrub_bytes_per_s > 0 && options_.on_corrupt) keep_scrubbing({}, 0);
+    if (options_.scrub_bytes_per_s > 0 && options_.on_corrupt) {
+      start_scrubbing();
+      keep_mending_keys_and_root();
+    }
   }
 
   // The release before must refuse the store, and not take its new frames for damage. So the root goes first.
@@ -126,6 +131,7 @@ class SegmentStore final : public DiskStore {
     if (failure_) return done(tl::unexpected(*failure_));
     const auto exporter = exporters_.emplace(exporters_.end());
     *exporter = std::make_unique<Exporter>(parts_, vm, std::move(sink), [=, this](const auto& result) {
+      if (!result && result.error().code == Errc::corrupt) report_damage(vm, result.error().message);
       // After a failure a worker may still be using it.
       if (!failure_) exporters_.erase(exporter);
       done(result);
@@ -146,9 +152,11 @@ class SegmentStore final : public DiskStore {
  private:
   // A digest. People wait for these and for exports, so both are answered even if the disk fails.
   struct Reading {
+    VmId vm;
     PageSink sink;
     Callback<Position> done;
     Replica::Instant instant;
+    std::string damage;  // The digest is still given, since it is of the real bytes.
   };
   using Readings = std::list<Reading>;
 
@@ -175,6 +183,32 @@ class SegmentStore final : public DiskStore {
     disk_.after(kCheckEvery, [this] { disk_.run(Crew::log, options_.check, [this] { keep_checking(); }); });
   }
 
+  // Only a start reads them, and by then no good copy is left in memory.
+  void keep_mending_keys_and_root() {
+    disk_.after(kCheckKeysAndRootEvery, [this] {
+      for (auto& [vm, replica] : replicas_) {
+        if (replica.exists()) replica.mend_key();
+      }
+      sweeper_.mend_root();
+      keep_mending_keys_and_root();
+    });
+  }
+
+  // At a random leaf, or a host that restarts more often than a pass takes would never reach its last pages.
+  void start_scrubbing() {
+    const auto leaves_of = [](const Held& held) { return held.index->view(0, 0).leaves; };
+    uint64_t all = 0;
+    for (const auto& [vm, held] : contents_.replicas) all += leaves_of(held)->places.size();
+    uint64_t skipped = all == 0 ? 0 : settings_.new_nonce() / 2 % all;
+    for (const auto& [vm, held] : contents_.replicas) {
+      const auto leaves = leaves_of(held);
+      if (skipped < leaves->places.size())
+        return keep_scrubbing(vm, std::next(leaves->places.begin(), skipped)->first * kLeafPages);
+      skipped -= leaves->places.size();
+    }
+    keep_scrubbing({}, 0);
+  }
+
   // Checks the next few pages from `first` of this replica on, or else goes on to the next replica.
   void keep_scrubbing(VmId from, PageKey first) {
     disk_.after(Duration(1s) * (kScrubbedPages * kPageSize) / options_.scrub_bytes_per_s,
@@ -192,9 +226,12 @@ class SegmentStore final : public DiskStore {
 
   void scrub(VmId vm, const Index& index, PageKey first) {
     const PageKey end = first + kScrubbedPages;
-    const auto check = [=, view = index.view(first, end)] {
+    const auto check = [=, this, view = index.view(first, end)]() -> Result<Result<>> {
       const auto ignore = [](Space, uint32_t, std::string_view) { return Result<>{}; };
-      return Result<Result<>>(tl::in_place, read_range(view, first, end, true, ignore));
+      const Result<> read = read_range(view, first, end, ignore);
+      // A disk that reads nothing at all has failed, and may come back whole.
+      if (!read) KEEL_TRY(read_root(*files_));
+      return Result<Result<>>(tl::in_place, read);
     };
     disk_.run(Crew::images, check, [this, vm, end](const Result<>& checked) {
       checked ? keep_scrubbing(vm, end) : keep_scrubbing(VmId{vm.value + 1}, 0);
@@ -210,7 +247,7 @@ class SegmentStore final : public DiskStore {
 
   void read_instant(VmId vm, PageSink sink, Callback<Position> done) {
     if (failure_) return done(tl::unexpected(*failure_));
-    const auto reading = readings_.insert(readings_.end(), {std::move(sink), std::move(done)});
+    const auto reading = readings_.insert(readings_.end(), {vm, std::move(sink), std::move(done)});
     const auto begin = [this, reading](Result<Replica::Instant> instant) {
       if (instant) reading->instant = std::move(*instant);
       disk_.after({}, [this, reading, began = instant.map([](const auto&) {})] {
@@ -231,8 +268,12 @@ class SegmentStore final : public DiskStore {
     if (!leaf) return answer(reading, reading->instant.applied);
     if (reading->instant.index.expired()) return answer(reading, no_replica());
     const auto read = [reading, first = *leaf * kLeafPages] {
-      return Result<Result<>>(
-          tl::in_place, read_range(reading->instant.view, first, first + kLeafPages, false, reading->sink));
+      const auto visit = [&](const Page& page, const char* content) {
+        const Space space = space_of(page.key);
+        if (page_sum(content) != page.sum) reading->damage = corrupt_page(space, page_of(page.key)).value().message;
+        return all_zeros(content) ? Result<>{} : reading->sink(space, page_of(page.key), {content, kPageSize});
+      };
+      return Result<Result<>>(tl::in_place, reading->instant.view.visit(first, first + kLeafPages, visit));
     };
     disk_.run(Crew::images, read, [this, reading, next = *leaf + 1](const Result<>& result) {
       result ? read_leaf(reading, next) : answer(reading, pass_on(result));
@@ -241,6 +282,7 @@ class SegmentStore final : public DiskStore {
 
   void answer(Readings::iterator reading, const Result<Position>& result) {
     const Callback<Position> done = std::move(reading->done);
+    if (!reading->damage.empty()) report_damage(reading->vm, reading->damage);
     readings_.erase(reading);
     done(result);
   }

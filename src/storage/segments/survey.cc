@@ -28,7 +28,7 @@ class Surveyor {
     for (uint64_t number = 0; number < heads_.size(); ++number) {
       if (survey_.pool.used.contains(number) || (number + 1) * size_ > data_size_) continue;
       bool has_blocks = heads_[number].bytes != Head().bytes;
-      if (!has_blocks && !root_.purged()) {  // A crash may have cut its filling with zeros short.
+      if (!has_blocks) {  // It may be kept in reserve, which a full disk would not grant again.
         const auto data_at = data_->next_data(number * size_);
         KEEL_TRY(data_at);
         has_blocks = *data_at && **data_at / size_ == number;

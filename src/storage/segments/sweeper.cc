@@ -62,6 +62,11 @@ void Sweeper::raise_format(std::function<void()> done) {
   disk_.run(Crew::background, save, std::move(done));
 }
 
+void Sweeper::mend_root() {
+  disk_.run(
+      Crew::background, [this] { return segments::mend_root(disk_.files(), saved_root_, saved_format_); }, [] {});
+}
+
 // What a sweep can put in a segment, since a patch may not fit at its end.
 uint64_t Sweeper::sure_to_hold() const { return pool_.segment_size() - kMaxPatchSize; }
 
@@ -123,6 +128,8 @@ void Sweeper::go_on() {
       pool_.begin_stretch(number * pool_.segment_size());
       round_->sweep->give_segment(number);
       step();
+    } else if (round_->needs_segment) {
+      pool_.borrow();
     }
     return;
   }
@@ -171,7 +178,7 @@ Sweeper::Cleaning Sweeper::choose_purging() const {
 bool Sweeper::tight() const { return full() || pool_.room() < kept_ + kAhead + period_; }
 
 // Takes the segments that gain least from waiting, until the log of this sweep's time and the next would fit.
-// Where room is tight it takes the emptiest, and none at all unless it is sure to free more than it fills.
+// Where room is tight it takes the emptiest, and fills no more for them unless it is sure to gain by it.
 Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates) const {
   const uint64_t size = pool_.segment_size();
   const bool tight = this->tight();
@@ -198,7 +205,21 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
   const uint64_t spare =
       minus(minus(cleaning.segments.size(), 1) * sure_to_hold(), cleaning.moved + owed_bytes_);
   cleaning.fold_budget = std::min(cleaning.fold_budget, spare / 2);
-  return spare > 0 ? cleaning : Cleaning{};
+  return spare > 0 ? cleaning : choose_free_ride(in_order);
+}
+
+// What fits in the segments that the sweep fills in any case. Without this, each sweep of a full store would
+// leave one more of them nearly empty, until none was left to clean into.
+Sweeper::Cleaning Sweeper::choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const {
+  Cleaning cleaning;
+  for (const auto& [gain, number] : emptiest_first) {
+    const uint64_t live = pool_.used().at(number).live;
+    if (live > owed_ * sure_to_hold() - owed_bytes_ - cleaning.moved) continue;
+    cleaning.segments.insert(number);
+    cleaning.moved += live;
+  }
+  cleaning.gains = cleaning.segments.size() > owed_;
+  return cleaning;
 }
 
 void Sweeper::start() {
@@ -312,7 +333,7 @@ void Sweeper::finish() {
     pool_.retire(round_->freed, ended);
     round_.reset();
     take_stock();
-    more_to_gain_ = more_to_gain_ || (full() && !choose_cleaning(unpinned()).segments.empty());
+    more_to_gain_ = more_to_gain_ || (full() && choose_cleaning(unpinned()).gains);
     pool_.shrink_to(target_ + target_ / kSweepsInLap + kept_ + kAhead);
     writer_.go_on();
     go_on();

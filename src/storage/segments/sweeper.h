@@ -16,6 +16,9 @@ class Sweeper {
   // Writes the root again, and all later ones, in the newest format.
   void raise_format(std::function<void()> done);
 
+  // Writes the root again if a copy of it has been damaged.
+  void mend_root();
+
   // What a new index starts from.
   const std::shared_ptr<const void>& era() const { return era_; }
 
@@ -51,6 +54,7 @@ class Sweeper {
     std::set<uint64_t> segments;
     uint64_t moved = 0;  // The most that they hold.
     uint64_t fold_budget = 0;
+    bool gains = true;  // It frees more than the sweep fills.
   };
 
   uint64_t sure_to_hold() const;
@@ -62,6 +66,7 @@ class Sweeper {
   std::set<uint64_t> unpinned() const;
   Cleaning choose_purging() const;
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
+  Cleaning choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const;
   void step();
   void stepped(Sweep::Step step);
   void save_root();

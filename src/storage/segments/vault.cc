@@ -64,6 +64,17 @@ Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id) {
   return (checksum_of(stored.key) ^ id) == stored.checksum ? std::optional(stored.key) : std::nullopt;
 }
 
+Result<> Vault::mend_key(FileSystem& files, uint64_t id) const {
+  if (const auto file = files.open(key_name(id), Access::read)) (*file)->drop_cache();
+  const auto stored = load_key(files, id);
+  KEEL_TRY(stored);
+  if (*stored == key_) return {};
+  const KeyFile right{key_, checksum_of(key_) ^ id};
+  std::string block(reinterpret_cast<const char*>(&right), sizeof right);
+  block.resize(kBlockSize);  // Only a whole write mends an unreadable block.
+  return write_key_file(files, id, block).and_then([&] { return files.sync(); });
+}
+
 // One read may cover the end of a segment and the start of the next.
 void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
   while (!bytes.empty()) {
