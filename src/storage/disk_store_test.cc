@@ -159,8 +159,9 @@ TEST_F(StoreTest, AStoreThatManySmallVmsHaveFilledRecoversAsTheyAreDeleted) {
   settle();
   ASSERT_TRUE(store->stats().full);
   while (removed < kVms - 4) {
-    // A vote changes no page, but a sweep follows once enough of them are logged.
-    for (int vote = 0; vote < 80; ++vote) ASSERT_TRUE(save(test_meta(VmId{kVms}, {200, 0}))) << removed;
+    // Like votes, these change no page, but a sweep follows once enough of them are logged.
+    for (int vote = 0; vote < 80; ++vote)
+      ASSERT_TRUE(completes([&](auto done) { store->save_identity({DiskId{1}, 1}, done); })) << removed;
     ASSERT_TRUE(completes([&](auto done) { store->remove(VmId{++removed}, done); })) << removed;
   }
   EXPECT_FALSE(store->stats().full);
@@ -613,7 +614,8 @@ TEST_F(StoreTest, AnExportOrADigestThatMeetsRotReportsIt) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   flip_bit(segments::kDataName, address_of_page(1));
   ModelImages exported;
-  EXPECT_FALSE(get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.export_sink(), done); }));
+  EXPECT_FALSE(
+      get<Result<Position>>([&](auto done) { store->export_images(kVm, exported.export_sink(), done); }));
   EXPECT_THAT(corrupt, testing::ElementsAre(kVm));
   EXPECT_TRUE(get<Result<ImageDigests>>([&](auto done) { store->digest(kVm, done); }));
   EXPECT_THAT(corrupt, testing::ElementsAre(kVm, kVm));

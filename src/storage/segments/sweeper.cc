@@ -64,7 +64,8 @@ void Sweeper::raise_format(std::function<void()> done) {
 
 void Sweeper::mend_root() {
   disk_.run(
-      Crew::background, [this] { return segments::mend_root(disk_.files(), saved_root_, saved_format_); }, [] {});
+      Crew::background, [this] { return segments::mend_root(disk_.files(), saved_root_, saved_format_); },
+      [] {});
 }
 
 // What a sweep can put in a segment, since a patch may not fit at its end.
@@ -96,6 +97,8 @@ void Sweeper::take_stock() {
   period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, settings_.replay / size));
   pool_.keep_free(kept_ + kAhead);
 }
+
+uint64_t Sweeper::still_needed() const { return round_ ? minus(round_->most, round_->taken) : 0; }
 
 bool Sweeper::behind() const {
   return writer_.logged() - swept_at_ > kMostBehind * settings_.replay || memory_ > settings_.memory;
@@ -133,10 +136,16 @@ void Sweeper::go_on() {
     }
     return;
   }
+  // With no segment to clean into, only a removal would ever free one, and not always.
+  const bool stuck = pool_.room() == 0 && full();
+  if (stuck) {
+    more_to_gain_ = true;
+    pool_.borrow();
+  }
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
   const bool short_of_room = pool_.used().size() > target_ || full();
   if (logged >= period_ || memory_ > settings_.memory / 2 || counts_are_old_ ||
-      (short_of_room && more_to_gain_) || (logged > 0 && pool_.room() <= kept_) ||
+      (short_of_room && more_to_gain_ && !stuck) || (logged > 0 && pool_.room() <= kept_) ||
       pool_.purged() != purge_recorded_ || !choose_purging().segments.empty())
     start();
 }
@@ -210,11 +219,12 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
 
 // What fits in the segments that the sweep fills in any case. Without this, each sweep of a full store would
 // leave one more of them nearly empty, until none was left to clean into.
-Sweeper::Cleaning Sweeper::choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const {
+Sweeper::Cleaning Sweeper::choose_free_ride(
+    const std::vector<std::pair<double, uint64_t>>& emptiest_first) const {
   Cleaning cleaning;
   for (const auto& [gain, number] : emptiest_first) {
     const uint64_t live = pool_.used().at(number).live;
-    if (live > owed_ * sure_to_hold() - owed_bytes_ - cleaning.moved) continue;
+    if (live >= owed_ * sure_to_hold() - owed_bytes_ - cleaning.moved) continue;
     cleaning.segments.insert(number);
     cleaning.moved += live;
   }
@@ -233,6 +243,7 @@ void Sweeper::start() {
 
   Cleaning cleaning = choose_cleaning(round.may_free);
   round.planned = cleaning.moved / size;
+  round.most = (cleaning.moved + cleaning.fold_budget + owed_bytes_) / sure_to_hold() + 1;
   Sweep::Plan plan{
       .to_clean = std::move(cleaning.segments), .fold_budget = cleaning.fold_budget, .segment_size = size};
   // A page's patches may take its share of the spare room, up to what writing it whole would cost.
@@ -246,9 +257,12 @@ void Sweeper::start() {
 }
 
 void Sweeper::step() {
+  // A sweep that gives up its moves frees none of their segments, so it does that only if others took its
+  // room.
+  const bool frugal = pool_.room() < std::min(owed_, still_needed());
   disk_.run(
       Crew::background,
-      [this, size = writer_.write_size(), frugal = pool_.room() < owed_]() -> Result<Sweep::Step> {
+      [this, size = writer_.write_size(), frugal]() -> Result<Sweep::Step> {
         const size_t harmed = round_->sweep->harmed().size();
         auto step = round_->sweep->step(size, frugal);
         // A disk that reads nothing at all has failed, and may come back whole. No page is given up then.
@@ -333,7 +347,7 @@ void Sweeper::finish() {
     pool_.retire(round_->freed, ended);
     round_.reset();
     take_stock();
-    more_to_gain_ = more_to_gain_ || (full() && choose_cleaning(unpinned()).gains);
+    more_to_gain_ = more_to_gain_ || (full() && pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
     pool_.shrink_to(target_ + target_ / kSweepsInLap + kept_ + kAhead);
     writer_.go_on();
     go_on();

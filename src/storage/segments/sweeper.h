@@ -26,7 +26,7 @@ class Sweeper {
   // the largest replica waits first, and the smaller ones go on.
   bool has_room(VmId vm, uint64_t bytes) const;
   // Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
-  bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > owed_; }
+  bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > std::max(owed_, still_needed()); }
 
   void replica_removed() { counts_are_old_ = true; }
   void go_on();
@@ -44,6 +44,7 @@ class Sweeper {
     std::set<uint64_t> may_free;
     std::vector<uint64_t> freed;
     uint64_t planned = 0;  // The segments that it means to fill with what it moves.
+    uint64_t most = 0;     // That it can fill in all.
     uint64_t taken = 0;
     bool needs_segment = false;
     bool writing = false;
@@ -58,6 +59,7 @@ class Sweeper {
   };
 
   uint64_t sure_to_hold() const;
+  uint64_t still_needed() const;  // The most segments that the sweep under way will yet take.
   bool behind() const;
   void take_stock();
   void start();
