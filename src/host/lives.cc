@@ -57,7 +57,8 @@ Result<> live(storage::DataFolder& folder, const std::function<Result<Ending>()>
   // Files that vanished in the last moment would go with the process.
   Result<> left = folder.check().or_else([&](const Error&) { return mend(folder); });
   for (; !left && folder.has_only_copy(); left = mend(folder)) {
-    spdlog::error("not exiting, since this process has the only copy of deleted files: {}", left.error().message);
+    spdlog::error("not exiting, since this process has the only copy of deleted files: {}",
+                  left.error().message);
     std::this_thread::sleep_for(kTryAgain);
   }
   return ended ? left : pass_on(ended);

@@ -2,7 +2,7 @@ keel_library(keel_protocol
   SOURCES checkpoint.cc directory.cc flow/path.cc life_record.cc guarded_store.cc quorum.cc record.cc salvage.cc status.cc
           stored_json.cc version.cc wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
-          replica/replica_log.cc replica/replica_snapshots.cc
+          replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
           devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc

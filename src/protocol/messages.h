@@ -244,6 +244,21 @@ struct CopyDone {
   uint32_t shelf_pages = 0;  // That its state image has. A host before version 5 refuses to compare any.
 };
 
+// Mending a damaged replica in place. A page is named by its sum, so these belong to no generation.
+
+struct PagesWanted {
+  VmId vm;
+  Space space = Space::memory;
+  std::vector<uint32_t> pages;  // In order.
+  std::vector<uint64_t> sums;   // One for each.
+};
+
+// Those that the sender can read, each as near to its sum as the sender's log brings it.
+struct PagesFound {
+  VmId vm;
+  Bytes changes;
+};
+
 // Finding a VM, and reaching it through another host.
 
 struct Where {
@@ -310,6 +325,6 @@ using Message =
     std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
                  Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
                  CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
-                 Beat, Restarting, Remind, Missing, Declined>;
+                 Beat, Restarting, Remind, Missing, Declined, PagesWanted, PagesFound>;
 
 }  // namespace keel

@@ -35,6 +35,7 @@ Flow flow_of(const Message& message) {
                         [&](const CopyCompare& compare) { return copy(compare.route); },
                         [&](const CopySums& sums) { return copy(sums.route); },
                         [&](const CopyPages& pages) { return copy(pages.route); },
+                        [&](const PagesFound& found) { return copy({found.vm}); },
                         [](const auto&) { return Flow{}; },
                     },
                     message);

@@ -95,6 +95,8 @@ KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step));
 KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
 KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
 KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));
+KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums));
+KEEL_FIELDS(PagesFound, (1, vm), (2, changes));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
 KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));
@@ -111,6 +113,7 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (12, Prepared), (13, Handover), (14, Append), (15, Appended), (16, Rejected), (17, CopyBegin),
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
-             (60, Restarting), (70, Remind), (71, Missing), (72, Declined));
+             (60, Restarting), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
+             (86, PagesFound));
 
 }  // namespace keel

@@ -27,6 +27,8 @@ bool change(CatalogReplica& replica, const ResetRecord& record) {
   replica.applied = record.applied;
   replica.committed = replica.mixed_until = record.applied.number;
   replica.images_synced = replica.images_synced || record.images_synced;
+  // Here, because a release that does not know the mark begins a copy without saving the replica's meta.
+  if (!record.images_synced) replica.meta.mendable = false;
   return true;
 }
 

@@ -24,7 +24,9 @@ constexpr uint64_t kMostUnfreed = 64 * MiB;
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
 
-std::string path_of_descriptor(const File& file) { return fmt::format("/proc/self/fd/{}", file.descriptor()); }
+std::string path_of_descriptor(const File& file) {
+  return fmt::format("/proc/self/fd/{}", file.descriptor());
+}
 
 struct stat status_of(const File& file) {
   struct stat status {};
@@ -35,7 +37,8 @@ struct stat status_of(const File& file) {
 
 bool is_deleted(const File& file) { return status_of(file).st_nlink == 0; }
 
-// Keys have numbers in their names, as have the logs and images of format 1. The files of an empty store do not.
+// Keys have numbers in their names, as have the logs and images of format 1. The files of an empty store do
+// not.
 bool is_of_a_replica(const std::string& name) {
   return is_store_file(name) && name.find_first_of("0123456789") != std::string::npos;
 }
@@ -273,13 +276,15 @@ Result<std::string> DataFolder::mend() {
 }
 
 // A host that starts before its volume is mounted makes a store in the bare folder, and that one must not
-// displace the real one. Giving way destroys nothing: this store has no replica, or lies whole under the mount.
+// displace the real one. Giving way destroys nothing: this store has no replica, or lies whole under the
+// mount.
 Result<bool> DataFolder::yields_to_newcomer() {
   auto found = files_->list();
   KEEL_TRY(found);
   std::erase_if(*found, std::not_fn(is_of_a_replica));
   // One that shares a replica with this store is an older copy of it.
-  if (found->empty() || std::ranges::any_of(*found, [this](const auto& name) { return held_.contains(name); }))
+  if (found->empty() ||
+      std::ranges::any_of(*found, [this](const auto& name) { return held_.contains(name); }))
     return false;
   std::error_code error;
   const fs::path folder = fs::canonical(path_, error);

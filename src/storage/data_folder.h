@@ -45,7 +45,7 @@ class DataFolder final : public FileSystem {
     Access access = Access::read;
     Inode inode;
     std::shared_ptr<Watch> watch = std::make_shared<Watch>();
-    bool spoiled = false;  // Somebody else has written into it, so what it held is gone.
+    bool spoiled = false;         // Somebody else has written into it, so what it held is gone.
     std::shared_ptr<File> draft;  // Holds what has been punched out of `file`, while that is being put back.
   };
 

@@ -9,6 +9,7 @@ keel_program(keel-sim SOURCES main.cc DEPS keel_sim)
 
 keel_test(sim_test
   SOURCES trial_test.cc scenarios/scenario.cc scenarios/burst_test.cc scenarios/catch_up_test.cc
+          scenarios/damage_test.cc
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
           scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/stand_in_test.cc

@@ -18,7 +18,7 @@ BOOST_DEFINE_ENUM_CLASS(Fault,
                         isolate, one_way, cut_link, hang_data, deaf_to_data, flap, lose_kinds, bad_network,
                         no_datagrams, slow_link,
                         // A disk.
-                        slow_disk, slow_crew, failed_sync, full_disk,
+                        slow_disk, slow_crew, failed_sync, read_outage, full_disk,
                         // Something is lost, old or cloned.
                         wipe, rollback, corrupt_page, corrupt_file, unreadable_page, unreadable_file, clone,
                         declared_lost, lease_restore,

@@ -152,6 +152,16 @@ Action Nemesis::upset_disk(Fault fault, Host& victim) {
         if (victim.disk_failed()) victim.crash();
         victim.start();
       };
+    case Fault::read_outage:
+      // As when storage that the hosts share drops out. No stored byte changes.
+      for (Host& host : world_.hosts) host.disk.files->fail_all_reads(true);
+      return [this] {
+        for (Host& host : world_.hosts) {
+          host.disk.files->fail_all_reads(false);
+          if (host.disk_failed()) host.crash();
+          host.start();
+        }
+      };
     default:
       disk.files->set_full(true);
       return [&disk] { disk.files->set_full(false); };

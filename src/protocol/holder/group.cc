@@ -82,7 +82,10 @@ void Group::tick() {
     const Peer& peer = context_.peers[host];
     const bool in_touch = follower.promise && now - follower.granted_at < timing::kSilence &&
                           peer.life == follower.promise->route.life && follower.promise->seating >= seating_;
-    if (!in_touch && peer.deserves_renewal(now) && now - follower.fenced_at >= timing::kRetry)
+    // A takeover may be waiting for a damaged one to be mended.
+    const bool may_improve = !adopted_ && follower.promise && !follower.promise->freshness.whole;
+    if ((!in_touch || may_improve) && peer.deserves_renewal(now) &&
+        now - follower.fenced_at >= timing::kRetry)
       fence(host, follower);
     if (follower.feeder) follower.feeder->tick();
   }
@@ -99,6 +102,8 @@ void Group::on(const HostId& from, const Promise& promise) {
   on_seating(promise.seating);
   if (follower.promise && follower.promise->route == promise.route) {
     follower.promise->seating = std::max(follower.promise->seating, promise.seating);
+    if (!adopted_ && promise.freshness.whole && !follower.promise->freshness.whole)
+      std::tie(follower.promise->freshness, follower.promise->log) = std::tie(promise.freshness, promise.log);
     return take_lease(follower, promise);
   }
   if (follower.promise && std::tie(promise.route.life, promise.sent_at) <

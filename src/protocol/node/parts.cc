@@ -185,6 +185,9 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [&](OneOf<Append, CopyBegin, CopyCompare, CopyPages, CopyEnd> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_replica(from, m); });
                  },
+                 [&](OneOf<PagesWanted, PagesFound> auto& m) {
+                   with_vm(m.vm, [&](Vm& vm) { vm.replica().on(from, m); });
+                 },
                  [&](OneOf<Appended, Rejected, CopySums, CopyDone> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
                  },

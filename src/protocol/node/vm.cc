@@ -14,7 +14,7 @@ Vm::Source::Source(Context& context, Replica& replica, const HostId& to, const F
       feed{context,
            replica,
            replica.log(),
-           [&replica](CheckpointNumber) { replica.mark_damaged("a checkpoint has changed in memory"); },
+           [&replica](CheckpointNumber) { replica.disown("a checkpoint has changed in memory"); },
            replica.log().last().number,
            replica.log().last().number,
            replica.committed(),
@@ -55,6 +55,7 @@ void Vm::tick() {
   }
   if (offer_) tend_offer();
   warmup_.tick();
+  replica_.keep_mending();
   if (holder_) {
     tend_holder();
   } else if (context_.trouble.empty()) {

@@ -213,7 +213,7 @@ void Vm::tend_holder() {
     const std::string why = fmt::format("checkpoint {} has changed in memory", *number);
     replica_.note(EventKind::checkpoint_damaged, group.generation(), why);
     depose(why);
-    return uncommitted ? replica_.retract(*number) : replica_.mark_damaged(why);
+    return uncommitted ? replica_.retract(*number) : replica_.disown(why);
   }
   if (const VmRecord* known = record(); known != nullptr && known->generation == group.generation() &&
                                         known->revision > group.record().revision) {

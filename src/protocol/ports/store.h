@@ -33,6 +33,9 @@ struct ReplicaMeta {
   HostId promised_to;  // An old lease store could give that generation to another host as well.
   // With `copying_over`: damage took the log, so the replica cannot supply what it votes with.
   bool log_lost = false;
+  // With `copying_over`: only pages are in doubt, and no copy has begun. So the replica is whole again once
+  // every page passes its sum, which half a copy would do too. `begin_copy` clears it.
+  bool mendable = false;
 
   bool operator==(const ReplicaMeta&) const = default;
 };
@@ -52,6 +55,10 @@ struct Recovered {
   // be saved, and vote only under new ids.
   std::string damage;
 };
+
+// The sum of a page that is damaged, or whose recorded sum is. No content has it, so the page is never
+// served.
+inline constexpr uint64_t kLostSum = UINT64_MAX;
 
 struct PageRange {
   Space space = Space::memory;
@@ -90,13 +97,13 @@ class Store {
   // Changes that set each of these pages, whole.
   virtual void read_pages(VmId vm, Space space, std::vector<uint32_t> pages, Callback<Bytes> done) = 0;
   // The recorded page_sum of each page. Those in `doubted`, which is sorted, are read as well, and one whose
-  // bytes fail its sum gets a sum that no page has.
+  // bytes fail its sum gets kLostSum.
   virtual void read_sums(VmId vm, PageRange range, std::vector<uint32_t> doubted,
                          std::function<void(std::vector<uint64_t>)> done) = 0;
 
   // Catching up by copy, with `copying_over` saved first. Both are calls on the log. `begin_copy` applies
   // all of the log, and starts an empty one after `start`. Pages are in the images once `done` runs, and
-  // checkpoints may be applied before or after them until then.
+  // checkpoints may be applied before or after them until then. Mending writes pages with no `begin_copy`.
   virtual void begin_copy(VmId vm, Position start, Done done) = 0;
   virtual void write_pages(VmId vm, Bytes changes, Done done) = 0;
 

@@ -158,10 +158,11 @@ void Copier::ship(uint64_t step, Shipment& shipment) {
   if (!feed_.local.whole()) return;
   shipment.sent_after = UINT64_MAX;
   const auto send = [this, step, as_of = feed_.local.applied()](Result<Bytes> changes) {
-    if (!changes) return feed_.local.mark_damaged(changes.error().message);
     const auto found = shipping_.find(step);
+    // One that could not be read is repeated like a lost one, once the replica is mended.
+    if (found != shipping_.end()) found->second.sent_after = last_step_;
+    if (!changes) return feed_.local.mark_damaged(changes.error().message);
     if (found == shipping_.end()) return;
-    found->second.sent_after = last_step_;
     bytes_ += changes->size();
     feed_.context.send(to_, CopyPages{route_, pass_, step, std::move(*changes), as_of});
   };

@@ -94,13 +94,14 @@ void Replica::promise(const Fence& fence) {
   if (given_up_by(fence.record)) {
     meta_.stamp = {};
     meta_.copying_over = 0;
+    stop_mending();
   }
   grants_.supersede();
   meta_.promised = fence.record.generation;
   meta_.promised_to = fence.record.holder;
   matched_ = 0;
   last_answer_.reset();
-  pass_ = 0;
+  pass_ = declined_pass_ = 0;
   break_off_copy();
   save();
   when_durable([this, generation = meta_.promised] { note(EventKind::promised, generation); });

@@ -15,6 +15,7 @@
 #include "protocol/ports/disk_snapshot.h"
 #include "protocol/replica/doubts.h"
 #include "protocol/replica/log.h"
+#include "protocol/replica/mender.h"
 
 namespace keel {
 
@@ -40,11 +41,17 @@ class Replica {
   void on(const HostId& from, const CopyCompare& compare);
   void on(const HostId& from, const CopyPages& pages);
   void on(const HostId& from, const CopyEnd& end);
+  void on(const HostId& from, const PagesWanted& wanted);
+  void on(const HostId& from, const PagesFound& found);
   // Whether a request may go ahead. Refuses one from below the promise.
   bool admit(const HostId& from, const Route& route);
   // The holder of this generation has committed its log up to here.
   void learn_commit(Generation generation, CheckpointNumber committed);
+  // A page could not be read, or failed its sum. The replica is mended in place if it can be.
   void mark_damaged(const std::string& why);
+  // Its log or its images may be wrong although they pass their sums, so only a copy will do.
+  void disown(const std::string& why);
+  void keep_mending();
   // Drops the log from this checkpoint on, which its holder will never commit.
   void retract(CheckpointNumber first);
   // Frees applied checkpoints that have had time to reach every other replica.
@@ -98,7 +105,11 @@ class Replica {
   bool needs_copy() const { return !whole() && !whole_at_; }
   bool takes_log() const { return !needs_copy() || filling_; }
   void ask_for_record(const HostId& holder) const;
+  void tell_holder_shape();
   void ask_for_copy();
+  void set_mark(const std::string& why, bool mendable);
+  void stop_mending();
+  void on_mended();
   void break_off_copy();
   bool extend(const Append& append);
   void cut(CheckpointNumber last_kept);
@@ -135,12 +146,16 @@ class Replica {
   bool overwritten_ = false;                   // Its log is a copy's, and not the one that it vouches for.
   std::multiset<CheckpointNumber> pages_due_;  // The ages of copied pages that are not in the images yet.
 
+  std::unique_ptr<Mender> mender_;
+  bool just_mended_ = false;  // Its holder may not have heard.
+
   Grants grants_{context_};
 
   // For the promised generation only.
   CheckpointNumber matched_ = 0;  // The log is known to be the holder's up to here.
   std::optional<std::pair<HostId, Appended>> last_answer_;
-  uint64_t pass_ = 0;  // The latest copy.
+  uint64_t pass_ = 0;           // The latest copy.
+  uint64_t declined_pass_ = 0;  // The latest that was meant for damage which mending might remove.
   bool filling_ = false;
   std::optional<CheckpointNumber> whole_at_;  // Once all its pages have come.
 

@@ -7,31 +7,30 @@
 
 namespace keel {
 
-void Replica::mark_damaged(const std::string& why) {
-  note(EventKind::replica_damaged, meta_.promised, why);
-  break_off_copy();
-  doubts_.add_all();
-  if (whole()) {
-    meta_.copying_over = log_.last().number;
-    save();
-  }
-  ask_for_copy();
-}
-
 void Replica::break_off_copy() {
   filling_ = false;
   whole_at_.reset();
 }
 
+void Replica::tell_holder_shape() {
+  if (last_answer_) context_.send(last_answer_->first, Rejected{route(), kAnyRound, shape()});
+}
+
 void Replica::ask_for_copy() {
-  if (!takes_log() && last_answer_) context_.send(last_answer_->first, Rejected{route(), kAnyRound, shape()});
+  if (!takes_log()) tell_holder_shape();
 }
 
 void Replica::on(const HostId& from, const CopyBegin& begin) {
   if (!admit(from, begin.route) || begin.pass < pass_) return;
   if (begin.pass == pass_) return confirm_copy_step(from, kCopyBeginStep);
+  // A copy drops the log, which may be the only other one with the last commits. So mending goes first.
+  const bool mending = meta_.mendable && !(mender_ && mender_->stuck());
+  if (std::exchange(just_mended_, false) || mending) declined_pass_ = std::max(declined_pass_, begin.pass);
+  if (mending) return;
+  stop_mending();
   if (whole()) {
-    if (begin.last != log_.last()) return context_.send(from, Rejected{begin.route, kAnyRound, shape()});
+    if (begin.last != log_.last() || begin.pass <= declined_pass_ || from == context_.self())
+      return context_.send(from, Rejected{begin.route, kAnyRound, shape()});
     meta_.copying_over = log_.last().number;
     save();
   }
@@ -65,6 +64,8 @@ void Replica::on(const HostId& from, const CopyCompare& compare) {
   if (!in_pass(from, compare.route, compare.pass) || range.space > Space::state) return;
   if (uint64_t{range.first} + range.count > meta_.sizes.pages(range.space)) return ask_for_record(from);
   const auto answer = [this, from, compare](std::vector<uint64_t> sums) {
+    // The sender's disk may have failed at the same page, which must not pass for agreement.
+    std::ranges::replace(sums, kLostSum, kLostSum - 1);
     if (digest_of(sums) == compare.digest) sums.clear();
     CopySums reply{compare.route, compare.pass, compare.range, std::move(sums), compare.step};
     if (compare.range.count == 0) return when_durable([this, from, reply] { context_.send(from, reply); });

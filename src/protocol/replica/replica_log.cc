@@ -69,7 +69,7 @@ void Replica::cut(CheckpointNumber last_kept) {
   // Only a host that was given up can lose a checkpoint that it had begun to apply before a crash. The mark
   // must not vouch for what was cut, or every takeover would wait for that, and it is stored before the cut.
   if (context_.was_lost && last_kept < mixed_until_)
-    mark_damaged("its images may hold checkpoints that the VM went on without");
+    disown("its images may hold checkpoints that the VM went on without");
   durable_ = std::min(durable_, last_kept);
   mixed_until_ = std::min(mixed_until_, last_kept);
   ++cuts_;

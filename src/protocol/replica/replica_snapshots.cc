@@ -40,7 +40,8 @@ bool Replica::snapshots_allow(CheckpointNumber last) {
                                     applies_.guard([this, snapshot](const Result<Bytes>& read) {
                                       read ? snapshot->save(*read) : snapshot->lapse();
                                       saving_ = false;
-                                      if (!read && read.error().code == Errc::corrupt) mark_damaged(read.error().message);
+                                      if (!read && read.error().code == Errc::corrupt)
+                                        mark_damaged(read.error().message);
                                       apply_committed();
                                     }));
     return false;

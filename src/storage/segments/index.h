@@ -5,13 +5,10 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/checkpoint.h"
+#include "protocol/ports/store.h"
 #include "storage/segments/layer.h"
 
 namespace keel::storage::segments {
-
-// The sum of a page whose leaf is damaged. No content has it, so the page is never served.
-inline constexpr uint64_t kLostSum = UINT64_MAX;
 
 struct LeafPlace {
   Extents extents;

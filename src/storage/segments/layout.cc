@@ -67,8 +67,8 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 }
 
 void set(stored::Record& to, const MetaRecord& record) {
-  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost] =
-      record.meta;
+  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost,
+               mendable] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -81,6 +81,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_stamp(stamp.value);
   if (copying_over) meta.set_copying_over(*copying_over);
   meta.set_log_lost(log_lost);
+  meta.set_mendable(mendable);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
 
@@ -126,7 +127,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            meta.has_copying_over() ? std::optional(meta.copying_over()) : std::nullopt,
            seating_of(meta.seating()),
            {meta.promised_to()},
-           meta.log_lost()},
+           meta.log_lost(),
+           meta.mendable()},
           meta.key()};
 }
 

@@ -85,7 +85,8 @@ class Pool {
   void keep_written(bool wanted);
   // Grows until this many are free, or the disk or the limit refuses.
   void keep_free(uint64_t count);
-  // A sweep cannot go on without a segment, and only its end frees any. So it may have what is left to others.
+  // A sweep cannot go on without a segment, and only its end frees any. So it may have what is left to
+  // others.
   void borrow();
   // Something waits for room, which others may free on the disk at any time.
   void look_again_soon();

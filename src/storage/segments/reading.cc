@@ -106,17 +106,19 @@ Result<std::vector<uint64_t>> checked_sums(const View& view, PageRange range,
   const PageKey first = page_key(range.space, range.first);
   auto sums = view.sums(first, first + range.count);
   KEEL_TRY(sums);
-  KEEL_TRY(visit_each(view, range.space, doubted, [&](const Page& page, const char* content) {
+  const auto check = [&](const Page& page, const char* content) {
     if (page_sum(content) != page.sum && page.key - first < range.count) (*sums)[page.key - first] = kLostSum;
     return Result<>{};
-  }));
+  };
+  // The first leaves out the pages that were never written, which are most of a large disk.
+  KEEL_TRY(doubted.size() == range.count ? view.visit(first, first + range.count, check)
+                                         : visit_each(view, range.space, doubted, check));
   return sums;
 }
 
 Result<> read_range(const View& view, PageKey first, PageKey end, const PageSink& sink) {
   return view.visit(first, end, [&](const Page& page, const char* content) -> Result<> {
-    if (page_sum(content) != page.sum)
-      return corrupt_page(space_of(page.key), page_of(page.key));
+    if (page_sum(content) != page.sum) return corrupt_page(space_of(page.key), page_of(page.key));
     return all_zeros(content) ? Result<>{}
                               : sink(space_of(page.key), page_of(page.key), {content, kPageSize});
   });

@@ -270,8 +270,10 @@ class SegmentStore final : public DiskStore {
     const auto read = [reading, first = *leaf * kLeafPages] {
       const auto visit = [&](const Page& page, const char* content) {
         const Space space = space_of(page.key);
-        if (page_sum(content) != page.sum) reading->damage = corrupt_page(space, page_of(page.key)).value().message;
-        return all_zeros(content) ? Result<>{} : reading->sink(space, page_of(page.key), {content, kPageSize});
+        if (page_sum(content) != page.sum)
+          reading->damage = corrupt_page(space, page_of(page.key)).value().message;
+        return all_zeros(content) ? Result<>{}
+                                  : reading->sink(space, page_of(page.key), {content, kPageSize});
       };
       return Result<Result<>>(tl::in_place, reading->instant.view.visit(first, first + kLeafPages, visit));
     };

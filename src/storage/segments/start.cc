@@ -159,6 +159,7 @@ class Starter {
   Result<> drop_log(VmId vm, CatalogReplica& replica) {
     if (!replica.meta.copying_over) replica.meta.copying_over = replica.last();
     replica.meta.log_lost = true;
+    replica.meta.mendable = false;
     replica.log.clear();
     replica.committed = replica.mixed_until = replica.applied.number;
     auto key = load_key(files_, replica.images);

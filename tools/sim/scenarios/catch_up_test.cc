@@ -1,4 +1,5 @@
 // Replicas that are made, repaired and caught up.
+#include "sim/scenarios/rot.h"
 #include "sim/scenarios/scenario.h"
 #include "storage/segments/settings.h"
 
@@ -20,7 +21,8 @@ TEST_F(CatchUp, AnAcknowledgementFromBeforeACopyArrivesAfterIt) {
   cut_one_more();
 
   // C is copied, and gets only the first of them. It is not yet whole, so it must not count.
-  C.node().replica_damaged(vm().record().id, "rot");
+  drop(a<PagesFound>());
+  rot_a_page(C, vm().record().id);
   ASSERT_EQ(await(EventKind::copy_finished), &A);
   lift(stale);
   lift(cut);
@@ -59,9 +61,11 @@ TEST_F(CatchUp, TheOnlyCopyOfANewProgramRotsAndTheNameIsFreed) {
       {"new", kSizes, {D.name, A.name, B.name}, load_program(world.sim, world.audit, kSizes).image},
       [&](const Result<VmRecord>& record) { id = record.value().id; });
   ASSERT_TRUE(within(kPromptly, [&] { return bool(id); }));
+  D.disk.files->fail_all_reads(true);
   D.node().replica_damaged(id, "rot");
   ASSERT_TRUE(within(10s, [&] { return D.node().report("new").replicas.empty(); }));
 
+  D.disk.files->fail_all_reads(false);
   lift(cut);
   launch("new", {D.name, A.name, B.name});
   EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
@@ -103,8 +107,17 @@ TEST_F(CatchUp, ANameIsNotReusedWhileItsDeletedVmCanStillCommit) {
 
 TEST_F(CatchUp, AnIdleReplicaIsDamagedAndItsReportIsLost) {
   drop(once(a<Rejected>()));
-  C.node().replica_damaged(vm().record().id, "rot");
-  EXPECT_EQ(await(EventKind::copy_finished, 1s), &A);
+  rot_a_page(C, vm().record().id);
+  EXPECT_EQ(await(EventKind::cleared, 1s), &C);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(CatchUp, AnIdleReplicaCannotBeMendedAndItsReportIsLost) {
+  drop(once(a<Rejected>()) | a<PagesFound>());
+  rot_a_page(C, vm().record().id);
+  EXPECT_EQ(await(EventKind::copy_started, 1s), &A);
+  wait(1s);  // Mending goes first.
+  EXPECT_TRUE(within(1s, [&] { return count(EventKind::copy_finished, &A) == 1; }));
   EXPECT_EQ(recover(), "");
 }
 
@@ -213,6 +226,7 @@ TEST_F(CatchUp, ACorruptPageIsNeverGivenToAGuest) {
   while (read_image(A.store(), vm().record().id, Space::memory, [](uint32_t, std::string_view) {})) {
     A.disk.files->rot(storage::segments::kDataName);
   }
+  drop(a<PagesFound>());  // Or it would be mended before the VM has left.
   A.machines().kill_one();
   EXPECT_TRUE(answered(settle(), kPromised));
   EXPECT_EQ(count(EventKind::replica_damaged, &A), 1);

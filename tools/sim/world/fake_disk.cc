@@ -62,6 +62,7 @@ void FakeDisk::heal(Simulation& sim) {
   backlog.hurry(sim);
   ++healings;
   files->set_full(false);
+  files->fail_all_reads(false);
   std::ignore = files->sync();  // Uses up a failure that has yet to strike.
 }
 

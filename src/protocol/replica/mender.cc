@@ -1,0 +1,158 @@
+#include "protocol/replica/mender.h"
+
+#include <numeric>
+
+namespace keel {
+namespace {
+
+constexpr uint32_t kCheckedPages = 2048;  // At a time.
+constexpr size_t kAskedPages = 64;
+constexpr Duration kPatience = 1s;
+
+struct Candidate {
+  uint64_t wanted_sum = 0;
+  std::array<char, kPageSize> content{};
+
+  bool right() const { return page_sum(content.data()) == wanted_sum; }
+};
+using Candidates = std::map<uint32_t, Candidate>;
+
+// Takes each wanted page from `changes`. One of another age may be older than wanted, so the log's patches
+// are applied to it until it has its sum.
+Candidates bring_forward(const Bytes& changes, Space space, const std::map<uint32_t, uint64_t>& wanted,
+                         const Log& log) {
+  Candidates pages;
+  std::set<uint32_t> wrong;
+  for (std::string_view rest = changes.view(); const auto patch = take_patch(rest);) {
+    const auto sum = wanted.find(patch->header.page);
+    if (sum == wanted.end() || patch->header.space != space || patch->header.kind == PatchKind::clear)
+      continue;
+    Candidate& page = pages[sum->first] = {sum->second};
+    apply_patch(*patch, page.content.data());
+    if (!page.right()) wrong.insert(sum->first);
+  }
+  for (CheckpointNumber number = log.base().number; !wrong.empty() && number < log.last().number;) {
+    for (const Bytes& part : log.at(++number).changes()) {
+      for (std::string_view rest = part.view(); const auto patch = take_patch(rest);) {
+        const PatchHeader& header = patch->header;
+        if (header.space != space || header.kind == PatchKind::clear || !wrong.contains(header.page))
+          continue;
+        Candidate& page = pages.at(header.page);
+        apply_patch(*patch, page.content.data());
+        if (page.right()) wrong.erase(header.page);
+      }
+    }
+  }
+  return pages;
+}
+
+Bytes as_changes(Space space, const Candidates& pages) {
+  std::string changes(pages.size() * kMaxPatchSize, '\0');
+  char* out = changes.data();
+  for (const auto& [number, page] : pages) out = write_page_patch(out, space, number, page.content.data());
+  changes.resize(out - changes.data());
+  return Bytes(std::move(changes));
+}
+
+}  // namespace
+
+void Mender::tick() {
+  if (busy_ || (asked_at_ && context_.now() - *asked_at_ < kPatience)) return;
+  // The disk may read again by now.
+  stuck_ = asked_at_.has_value();
+  check();
+}
+
+PageRange Mender::range() const {
+  const Space space = kSpaces.at(space_);
+  return {space, page_, std::min(meta_.sizes.pages(space) - page_, kCheckedPages)};
+}
+
+void Mender::check() {
+  busy_ = true;
+  std::vector<uint32_t> all(range().count);
+  std::iota(all.begin(), all.end(), page_);
+  context_.ports.store.read_sums(meta_.vm, range(), std::move(all), life_.guard([this](const auto& read) {
+    if (std::ranges::count(read, kLostSum) == 0) return pass(read.size());
+    context_.ports.store.read_sums(meta_.vm, {range().space, page_, static_cast<uint32_t>(read.size())}, {},
+                                   life_.guard([this, read](const auto& recorded) { ask(read, recorded); }));
+  }));
+}
+
+void Mender::pass(uint32_t pages) {
+  wanted_.clear();
+  asked_at_.reset();
+  stuck_ = false;
+  page_ += pages;
+  if (page_ == meta_.sizes.pages(kSpaces.at(space_))) {
+    ++space_;
+    page_ = 0;
+  }
+  // A copy, because it may destroy this.
+  space_ == kSpaces.size() ? std::function{hooks_.mended}() : check();
+}
+
+void Mender::ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>& recorded) {
+  busy_ = false;
+  wanted_.clear();
+  for (uint32_t index = 0; index < read.size() && wanted_.size() < kAskedPages; ++index) {
+    if (read[index] == kLostSum) wanted_[page_ + index] = recorded[index];
+  }
+  asked_at_ = context_.now();
+  const VmRecord* record = context_.directory.find(meta_.name);
+  if (record == nullptr) return;
+  PagesWanted wanted{meta_.vm, range().space};
+  for (const auto& [page, sum] : wanted_) {
+    wanted.pages.push_back(page);
+    wanted.sums.push_back(sum);
+  }
+  for (const HostId& host : record->hosts()) {
+    if (host != context_.self()) context_.send(host, wanted);
+  }
+}
+
+void Mender::on(const PagesFound& found) {
+  if (!valid_changes(found.changes.view(), meta_.sizes, Author::daemon)) return;
+  const Space space = range().space;
+  Candidates pages = bring_forward(found.changes, space, wanted_, log_);
+  std::erase_if(pages, [](const auto& page) { return !page.second.right(); });
+  if (pages.empty()) return;
+  for (const auto& [number, page] : pages) wanted_.erase(number);
+  life_.renew();  // A check that is under way has not seen these.
+  busy_ = true;
+  stuck_ = false;
+  asked_at_ = context_.now();
+  hooks_.write(as_changes(space, pages), life_.guard([this] {
+    busy_ = false;
+    if (wanted_.empty()) check();
+  }));
+}
+
+void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, const Lifetime& life,
+                const HostId& asker, const PagesWanted& wanted) {
+  const std::vector<uint32_t>& pages = wanted.pages;
+  if (pages.empty() || pages.size() > kAskedPages || pages.size() != wanted.sums.size() ||
+      !std::ranges::is_sorted(pages) || pages.back() - pages.front() >= kCheckedPages ||
+      pages.back() >= meta.sizes.pages(wanted.space))
+    return;
+  // One bad page would fail the reading of all, so those are left out first.
+  const auto read_sound = [&context, &log, &life, asker, wanted](const std::vector<uint64_t>& own) {
+    std::vector<uint32_t> sound;
+    std::map<uint32_t, uint64_t> sums;
+    for (size_t at = 0; const uint32_t page : wanted.pages) {
+      sums[page] = wanted.sums[at++];
+      if (own[page - wanted.pages.front()] != kLostSum) sound.push_back(page);
+    }
+    const auto answer = [&context, &log, asker, sums, vm = wanted.vm,
+                         space = wanted.space](const Result<Bytes>& read) {
+      if (read)
+        context.send(asker, PagesFound{vm, as_changes(space, bring_forward(*read, space, sums, log))});
+    };
+    if (!sound.empty())
+      context.ports.store.read_pages(wanted.vm, wanted.space, std::move(sound), life.guard(answer));
+  };
+  context.ports.store.read_sums(meta.vm, {wanted.space, pages.front(), pages.back() - pages.front() + 1},
+                                pages, life.guard(read_sound));
+}
+
+}  // namespace keel

@@ -1,0 +1,52 @@
+// Mends a damaged replica in place, so that neither its log nor its sound pages are given up. It reads every
+// page again, and asks the VM's other hosts for each that still fails its sum. The sum names the content, so
+// any host may supply it: one that is behind, half copied or damaged elsewhere too.
+#pragma once
+
+#include "base/lifetime.h"
+#include "protocol/context.h"
+#include "protocol/replica/log.h"
+
+namespace keel {
+
+// The replica must apply nothing while it has one.
+class Mender {
+ public:
+  struct Hooks {
+    std::function<void(Bytes changes, std::function<void()> done)> write;
+    std::function<void()> mended;  // Every page has passed. It may destroy the mender.
+  };
+
+  Mender(Context& context, const ReplicaMeta& meta, const Log& log, Hooks hooks)
+      : context_(context), meta_(meta), log_(log), hooks_(std::move(hooks)) {}
+
+  void tick();
+  void on(const PagesFound& found);
+
+  // Some page has not been found in time, so a copy is the better hope. It goes on asking.
+  bool stuck() const { return stuck_; }
+
+ private:
+  PageRange range() const;
+  void check();
+  void pass(uint32_t pages);
+  void ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>& recorded);
+
+  Context& context_;
+  const ReplicaMeta& meta_;
+  const Log& log_;
+  Hooks hooks_;
+  size_t space_ = 0;  // With `page_`, the first that has not passed.
+  uint32_t page_ = 0;
+  std::map<uint32_t, uint64_t> wanted_;  // The sums of the pages that were last asked for.
+  std::optional<Time> asked_at_;
+  bool busy_ = false;  // The store is reading or writing for it.
+  bool stuck_ = false;
+  Lifetime life_;
+};
+
+// Answers another host's mender from the images and the log. `life` covers both.
+void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, const Lifetime& life,
+                const HostId& asker, const PagesWanted& wanted);
+
+}  // namespace keel

@@ -1,0 +1,96 @@
+// Pages that rot or cannot be read, on more hosts than a copy could make up for.
+#include "sim/scenarios/rot.h"
+#include "sim/scenarios/scenario.h"
+
+namespace keel::sim {
+namespace {
+
+class Damage : public Scenario {
+ protected:
+  Damage() : Scenario({}, {256, 32}) {}
+
+  void SetUp() override {
+    Scenario::SetUp();
+    ASSERT_TRUE(answered(settle({&A}, 250), kPromptly));
+    wait(kPromptly);
+  }
+
+  void expect_resumes_with(const Request& confirmed) {
+    EXPECT_TRUE(answered(settle({&B}), 2 * kPromised));
+    EXPECT_TRUE(answered_again(confirmed));
+    EXPECT_EQ(recover(), "");
+  }
+};
+
+// Whether the hosts lose power before their disks read again.
+class ReadOutage : public Damage, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReadOutage, OnEveryHostCostsOnlyTime) {
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  for (Host* host : {&A, &B, &C}) host->disk.files->fail_all_reads(true);
+  A.machines().kill_one();
+  ASSERT_TRUE(within(10s, [&] {
+    return std::ranges::all_of(std::array{&A, &B, &C},
+                               [&](Host* host) { return count(EventKind::replica_damaged, host) > 0; });
+  }));
+  wait(kPromptly);
+  for (Host* host : {&A, &B, &C}) {
+    if (GetParam()) host->lose_power();
+    host->disk.files->fail_all_reads(false);
+    host->start();
+  }
+  expect_resumes_with(confirmed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Damage, ReadOutage, testing::Bool());
+
+TEST_F(Damage, TwoReplicasWithDifferentBadPagesMendEachOther) {
+  C.lose_power();
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  rot_a_page(A, vm().record().id);
+  rot_a_page(B, vm().record().id);
+  expect_resumes_with(confirmed);
+  EXPECT_EQ(count(EventKind::cleared, &A) + count(EventKind::cleared, &B), 2);
+}
+
+TEST_F(Damage, TheOnlyOtherLogIsNotGivenUpForOneBadPage) {
+  drop(touching(C) | touching(D) | touching(E));
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  drop(from(A) & (a<PagesFound>() | a<CopyPages>()));
+  rot_a_page(B, vm().record().id);
+  ASSERT_EQ(await(EventKind::copy_started), &A);
+  wait(kPromptly);
+  A.wipe();
+  A.start();
+  world.network.heal();
+  expect_resumes_with(confirmed);
+}
+
+// Every page of it passes its sum, although some are old.
+TEST_F(Damage, HalfACopyIsNeverTakenForMended) {
+  drop(a<PagesFound>() | a<CopyPages>());
+  drop(to(C) & a<Append>());
+  ASSERT_TRUE(answered(settle({&A}, 3), kPromptly));
+  wait(kPromptly);
+  rot_a_page(C, vm().record().id);
+  ASSERT_TRUE(
+      world.poll_until([&] { return C.node().report().replicas.at(0).last.number == tip(A).number; }, 5s));
+  wait(kPromptly);
+  C.lose_power();
+  world.audit.rotten = C.name;
+  world.network.heal();
+  drop(a<CopyBegin>());
+  C.start();
+  wait(5s);
+  EXPECT_TRUE(C.node().report().replicas.at(0).copying);
+  EXPECT_EQ(recover(), "");
+}
+
+}  // namespace
+}  // namespace keel::sim
