@@ -14,6 +14,7 @@ import pytest
 from harness import BUILD, CommandFailed
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
+from upgrade.test_rolling import exported_file
 
 USAGE, REFUSED, UNKNOWN, INTERRUPTED = 2, 3, 5, 130
 
@@ -183,7 +184,7 @@ def test_a_program_that_was_never_applied_is_put_back_too(c, declare):
     assert (applying.returncode, c.send("teller", "count")) == (REFUSED, "settled 0 refused 0")
 
 
-@pytest.mark.parametrize("change", ["a failed rehearsal", "more memory"])
+@pytest.mark.parametrize("change", ["a failed rehearsal", "a later crash", "more memory"])
 def test_a_job_that_has_finished_is_not_run_again(c, declare, change):
     job = {"program": "starter", "args": [f"swap=wages after {change}", "exit=0"]}
     c.keel("apply", declare(**job), watch=0)
@@ -198,6 +199,22 @@ def test_a_job_that_has_finished_is_not_run_again(c, declare, change):
         assert refusal(c, "apply", file, yes=True, watch=600)[0] == REFUSED
     vm = c.wait_for_vm("teller", lambda vm: vm["state"] == "exited")
     assert vm["swaps_issued"] == 1
+
+
+def test_going_back_to_a_finished_job_returns_its_files_and_runs_nothing(c, tmp_path):
+    (root := tmp_path / "root").mkdir()
+    shutil.copy(BUILD / "guests/starter", root / "app")
+    (root / "version").write_text("1")
+    options = "--root", root, "--program", "/app"
+    c.keel("vm", "create", "vm", *options, "--disk", 32, "--no-wait", "--", "swap=bonus", "exit=0")
+    c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
+    (root / "version").write_text("2")
+    c.keel("vm", "restart", "vm", *options, "--", "say=hello")
+    for _ in range(2):
+        c.keel("vm", "restart", "vm", release=1)
+        vm = c.wait_for_vm("vm", lambda vm: vm["state"] == "exited")
+        assert (vm["program"]["release"], vm["swaps_issued"]) == (1, 1)
+    assert exported_file(c, "vm", "/version", tmp_path / "export") == "1"
 
 
 def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, declare):

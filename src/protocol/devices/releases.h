@@ -18,6 +18,8 @@ struct Release {
   // The root that its environment names is the last that was laid. Not sure of one from below level 5: a host
   // of 0.2.0 may have laid another since, and left the name as it was.
   bool knows_root = false;
+  bool finished =
+      false;  // It was a job that had done its work when it was replaced, so going back must not run it.
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }

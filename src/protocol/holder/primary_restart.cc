@@ -45,6 +45,10 @@ bool is_same_release(Program old, const Program& next) {
   return old == next;
 }
 
+bool is_finished_job(const Release& release, const std::optional<GuestExit>& exit) {
+  return exit == GuestExit{} && http_guest::port_in(release.program.environment) == 0;
+}
+
 // Gives the changes that erase what no release needs.
 Bytes tidy_shelf(Releases& releases) {
   std::string changes;
@@ -90,9 +94,9 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   if (!holds(local_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
-  if (const auto current = releases().current; keeps_releases() && current &&
-                                               request.back == current->number && !state.exit &&
-                                               (!restart_ || in_phase(starting))) {
+  if (const auto current = releases().current;
+      keeps_releases() && current && request.back == current->number &&
+      (!state.exit || is_finished_job(*current, state.exit)) && (!restart_ || in_phase(starting))) {
     journal_.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
     return commit_change({}, std::move(done));
   }
@@ -241,7 +245,7 @@ void Primary::rehearse() {
     return load(next, restart_->sizes, [this, &next](const Result<Bytes>& image) {
       if (!image) return refuse_restart({Errc::conflict, image.error().message});
       // A release that was started with no rehearsal may have left a disk on which none can pass.
-      const bool rehearses = releases().current.value_or(next).up_after != Duration{};
+      const bool rehearses = !next.finished && releases().current.value_or(next).up_after != Duration{};
       restart_->with = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
     });
   }
@@ -425,18 +429,35 @@ void Primary::stage() {
     journal_.record(pin(restart.sizes));
     if (keeps_releases()) {
       Releases all = restart.before;
-      if (all.current && all.current->number != restart.next.number) all.previous = std::move(all.current);
+      if (all.current && all.current->number != restart.next.number) {
+        all.previous = std::move(all.current);
+        all.previous->finished = is_finished_job(*all.previous, restart.old_exit);
+      }
       all.current = restart.next;
+      all.current->finished = false;
       all.last_number = std::max(all.last_number, restart.next.number);
       journal_.record(as_event(all));
     }
     if (!keeps_releases())
       journal_.record(device::Restarted{restart.id});  // Or an older holder would run it again.
-    enter(starting, with_switch(install(restart.next.program, restart.next.up_after, *image,
-                                        fmt::format("{} requests abandoned", restart.abandoned))));
+    Bytes changes = install(restart.next.program, restart.next.up_after, *image,
+                            fmt::format("{} requests abandoned", restart.abandoned));
+    if (restart.next.finished) journal_.record(device::Ended{GuestExit{}});
+    enter(starting, with_switch(std::move(changes)));
   };
-  if (!restart.brings_files && restart.with) return start(restart.with->image);
-  if (!restart.brings_files && restart.next.kept()) return load(restart.next, restart.sizes, start);
+  // A kernel takes its files back as it starts, and this one will not be started.
+  if (restart.next.finished && restart.next.program.has_root()) {
+    if (!restart.with) {
+      return load(restart.next, restart.sizes, [&restart, start](const Result<Bytes>& image) {
+        if (!image) return start(image);
+        restart.with = {.program = restart.next.program, .image = *image};
+      });
+    }
+    restart.with->files = {restart.with->image, restart.sizes.memory_pages};
+  } else if (!restart.brings_files) {
+    if (restart.with) return start(restart.with->image);
+    if (restart.next.kept()) return load(restart.next, restart.sizes, start);
+  }
   if (!restart.with) {
     if (leased_ - restart.since >= kAwaitRepeat) enter(failed);
     return;
