@@ -137,3 +137,28 @@ def test_a_mark_in_an_old_store_lets_no_stale_pair_take_over(cluster):
         cluster.dev("heal")
         wait_until_status_says_why(cluster, "h1")
         rebuild(cluster)
+
+
+def test_an_emptied_lease_store_keeps_the_level_that_its_hosts_knew(cluster):
+    level = cluster.keel("status")["versions"]["level"]
+    cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
+    broken = wait_for(lambda: (now := cluster.get("/v1/status"))["lease_store"]["needs_rebuild"] and now, "it")
+    assert broken["versions"]["level"] == level
+
+
+@pytest.mark.network_faults
+def test_a_rebuild_that_one_host_cannot_join_pauses_nothing(start_cluster):
+    cluster = start_cluster(stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    cluster.dev("partition", "h4", from_=["lease-store"])
+    cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
+    time.sleep(5)
+
+    def rebuild(query=""):
+        return cluster.call("POST", f"/v1/lease-store/rebuild{query}", via=["h1"], patience=30, timeout=0)
+
+    with pytest.raises(TimeoutError, match="no answer from h4"):
+        rebuild()
+    assert cluster.send("teller", "settle a paid", via=["h1"], timeout=5) == "settled 1"
+    assert rebuild("?lost=h4").status == 200
+    assert cluster.send("teller", "settle b paid", via=["h1"]) == "settled 2"

@@ -148,7 +148,6 @@ def test_a_primary_that_has_run_on_refills_two_emptied_backups(start):
     assert pays(cluster, "h1", timeout=8)
 
 
-@open_bug("recover-refused-after-two-emptied-backups")
 def test_the_primary_is_the_survivor_beside_two_emptied_backups(start):
     cluster = start(hosts=3)
     cluster.keel("vm", "move", "teller", to="h3")
@@ -198,7 +197,6 @@ def test_a_paused_vm_is_exported_from_a_host_that_has_restarted(start, tmp_path)
     cluster.keel("vm", "export", "teller", tmp_path / "export", host="h1")
 
 
-@open_bug("stale-write-false-alarm")
 def test_a_replica_that_does_not_vote_is_not_said_to_have_taken_a_stale_write(start):
     cluster = start(hosts=3)
     cluster.keel("vm", "move", "teller", to="h2")

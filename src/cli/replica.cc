@@ -76,15 +76,19 @@ Result<> offer_stale_write(Cli& cli, ApiClient& api, const Options& options) {
   const Result<Json> answers = ask_replicas(api, options, "/stale-write" + query, "POST");
   if (!answers) return pass_on(answers);
   std::string text;
+  bool accepted = false;
+  bool unasked = false;
   for (const Json& answer : *answers) {
     const bool refused = answer.value("refused", false) && answer.value("unchanged", false);
-    if (!refused) cli.set_exit(Exit::failed);
+    unasked = unasked || answer.contains("error");
+    accepted = accepted || (!refused && !answer.contains("error"));
     text += answer.contains("error")
                 ? word(answer.at("error")) + "\n"
                 : fmt::format("{} {} a write under generation {}; it has promised {}\n",
                               word(answer.at("host")), refused ? "refused" : "DID NOT REFUSE",
                               word(answer.at("offered")), word(answer.at("promised")));
   }
+  if (accepted || unasked) cli.set_exit(accepted ? Exit::failed : Exit::no_quorum);
   cli.print({{"replicas", *answers}}, text);
   return {};
 }

@@ -15,8 +15,12 @@ constexpr Duration kHoldWait = timing::kStoreCheck + 5s;
 
 class Rebuild : public std::enable_shared_from_this<Rebuild> {
  public:
-  Rebuild(Node& node, LeaseStore& store, RebuildOptions options, Callback<Rebuilt> done)
-      : node_(node), store_(store), options_(std::move(options)), done_(std::move(done)) {}
+  Rebuild(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done)
+      : node_(node), store_(store), later_(std::move(later)), options_(std::move(options)), done_(std::move(done)) {
+    for (const auto& [host, rack] : options_.remembered_racks) {
+      if (options_.lost.contains(host)) racks_[host] = rack;
+    }
+  }
 
   // Nothing is stopped until it is known that the rebuild is needed, and can finish.
   void start() {
@@ -68,7 +72,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
     }
     if (silent.empty()) return {};
     return fail(Errc::unavailable, "no answer from {}: {}, or name them as lost", fmt::join(silent, ", "),
-                held ? "let them reach the lease store" : "start them");
+                held ? "let them reach the lease store" : "start them and let them reach the lease store");
   }
 
   // The records are read after the survey, so a VM that is being created has one.
@@ -80,8 +84,16 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
         return done_(
             fail(Errc::conflict, "the lease store is in service: it was not restored, or has been rebuilt"));
       }
-      ready_ ? hold_hosts() : done_(pass_on(ready_));
+      ready_ ? try_plan() : done_(pass_on(ready_));
     });
+  }
+
+  // Hosts that an emptied store has yet to hear of will have joined by the time that the plan is made for good.
+  void try_plan() {
+    std::map<HostId, std::string> racks = racks_;
+    for (const auto& [host, report] : reports_) racks.try_emplace(host, "?" + host.value);
+    const Result<RebuildPlan> plan = plan_rebuild({}, racks, reports_, options_);
+    plan ? hold_hosts() : done_(pass_on(plan));
   }
 
   bool all_explained(const std::vector<Entry>& entries) const {
@@ -89,6 +101,8 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
     for (const Entry& entry : entries) {
       if (const auto record = decode_record(entry)) records[record->name] = *record;
     }
+    const auto can_do_better = [&](const auto& named) { return has_better_replicas(named.second, reports_); };
+    if (std::ranges::any_of(records, can_do_better)) return false;
     const auto lacks_record = [&](const ReplicaStatus& replica) {
       const auto record = records.find(replica.name);
       return unexplained(replica, record == records.end() ? nullptr : &record->second);
@@ -167,7 +181,25 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
     seal_.level = std::max({seal_.level, common, own_versions().oldest});
     seal_.least = std::max(seal_.least, seal_.level);
     write({kSealKey, encode_seal(seal_), held_.revision},
-          then<Entry>([this](const Entry&) { done_(plan_.outcome); }));
+          then<Entry>([this](const Entry&) { await_lives(2 * timing::kStoreCheck / timing::kRetry); }));
+  }
+
+  // Another rebuild may have finished after the hosts' last answers, and the store have gone back to this one's
+  // seal. Only the hosts can tell, and they then break the new seal instead of beginning their lives under it.
+  void await_lives(int64_t looks_left) {
+    store_.list(std::string(kLifeKeyPrefix), then<std::vector<Entry>>([this, looks_left](const auto& lives) {
+      const auto has_begun = [&](const auto& report) {
+        const auto entry = std::ranges::find(lives, life_key(report.first), &Entry::key);
+        return entry != lives.end() && era_of(decode_life(*entry).value_or(LifeRecord{}).serial) >= seal_.era;
+      };
+      const bool over = looks_left == 0 || std::ranges::all_of(reports_, has_begun);
+      store_.get(kSealKey, then<Entry>([this, looks_left, over](const Entry& entry) {
+        if (const Seal now = decode_seal(entry); now.state != Seal::State::intact || now.era < seal_.era)
+          return done_(fail(Errc::busy, "the lease store has gone back again meanwhile; try again"));
+        if (over) return done_(plan_.outcome);
+        later_(timing::kRetry, [this, self = shared_from_this(), looks_left] { await_lives(looks_left - 1); });
+      }));
+    }));
   }
 
   // If another rebuild has finished, the hosts have moved on from what this one heard.
@@ -183,6 +215,7 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
   Node& node_;
   LeaseStore& store_;
+  const Later later_;
   RebuildOptions options_;
   Callback<Rebuilt> done_;
   std::map<HostId, std::string> racks_;
@@ -197,8 +230,8 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
 }  // namespace
 
-void rebuild_records(Node& node, LeaseStore& store, RebuildOptions options, Callback<Rebuilt> done) {
-  std::make_shared<Rebuild>(node, store, std::move(options), std::move(done))->start();
+void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done) {
+  std::make_shared<Rebuild>(node, store, std::move(later), std::move(options), std::move(done))->start();
 }
 
 }  // namespace keel

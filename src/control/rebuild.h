@@ -17,6 +17,7 @@ struct RebuildOptions {
   std::set<HostId> lost;      // Hosts to go on without.
   bool stopped = false;       // Start no VM.
   bool start_found = false;   // Start even those that had no record.
+  std::map<HostId, std::string> remembered_racks;  // An emptied store knows no lost host.
 };
 
 // Names of VMs.
@@ -27,8 +28,11 @@ struct Rebuilt {
   std::vector<std::string> no_majority;  // Also in one of the first two lists. They need a forced recovery.
 };
 
+// Runs the function on the Node's thread, after the wait.
+using Later = std::function<void(Duration, std::function<void()>)>;
+
 // `store` must give the restored records, which the Node's own lease store refuses to. Errc::conflict if the
-// seal is intact and a record explains every replica. Safe to repeat.
-void rebuild_records(Node& node, LeaseStore& store, RebuildOptions options, Callback<Rebuilt> done);
+// seal is intact and a record explains every replica, and no VM that lacked a majority can now do better. Safe to repeat.
+void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done);
 
 }  // namespace keel

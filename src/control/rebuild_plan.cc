@@ -1,6 +1,8 @@
 #include "control/rebuild_plan.h"
 
 #include <algorithm>
+#include <ranges>
+
 #include "base/growth.h"
 
 namespace keel {
@@ -52,9 +54,16 @@ void keep_latest_vm(Traces& traces) {
   std::erase_if(replicas, [&](const Found& each) { return each.replica->vm != latest; });
 }
 
+// Two that followed the same holder under the same members were a majority, so they have every commit. One
+// that has since lost its seat knows an earlier roster. An older host does not report it.
+bool were_a_majority(const ReplicaStatus& one, const ReplicaStatus& other) {
+  return one.stamp == other.stamp && (one.roster == other.roster || one.roster == 0 || other.roster == 0);
+}
+
 struct Planner {
   const std::map<HostId, std::string>& racks;
   const RebuildOptions& options;
+  std::set<HostId> without_data;  // Those that are lost, and those that have come back with empty disks.
   RebuildPlan plan;
 
   Result<> add(const std::string& name, Traces traces) {
@@ -91,8 +100,10 @@ struct Planner {
     if (old && !known) record.buried = old->goal.deleted ? old->buried_after_it() : old->buried;
     record.holder = traces.replicas.front().host;
     record.holder_life = {};
-    // Without a record, nothing says that an operator had not stopped it.
-    record.goal = {.run = !options.stopped && (known ? old->goal.run : options.start_found)};
+    // Without a record, nothing is sure to say that an operator had stopped it.
+    RunChange latest = known ? RunChange{old->generation, old->revision, !old->goal.run} : RunChange{};
+    for (const Found& each : traces.replicas) latest = std::max(latest, each.replica->run_change);
+    record.goal = {.run = !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
     if (known) record.goal.labels = old->goal.labels;
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);
@@ -105,13 +116,15 @@ struct Planner {
       record.members.push_back({host, replica, used.size() == kReplicas});
       record.goal.hosts.push_back(host);
     };
-    // Lost hosts on two racks can have been a majority, and then only two of one generation are evidence.
-    const bool any_will_do = lost_racks() < 2;
+    // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
+    const bool any_will_do = racks_without_data() < 2;
     for (const auto& [host, replica] : traces.replicas) {
-      const bool votes = record.members.size() < 2 && (any_will_do || replica->stamp == freshest.stamp);
-      seat(host, votes ? replica->id : kNoReplica);
+      if (record.members.size() < 2 && (any_will_do || were_a_majority(freshest, *replica))) seat(host, replica->id);
     }
+    for (const auto& [host, replica] : traces.replicas) seat(host, kNoReplica);
     for (const HostId& host : known ? old->goal.hosts : std::vector<HostId>{}) seat(host, kNoReplica);
+    // Repair then chooses a host with room.
+    for (const HostId& host : options.lost) seat(host, kNoReplica);
     for (const auto& [host, rack] : racks) seat(host, kNoReplica);
 
     (known ? plan.outcome.restored : plan.outcome.found).push_back(record.name);
@@ -120,9 +133,9 @@ struct Planner {
     return record;
   }
 
-  size_t lost_racks() const {
+  size_t racks_without_data() const {
     std::set<std::string> lost;
-    for (const HostId& host : options.lost)
+    for (const HostId& host : without_data)
       lost.insert(racks.contains(host) ? racks.at(host) : "?" + host.value);
     return lost.size();
   }
@@ -144,7 +157,10 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
       names[replica.name].replicas.push_back({host, &replica});
     for (const VmRecord& record : report.records) names[record.name].records.push_back(record);
   }
-  Planner planner{racks, options};
+  Planner planner{racks, options, options.lost};
+  for (const auto& [host, report] : reports) {
+    if (!report.era && report.replicas.empty()) planner.without_data.insert(host);
+  }
   // Each earlier rebuild may have raised the generation of a VM that only a lost host still has.
   for (const auto& [host, report] : reports)
     planner.plan.floor = std::max(planner.plan.floor, Generation{report.era.value * kGenerationLeap});
@@ -152,6 +168,24 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
     if (const Result<> added = planner.add(name, std::move(traces)); !added) return pass_on(added);
   }
   return std::move(planner.plan);
+}
+
+bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
+  if (record.goal.deleted || std::ranges::count(record.members, kNoReplica, &Member::replica) < 2) return false;
+  Traces traces{.record = record};
+  for (const auto& [host, report] : reports) {
+    for (const ReplicaStatus& replica : report.replicas) {
+      if (replica.vm == record.id) traces.replicas.push_back({host, &replica});
+    }
+  }
+  keep_latest_vm(traces);
+  if (traces.replicas.empty()) return false;
+  const ReplicaStatus& freshest = *traces.replicas.front().replica;
+  const auto voter = std::ranges::find_if(
+      traces.replicas, [&](const Found& each) { return record.has_member(each.host, each.replica->id); });
+  if (voter != traces.replicas.end() && voter->replica->freshness() < freshest.freshness()) return true;
+  return std::ranges::any_of(traces.replicas | std::views::drop(1),
+                             [&](const Found& each) { return were_a_majority(freshest, *each.replica); });
 }
 
 }  // namespace keel

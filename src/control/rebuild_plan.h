@@ -15,4 +15,8 @@ struct RebuildPlan {
 Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::map<HostId, std::string>& racks,
                                  const std::map<HostId, HostReport>& reports, const RebuildOptions& options);
 
+// Whether a rebuild left this VM without a majority, and hosts that it went without have since returned with
+// a fresher replica, or with enough to vote. Another rebuild then loses less than a forced recovery would.
+bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostReport>& reports);
+
 }  // namespace keel

@@ -45,5 +45,40 @@ TEST_P(NamesakesTest, IfNeitherRecordKnowsOfTheOtherTheHigherGenerationHasTheNam
 // The other host's report is read first, and then last.
 INSTANTIATE_TEST_SUITE_P(EitherOrder, NamesakesTest, testing::Values("0", "z"));
 
+// The VM's freshest replicas were on hosts d and e. Those on a and b are of one generation.
+class StaleReplicasTest : public testing::Test {
+ protected:
+  StaleReplicasTest() {
+    for (const char* host : {"a", "b", "c", "d", "e"}) racks_[{host}] = host;
+    for (const char* host : {"a", "b", "c"}) reports_[{host}].era = {1};
+    reports_[{"a"}].replicas = {{.name = "vm", .vm = {7}, .id = {2}, .stamp = {1}, .roster = 4}};
+    reports_[{"b"}].replicas = {{.name = "vm", .vm = {7}, .id = {3}, .stamp = {1}, .roster = 3}};
+  }
+
+  RebuildPlan plan(const std::set<HostId>& lost) const {
+    return plan_rebuild({}, racks_, reports_, {.lost = lost}).value();
+  }
+
+  std::map<HostId, std::string> racks_;
+  std::map<HostId, HostReport> reports_;
+};
+
+TEST_F(StaleReplicasTest, OneThatHadLostItsSeatMakesNoMajority) {
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::ElementsAre("vm"));
+  reports_[{"b"}].replicas[0].roster = 4;
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::IsEmpty());
+}
+
+TEST_F(StaleReplicasTest, AnEmptiedDiskCountsAsALostHost) {
+  reports_[{"d"}] = reports_[{"e"}] = {};
+  EXPECT_THAT(plan({}).outcome.no_majority, testing::ElementsAre("vm"));
+}
+
+TEST_F(StaleReplicasTest, ALostHostKeepsItsSeatForRepairToFill) {
+  reports_[{"d"}].era = {1};
+  const VmRecord record = parse_record(plan({{"e"}}).writes.at(0).value, 1).value();
+  EXPECT_THAT(record.goal.hosts, testing::ElementsAre(HostId{"a"}, HostId{"b"}, HostId{"e"}));
+}
+
 }  // namespace
 }  // namespace keel

@@ -175,10 +175,17 @@ void GuardedStore::judge() {
     if (!seal_ || seal_->state == Seal::State::intact)
       observer_.event({.kind = EventKind::lease_store_old, .detail = sign});
     seal.state = Seal::State::broken;
-    raw_.swap(kSealKey, round.seal.revision, encode_seal(seal), [](const Result<Swapped>&) {});
   } else {
     doubt_.reset();
   }
+  // A store that has gone back must not let in a host that its level had shut out.
+  const bool lowered = seal.state == Seal::State::broken && seal_ && seal.level < seal_->level;
+  if (lowered) {
+    seal.level = seal_->level;
+    seal.least = std::max(seal.least, seal.level);
+  }
+  if (!sign.empty() || lowered)
+    raw_.swap(kSealKey, round.seal.revision, encode_seal(seal), [](const Result<Swapped>&) {});
   for (const auto& [host, record] : round.lives) peers_[host].learn(record.life, record.lost);
   seal_ = seal;
   seal_revision_ = round.seal.revision;

@@ -304,6 +304,9 @@ struct Restarting {
   std::string name;
 };
 
+// A VM has been created. The receiver writes to the lease store too, and so notices if that goes back to before.
+struct Witness {};
+
 struct Survey {
   uint64_t call = 0;
   std::string only_vm;  // Empty for all.
@@ -325,6 +328,6 @@ using Message =
     std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
                  Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
                  CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
-                 Beat, Restarting, Remind, Missing, Declined, PagesWanted, PagesFound>;
+                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound>;
 
 }  // namespace keel

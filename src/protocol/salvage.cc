@@ -48,7 +48,9 @@ Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, Host
   for (const auto& [host, report] : reports) {
     const ReplicaStatus* replica = replica_in(report, record.id);
     if (replica == nullptr || replica->copying || !replica->stamp || !report.trouble.empty()) continue;
-    if (replica->freshness() > plan.replica.freshness())
+    // A paused primary goes on renewing its lease at the others, so none of them could take over.
+    const bool fresher = replica->freshness() > plan.replica.freshness();
+    if (fresher || (replica->freshness() == plan.replica.freshness() && host == record.holder))
       std::tie(plan.survivor, plan.replica) = std::tie(host, *replica);
   }
   if (!plan.survivor) {

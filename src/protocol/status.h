@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "protocol/life_record.h"
 #include "protocol/ports/machine.h"
+#include "protocol/ports/store.h"
 #include "protocol/record.h"
 
 namespace keel {
@@ -144,6 +145,8 @@ struct ReplicaStatus {
   // Its takeover waits only because of suspects, until these members return or are declared lost.
   std::vector<HostId> awaited;
   bool outdated_record = false;  // The external service has seen a later generation than the record has.
+  uint64_t roster = 0;           // The latest that a holder has told it of.
+  RunChange run_change;
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

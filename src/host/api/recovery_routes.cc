@@ -1,5 +1,5 @@
 // The two recoveries that only an operator may start. docs/runbook.md says when.
-#include "control/rebuild.h"
+#include "control/rebuild_plan.h"
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
@@ -12,8 +12,19 @@ constexpr Duration kSurveyWait = 1s;
 
 void with_plan(const Services& services, const Exchange& exchange, const VmRecord& record,
                const std::function<void(const Salvage&)>& use) {
+  // A rebuild that went without a host has left it out of the record.
+  std::vector<HostId> hosts = services.addresses.hosts();
+  std::ranges::copy_if(record.hosts(), std::back_inserter(hosts),
+                       [&](const HostId& host) { return services.addresses.find(host) == nullptr; });
   services.node.survey(
-      record.hosts(), record.name, kSurveyWait, [exchange, record, use](const auto& reports) {
+      hosts, record.name, kSurveyWait, [exchange, record, use](std::map<HostId, HostReport> reports) {
+        if (has_better_replicas(record, reports)) {
+          return exchange.refuse(fail(Errc::conflict,
+                                      "more replicas of {} have returned since the rebuild: run `keel lease-store "
+                                      "rebuild` again, which loses less",
+                                      record.name));
+        }
+        std::erase_if(reports, [&](const auto& report) { return !record.involves(report.first); });
         const Result<Salvage> plan = plan_salvage(record, reports);
         const Overview overview{.reports = reports, .records = {record}};
         const VmView view = view_vms(overview).front();
@@ -69,8 +80,15 @@ void rebuild(const Services& services, const Exchange& exchange) {
   for (const HostId& host : exchange.hosts("hosts")) options.expected.insert(host);
   for (const HostId& host : exchange.hosts("lost")) options.lost.insert(host);
   // An emptied store knows of no host that is off.
-  for (const HostId& host : services.addresses.hosts()) options.expected.insert(host);
-  rebuild_records(services.node, services.leases, options, exchange.then([exchange](const Rebuilt& vms) {
+  for (const HostId& host : services.addresses.hosts()) {
+    options.expected.insert(host);
+    options.remembered_racks[host] = services.addresses.find(host)->rack;
+  }
+  const auto later = [&services](Duration wait, std::function<void()> task) {
+    const auto timer = std::make_shared<Timer>(services.core);
+    timer->after(wait, [timer, task = std::move(task)] { task(); });
+  };
+  rebuild_records(services.node, services.leases, later, options, exchange.then([exchange](const Rebuilt& vms) {
     exchange.reply({{"restored", vms.restored},
                     {"found", vms.found},
                     {"gone", vms.gone},

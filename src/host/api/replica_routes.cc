@@ -92,6 +92,9 @@ void offer_stale_write(const Services& services, const Exchange& exchange) {
     return exchange.refuse(
         fail(Errc::invalid, "the replica has promised generation {}; offer a lower one", before->promised));
   }
+  // It then drops every write, and answers none.
+  if (const std::string trouble = services.node.report().trouble; !trouble.empty())
+    return exchange.refuse(fail(Errc::unavailable, "{} does not vote: {}", services.config.name, trouble));
   std::optional<Refusal> refusal;
   services.addresses.catch_answers([&](const Message& answer) {
     if (const auto* refused = std::get_if<Refusal>(&answer)) refusal = *refused;

@@ -33,7 +33,7 @@ class Lives {
   bool stopped() const { return stage_ != Stage::stopping; }
   bool held_still() const { return stage_ == Stage::held && !hooks_.writing(); }  // For a rebuild.
   Era era() const { return era_of(identity_.boots); }
-  bool may_hold_still() const { return stage_ < Stage::stopping; }
+  bool may_hold_still() const { return stage_ < Stage::stopping && context_.leases.reachable(); }
   // 0 while another daemon may be this host. It then rises whenever the lease store may have forgotten the
   // host.
   uint64_t introductions() const { return reason_to_exit_.empty() ? introductions_ : 0; }

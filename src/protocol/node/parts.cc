@@ -1,5 +1,8 @@
 #include "protocol/node/parts.h"
 
+#include <ranges>
+
+#include "base/hash.h"
 #include "base/overloaded.h"
 #include "protocol/devices/import.h"
 
@@ -11,6 +14,16 @@ concept OneOf = (std::is_same_v<T, Types> || ...);
 
 // Nothing tells a host that its runner has been mended, so after this long it is given another VM to try.
 constexpr Duration kDistrustRunner = 30min;
+constexpr size_t kWitnesses = 8;
+
+// If only its own hosts knew of a VM, and they were away while the lease store went back, the others would give
+// its name to a second VM.
+void call_witnesses(Context& context, const VmRecord& record) {
+  std::vector<HostId> hosts = context.ports.network.hosts();
+  std::erase_if(hosts, [&](const HostId& host) { return record.involves(host); });
+  std::ranges::sort(hosts, {}, [&](const HostId& host) { return hash64(host.value, hash64(context.self().value)); });
+  for (const HostId& host : hosts | std::views::take(kWitnesses)) context.send(host, Witness{});
+}
 
 }  // namespace
 
@@ -66,7 +79,11 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
       .revision = old.revision};
   NewVm loaded = vm;  // A host that has just started knows the level only now.
   loaded.record_program(context.level());
-  add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded, done);
+  add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded,
+                        [this, done](const Result<VmRecord>& created) {
+                          if (created) call_witnesses(context, *created);
+                          done(created);
+                        });
 }
 
 Vm* Node::Parts::find(VmId id) const {
@@ -191,6 +208,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [&](OneOf<Appended, Rejected, CopySums, CopyDone> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
                  },
+                 [&](Witness&) { lives.note_news(); },
                  [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) { context.directory.learn(m.record); },
                  [&](OneOf<Submit, Submitted, Restarting, Remind, Missing, Declined> auto& m) {

@@ -95,6 +95,7 @@ void Vm::watch() {
 void Vm::on_record() {
   const VmRecord* known = record();
   if (!unwanted()) removable_ = false;
+  if (known != nullptr && !known->goal.deleted) replica_.note_goal(*known);
   if (known != nullptr && seen_ < known->generation) {
     // Someone has claimed. It gets a lease's time to make itself heard.
     if (seen_ && known->holder != context_.self()) watchdog_.hold_off(context_.now() + timing::kLease);
@@ -167,6 +168,8 @@ void Vm::on(const HostId& from, const Fetch& fetch) {
 
 ReplicaStatus Vm::replica_status() const {
   ReplicaStatus status = replica_.status();
+  status.roster = replica_.meta().seating.roster;
+  status.run_change = replica_.meta().run_change;
   if (holder_ || !watchdog_.holder_silent()) return status;
   if (const VmRecord* known = record()) {
     status.awaited = watchdog_.awaited(*known);

@@ -19,6 +19,15 @@ struct DiskIdentity {
   bool operator==(const DiskIdentity&) const = default;
 };
 
+// A stop or a start, with the place of the record that first showed it. A restored lease store may lack it.
+struct RunChange {
+  Generation generation;
+  int64_t revision = 0;
+  bool stopped = false;
+
+  auto operator<=>(const RunChange&) const = default;
+};
+
 struct ReplicaMeta {
   VmId vm;
   std::string name;
@@ -36,6 +45,7 @@ struct ReplicaMeta {
   // With `copying_over`: only pages are in doubt, and no copy has begun. So the replica is whole again once
   // every page passes its sum, which half a copy would do too. `begin_copy` clears it.
   bool mendable = false;
+  RunChange run_change;  // The latest.
 
   bool operator==(const ReplicaMeta&) const = default;
 };

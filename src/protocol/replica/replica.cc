@@ -42,6 +42,13 @@ void Replica::grow_to(ImageSizes sizes) {
   save();
 }
 
+void Replica::note_goal(const VmRecord& record) {
+  const RunChange change{record.generation, record.revision, !record.goal.run};
+  if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes()) return;
+  meta_.run_change = change;
+  save();
+}
+
 // After a message that does not fit: the VM may have grown, and the announcement been lost.
 void Replica::ask_for_record(const HostId& holder) const { context_.send(holder, Where{meta_.name}); }
 

@@ -68,7 +68,7 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost,
-               mendable] = record.meta;
+               mendable, run_change] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -82,6 +82,9 @@ void set(stored::Record& to, const MetaRecord& record) {
   if (copying_over) meta.set_copying_over(*copying_over);
   meta.set_log_lost(log_lost);
   meta.set_mendable(mendable);
+  meta.set_run_change_generation(run_change.generation.value);
+  meta.set_run_change_revision(run_change.revision);
+  meta.set_stopped(run_change.stopped);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
 
@@ -128,7 +131,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            seating_of(meta.seating()),
            {meta.promised_to()},
            meta.log_lost(),
-           meta.mendable()},
+           meta.mendable(),
+ {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()}},
           meta.key()};
 }
 

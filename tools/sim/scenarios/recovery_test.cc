@@ -271,7 +271,7 @@ class Restored : public Disaster {
   Result<Rebuilt> rebuild(const std::set<HostId>& lost = {}) {
     Host& asked = world.any_host();
     return call<Rebuilt>([&](const auto& done) {
-      rebuild_records(asked.node(), asked.unchecked_leases(), {.lost = lost}, done);
+      asked.rebuild({.lost = lost}, done);
     });
   }
 };
@@ -347,7 +347,7 @@ class OvertakenRebuild : public Restored {
       return packet.as<Surveyed>() != nullptr &&
              packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
     });
-    rebuild_records(E.node(), E.unchecked_leases(), {},
+    E.rebuild({},
                     [this](const Result<Rebuilt>& result) { first = result; });
     wait(1s);
     return late;
@@ -360,7 +360,7 @@ TEST_F(OvertakenRebuild, StopsThoughTheStoreGoesBackToItsSeal) {
   const auto late = begin_first_rebuild();
   const auto midway = world.leases.snapshot();
   ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { rebuild_records(B.node(), B.unchecked_leases(), {}, done); }));
+      call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle(), kPromised));
   world.restore_lease_store(midway, false);
   lift(late);
@@ -377,7 +377,7 @@ TEST_F(OvertakenRebuild, StopsThoughTheHostsThatMovedOnHaveRestarted) {
   const auto midway = world.leases.snapshot();
   world.leases.cut_off.insert({D.name, E.name});
   ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { rebuild_records(B.node(), B.unchecked_leases(), {}, done); }));
+      call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle({&A}), kPromised));
   for (Host* host : {&A, &B, &C}) host->lose_power();
   world.restore_lease_store(midway, false);
@@ -391,6 +391,62 @@ TEST_F(OvertakenRebuild, StopsThoughTheHostsThatMovedOnHaveRestarted) {
   EXPECT_NE(first->error().message.find("has not held still"), std::string::npos);
   ASSERT_TRUE(rebuild());
   EXPECT_TRUE(answered(settle(), kPromised));
+}
+
+TEST_F(OvertakenRebuild, FailsIfThatHappensAfterTheHostsLastAnswers) {
+  restore(world.leases.snapshot());
+  int answers = 0;
+  const auto late = hold(from(D) & to(E) & [&](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr &&
+           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt") && ++answers > 1;
+  });
+  E.rebuild({}, [this](const Result<Rebuilt>& result) { first = result; });
+  ASSERT_TRUE(within(10s, [&] { return answers > 1; }));
+  wait(50ms);
+  const auto midway = world.leases.snapshot();
+  E.freeze();
+  lift(late);
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({.lost = {E.name}}, done); }));
+  ASSERT_TRUE(answered(settle({&A}), kPromised));
+  world.restore_lease_store(midway, false);
+  E.wake();
+  ASSERT_TRUE(within(20s, [&] { return first.has_value(); }));
+  EXPECT_FALSE(*first);
+  ASSERT_TRUE(rebuild());
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
+TEST_F(Restored, AVmThatWasStoppedSinceStaysStopped) {
+  const auto snapshot = world.leases.snapshot();
+  operate.set_running("vm", false);
+  ASSERT_TRUE(world.poll_until([&] { return status().state == VmState::stopped; }, 5s));
+  wait(100ms);
+  restore(snapshot);
+  ASSERT_TRUE(rebuild());
+  EXPECT_FALSE(vm().record().goal.run);
+}
+
+TEST_F(Restored, ReplicasThatReturnAfterARebuildAreTakenInByTheNext) {
+  C.lose_power();
+  ASSERT_TRUE(answered(settle(), kPromised));
+  restore(world.leases.snapshot(), {A.name, B.name});
+  ASSERT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
+  EXPECT_EQ(rebuild({A.name, B.name}).error().code, Errc::conflict);
+  for (Host* host : {&A, &B}) host->start();
+  wait(3s);
+  EXPECT_EQ(rebuild().value().no_majority, Names{});
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
+TEST_F(Restored, OtherHostsNoticeThatACreationIsForgottenWhileItsOwnAreAway) {
+  wait(2s);
+  const auto snapshot = world.leases.snapshot();
+  launch("new", {A.name, B.name, C.name});
+  wait(100ms);
+  for (Host* host : {&A, &B, &C}) host->lose_power();
+  world.restore_lease_store(snapshot, false);
+  wait(2s);
+  EXPECT_EQ(decode_seal(world.leases.get(kSealKey)).state, Seal::State::broken);
 }
 
 TEST_F(Restored, OneReplicaAloneStillNeedsForce) {
@@ -633,10 +689,10 @@ TEST_F(WentBack, ARebuildThatIsOvertakenByAnotherWritesNothing) {
            !packet.as<Surveyed>()->report.records.empty();
   });
   std::optional<Result<Rebuilt>> slow;
-  rebuild_records(E.node(), E.unchecked_leases(), {}, [&](const Result<Rebuilt>& result) { slow = result; });
+  E.rebuild({}, [&](const Result<Rebuilt>& result) { slow = result; });
   wait(1s);
   ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { rebuild_records(D.node(), D.unchecked_leases(), {}, done); }));
+      call<Rebuilt>([&](const auto& done) { D.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle({&A}), kPromised));
   const uint64_t resumed_as = generation();
   ASSERT_FALSE(slow);

@@ -207,6 +207,11 @@ void Host::run(Action call) {
   if (up()) life_->process.run(std::move(call));
 }
 
+void Host::rebuild(RebuildOptions options, Callback<Rebuilt> done) {
+  const Later later = std::bind_front(&Process::set_alarm, &life_->process);
+  rebuild_records(node(), life_->leases, later, std::move(options), std::move(done));
+}
+
 void Host::send(const HostId& to, Message message) {
   world_.audit.sent(machine, message);
   world_.network.send({index, world_.find_for(*this, to).index, std::move(message)});

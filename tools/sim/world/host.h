@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/control.h"
+#include "control/rebuild.h"
 #include "protocol/node.h"
 #include "sim/check/audited_store.h"
 #include "sim/world/fake_disk.h"
@@ -48,6 +49,7 @@ class Host final : public Network, public Observer {
   Control& control() { return *life_->control; }
   storage::DiskStore& store() { return *life_->store; }
   FakeMachines& machines() { return life_->machines; }
+  void rebuild(RebuildOptions options, Callback<Rebuilt> done);
   LeaseStore& unchecked_leases() { return life_->leases; }
   uint64_t lease_calls() const { return life_->leases.calls(); }
 
