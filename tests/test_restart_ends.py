@@ -146,6 +146,13 @@ def test_a_policy_restarts_a_program_whose_arguments_fill_their_limit(c):
     assert c.send("full", "variable KEEL_RESTARTS") == "1"
 
 
+def test_a_program_can_read_how_much_memory_it_uses(c):
+    started(c, "create", "sized")
+    before = int(c.send("sized", "resident"))
+    c.send("sized", "do fill=16")
+    assert 4096 <= int(c.send("sized", "resident")) - before < 4096 + 512
+
+
 def test_a_replaced_secret_stays_hidden_and_leaves_with_its_release(c, tmp_path):
     (tmp_path / "old").write_text("first-hunter2")
     started(c, "create", "vault", "--secret", f"TOKEN={tmp_path}/old")

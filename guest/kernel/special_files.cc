@@ -1,5 +1,6 @@
 #include "kernel/special_files.h"
 
+#include <keel/guest.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
@@ -84,6 +85,16 @@ std::string memory_map() {
   return text;
 }
 
+// Runtimes read the resident set from here: the 24th of proc(5)'s 52 fields. Most have no meaning in a guest.
+std::string process_status() {
+  const auto size = static_cast<uint64_t>(keel_memory_size());
+  const uint64_t used = size - keel_memory_free();
+  std::string text = "1 (guest) R 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 " + std::to_string(size) + ' ' +
+                     std::to_string(used / kPageSize);
+  for (int field = 25; field <= 52; ++field) text += " 0";
+  return text + '\n';
+}
+
 }  // namespace
 
 FilePointer open_special(std::string_view path, int flags) {
@@ -105,6 +116,7 @@ FilePointer open_special(std::string_view path, int flags) {
     return std::make_shared<Device>(kDevices.at(path), flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_PATH));
   }
   if (path == "/proc/self/maps") return std::make_shared<Text>(memory_map());
+  if (path == "/proc/self/stat") return std::make_shared<Text>(process_status());
   if (kStandard.contains(path)) return find_file(kStandard.at(path));
   return kTexts.contains(path) ? std::make_shared<Text>(kTexts.at(path)) : nullptr;
 }

@@ -160,11 +160,12 @@ bool has_root(const Json& vm) {
 
 // A VM that is between two primaries does not show its program, on which the command's meaning depends.
 Result<Json> get_with_program(ApiClient& api, const std::string& name) {
+  // In these states, only a guest of 0.1.0 has none.
+  const std::set<std::string> held{"running", "stopped", "exited", "halted"};
   const Time deadline = std::chrono::steady_clock::now() + kFailoverPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
     Result<Json> vm = api.get(vm_target(name));
-    if (!vm || !vm->at("program").is_null() || (vm->at("state") != "paused" && vm->at("state") != "starting"))
-      return vm;
+    if (!vm || !vm->at("program").is_null() || held.contains(word(vm->at("state")))) return vm;
     if (std::chrono::steady_clock::now() >= deadline)
       return fail(Errc::unavailable, "{}", describe_state(*vm));
   }

@@ -4,6 +4,7 @@
 //   arguments   a hash of its arguments
 //   block       the first byte of its disk
 //   variable V  the number in that variable
+//   resident    its resident pages, as Linux gives them
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
@@ -29,11 +30,12 @@ __attribute__((constructor)) static void before_main(int count, char** arguments
 // Until now the count was only in the memory.
 static void save_count(int signal) {
   (void)signal;
+  if (term_ms > 200 && write(1, "ending\n", 7) < 0) _exit(1);
   usleep(term_ms * 1000);  // NOLINT(bugprone-signal-handler): it is one system call.
   if (swaps_on_term) {
     static struct keel_event outcome;
     keel_swap("closing", 7, NULL, 0, "x", 1);
-    keel_wait_for_outcome(&outcome, KEEL_FOREVER);
+    keel_wait_for_outcome(&outcome, INT64_MAX);
   }
   memset(block, (int)answered, sizeof block);
   keel_disk_write(0, block, 1);
@@ -70,6 +72,15 @@ static void start_with(char* step) {
   }
 }
 
+static long resident_pages(void) {
+  char word[64] = "";
+  FILE* file = fopen("/proc/self/stat", "re");
+  if (!file) return 0;
+  for (int field = 0; field < 24 && fscanf(file, "%63s", word) == 1;) ++field;
+  fclose(file);
+  return atol(word);
+}
+
 int main(int count, char** arguments) {
   for (int i = 1; i < count; ++i) start_with(arguments[i]);
   static struct keel_event event;
@@ -79,6 +90,7 @@ int main(int count, char** arguments) {
     unsigned long result = ++answered;
     if (strcmp(event.data, "block") == 0 && keel_disk_read(0, block, 1) == 0) result = block[0];
     if (is(event.data, "variable ")) result = getenv(event.data + 9) ? atol(getenv(event.data + 9)) : 0;
+    if (strcmp(event.data, "resident") == 0) result = resident_pages();
     if (strcmp(event.data, "arguments") == 0) {
       result = 0;
       for (int i = 1; i < count; ++i) {

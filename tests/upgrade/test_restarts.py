@@ -133,8 +133,8 @@ def test_a_later_holder_knows_that_the_old_program_was_told_to_end(tmp_path):
         site.keel("vm", "create", "vm", "--program", STARTER, "--disk", 1, "--restart", "always", "--timeout",
                   120, "--", "swap=batch", "save-on-term", "slow-term")
         restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "sleep=4000")
-        seen = site.cluster.wait_for_vm("vm", lambda vm: vm["restarting"] == "stopping")
-        site.cluster.wait_for_vm("vm", lambda vm: vm["committed"] >= seen["checkpoint"])
+        wait_for(lambda: "ending" in site.keel("vm", "logs", "vm"), "SIGTERM", 60)
+        seen = site.cluster.vm("vm")
         site.crash(seen["primary"])
         restart.result()
         site.start(seen["primary"])
