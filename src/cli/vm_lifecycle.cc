@@ -233,7 +233,7 @@ Result<> remove(const Cli& cli, ApiClient& api, const std::string& name, bool ac
   // The id keeps a late repeat from deleting a newer VM of this name.
   const Result<Json> vm = api.get(vm_target(name));
   if (!vm) return pass_on(vm);
-  if (const Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
+  if (Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
   const Result<Json> deleted = api.json("DELETE", vm_target(name) + "?id=" + word(vm->at("id")));
   if (!deleted && deleted.error().code != Errc::not_found) return pass_on(deleted);
   cli.print({{"deleted", name}, {"id", vm->at("id")}}, name + " is deleted\n");
