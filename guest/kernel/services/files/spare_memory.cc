@@ -43,6 +43,15 @@ void* from_heap(size_t size) {
   return &left == &faults.granted ? __real_malloc(size) : nullptr;
 }
 
+// Large buffers, such as pipes', must not take the last of the heap: the next request needs some.
+void* leaving_room(size_t size) {
+  constexpr size_t kLarge = 16384;
+  constexpr size_t kRoom = 49152;
+  if (size < kLarge) return from_heap(size);
+  void* const memory = size > SIZE_MAX - kRoom ? nullptr : from_heap(size + kRoom);
+  return memory != nullptr ? std::realloc(memory, size) : nullptr;  // To shrink cannot fail.
+}
+
 void* from_spare(size_t size) {
   const size_t count = 2 + size / sizeof(Header);
   if (spare == nullptr || count > static_cast<size_t>(spare->end() - unused)) return nullptr;
@@ -85,7 +94,7 @@ void __wrap_free(void* memory) { keel::kernel::release(memory); }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 void* operator new(size_t size) {  // NOLINT(misc-new-delete-overloads,cert-dcl54-cpp): `delete` calls free.
-  void* const memory = keel::kernel::from_heap(size);
+  void* const memory = keel::kernel::leaving_room(size);
   if (memory == nullptr) throw std::bad_alloc();
   return memory;
 }
