@@ -93,7 +93,9 @@ void Sweeper::take_stock() {
   // Enough for one sweep that gains nothing, and then for one that cleans.
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
   const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded / size);
-  target_ = std::min(usable, std::max<uint64_t>(2 * pages_ * kPageSize, settings_.least) / size);
+  // On a small volume the least size would keep the room of deleted VMs for ever.
+  const uint64_t least = std::min(settings_.least / size, usable / 2);
+  target_ = std::min(usable, std::max(2 * pages_ * kPageSize / size, least));
   period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, settings_.replay / size));
   pool_.keep_free(kept_ + kAhead);
 }
@@ -240,6 +242,7 @@ void Sweeper::start() {
   round.root = contents_.root(++root_serial_, writer_.salt(), writer_.end());
   round.root.set_segment_size(size);
   round.may_free = unpinned();
+  round.pinned = pinned();
 
   Cleaning cleaning = choose_cleaning(round.may_free);
   round.planned = cleaning.moved / size;
@@ -301,7 +304,9 @@ void Sweeper::save_root() {
   for (auto& [number, segment] : pool_.used()) {
     ++segment.age;
     const auto counted = live.find(number);
-    if (counted != live.end()) segment.live = counted->second;
+    // A count that is too low would let the next sweep plan more moves than it has room for.
+    if (counted != live.end())
+      segment.live = round.pinned.contains(number) ? Segment().live : counted->second;
     if (counted == live.end() && round.may_free.contains(number)) {
       round.freed.push_back(number);
     } else {

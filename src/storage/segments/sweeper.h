@@ -42,6 +42,7 @@ class Sweeper {
     std::vector<std::pair<VmId, Held>> replicas;  // One for each view, without its bodies.
     stored::Root root;
     std::set<uint64_t> may_free;
+    std::set<uint64_t> pinned;  // More of these may come into use than the sweep counts.
     std::vector<uint64_t> freed;
     uint64_t planned = 0;  // The segments that it means to fill with what it moves.
     uint64_t most = 0;     // That it can fill in all.
