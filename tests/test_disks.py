@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
+from open_bugs import open_bug
 
 MEMBERS = ["h1", "h2", "h3"]
 
@@ -184,3 +185,26 @@ def test_a_full_disk_refuses_new_vms_loses_nothing_and_recovers(start_cluster, f
     assert tally(cluster, teller).exactly_once()
     wait_for(lambda: replicas_are_equal(cluster, "writer"), "the replicas to catch up")
     cluster.create_vm("new")
+
+
+@open_bug("known-k3-damaged-tail-passes-for-a-torn-one")
+def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.dev("kill", "h3")
+    cluster.send("vm", "count")
+    time.sleep(1)
+    folder = Path(cluster.servers["h2"]["data"])
+    mark, before = (folder / "acknowledged").read_bytes(), (folder / "data").read_bytes()
+    cluster.send("vm", "count")
+    cluster.dev("kill", "h2")
+    cluster.dev("kill", "h1")
+    (folder / "acknowledged").write_bytes(mark)  # The power went before its sync.
+    with (folder / "data").open("r+b") as data:
+        for offset in changed_blocks(before, data.read()):
+            data.seek(offset)
+            data.write(b"rot" * 20)
+    cluster.dev("restart", "h2")
+    wait_for(lambda: len(cluster.events(kind="host_ready", host="h2")) == 2, "h2 to start")
+    renewed = cluster.events(kind="disk_renewed", host="h2")[1:]  # The first was when it was empty.
+    assert renewed or cluster.events(kind="replica_damaged", host="h2")

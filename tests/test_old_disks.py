@@ -1,10 +1,12 @@
 """A host that returns with an old disk never makes a VM go back."""
 
+import contextlib
 import time
 
 import pytest
 
 from harness.load import VMS, Load
+from open_bugs import open_bug
 
 pytestmark = pytest.mark.network_faults
 # Several times what a takeover needs, if one were going to happen.
@@ -90,3 +92,18 @@ def test_a_disk_from_before_a_failover_forgets_no_promise(cluster):
         load.check_no_count_repeats()
         assert all(event["time_ns"] < frozen_ns for event in cluster.events(host="h1", kind="unpaused"))
         cluster.dev("heal")
+
+
+@open_bug("two disks go back unnoticed while the third is behind")
+def test_two_old_disks_and_a_laggard_do_not_undo_a_reply(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
+    cluster.dev("kill", "h3")
+    cluster.send("vm", "count")
+    snapshots = {host: cluster.dev("snapshot", host)["snapshot"] for host in ("h1", "h2")}
+    confirmed = cluster.send("vm", "count")
+    for host, snapshot in snapshots.items():
+        cluster.dev("kill", host, restore=snapshot)
+    cluster.dev("heal")
+    with contextlib.suppress(TimeoutError):  # To stay paused is right too.
+        assert cluster.send("vm", "count", timeout=WATCH_S) != confirmed

@@ -344,7 +344,7 @@ Result<> DataFolder::put_back(const std::string& name, Held& held) {
       held.draft.reset();
       KEEL_TRY(files_->remove(kDraftName));
     }
-    return copied;
+    return pass_on(copied);
   }
   // The draft is the file from now on, even if it has been deleted or moved in its turn.
   held.file = std::exchange(held.draft, nullptr);

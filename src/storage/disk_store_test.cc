@@ -168,6 +168,16 @@ TEST_F(StoreTest, AStoreThatManySmallVmsHaveFilledRecoversAsTheyAreDeleted) {
   EXPECT_EQ(read_files(*store, VmId{kVms}).pages.size(), 150);
 }
 
+TEST_F(StoreTest, ASmallVolumeGetsTheRoomOfADeletedVmBack) {
+  constexpr VmId kLarge{8};
+  options.settings.limit = options.settings.least = 4 * MiB;
+  reopen_after_crash();
+  ASSERT_TRUE(save(test_meta(kLarge, {4096, 0})));
+  for (uint32_t grown = 0; commit(filling(grown + 1, grown * 8, 8, 'g'), kLarge);) ++grown;
+  ASSERT_TRUE(completes([&](auto done) { store->remove(kLarge, done); }));
+  EXPECT_LE(store->stats().held_bytes, 3 * MiB);
+}
+
 // One VM grows until it must wait. The others go on for many laps of the store, and it can be deleted.
 TEST_F(StoreTest, AFullStoreStillCleansDeletesAndServesTheOthers) {
   constexpr VmId kGreedy{8};
@@ -643,7 +653,7 @@ TEST_F(StoreTest, KeysAndRootsThatRotAreWrittenAgain) {
   for (const std::string& name : names) {
     if (name.starts_with("key-") || name.starts_with("root-")) flip_bit(name, 3);
   }
-  run_timers(50);
+  run_timers(1000);
   reopen_after_power_loss();
   EXPECT_EQ(recovered.damage, "");
   EXPECT_EQ(recovered.replicas.at(0).damage, "");

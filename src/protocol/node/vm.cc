@@ -84,7 +84,7 @@ void Vm::watch() {
   // would.
   if (!replica_.whole() && !known->forced &&
       known->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
-    if (!swapping_ && context_.now() >= next_read_) bury(*known);
+    if (replica_.beyond_mending() && !swapping_ && context_.now() >= next_read_) bury(*known);
     return;
   }
   watchdog_.tick(*known);

@@ -25,6 +25,7 @@ class Mender {
 
   // Some page has not been found in time, so a copy is the better hope. It goes on asking.
   bool stuck() const { return stuck_; }
+  Duration age() const { return context_.now() - began_; }
 
  private:
   PageRange range() const;
@@ -36,6 +37,7 @@ class Mender {
   const ReplicaMeta& meta_;
   const Log& log_;
   Hooks hooks_;
+  const Time began_ = context_.now();
   size_t space_ = 0;  // With `page_`, the first that has not passed.
   uint32_t page_ = 0;
   std::map<uint32_t, uint64_t> wanted_;  // The sums of the pages that were last asked for.

@@ -30,7 +30,7 @@ class Replica {
   // A life of its host has begun.
   void begin_life(bool suspect);
   // `record` was read in this life. Whatever the disk has forgotten, it promised no more than that.
-  void grow_to(ImageSizes sizes);  // It is stored before any page that needs it.
+  void grow_to(ImageSizes sizes);          // It is stored before any page that needs it.
   void note_goal(const VmRecord& record);  // Keeps a stop or a start, for a rebuild of the lease store.
   void catch_up_with(const VmRecord& record);
   bool votes() const { return context_.trouble.empty() && knows_promise_; }
@@ -53,6 +53,7 @@ class Replica {
   // Its log or its images may be wrong although they pass their sums, so only a copy will do.
   void disown(const std::string& why);
   void keep_mending();
+  bool beyond_mending() const;  // It is not whole, and has had time for a passing error to pass.
   // Drops the log from this checkpoint on, which its holder will never commit.
   void retract(CheckpointNumber first);
   // Frees applied checkpoints that have had time to reach every other replica.

@@ -30,6 +30,11 @@ void Replica::keep_mending() {
   mender_->tick();
 }
 
+bool Replica::beyond_mending() const {
+  constexpr Duration kLongestPassingError = 1min;
+  return meta_.mendable ? mender_ && mender_->stuck() && mender_->age() > kLongestPassingError : !whole();
+}
+
 void Replica::stop_mending() {
   meta_.mendable = false;
   mender_.reset();

@@ -217,10 +217,16 @@ void Replica::write_pages(Bytes changes, Done done) {
 
 // In its turn, so that it never brings back a key that a removal has destroyed.
 void Replica::mend_key() {
+  if (std::exchange(mending_key_, true)) return;
   order_.add(Kind::images, [this, life = life_] {
     parts_.disk.run(
-        Crew::images, [this, life] { return life->vault->mend_key(parts_.disk.files(), life->key); },
-        finishing(Kind::images, {}));
+        Crew::images,
+        [this, life] {
+          // The replica's other work must not wait for room or for a descriptor.
+          const Result<> mended = life->vault->mend_key(parts_.disk.files(), life->key);
+          return !mended && mended.error().code == Errc::busy ? Result<>{} : mended;
+        },
+        finishing(Kind::images, [this] { mending_key_ = false; }));
   });
 }
 

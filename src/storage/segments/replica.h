@@ -77,6 +77,7 @@ class Replica {
   const VmId vm_;
   std::shared_ptr<Life> life_;
   Sequencer order_;
+  bool mending_key_ = false;
   std::vector<Done> applied_;  // The callbacks of `apply` that are about to run.
 };
 

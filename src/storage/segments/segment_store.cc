@@ -11,7 +11,7 @@ namespace keel::storage::segments {
 namespace {
 
 constexpr Duration kCheckEvery = 500ms;
-constexpr Duration kCheckKeysAndRootEvery = 10min;
+constexpr Duration kCheckRootEvery = 1min;
 constexpr uint64_t kScrubbedPages = 64;  // At a time.
 static_assert(kLeafPages % kScrubbedPages == 0);
 
@@ -41,7 +41,8 @@ class SegmentStore final : public DiskStore {
     if (options_.check) keep_checking();
     if (options_.scrub_bytes_per_s > 0 && options_.on_corrupt) {
       start_scrubbing();
-      keep_mending_keys_and_root();
+      keep_mending_keys({});
+      keep_mending_root();
     }
   }
 
@@ -183,14 +184,21 @@ class SegmentStore final : public DiskStore {
     disk_.after(kCheckEvery, [this] { disk_.run(Crew::log, options_.check, [this] { keep_checking(); }); });
   }
 
-  // Only a start reads them, and by then no good copy is left in memory.
-  void keep_mending_keys_and_root() {
-    disk_.after(kCheckKeysAndRootEvery, [this] {
-      for (auto& [vm, replica] : replicas_) {
-        if (replica.exists()) replica.mend_key();
-      }
+  // Only a start reads keys and roots, and by then no good copy is left in memory.
+  void keep_mending_keys(VmId last) {
+    disk_.after(kCheckEvery, [this, last] {
+      auto next = replicas_.upper_bound(last);
+      if (next == replicas_.end()) next = replicas_.begin();
+      if (next == replicas_.end()) return keep_mending_keys({});
+      if (next->second.exists()) next->second.mend_key();
+      keep_mending_keys(next->first);
+    });
+  }
+
+  void keep_mending_root() {
+    disk_.after(kCheckRootEvery, [this] {
       sweeper_.mend_root();
-      keep_mending_keys_and_root();
+      keep_mending_root();
     });
   }
 
@@ -203,7 +211,8 @@ class SegmentStore final : public DiskStore {
     for (const auto& [vm, held] : contents_.replicas) {
       const auto leaves = leaves_of(held);
       if (skipped < leaves->places.size())
-        return keep_scrubbing(vm, std::next(leaves->places.begin(), skipped)->first * kLeafPages);
+        return keep_scrubbing(
+            vm, std::next(leaves->places.begin(), static_cast<ptrdiff_t>(skipped))->first * kLeafPages);
       skipped -= leaves->places.size();
     }
     keep_scrubbing({}, 0);

@@ -63,6 +63,8 @@ TEST_F(CatchUp, TheOnlyCopyOfANewProgramRotsAndTheNameIsFreed) {
   ASSERT_TRUE(within(kPromptly, [&] { return bool(id); }));
   D.disk.files->fail_all_reads(true);
   D.node().replica_damaged(id, "rot");
+  wait(55s);
+  ASSERT_FALSE(D.node().report("new").replicas.empty()) << "the error might have passed";
   ASSERT_TRUE(within(10s, [&] { return D.node().report("new").replicas.empty(); }));
 
   D.disk.files->fail_all_reads(false);
