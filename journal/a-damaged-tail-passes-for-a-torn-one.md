@@ -8,7 +8,8 @@ Shown by the tester `leads`, a model, with `known-k3-damaged-tail-passes-for-a-t
 
 **What I tried.** I synced the file 100 ms after a commit, off the commit's path, and then only once the log was quiet. A unit test showed that this narrows the window from 30 s to 200 ms. It does not close
 it, and the case, which sets the old mark by hand, still showed. Each version also changed the simulator's draws, and one scenario then failed: `StandIn.NoneIsCalledWhileEveryMemberIsSlow` (the slowest of three slow
-disks got a stand-in), and then `StandIn.ASlowBackupHoldsTheGuestBackOnlyUntilItsStandInIsWhole` (134 checkpoints, where over 135 are due). Those look like weaknesses that any change can bring out. I did not fix them, and took the sync out again.
+disks got a stand-in), and then `StandIn.ASlowBackupHoldsTheGuestBackOnlyUntilItsStandInIsWhole` (134 checkpoints, where over 135 are due). I took the sync out again. The first failure came back without it, and
+is [fixed](one-slow-answer-called-a-stand-in.md). The second did not, and I have not found its cause.
 
 **What I considered, and did not build.**
 - To wait for that sync in every commit would close it, for a second sync after the first in each.

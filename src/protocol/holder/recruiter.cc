@@ -4,6 +4,8 @@ namespace keel {
 namespace {
 
 constexpr int kMuchFaster = 8;
+// A speed is that of a single answer, which may have waited behind a burst.
+constexpr Duration kSlowerFor = 500ms;
 
 }  // namespace
 
@@ -11,6 +13,7 @@ void Recruiter::advance() {
   const Time now = context_.now();
   if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare)
     candidate_since_ = now;
+  if (!candidate_ || !is_much_slower(candidate_->seat)) kept_up_at_ = now;
   const std::optional<Spare>& stand_in = group_.record().goal.stand_in;
   const bool idle = stand_in && is_idle(*stand_in);
   idle_since_ = idle ? std::optional(idle_since_.value_or(now)) : std::nullopt;
@@ -49,13 +52,16 @@ bool Recruiter::may_call(const Spare& spare) const {
   if (!peer.able || now - peer.answered > flow::kAbsent) return false;
   if (group_.fitness(spare.seat) == Fitness::stalled)
     return now - candidate_since_ > flow::kRecruitForStalled;
-  // A guest that keeps to the slowest of three slow hosts leaves the other two well.
-  const auto much_faster = [&](const Member& member) {
-    const auto time = [&](const HostId& host) { return context_.paths[host].time_for(1 * MiB); };
-    return member.host == spare.seat || kMuchFaster * time(member.host) < time(spare.seat);
-  };
   return now - candidate_since_ > flow::kRecruitForSlow && context_.copies.may_recruit(now) &&
-         std::ranges::all_of(group_.record().members, much_faster);
+         now - kept_up_at_ > kSlowerFor;
+}
+
+// A guest that keeps to the slowest of three slow hosts leaves the other two well.
+bool Recruiter::is_much_slower(const HostId& seat) const {
+  const auto time = [&](const HostId& host) { return context_.paths[host].time_for(1 * MiB); };
+  return std::ranges::all_of(group_.record().members, [&](const Member& member) {
+    return member.host == seat || kMuchFaster * time(member.host) < time(seat);
+  });
 }
 
 // The host that it stands in for has its seat, and does not need it.

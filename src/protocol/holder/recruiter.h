@@ -19,6 +19,7 @@ class Recruiter {
  private:
   std::optional<Spare> spare_for_laggard() const;
   bool may_call(const Spare& spare) const;
+  bool is_much_slower(const HostId& seat) const;
   bool is_idle(const Spare& stand_in) const;
   void record(std::optional<Spare> stand_in);
 
@@ -26,6 +27,7 @@ class Recruiter {
   const Replica& local_;
   const Group& group_;
   std::optional<Spare> candidate_;
+  Time kept_up_at_ = kLongAgo;  // When the candidate's seat was last not much slower than the others.
   Time candidate_since_;
   std::optional<Time> idle_since_;
   Time next_try_ = kLongAgo;
