@@ -10,9 +10,9 @@ two fresh hosts came back with empty disks.
 Any two replicas of one generation counted as evidence, and an emptied disk did not count as lost.
 
 ## Fix
-Hosts report each replica's roster, and the two must agree on it too. A host that has never lived and has no replica counts as a lost disk. A host of
-an earlier release reports no roster, and is taken as before. So is a disk that was emptied and had begun a life before the store was lost: nothing
-shows that any more.
+Hosts report each replica's roster, and the two must agree on it too. If no two replicas share a roster, a host with no replica at all counts as a
+lost disk. I first counted only hosts that had never begun a life, which missed the case: an empty host founds an empty store anew before the others
+object. A host of an earlier release reports no roster, and is taken as before. So is an emptied disk that has since been given other replicas.
 
 ## Cost
 Such a VM waits for `vm recover`.

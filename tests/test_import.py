@@ -79,6 +79,7 @@ def test_a_vm_that_stays_paused_can_be_exported(cluster, tmp_path):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h1", "h2")
     assert cluster.keel("vm", "export", "teller", tmp_path / "export", host="h3")["checkpoint"] > 0
+    assert cluster.keel("vm", "export", "teller", tmp_path / "unasked")["host"] == "h3"
     cluster.dev("heal")
 
 

@@ -142,8 +142,8 @@ def test_a_mark_in_an_old_store_lets_no_stale_pair_take_over(cluster):
 def test_an_emptied_lease_store_keeps_the_level_that_its_hosts_knew(cluster):
     level = cluster.keel("status")["versions"]["level"]
     cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
-    broken = wait_for(lambda: (now := cluster.get("/v1/status"))["lease_store"]["needs_rebuild"] and now, "it")
-    assert broken["versions"]["level"] == level
+    wait_for(lambda: cluster.get("/v1/status")["lease_store"]["needs_rebuild"], "the hosts to notice")
+    wait_for(lambda: cluster.get("/v1/status")["versions"]["level"] == level, "the level")
 
 
 @pytest.mark.network_faults

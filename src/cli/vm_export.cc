@@ -113,8 +113,25 @@ Result<> check_not_replaced(ApiClient& api, const Json& vm) {
   return {};
 }
 
+// A paused VM's primary may be the very host that is down.
+HostId source_of(ApiClient& api, const Json& vm) {
+  HostId best{word(vm.at("primary"))};
+  if (vm.at("state") != "paused") return best;
+  std::pair<uint64_t, uint64_t> freshest;
+  for (const Json& member : vm.at("replicas")) {
+    const HostId host{word(member.at("host"))};
+    const Json report = api.get_from(host, "/report").value_or(Json{{"replicas", Json::array()}});
+    for (const Json& replica : report.at("replicas")) {
+      const std::pair<uint64_t, uint64_t> held{replica.at("stamp"), replica.at("applied")};
+      if (replica.at("vm_id") == vm.at("id") && !replica.at("copying") && held > freshest)
+        std::tie(best, freshest) = std::tie(host, held);
+    }
+  }
+  return best;
+}
+
 Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm) {
-  const HostId host{options.host.empty() ? word(vm.at("primary")) : options.host};
+  const HostId host = options.host.empty() ? source_of(api, vm) : HostId{options.host};
   Manifest manifest{.name = vm.at("name"),
                     .id = vm.at("id"),
                     .host = host.value,

@@ -63,7 +63,7 @@ bool were_a_majority(const ReplicaStatus& one, const ReplicaStatus& other) {
 struct Planner {
   const std::map<HostId, std::string>& racks;
   const RebuildOptions& options;
-  std::set<HostId> without_data;  // Those that are lost, and those that have come back with empty disks.
+  std::set<HostId> empty;  // Hosts with no replica at all, whose disks may have been replaced.
   RebuildPlan plan;
 
   Result<> add(const std::string& name, Traces traces) {
@@ -117,7 +117,7 @@ struct Planner {
       record.goal.hosts.push_back(host);
     };
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
-    const bool any_will_do = racks_without_data() < 2;
+    const bool any_will_do = racks_without_data(traces.replicas) < 2;
     for (const auto& [host, replica] : traces.replicas) {
       if (record.members.size() < 2 && (any_will_do || were_a_majority(freshest, *replica))) seat(host, replica->id);
     }
@@ -133,7 +133,12 @@ struct Planner {
     return record;
   }
 
-  size_t racks_without_data() const {
+  // An empty host counts only if the replicas look like what is left of several sets of members.
+  size_t racks_without_data(const std::vector<Found>& replicas) const {
+    std::set<uint64_t> rosters;
+    for (const Found& each : replicas) rosters.insert(each.replica->roster);
+    std::set<HostId> without_data = options.lost;
+    if (rosters.size() == replicas.size() && !rosters.contains(0)) without_data.insert(empty.begin(), empty.end());
     std::set<std::string> lost;
     for (const HostId& host : without_data)
       lost.insert(racks.contains(host) ? racks.at(host) : "?" + host.value);
@@ -157,9 +162,9 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
       names[replica.name].replicas.push_back({host, &replica});
     for (const VmRecord& record : report.records) names[record.name].records.push_back(record);
   }
-  Planner planner{racks, options, options.lost};
+  Planner planner{racks, options};
   for (const auto& [host, report] : reports) {
-    if (!report.era && report.replicas.empty()) planner.without_data.insert(host);
+    if (report.replicas.empty()) planner.empty.insert(host);
   }
   // Each earlier rebuild may have raised the generation of a VM that only a lost host still has.
   for (const auto& [host, report] : reports)

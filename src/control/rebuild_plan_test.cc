@@ -50,7 +50,7 @@ class StaleReplicasTest : public testing::Test {
  protected:
   StaleReplicasTest() {
     for (const char* host : {"a", "b", "c", "d", "e"}) racks_[{host}] = host;
-    for (const char* host : {"a", "b", "c"}) reports_[{host}].era = {1};
+    reports_[{"c"}].replicas = {{.name = "other"}};
     reports_[{"a"}].replicas = {{.name = "vm", .vm = {7}, .id = {2}, .stamp = {1}, .roster = 4}};
     reports_[{"b"}].replicas = {{.name = "vm", .vm = {7}, .id = {3}, .stamp = {1}, .roster = 3}};
   }
@@ -75,8 +75,8 @@ TEST_F(StaleReplicasTest, AnEmptiedDiskCountsAsALostHost) {
 }
 
 TEST_F(StaleReplicasTest, ALostHostKeepsItsSeatForRepairToFill) {
-  reports_[{"d"}].era = {1};
-  const VmRecord record = parse_record(plan({{"e"}}).writes.at(0).value, 1).value();
+  reports_[{"d"}] = reports_[{"c"}];
+  const VmRecord record = parse_record(plan({{"e"}}).writes.back().value, 1).value();
   EXPECT_THAT(record.goal.hosts, testing::ElementsAre(HostId{"a"}, HostId{"b"}, HostId{"e"}));
 }
 
