@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 
 keel_library(keel_net
-  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc socket.cc tcp.cc tcp_health.cc timer.cc
+  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc names.cc socket.cc tcp.cc tcp_health.cc timer.cc
           certificates.cc expiry.cc identity.cc revocations.cc tls.cc tls_dial.cc tls_stream.cc
           http_client.cc http_pool.cc http_server.cc http_session.cc http_wire.cc
           frames.cc greeter.cc peer_link.cc peer_network.cc pump.cc receiver.cc sender.cc
@@ -12,6 +12,9 @@ keel_library(keel_net_testing SOURCES test_support.cc DEPS keel_net)
 keel_test(net_test
   SOURCES certificates_test.cc descriptors_test.cc event_loop_test.cc frames_test.cc http_test.cc peer_network_test.cc revocations_test.cc
   DEPS keel_net_testing)
+
+# Apart, since it replaces getaddrinfo.
+keel_test(names_test SOURCES names_test.cc DEPS keel_net_testing)
 
 keel_fuzzer(frames_fuzz SOURCES frames_fuzz.cc DEPS keel_net)
 keel_fuzzer(message_fuzz SOURCES message_fuzz.cc DEPS keel_protocol)

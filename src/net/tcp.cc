@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <cstring>
+#include <deque>
+#include <list>
 #include <map>
 
 #include "base/lifetime.h"
+#include "net/names.h"
 #include "net/timer.h"
 
 namespace keel {
@@ -19,7 +22,7 @@ using Endpoints = std::vector<tcp::endpoint>;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 // The kernel repeats a lost SYN only after a second. So fresh attempts start this often, and the newest few
-// stay open beside the first, which serves round trips longer than they live.
+// stay open beside each address's first, which serves round trips longer than they live.
 constexpr Duration kRedial = 50ms;
 constexpr size_t kFreshAttempts = 3;
 
@@ -44,7 +47,6 @@ class RacingDial final : public Dial {
         to_(to),
         done_(std::move(done)),
         may_open_(std::move(may_open)),
-        resolver_(executor),
         timer_(executor) {
     run_soon(executor, lifetime_.guard([this, source] {
       resolve({source, 0}, sources_, [this] { resolve(to_, targets_, [this] { attempt(); }); });
@@ -52,17 +54,23 @@ class RacingDial final : public Dial {
   }
 
  private:
+  struct Attempt {
+    tcp::endpoint target;
+    std::unique_ptr<Socket> socket;
+  };
+
   void resolve(const Address& address, Endpoints& out, const std::function<void()>& next) {
     boost::system::error_code not_literal;
     const auto literal = boost::asio::ip::make_address(address.host, not_literal);
     if (!not_literal) out.emplace_back(literal, address.port);
     if (!not_literal || address.host.empty()) return next();
-    resolver_.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-                            lifetime_.guard([this, &out, next](auto error, const auto& found) {
-                              if (error) return give_up(error.message());
-                              out.assign(found.begin(), found.end());
-                              next();
-                            }));
+    lookups_.emplace_back(
+        executor_, address.host,
+        lifetime_.guard([this, &out, next, port = address.port](const Result<NameLookup::Addresses>& found) {
+          if (!found) return give_up(found.error().message);
+          for (const auto& each : *found) out.emplace_back(each, port);
+          next();
+        }));
   }
 
   // Tries the name's addresses in turn.
@@ -70,16 +78,22 @@ class RacingDial final : public Dial {
     if (targets_.empty()) return give_up("it has no address");
     if (may_open_ && !may_open_()) return give_up("too many connections are open");
     const size_t number = started_++;
-    if (number > kFreshAttempts) attempts_.erase(number - kFreshAttempts);
-    const tcp::endpoint& target = targets_[number % targets_.size()];
+    const tcp::endpoint target = targets_.front();
+    std::ranges::rotate(targets_, targets_.begin() + 1);
+    if (std::ranges::any_of(attempts_, [&](const auto& open) { return open.second.target == target; }))
+      fresh_.push_back(number);
+    if (fresh_.size() > kFreshAttempts) {
+      attempts_.erase(fresh_.front());
+      fresh_.pop_front();
+    }
     const int descriptor = ::socket(target.protocol().family(), SOCK_STREAM | kSocketFlags, 0);
-    if (descriptor < 0) return failed(number, errno);
-    Socket& socket = *(attempts_[number] = adopt(executor_, descriptor));
+    if (descriptor < 0) return failed(target, errno);
+    Socket& socket = *(attempts_[number] = {target, adopt(executor_, descriptor)}).socket;
     const auto source = std::ranges::find(sources_, target.protocol(), &tcp::endpoint::protocol);
     socket.set_option(IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     if ((source != sources_.end() && ::bind(descriptor, source->data(), source->size()) != 0) ||
         (::connect(descriptor, target.data(), target.size()) != 0 && errno != EINPROGRESS)) {
-      return failed(number, errno);
+      return failed(target, errno);
     }
     socket.when_writable([this, number] { settled(number); });
     timer_.after(kRedial, [this] { attempt(); });
@@ -88,16 +102,18 @@ class RacingDial final : public Dial {
   void settled(size_t number) {
     int error = 0;
     socklen_t size = sizeof error;
-    ::getsockopt(attempts_[number]->descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
-    if (error != 0) return failed(number, error);
-    auto socket = std::move(attempts_[number]);
+    ::getsockopt(attempts_[number].socket->descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) return failed(attempts_[number].target, error);
+    auto socket = std::move(attempts_[number].socket);
     socket->attach(executor_);  // Afresh, or asio would go on reporting that it is writable.
     finish(std::move(socket));
   }
 
-  void failed(size_t number, int error) {
-    attempts_.erase(number);
-    if (++failures_ >= targets_.size()) return give_up(std::strerror(error));
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): the original is erased.
+  void failed(tcp::endpoint target, int error) {
+    std::erase_if(attempts_, [&](const auto& open) { return open.second.target == target; });
+    std::erase(targets_, target);
+    if (targets_.empty()) return give_up(std::strerror(error));
     attempt();
   }
 
@@ -115,12 +131,12 @@ class RacingDial final : public Dial {
   const Address to_;
   Callback<std::unique_ptr<Socket>> done_;
   std::function<bool()> may_open_;  // If set, it is asked before each socket.
-  tcp::resolver resolver_;
+  std::list<NameLookup> lookups_;
   Endpoints sources_;
-  Endpoints targets_;
-  std::map<size_t, std::unique_ptr<Socket>> attempts_;
+  Endpoints targets_;  // Those that have not failed. The next to try is first.
+  std::map<size_t, Attempt> attempts_;
+  std::deque<size_t> fresh_;  // The attempts that are not the first at their address.
   size_t started_ = 0;
-  size_t failures_ = 0;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -1,0 +1,32 @@
+// Looks up names for the whole process. A look-up can take longer than any dial waits, such as 5 s for each
+// silent name server. So each name's last answer is kept and renewed in the background, and each name has a
+// thread of its own while it is being looked up.
+#pragma once
+
+#include <boost/asio/ip/address.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "net/executor.h"
+
+namespace keel {
+
+// Destroy it, on the executor's thread, to stop waiting. An answer may already be on its way.
+class NameLookup {
+ public:
+  using Addresses = std::vector<boost::asio::ip::address>;
+
+  // `done` runs on the executor, never inside this call.
+  NameLookup(const Executor& executor, const std::string& name, Callback<Addresses> done);
+  NameLookup(const NameLookup&) = delete;
+  ~NameLookup();
+
+ private:
+  struct Name;
+
+  Name& name_;
+};
+
+}  // namespace keel
