@@ -39,11 +39,11 @@ class London:
         self.process.kill()
         self.process.wait()
 
-    def tell(self, host, trusted=True):
+    def tell(self, host, trusted=True, authority="cert.pem"):
         self.cluster.dev("kill", host, only_daemon=True)
         with open(self.cluster.directory / "servers" / host / "keeld.toml", "a") as config:
             config.write(f'[outlets.london]\naddresses = ["{self.address}"]\n')
-            config.write(f'ca = "{self.folder}/cert.pem"\n' if trusted else "")
+            config.write(f'ca = "{self.folder}/{authority}"\n' if trusted else "")
         self.cluster.dev("restart", host)
 
     def keys(self):
@@ -102,6 +102,27 @@ def test_each_outlet_has_its_own_stream_and_a_dead_one_holds_up_no_other(cluster
                            ([f"o{number}" for number in range(9)], "at most 8")]:
         with pytest.raises(CommandFailed, match=message):
             service.restart(*(word for name in names for word in ("--outlet", name)))
+
+
+def test_an_outlets_authority_may_be_an_intermediate_one(cluster, london, start):
+    def certify(name, *options):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}",
+                        "-keyout", f"{name}.key", "-out", f"{name}.pem", *options],
+                       cwd=london.folder, check=True, capture_output=True)
+        return (london.folder / f"{name}.pem").read_text()
+
+    london.stop()
+    root = certify("root")
+    issuer = certify("issuer", "-CA", "root.pem", "-CAkey", "root.key")
+    leaf = certify("leaf", "-CA", "issuer.pem", "-CAkey", "issuer.key",
+                   "-addext", f"subjectAltName=IP:{london.address.split(':')[0]}")
+    (london.folder / "cert.pem").write_text(leaf + issuer)
+    (london.folder / "leaf.key").replace(london.folder / "key.pem")
+    (london.folder / "ca.pem").write_text(root + (cluster.directory / "ca.pem").read_text())
+    london.start()
+    for host in cluster.hosts:
+        london.tell(host, authority="issuer.pem")
+    assert start("--outlet", "london").swap(number=1, key="first", value="v") == MADE
 
 
 def test_an_outlet_is_trusted_only_by_its_own_authority(cluster, london, start):

@@ -59,6 +59,8 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   const Result<Expiry> expiry = for_outside ? expiry_alone(context) : check_signed(context, files);
   if (!expiry) return pass_on(expiry);
 
+  // A service's authority is often an intermediate one, and its root need not be trusted with it.
+  if (for_outside) X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_ciphersuites(context,
