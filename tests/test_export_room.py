@@ -1,9 +1,12 @@
 """An export needs no room on its host's disk, however its VM writes meanwhile."""
 
+import itertools
+import os
 import struct
 import zlib
-from contextlib import closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPSConnection
+from pathlib import Path
 
 import pytest
 
@@ -62,3 +65,28 @@ def test_an_export_has_one_instant_of_a_vm_that_overwrites_itself(start_cluster,
     assert saved["checkpoint"] > int(quiet[0])
     for image in (tmp_path / "backup").iterdir():
         image.unlink()
+
+
+def test_pages_that_wait_for_a_slow_client_are_not_on_the_disk_in_clear(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="probe", memory_mib=256, hosts=MEMBERS)
+    parts = PAGES // AT_ONCE
+    for part in range(parts):
+        overwrite(cluster, part, part)
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    descriptors = Path(f"/proc/{cluster.server('h1')['pid']}/fd")
+    turns = itertools.count()
+
+    def spooled():
+        turn = next(turns)
+        overwrite(cluster, -turn, 1000 + turn)
+        for link in descriptors.iterdir():
+            with suppress(FileNotFoundError), ExitStack() as stack:
+                if "/data/#" in os.readlink(link) and link.stat().st_size > 1 << 20:
+                    return stack.enter_context(link.open("rb")).read(20_000)[-64:]
+
+    with closing(HTTPSConnection(cluster.servers["h1"]["address"], context=cluster.tls)) as connection:
+        connection.request("GET", "/v1/hosts/h1/replicas/vm/export")
+        response = connection.getresponse()
+        on_disk = wait_for(spooled, "pages in a temporary file", timeout=120)
+        assert response.read().find(on_disk) == -1

@@ -21,6 +21,11 @@ constexpr size_t kKeepFree = 1 * GiB;  // The store may want it.
 
 }  // namespace
 
+Spool::Spool(std::filesystem::path folder, Executor files)
+    : folder_(std::move(folder)),
+      files_(std::move(files)),
+      cipher_(nullptr, std::make_shared<storage::segments::Nonces>(GiB), storage::segments::random_key()) {}
+
 Spool::~Spool() {
   if (descriptor_ >= 0) run_soon(files_, [descriptor = descriptor_] { close(descriptor); });
 }
@@ -54,7 +59,7 @@ Result<> Spool::append(Space space, uint32_t page, std::string_view bytes) {
   filling_.append(patch.data(), end - patch.data());
   if (filling_.size() < kPiece) return {};
   std::string piece = std::exchange(filling_, {});
-  if (pieces_.size() >= kPiecesInMemory && disk_has_room()) return write_to_file(piece);
+  if (pieces_.size() >= kPiecesInMemory && disk_has_room()) return write_to_file(std::move(piece));
   pieces_.push_back(std::move(piece));
   serve();
   return {};
@@ -78,11 +83,14 @@ bool Spool::disk_has_room() const {
   return std::filesystem::space(folder_, error).available >= kKeepFree && !error;
 }
 
-Result<> Spool::write_to_file(std::string_view piece) {
+Result<> Spool::write_to_file(std::string piece) {
+  const Filed filed{keystream_used_, piece.size()};
+  keystream_used_ += piece.size();
+  cipher_.crypt(filed.in_keystream, piece, piece.data());
   if (descriptor_ < 0) descriptor_ = open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
   if (descriptor_ < 0 || pwrite(descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
     return fail(Errc::io, "cannot write a temporary file in {}: {}", folder_.string(), std::strerror(errno));
-  filed_.push_back(piece.size());
+  filed_.push_back(filed);
   file_size_ += std::ssize(piece);
   return {};
 }
@@ -96,11 +104,13 @@ Result<std::string> Spool::take() {
     return piece;
   }
   if (filed_.empty()) return std::exchange(filling_, {});
-  std::string piece(filed_.back(), '\0');
+  const Filed filed = filed_.back();
+  std::string piece(filed.size, '\0');
   filed_.pop_back();
   file_size_ -= std::ssize(piece);
   if (pread(descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
     return fail(Errc::io, "cannot read a temporary file: {}", std::strerror(errno));
+  cipher_.crypt(filed.in_keystream, piece, piece.data());
   return piece;
 }
 
