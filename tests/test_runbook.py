@@ -25,8 +25,9 @@ SECTIONS = {text.split("\n")[0]: re.findall(r"```sh\n(.*?)```", text, re.S)
 
 
 class Site:
-    def __init__(self, folder):
+    def __init__(self, folder, members):
         self.folder = folder
+        self.members = [f"lease{n}" for n in range(1, members + 1)]
         self.in_ram = set()  # The files that hosts leave there for their next start.
         for name in ("bin", "etc", "lib", "tmp", "units"):
             (folder / name).mkdir()
@@ -34,7 +35,7 @@ class Site:
             (folder / "bin" / program).symlink_to(BUILD / "bin" / program)
         servers = [f'[[host]]\nname = "h{n}"\nrack = "r{n}"\naddress = "127.0.8.{n}"\n' for n in range(1, 6)]
         servers += [f'[[lease_member]]\nname = "lease{n}"\nrack = "r{n}"\naddress = "127.0.8.1{n}"\n'
-                    for n in range(1, 4)]
+                    for n in range(1, members + 1)]
         (folder / "cluster.toml").write_text(
             f'name = "prod"\nstate_dir = "{folder}/lib"\n{"".join(servers)}[bank]\naddress = "127.0.8.20"\n')
 
@@ -58,7 +59,8 @@ class Site:
         wait_for(up, f"{count} hosts")
 
     def shell(self, commands):
-        script = SECTIONS["Setting up the shell"][0] + commands
+        script = SECTIONS["Setting up the shell"][0].replace(" ".join(MEMBERS), " ".join(self.members))
+        script += commands
         stand_ins = {"/etc/keel": "etc", "/var/lib/keel": "lib", "/var/tmp": "tmp"}
         # In one pass, since the folder may itself be under one of them.
         script = re.sub("|".join(stand_ins), lambda real: str(self.folder / stand_ins[real[0]]), script)
@@ -112,9 +114,9 @@ class Site:
 
 
 @pytest.fixture
-def site(tmp_path):
+def site(tmp_path, request):
     with network.fresh_network() if network.permitted() else nullcontext():
-        site = Site(tmp_path)
+        site = Site(tmp_path, getattr(request, "param", len(MEMBERS)))
         try:
             site.start()
             site.cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
@@ -191,6 +193,34 @@ def test_replacing_a_lease_store_member(site):
         site.shell("until etcd_at lease3 endpoint health; do sleep 0.2; done")
         site.cluster.keel("vm", "move", "teller")
         teller.wait_for_progress()
+    assert undisturbed(site.cluster, teller)
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_replacing_two_of_five_members(site):
+    site.destroy("lease4", "lease5")
+    site.shell(SECTIONS["Replacing a lease store member"][0].replace('"lease3"', '"lease4 lease5"'))
+    assert site.shell("etcd_at lease5 member list").count(", started,") == 5
+
+
+def test_replacing_the_authority_begins_although_the_first_operator_is_revoked(site):
+    site.shell("keel cert issue ana --operator --dir prod\n"
+               "keel --profile prod/clients/ana/profile.toml cert revoke operator:operator")
+    site.shell("hosts=h1\n" + SECTIONS["Replacing the authority"][0].split("mv prod previous")[0])
+
+
+def test_encrypting_a_machine_that_is_in_use(site):
+    """Here all servers share /var/lib/keel, so the block is given that of one server at a time."""
+    block = SECTIONS["Encrypting a machine that is in use"][0]
+    before = site.cluster.keel("audit", all=True)["actions"]
+    member = site.shell("etcd_at lease1 member list")
+    with Teller(site.cluster, "teller") as teller:
+        for server in ("h1", "lease1"):
+            site.shell(block.replace("/var/lib/keel", f"/var/lib/keel/{server}"))
+        teller.wait_for_progress()
+    assert site.cluster.keel("audit", all=True)["actions"][:len(before)] == before
+    assert site.shell("etcd_at lease1 member list") == member
+    assert not list((site.folder / "lib").glob("*.plain"))
     assert undisturbed(site.cluster, teller)
 
 

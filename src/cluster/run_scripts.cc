@@ -65,10 +65,12 @@ member() {{
 replace() {{
   members=$(member list) || return
   old=$(echo "$members" | grep -F -e ', {name},' -e ', https://{peer},' | cut -d, -f1)
-  {{ [ -z "$old" ] || member remove "$old"; }} && member add {name} --peer-urls https://{peer}
+  {{ [ -z "$old" ] || member remove "$old"; }} && added=$(member add {name} --peer-urls https://{peer})
 }}
 until replace; do sleep 0.5; done
-exec ./run --initial-cluster-state existing "$@"
+# etcd wants the members as they are now, and another that was lost may have yet to rejoin.
+now=$(echo "$added" | sed -n 's/^ETCD_INITIAL_CLUSTER="\(.*\)"$/\1/p')
+exec ./run --initial-cluster-state existing --initial-cluster "$now" "$@"
 )sh";
 
 std::string quoted(const std::filesystem::path& path) {

@@ -3,6 +3,7 @@
 
 ssh() { bash -ec "${*:2}"; }
 chown() { :; }
+mount() { :; }  # The empty folder stands for the volume.
 runuser() { "${@:4}"; }
 
 # The package is a tar file of programs.
@@ -19,7 +20,7 @@ systemctl() {
   local unit=${*: -1} pid
   pid=$(cat "$SITE/units/$unit.pid" 2>/dev/null) || pid=
   case $1 in
-    start) launch "$unit" "$SITE/etc/${unit#keel@}/run" ;;
+    start | enable) launch "$unit" "$SITE/etc/${unit#keel@}/run" ;;
     stop)
       [[ -z $pid ]] || kill "$pid" || true
       while grep -qs '^State:\s[^Z]' "/proc/${pid:-none}/status"; do sleep 0.05; done
@@ -31,4 +32,4 @@ systemctl() {
   esac
 }
 
-export -f ssh chown runuser apt-get launch systemd-run systemctl
+export -f ssh chown mount runuser apt-get launch systemd-run systemctl
