@@ -85,3 +85,53 @@ def test_an_action_that_no_host_can_record_is_not_done(cluster):
     folder_of(cluster, "h1").unlink()
     assert cluster.call("POST", "/v1/hosts/h2/cordon", via=["h1"]).status == 200
     assert (trail(cluster)[-1]["action"], trail(cluster)[-1]["status"]) == ("host cordon", 200)
+
+
+@pytest.mark.parametrize("command", ["ok-to-stop", "remove"])
+def test_hosts_that_are_retired_leave_their_lines_behind(start_cluster, command):
+    cluster = start_cluster(hosts=6, racks=3, stand_ins=True)
+    wait_for(lambda: len(cluster.get("/v1/hosts", via=["h1"])["hosts"]) == 6, "every host")
+    assert cluster.call("POST", "/v1/hosts/h1/uncordon", via=["h1"]).status == 200
+    actions = trail(cluster)
+    (file,) = (path.name for path in folder_of(cluster, "h1").iterdir())
+
+    def keepers():
+        return [host for host in cluster.hosts if (folder_of(cluster, host) / file).exists()]
+
+    wait_for(lambda: len(keepers()) >= 3, "three copies")
+    old = keepers()
+    new = [host for host in cluster.hosts if host not in old]
+    if command == "ok-to-stop":
+        assert cluster.get(f"/v1/hosts/h1/ok-to-stop?also={','.join(old[1:])}", via=new, patience=10)["ok"]
+    for host in old if command == "remove" else []:
+        assert cluster.call("DELETE", f"/v1/hosts/{host}", via=new, patience=10).status == 200
+    cluster.dev("kill", *old)
+    assert actions[0] in cluster.keel("audit", all=True)["actions"]
+
+
+def test_a_host_with_the_only_copy_of_a_line_may_not_stop(cluster):
+    for host in cluster.hosts[1:]:
+        folder_of(cluster, host).write_text("in the way")
+    assert cluster.call("POST", "/v1/hosts/h1/cordon", via=["h1"]).status == 200
+    verdict = cluster.get("/v1/hosts/h1/ok-to-stop", patience=10)
+    assert not verdict["ok"] and "audit trail" in verdict["reason"]
+
+
+def test_it_has_changes_that_are_refused_early_and_long_values(cluster):
+    assert cluster.call("DELETE", "/v1/vms/teller?secret=private").status == 400
+    assert cluster.call("POST", "/v1/vms/teller/stop", bytes(2000)).status == 413
+    also = ",".join(f"a-host-with-a-long-name-{number}" for number in range(20))
+    cluster.call("POST", f"/v1/hosts/h9/lost?as_of=0&also={also}")
+    wait_for(lambda: len(trail(cluster)) >= 3, "three lines")
+    actions = trail(cluster)
+    assert {(one["status"], *one["parameters"].values()) for one in actions if one["status"] == 400} >= {
+        (400, "DELETE", "/v1/vms/teller", "secret")}
+    assert [one["parameters"]["path"] for one in actions if one["status"] == 413] == ["/v1/vms/teller/stop"]
+    assert also in [one["parameters"].get("also") for one in actions]
+
+
+@pytest.mark.xfail(strict=True, reason="known-d1-send-and-swaps-leave-no-record")
+def test_it_has_an_operators_request_to_a_guest(cluster):
+    cluster.create_vm("teller")
+    cluster.keel("vm", "send", "teller", "count", client="desk")
+    assert "desk" in str(trail(cluster))

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "config/files.h"
+#include "host/api/overview.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
 #include "host/beat_network.h"
@@ -36,6 +37,8 @@ constexpr Duration kHandOverWait = 3s;  // A VM with no current backup cannot le
 constexpr Duration kRequestWait = 5s;
 constexpr Duration kRequestWaitToRestart =
     500ms;  // Those for this host's own VMs would only prolong their pause.
+// A signal to the process group comes twice, since the supervisor passes its own on.
+constexpr Duration kSameSignal = 1s;
 constexpr Duration kProbeEvery = 1s;
 constexpr Duration kRivalWait = 1s;
 constexpr Duration kEvidenceWait = 1s;
@@ -108,12 +111,13 @@ class Daemon : Observer {
         config_(lasting.config),
         tls_(lasting.tls),
         metrics_(lasting.metrics),
-        router_(config_.name) {}
+        router_(config_.name, descriptor_shares().clients) {}
 
   ~Daemon() override {
     api_.stop();
     wire_.stop();
     worker_.stop();
+    errands_.stop();
     roots_.stop();
     files_.stop();
   }
@@ -207,7 +211,9 @@ class Daemon : Observer {
     });
     machines_ = make_machines(
         core, {.runner = lasting_.runner, .open_images = [this](VmId vm) { return open_images(vm); }});
-    http_.emplace(worker_.executor(), tls_, HttpClientOptions{.source = source, .spare_connections = 0});
+    const HttpClientOptions to_hosts{.source = source, .spare_connections = 0};
+    http_.emplace(worker_.executor(), tls_, to_hosts);
+    errand_http_.emplace(errands_.executor(), tls_, to_hosts);
 
     const HostRecord self = describe_host(config_);
     addresses_.emplace(
@@ -266,9 +272,27 @@ class Daemon : Observer {
   }
 
   Result<> serve() {
-    services_.emplace(Services{config_, boot_, tls_, *events_, metrics_, pulse_, core_.executor(),
-                               worker_.executor(), roots_.executor(), files_.executor(), *node_, *control_,
-                               *addresses_, *peers_, *leases_, *store_, *machines_, *http_});
+    services_.emplace(Services{config_,
+                               boot_,
+                               tls_,
+                               *events_,
+                               metrics_,
+                               pulse_,
+                               core_.executor(),
+                               worker_.executor(),
+                               roots_.executor(),
+                               files_.executor(),
+                               errands_.executor(),
+                               *node_,
+                               *control_,
+                               *addresses_,
+                               *peers_,
+                               *leases_,
+                               *store_,
+                               *machines_,
+                               gatherings_,
+                               *http_,
+                               *errand_http_});
     add_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
     Result<> listening;
@@ -276,6 +300,8 @@ class Daemon : Observer {
       const HttpServerOptions options{.listen = config_.api_address,
                                       .handler = std::bind_front(&Router::handle, &router_),
                                       .body_limit = std::bind_front(&Router::body_limit, &router_),
+                                      .admit = std::bind_front(&Router::admit, &router_),
+                                      .on_too_large = std::bind_front(&Router::note_refusal, &router_),
                                       .max_connections = descriptor_shares().clients};
       auto server = HttpServer::start(api_.executor(), tls_, options);
       listening = std::move(server).map([this](auto started) { server_ = std::move(started); });
@@ -306,9 +332,10 @@ class Daemon : Observer {
         }
       } else if (phase_ == Phase::serving) {
         spdlog::info("handing over, to shut down");
+        asked_to_stop_at_ = clock_.now();
         node_->leave();
         enter(Phase::handing_over, kHandOverWait);
-      } else {
+      } else if (clock_.now() >= asked_to_stop_at_ + kSameSignal) {
         core_.stop();  // Asked twice. It is no worse than a crash.
       }
       await_signal();
@@ -353,6 +380,7 @@ class Daemon : Observer {
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};
   IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
+  IoThread errands_{"keel-errands"};
   IoThread roots_{"keel-roots"};
   EventLoop core_{EventLoop::Works::in_team};
   SystemClock clock_{core_.executor()};
@@ -364,6 +392,7 @@ class Daemon : Observer {
   boost::asio::signal_set signals_{core_.executor(), SIGTERM, SIGINT, SIGHUP};
   Phase phase_ = Phase::serving;
   Time phase_ends_;
+  Time asked_to_stop_at_ = kLongAgo;
   Result<> ended_;
   bool disk_failed_ = false;
 
@@ -376,6 +405,8 @@ class Daemon : Observer {
   std::optional<ConfiguredOutlets> outlets_;
   std::unique_ptr<Machines> machines_;
   std::optional<HttpClient> http_;
+  std::optional<HttpClient> errand_http_;
+  Gatherings gatherings_{core_.executor()};
   std::optional<AddressBook> addresses_;
   Pulse pulse_;
   std::unique_ptr<BeatNetwork> beats_;

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <thread>
 
 #include "api/json.h"
 #include "base/scheduling.h"
@@ -30,6 +31,14 @@ constexpr size_t kMaxQueuedMessages = 256;      // Then the oldest is dropped.
 int complain(const keel::Error& error, int exit_code) {
   fmt::print(stderr, "keeld: {}\n", error.message);
   return exit_code;
+}
+
+// The last messages wait for standard error, which may be a pipe that nobody reads.
+void end_soon_in_any_case(int exit_code) {
+  std::thread([exit_code] {
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    std::_Exit(exit_code);
+  }).detach();
 }
 
 class QuotedMessage : public spdlog::custom_flag_formatter {
@@ -88,6 +97,7 @@ int main(int argc, char** argv) {
 
   prepare_process();
   const Result<> ran = host::run_daemon(*config, *tls);
-  return ran ? EXIT_SUCCESS
-             : complain(ran.error(), ran.error().code == Errc::fenced ? kYielded : EXIT_FAILURE);
+  const int exit_code = ran ? EXIT_SUCCESS : ran.error().code == Errc::fenced ? kYielded : EXIT_FAILURE;
+  end_soon_in_any_case(exit_code);
+  return ran ? exit_code : complain(ran.error(), exit_code);
 }

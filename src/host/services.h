@@ -11,6 +11,8 @@
 
 namespace keel::host {
 
+class Gatherings;
+
 // The daemon owns all of it, and stops its threads before any of it goes.
 struct Services {
   // For any thread.
@@ -21,9 +23,10 @@ struct Services {
   Metrics& metrics;
   const Pulse& pulse;
   Executor core;
-  Executor worker;  // For what would hold up commits: large JSON, loading programs, calling other hosts.
-  Executor roots;   // For unpacking them, which can take a minute.
-  Executor files;   // For what a slow disk can hold up.
+  Executor worker;   // For what would hold up commits: large JSON, loading programs, passing requests on.
+  Executor roots;    // For unpacking them, which can take a minute.
+  Executor files;    // For what a slow disk can hold up.
+  Executor errands;  // For the host's own calls, such as for revocations, which must not wait behind callers.
 
   // For the core thread.
   Node& node;
@@ -33,9 +36,12 @@ struct Services {
   EtcdLeaseStore& leases;
   storage::DiskStore& store;
   Machines& machines;
+  Gatherings& gatherings;
 
   // For the worker.
   HttpClient& http;
+  // For the thread of errands.
+  HttpClient& errand_http;
 
   void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
   void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }

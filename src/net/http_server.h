@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -23,6 +24,7 @@ struct HttpRequest {
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
   std::function<bool()> caller_has_left = [] { return false; };
+  std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.
 };
 
 // Call it once, from any thread, while the executor's context exists. It does nothing if the client or the
@@ -34,12 +36,17 @@ struct HttpServerOptions {
   std::function<void(HttpRequest, HttpRespond)> handler;
   // The most that this request's body may hold, asked before the body is read. A longer one gets 413.
   std::function<size_t(const HttpRequest&)> body_limit = [](const HttpRequest&) { return 64 * KiB; };
+  // If set, it may refuse a request, which gets 429. It is asked before a large body is read, and is told how
+  // large that may be; of any other request it is told 0. What it gives is kept until the handler has
+  // answered and the answer has left.
+  std::function<Result<std::shared_ptr<void>>(const HttpRequest&, uint64_t large_body)> admit;
+  std::function<void(HttpRequest, const Error&)> on_too_large;  // If set, it hears of each 413.
   // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.
   Duration idle_timeout = 300s;
-  // Other threads to share the connections, and so TLS and `body_limit`. The handler stays on the server's.
-  // Stop them before destroying the server, and keep them until its own context is gone.
+  // Other threads to share the connections, and so TLS and the three above. The handler stays on the
+  // server's. Stop them before destroying the server, and keep them until its own context is gone.
   std::vector<Executor> connection_loops;
 };
 

@@ -18,6 +18,8 @@ namespace {
 
 // Steps that one connection may take before the others get their turn.
 constexpr int kStepsPerTurn = 16;
+// Up to this, a request is read whole before it is admitted, so that its connection outlasts a refusal.
+constexpr size_t kSmallBody = 64 * KiB;
 // Holds a program's 64 KiB of arguments, even if each byte is escaped for JSON and then for the URL.
 constexpr size_t kOperatorsQuery = 768 * KiB;
 
@@ -159,6 +161,9 @@ std::optional<HttpSession::Refusal> HttpSession::take_head() {
   for (auto parameter : url->params()) request_.query[parameter.key] = std::move(parameter.value);
   body_limit_ = options_.body_limit(request_);
   if (auto refusal = check_size(message.length.value_or(0))) return refusal;
+  const uint64_t most =
+      message.length.value_or(request_.headers.contains("transfer-encoding") ? body_limit_ : 0);
+  if (auto refusal = most > kSmallBody ? admit(most) : std::nullopt) return refusal;
   message.body.reserve(message.length.value_or(0));
   if (chunked_ && request_.headers.contains("expect")) {
     writer_.send("HTTP/1.1 100 Continue\r\n\r\n", "", [](const Result<>&) {});
@@ -166,12 +171,24 @@ std::optional<HttpSession::Refusal> HttpSession::take_head() {
   return std::nullopt;
 }
 
-std::optional<HttpSession::Refusal> HttpSession::check_size(uint64_t size) const {
+std::optional<HttpSession::Refusal> HttpSession::check_size(uint64_t size) {
   if (size <= body_limit_) return std::nullopt;
-  return Refusal{413, "too_large", fmt::format("this request's body may hold {} bytes at most", body_limit_)};
+  const Error error{Errc::too_large,
+                    fmt::format("this request's body may hold {} bytes at most", body_limit_)};
+  if (options_.on_too_large) options_.on_too_large(request_, error);
+  return Refusal{413, "too_large", error.message};
+}
+
+std::optional<HttpSession::Refusal> HttpSession::admit(uint64_t large_body) {
+  if (!options_.admit || place_) return std::nullopt;
+  Result<std::shared_ptr<void>> place = options_.admit(request_, large_body);
+  if (!place) return Refusal{429, "busy", place.error().message};
+  place_ = std::move(*place);
+  return std::nullopt;
 }
 
 void HttpSession::handle() {
+  if (const auto refusal = admit(0)) return refuse(*refusal, true);
   request_.body = std::move(reader_.message().body);
   request_.unread_for = since_last_received(stream_.socket().descriptor());
   request_.caller_has_left = [line = line_] { return line->closed(); };
@@ -179,14 +196,16 @@ void HttpSession::handle() {
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();
   });
+  const auto respond = reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); });
+  // The work goes on if the caller leaves, so the place stays taken.
   options_.handler(std::move(request_),
-                   reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); }));
+                   [respond, place = place_](HttpResponse response) { respond(std::move(response)); });
   watch();
 }
 
-void HttpSession::refuse(const Refusal& refusal) {
+void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
   phase_ = Phase::answering;
-  keep_alive_ = false;
+  keep_alive_ = keep_alive_ && read_whole;
   const nlohmann::json body{{"error", refusal.code}, {"message", refusal.message}};
   answer({.status = refusal.status, .body = body.dump() + "\n"});
 }
@@ -225,6 +244,7 @@ void HttpSession::stream_next() {
 }
 
 void HttpSession::answered() {
+  place_.reset();
   source_ = {};
   active_at_ = steady_now();
   // Closing with a refused body unread would reset the connection, and the client might lose the answer.

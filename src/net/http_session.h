@@ -30,9 +30,10 @@ class HttpSession {
   void read();
   void read_later();
   std::optional<Refusal> take_head();
-  std::optional<Refusal> check_size(uint64_t size) const;
+  std::optional<Refusal> check_size(uint64_t size);
+  std::optional<Refusal> admit(uint64_t large_body);
   void handle();
-  void refuse(const Refusal& refusal);
+  void refuse(const Refusal& refusal, bool read_whole = false);
   void answer(HttpResponse response);
   void stream_next();
   void answered();
@@ -55,6 +56,7 @@ class HttpSession {
 
   HttpRequest request_;
   size_t body_limit_ = 0;
+  std::optional<std::shared_ptr<void>> place_;  // Once the request is admitted.
   bool keep_alive_ = false;
   bool head_only_ = false;
   bool chunked_ = false;

@@ -3,6 +3,7 @@
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
+#include "host/audit/hand_over.h"
 
 namespace keel::host {
 namespace {
@@ -58,16 +59,26 @@ std::vector<HostId> named_hosts(const Exchange& exchange) {
   return hosts;
 }
 
+// A host that stops may not return, or may return with an empty disk.
 void ok_to_stop(const Services& services, const Exchange& exchange) {
-  services.control.ok_to_stop(named_hosts(exchange), [exchange](const Result<>& verdict) {
+  const auto reply = [exchange](const Result<>& verdict) {
     if (!verdict && verdict.error().code != Errc::conflict) return exchange.refuse(verdict.error());
     exchange.reply({{"ok", verdict.has_value()}, {"reason", verdict ? "" : verdict.error().message}});
+  };
+  const std::vector<HostId> hosts = named_hosts(exchange);
+  // The VMs are looked at last, since their state changes fastest.
+  hand_over_trail(services, hosts, kReplicas - 1, [&services, hosts, reply](const Result<>& copied) {
+    services.control.ok_to_stop(hosts, [copied, reply](const Result<>& vms) { reply(vms ? copied : vms); });
   });
 }
 
 void remove(const Services& services, const Exchange& exchange) {
-  services.control.remove_host(exchange.names().host, exchange.then([exchange] {
-    exchange.reply({{"removed", exchange.names().host.value}});
+  const HostId& host = exchange.names().host;
+  hand_over_trail(services, {host}, kReplicas, exchange.then([&services, exchange, host] {
+    if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
+    services.control.remove_host(host, exchange.then([exchange, host] {
+      exchange.reply({{"removed", host.value}});
+    }));
   }));
 }
 

@@ -12,9 +12,10 @@ void call_host(const Services& services, const HostRecord& host, HttpCall call, 
   };
   const Result<Address> address = parse_address(host.api_address);
   if (!address) return answered(pass_on(address));
-  services.on_worker([&services, to = *address, call = std::move(call), answered = std::move(answered)] {
-    services.http.send(to, call, answered);
-  });
+  run_soon(services.errands,
+           [&services, to = *address, call = std::move(call), answered = std::move(answered)] {
+             services.errand_http.send(to, call, answered);
+           });
 }
 
 }  // namespace keel::host

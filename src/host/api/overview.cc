@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kHostListWait = 150ms;
 constexpr Duration kSurveyWait = 550ms;
 constexpr Duration kStoreWait = 700ms;
+constexpr Duration kWaitForEarlier = 200ms;  // Then a gathering begins beside those that are under way.
 
 std::vector<VmRecord> decode_all(const std::vector<Entry>& entries) {
   std::vector<VmRecord> records;
@@ -35,10 +36,12 @@ std::vector<ReplicaSet> find_unexplained(const Overview& overview, const std::ve
 // Collects answers on the core thread, and goes to the worker when the last has come.
 class Gathering : public std::enable_shared_from_this<Gathering> {
  public:
-  Gathering(const Services& services, Exchange exchange, std::function<void(const Overview&)> done)
+  // `ended` runs on the core thread.
+  Gathering(
+      const Services& services, std::vector<Gatherings::Caller> callers, std::function<void()> ended = [] {})
       : services_(services),
-        exchange_(std::move(exchange)),
-        done_(std::move(done)),
+        callers_(std::move(callers)),
+        ended_(std::move(ended)),
         overview_{.answered_by = services.config.name} {}
 
   void list_and_survey() {
@@ -91,8 +94,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void arrived() {
     if (--awaited_ > 0) return;
     if (services_.addresses.removed()) {
-      return exchange_.refuse(fail(Errc::unavailable, "{} was removed from the cluster; ask another host",
-                                   services_.config.name));
+      for (const auto& caller : callers_) {
+        caller.exchange.refuse(fail(Errc::unavailable, "{} was removed from the cluster; ask another host",
+                                    services_.config.name));
+      }
+      return ended_();
     }
     overview_.hosts.insert(services_.addresses.records().begin(), services_.addresses.records().end());
     services_.on_worker([self = shared_from_this()] { self->finish(); });
@@ -155,10 +161,11 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   void conclude() {
     if (overview_.lease_store_error) overview_.records.clear();
-    done_(overview_);
+    for (const auto& caller : callers_) caller.done(overview_);
+    services_.on_core(ended_);
   }
 
-  // While the survey is still out. The core does not touch `records`, and `done_` runs after this.
+  // While the survey is still out. The core does not touch `records`, and callers are answered after this.
   void decode_on_worker(std::vector<Entry> entries) {
     services_.on_worker([self = shared_from_this(), entries = std::move(entries)] {
       self->overview_.records = decode_all(entries);
@@ -166,8 +173,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   const Services& services_;
-  Exchange exchange_;
-  std::function<void(const Overview&)> done_;
+  const std::vector<Gatherings::Caller> callers_;
+  const std::function<void()> ended_;
   Overview overview_;
   bool whole_cluster_ = false;
   int awaited_ = 1;
@@ -175,24 +182,39 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
 }  // namespace
 
+void Gatherings::join(const Services& services, Caller caller, bool about_store) {
+  waiting_.push_back(std::move(caller));
+  about_store_ = about_store_ || about_store;
+  if (under_way_ == 0) return begin(services);
+  if (waiting_.size() == 1) next_.after(kWaitForEarlier, [this, &services] { begin(services); });
+}
+
+void Gatherings::begin(const Services& services) {
+  next_.cancel();
+  ++under_way_;
+  const auto gathering =
+      std::make_shared<Gathering>(services, std::exchange(waiting_, {}), [this, &services] {
+        if (--under_way_ == 0 && !waiting_.empty()) begin(services);
+      });
+  gathering->list_and_survey();
+  if (std::exchange(about_store_, false)) gathering->ask_about_store();
+  gathering->arrived();
+}
+
 void gather_cluster(const Services& services, const Exchange& exchange,
                     std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
-  gathering->list_and_survey();
-  gathering->arrived();
+  services.gatherings.join(services, {exchange, std::move(done)}, false);
 }
 
 void gather_status(const Services& services, const Exchange& exchange,
                    std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
-  gathering->list_and_survey();
-  gathering->ask_about_store();
-  gathering->arrived();
+  services.gatherings.join(services, {exchange, std::move(done)}, true);
 }
 
 void gather_vm(const Services& services, const Exchange& exchange, const std::string& name,
                Result<VmRecord> record, std::function<void(const Overview&)> done) {
-  const auto gathering = std::make_shared<Gathering>(services, exchange, std::move(done));
+  const auto gathering =
+      std::make_shared<Gathering>(services, std::vector<Gatherings::Caller>{{exchange, std::move(done)}});
   gathering->survey_vm(name, std::move(record));
   gathering->arrived();
 }

@@ -7,6 +7,28 @@
 
 namespace keel::host {
 
+// Lets callers share a gathering, so that however many ask, the lease store has few lists to make and claims
+// do not wait behind them. Each caller gets one that began after it asked. For the core thread.
+class Gatherings {
+ public:
+  struct Caller {
+    Exchange exchange;
+    std::function<void(const Overview&)> done;
+  };
+
+  explicit Gatherings(const Executor& core) : next_(core) {}
+
+  void join(const Services& services, Caller caller, bool about_store);
+
+ private:
+  void begin(const Services& services);
+
+  std::vector<Caller> waiting_;
+  bool about_store_ = false;
+  size_t under_way_ = 0;
+  Timer next_;
+};
+
 // Each starts on the core thread, and calls `done` on the worker. A host that was removed from the cluster
 // would see all others as down, so it refuses the exchange instead.
 void gather_cluster(const Services& services, const Exchange& exchange,

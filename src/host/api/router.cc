@@ -4,10 +4,13 @@
 #include <sstream>
 
 #include "api/errors.h"
+#include "host/api/forward.h"
 #include "protocol/limits.h"
 
 namespace keel::host {
 namespace {
+
+constexpr uint64_t kExportBytes = 32 * MiB;  // About what one holds for a client that does not read.
 
 bool fits(const std::vector<std::string>& segments, const std::vector<std::string>& path) {
   return std::ranges::equal(segments, path, [](const std::string& segment, const std::string& part) {
@@ -96,10 +99,42 @@ size_t Router::body_limit(const HttpRequest& request) const {
   return authorise(request.caller, Access::operators, "") ? limits::kProgram : limits::kRequest;
 }
 
+Result<std::shared_ptr<void>> Router::admit(const HttpRequest& request, uint64_t large_body) {
+  using Kind = Shares::Kind;
+  const Role role = request.caller.role;
+  const std::string holder = request.caller.holder();
+  if (role == Role::viewer) return shares_.take(Kind::viewers, holder, large_body);
+  if (role != Role::host && role != Role::operator_) return shares_.take(Kind::clients, holder, large_body);
+  if (role == Role::host && !is_forwarded(request)) return nullptr;
+  const Result<Match> found = match(request);
+  const Access access = found ? found->route->access : Access::operators;
+  // A request that was passed on does not say whose it is, so it counts as the least that it may be.
+  const Kind kind = access == Access::clients                         ? Kind::clients
+                    : access == Access::viewers && role == Role::host ? Kind::viewers
+                                                                      : Kind::operators;
+  const bool is_export = found && found->route->pattern.ends_with("/export");
+  return shares_.take(kind, holder, is_export ? kExportBytes : large_body);
+}
+
+void Router::note_refusal(HttpRequest request, const Error& error) {
+  refuse(std::move(request), error, [](const HttpResponse&) {});
+}
+
+// An operator's attempt at a change goes through the gate all the same, and so into the audit trail.
+void Router::refuse(HttpRequest request, const Error& error, HttpRespond respond) {
+  if (request.caller.role != Role::operator_ || request.method == "GET" || error.code == Errc::forbidden)
+    return respond(error_response(error));
+  static const ApiRoute refused{.pattern = kRefusedPattern, .handler = [](const Exchange& exchange) {
+                                  exchange.refuse(*exchange.request().refusal);
+                                }};
+  request.refusal = error;
+  gate_(refused, Exchange(std::move(request), {}, std::move(respond)));
+}
+
 void Router::handle(HttpRequest request, HttpRespond respond) {
   if (closed_) return;
   Result<Match> found = match(request);
-  if (!found) return respond(error_response(found.error()));
+  if (!found) return refuse(std::move(request), found.error(), std::move(respond));
   if (found->route->awaited) {
     ++open_;
     respond = [this, inner = std::move(respond)](HttpResponse response) {

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "host/api/exchange.h"
+#include "host/api/shares.h"
 
 namespace keel::host {
 
@@ -25,11 +26,14 @@ struct ApiRoute {
   bool awaited = true;  // A daemon that is shutting down waits for its answer.
 };
 
+// The pattern under which the gate gets an operator's change that no route takes.
+inline constexpr const char* kRefusedPattern = "refused";
+
 // Routes are added before the server starts. After that it is thread-safe.
 class Router {
  public:
   // The host name "-" in a path stands for `self`.
-  explicit Router(HostId self) : self_(std::move(self)) {}
+  Router(HostId self, size_t connections) : self_(std::move(self)), shares_(connections) {}
 
   void add(ApiRoute route);
   // It gets each request that is allowed, and is to call the route's handler.
@@ -37,6 +41,9 @@ class Router {
   void set_gate(Gate gate) { gate_ = std::move(gate); }
 
   size_t body_limit(const HttpRequest& request) const;
+  Result<std::shared_ptr<void>> admit(const HttpRequest& request, uint64_t large_body);
+  // For a request that the server has refused by itself.
+  void note_refusal(HttpRequest request, const Error& error);
   // Runs the gate on the calling thread.
   void handle(HttpRequest request, HttpRespond respond);
 
@@ -56,7 +63,10 @@ class Router {
 
   Result<Match> match(const HttpRequest& request) const;
 
+  void refuse(HttpRequest request, const Error& error, HttpRespond respond);
+
   HostId self_;
+  Shares shares_;
   std::vector<Entry> entries_;
   Gate gate_;
   std::atomic<size_t> open_ = 0;

@@ -8,7 +8,21 @@
 namespace keel::host {
 namespace {
 
-constexpr size_t kLongestValue = 256;
+constexpr size_t kLongestValue = 64 * KiB;  // Holds the names of as many variables as a program can have.
+
+std::string shortened(const std::string& value) {
+  if (value.size() <= kLongestValue) return value;
+  return fmt::format("{}... ({} bytes)", value.substr(0, kLongestValue), value.size());
+}
+
+// A parameter that no route knows may be a misspelt secret, so only names are kept.
+Json refused_json(const HttpRequest& request) {
+  std::string names;
+  for (const auto& [name, value] : request.query) names += (names.empty() ? "" : ",") + name;
+  return {{"method", shortened(request.method)},
+          {"path", shortened(fmt::format("/{}", fmt::join(request.path, "/")))},
+          {"query", shortened(names)}};
+}
 
 // In the words of the command. A change that is missing here is still recorded, under its method and pattern.
 const char* name_of(const ApiRoute& route) {
@@ -61,7 +75,7 @@ Json parameters_json(const HttpFields& query) {
       for (auto each = variables.begin(); variables.is_object() && each != variables.end(); ++each)
         shown += (shown.empty() ? "" : ",") + each.key();
     }
-    out[name] = shown.substr(0, kLongestValue);
+    out[name] = shortened(shown);
   }
   return out;
 }
@@ -76,10 +90,10 @@ bool is_action(const ApiRoute& route, const HttpRequest& request) {
 Json action_json(const ApiRoute& route, const Exchange& exchange) {
   const HttpRequest& request = exchange.request();
   const PathNames& names = exchange.names();
-  const char* name = name_of(route);
-  Json parameters = parameters_json(request.query);
+  const char* name = request.refusal ? kRefusedPattern : name_of(route);
+  Json parameters = request.refusal ? refused_json(request) : parameters_json(request.query);
   if (!names.client.empty()) parameters["client"] = names.client;
-  if (!names.number.empty()) parameters["number"] = names.number.substr(0, kLongestValue);
+  if (!names.number.empty()) parameters["number"] = shortened(names.number);
   if (!request.body.empty()) parameters["sha256"] = sha256(request.body);
   return {{"by", request.caller.holder()},
           {"serial", request.caller.serial},

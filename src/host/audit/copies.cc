@@ -35,12 +35,6 @@ Json list_files(const Services& services) {
   return {{"files", std::move(files)}};
 }
 
-std::map<std::string, uint64_t> lengths_in(const Json& listing) {
-  std::map<std::string, uint64_t> lengths;
-  for (const Json& file : listing.at("files")) lengths[file.at("name")] = file.at("bytes");
-  return lengths;
-}
-
 void list(const Services& services, const Exchange& exchange) {
   run_soon(services.files, [&services, exchange] { exchange.reply(list_files(services)); });
 }
@@ -54,6 +48,23 @@ void read(const Services& services, const Exchange& exchange) {
 }
 
 }  // namespace
+
+AuditLengths lengths_in(const Json& listing) {
+  AuditLengths lengths;
+  for (const Json& file : listing.at("files")) lengths[file.at("name")] = file.at("bytes");
+  return lengths;
+}
+
+// Each host has its own rank for each file, so a host that comes or goes moves only its share of them.
+std::vector<const HostRecord*> rank_for(const std::string& file, const std::map<HostId, HostRecord>& hosts) {
+  std::vector<const HostRecord*> ranked;
+  ranked.reserve(hosts.size());
+  for (const auto& [name, host] : hosts) ranked.push_back(&host);
+  std::ranges::sort(ranked, {}, [seed = hash64(file)](const HostRecord* host) {
+    return std::pair(host->mode == HostMode::removing, hash64(host->name.value, seed));
+  });
+  return ranked;
+}
 
 AuditCopies::AuditCopies(const Services& services, Executor disk)
     : services_(services), disk_(std::move(disk)), repairer_(services.core) {
@@ -75,15 +86,9 @@ void AuditCopies::add_routes(Router& router) {
   router.add({"GET", "/v1/hosts/{host}/audit/{file}", on_named_host(services_, read)});
 }
 
-// Each host has its own rank for each file, so a host that comes or goes moves only its share of them.
 std::vector<HostRecord> AuditCopies::keepers(const std::string& file) const {
-  std::vector<std::pair<uint64_t, const HostRecord*>> ranked;
-  const uint64_t seed = hash64(file);
-  for (const auto& [name, host] : services_.addresses.records())
-    ranked.emplace_back(hash64(name.value, seed), &host);
-  std::ranges::sort(ranked);
   std::vector<HostRecord> chosen;
-  for (const auto& [rank, host] : ranked) {
+  for (const HostRecord* host : rank_for(file, services_.addresses.records())) {
     if (chosen.size() < kReplicas && std::ranges::count(chosen, host->rack, &HostRecord::rack) == 0)
       chosen.push_back(*host);
   }

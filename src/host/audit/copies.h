@@ -9,6 +9,13 @@
 
 namespace keel::host {
 
+using AuditLengths = std::map<std::string, uint64_t>;  // By the file's name.
+
+// From a host's answer to GET /v1/hosts/-/audit.
+AuditLengths lengths_in(const Json& listing);
+// In the order in which they are chosen to keep the file.
+std::vector<const HostRecord*> rank_for(const std::string& file, const std::map<HostId, HostRecord>& hosts);
+
 // For the core thread.
 class AuditCopies {
  public:
@@ -25,7 +32,7 @@ class AuditCopies {
             Callback<uint64_t> done);
 
  private:
-  using Lengths = std::map<std::string, uint64_t>;
+  using Lengths = AuditLengths;
 
   void repair();
   void fill(const HostRecord& keeper, const Lengths& wanted, const Lengths& present);

@@ -104,7 +104,9 @@ AuditTrail::AuditTrail(const Services& services, const Executor& disk)
 
 void AuditTrail::record(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {
   if (!is_action(route, exchange.request())) return serve();
-  services_.on_worker([this, &route, exchange, serve = std::move(serve)] {
+  // The digest of a large body would hold up the errands.
+  const Executor& thread = exchange.request().body.size() > MiB ? services_.worker : services_.errands;
+  run_soon(thread, [this, &route, exchange, serve = std::move(serve)] {
     services_.on_core(
         [this, action = action_json(route, exchange), exchange, serve] { write(action, exchange, serve); });
   });
