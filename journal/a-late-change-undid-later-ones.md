@@ -24,3 +24,4 @@ drain is checked only as its handler starts. A tombstone has only its last creat
 
 **Test.** `test_no_change_is_carried_out_by_a_host_that_wakes_with_it`, which sends every changing route of the manual and so found `POST
 /v1/revocations`, and two more in tests/test_calls.py.
+`test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too` shows what is left, and is expected to fail.

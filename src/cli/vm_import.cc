@@ -94,6 +94,13 @@ class Import {
   // A host of 0.2.0 would take the export, and keep its releases without keeping them true.
   Result<> check_level() {
     if (!has_releases_) return {};
+    Result<> checked = ask_level();
+    if (checked || checked.error().code != Errc::unavailable) return checked;
+    api_.change_host();
+    return ask_level();
+  }
+
+  Result<> ask_level() {
     return api_.get("/v1/status").and_then([](const Json& status) -> Result<> {
       const Json level = status.value(Json::json_pointer("/versions/level"), Json(kFirstLevel));
       if (level.is_null()) return fail(Errc::unavailable, "the lease store does not answer");

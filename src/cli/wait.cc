@@ -51,7 +51,8 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     uint64_t count = 0;
     for (const Json& stream : now.value("streams", Json::array())) {
       // A stopped copy has swaps that it must not send, and so no trouble with them.
-      if (now.at("state") == "exited" || (now.at("state") == "stopped" && stream.at("trouble") != ""))
+      if (now.at("state") == "exited" ||
+          (now.at("state") == "stopped" && !stream.value("trouble", "").empty()))
         count += stream.at("swaps_issued").get<uint64_t>() - stream.at("swaps_answered").get<uint64_t>();
     }
     return count;
