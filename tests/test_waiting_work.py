@@ -15,6 +15,7 @@ from threading import Thread
 import pytest
 
 from harness import BUILD, wait_for
+from open_bugs import open_bug
 from test_clients import issue, put
 from test_languages import GO, SOURCES, output
 from test_restart import keel
@@ -253,6 +254,31 @@ def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
         open_requests(service, 400)
         assert service.ask(path="/release").status == 200
         assert all(body_of(future) == b"" for future in held)
+
+
+@open_bug("requests that wait for a later one fill the memory, and keep it out")
+def test_a_request_gets_in_although_those_that_wait_for_it_are_large(
+        shared_cluster, program, crowd_of):  # noqa: F811
+    service = Service(shared_cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
+    with crowd_of(service) as crowd:
+        for number in range(1, 29):
+            crowd.send(number, bytes(60000), "?path=/hold")
+        open_requests(service, 28)
+        try:
+            assert crowd.send(29, b"", "?path=/release").result(8)[0] == 200
+        finally:
+            shared_cluster.keel("vm", "abandon", service.name, client="crowd")
+
+
+@open_bug("k1-dear-requests-end-the-service, with handlers that sleep first")
+def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service(
+        cluster, program, crowd_of):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080")
+    cluster.bank("behave", reply_ms=[4000, 4000])
+    with crowd_of(service) as crowd:
+        sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?kib=3072%26idle_ms=4000")
+                for n in range(1, 33)]
+        assert all(map(body_of, sent))
 
 
 def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(shared_cluster, tmp_path):
