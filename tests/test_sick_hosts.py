@@ -40,18 +40,27 @@ def pays(cluster, *via, timeout=PROMISED_S):
     return cluster.send("teller", request, via=via, timeout=timeout).startswith("settled")
 
 
-@open_bug("primary-cut-from-bank-and-etcd-keeps-vm, sick-primary-without-etcd-keeps-its-vms-for-ever")
 def test_a_primary_that_reaches_neither_the_bank_nor_the_lease_store_lets_go(start):
     cluster = start()
     cluster.dev("partition", "h1", from_=["bank", "lease-store"])
     assert pays(cluster, "h2", "h3")
 
 
-@open_bug("primary-cut-from-the-bank, primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
 def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
     cluster = start()
     cluster.dev("partition", "h1", from_=["bank"])
     assert pays(cluster, "h2", "h3")
+
+
+@open_bug("known-frozen-runner-keeps-its-vm, primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
+def test_a_primary_behind_a_slow_link_lets_go(start):
+    cluster = start()
+    cluster.dev("slow-net", "h1", delay_ms=400)
+    time.sleep(3)
+    began = time.monotonic()
+    for _ in range(3):
+        assert pays(cluster, "h2", "h3")
+    assert time.monotonic() < began + PROMISED_S
 
 
 @open_bug("rack-lost-during-a-move, k23-proposal-outlives-holder-and-newcomer")
@@ -70,7 +79,6 @@ def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
     assert pays(cluster, "h2", "h3")
 
 
-@open_bug("create-never-ends-beside-hung-disk, host-with-a-stalled-disk-is-given-new-vms-and-repairs")
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster = start()
     cluster.dev("slow-disk", "h4", mib_per_s=0)
@@ -80,7 +88,6 @@ def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster.wait_until_protected("new", timeout=5)
 
 
-@open_bug("drain-bounces-off-host-cut-from-bank, rebalancer-feeds-host-cut-from-bank")
 def test_a_drain_hands_nothing_to_a_host_that_cannot_reach_the_bank(start):
     cluster = start(hosts=3)
     cluster.keel("host", "cordon", "h2")
@@ -91,7 +98,6 @@ def test_a_drain_hands_nothing_to_a_host_that_cannot_reach_the_bank(start):
     assert not cluster.events(kind="resumed", host="h3")
 
 
-@open_bug("rebuild-stops-all-vms-beside-hung-disk")
 def test_a_rebuild_that_a_hung_disk_would_hold_up_pauses_nothing(start):
     cluster = start()
     cluster.create_vm("other", hosts=["h1", "h2", "h4"])
@@ -170,7 +176,6 @@ def test_a_vm_with_two_good_replicas_goes_on_without_the_lease_store(start):
     assert pays(cluster, "h1")
 
 
-@open_bug("no-stand-in-for-a-second-lost-backup, no-repair-while-controller-is-cut-from-primary")
 def test_a_spare_stands_in_for_a_second_lost_backup(start):
     cluster = start(hosts=6)
     with Teller(cluster, "teller", via=["h1"]):

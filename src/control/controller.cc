@@ -17,6 +17,18 @@ constexpr int kIdlePeriods = 4;
 constexpr Duration kIsolation = 10s;
 constexpr size_t kMaxOrders = 8192;
 
+// Its backups hear a holder that the controller does not, so another host could repair that VM.
+bool misses_a_holder(const Fleet& fleet) {
+  return std::ranges::any_of(fleet.vms, [&](const auto& vm) {
+    const FleetHost* holder = fleet.host(vm->holder);
+    if (vm->goal.deleted || holder == nullptr || holder->report) return false;
+    return std::ranges::any_of(vm->members, [&](const Member& member) {
+      const ReplicaStatus* replica = fleet.replica(*vm, member);
+      return replica != nullptr && replica->waiting.empty();
+    });
+  });
+}
+
 }  // namespace
 
 Controller::Controller(const ControlConfig& config, Node& node, Ports ports, FleetReader& reader)
@@ -121,7 +133,7 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   }
 
   const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
-  if (2 * heard >= fleet->hosts.size()) heard_most_hosts_ = now;
+  if (2 * heard >= fleet->hosts.size() && !misses_a_holder(*fleet)) heard_most_hosts_ = now;
   should_resign_ = now - heard_most_hosts_ > kIsolation;
   removed_ = fleet->host(config_.self.name) == nullptr;
   const auto live = std::ranges::count_if(fleet->vms, [](const auto& vm) { return !vm->goal.deleted; });

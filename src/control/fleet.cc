@@ -3,6 +3,25 @@
 #include <algorithm>
 
 namespace keel {
+namespace {
+
+// Far enough apart that every host has noticed an outage of the service itself before any lacks it.
+constexpr Duration kAnswersWithin = 500ms;
+constexpr Duration kLackedAfter = 1800ms;
+
+}  // namespace
+
+bool FleetHost::reaches(const std::string& outlet) const {
+  return report && std::ranges::any_of(report->outlets, [&](const OutletReach& one) {
+           return one.outlet == outlet && one.unanswered_for < kAnswersWithin;
+         });
+}
+
+bool FleetHost::lacks(const std::string& outlet) const {
+  if (!report || report->outlets.empty()) return false;
+  const auto found = std::ranges::find(report->outlets, outlet, &OutletReach::outlet);
+  return found == report->outlets.end() || found->unanswered_for >= kLackedAfter;
+}
 
 const FleetHost* Fleet::host(const HostId& name) const {
   const auto found = hosts.find(name);
@@ -26,6 +45,14 @@ bool Fleet::current(const VmRecord& vm, const HostId& host) const {
   return reported != nullptr && vm.member_on(host) != nullptr &&
          std::ranges::any_of(reported->replicas, [&](const FollowerStatus& replica) {
            return replica.host == host && replica.member && replica.state == ReplicaState::current;
+         });
+}
+
+bool Fleet::would_return(const VmRecord& vm, const HostId& name) const {
+  const VmStatus* reported = status(vm);
+  return reported != nullptr && host(name) != nullptr &&
+         std::ranges::any_of(reported->streams, [&](const StreamStatus& stream) {
+           return host(name)->lacks(stream.outlet) && host(vm.holder)->reaches(stream.outlet);
          });
 }
 

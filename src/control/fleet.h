@@ -15,11 +15,14 @@ struct FleetHost {
   HostRecord record;
   std::optional<HostReport> report;  // Nothing if it did not answer.
 
-  bool up() const { return report && report->trouble.empty(); }
+  bool up() const { return report && report->trouble.empty() && !report->disk_stalled; }
   // Whether it may be given a primary or a replica.
   bool accepting() const { return up() && !report->leaving && record.mode == HostMode::active; }
   // Whether an operator wants its primaries elsewhere.
   bool shedding() const { return record.mode == HostMode::draining || record.mode == HostMode::removing; }
+  // These are both false while it is in doubt, and for a host too old to say.
+  bool reaches(const std::string& outlet) const;
+  bool lacks(const std::string& outlet) const;
 };
 
 struct Fleet {
@@ -33,6 +36,8 @@ struct Fleet {
   const VmStatus* status(const VmRecord& vm) const;
   // Whether the VM's holder counts the replica on this host as a current member.
   bool current(const VmRecord& vm, const HostId& host) const;
+  // Whether the VM would come straight back from this host, for want of an outlet that its holder reaches.
+  bool would_return(const VmRecord& vm, const HostId& host) const;
   // What a member's host says of it, if that host is up and still has it.
   const ReplicaStatus* replica(const VmRecord& vm, const Member& member) const;
 };

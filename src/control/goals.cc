@@ -10,7 +10,7 @@ Result<> check_destination(const Fleet& fleet, const HostId& name) {
   if (host == nullptr) return fail(Errc::not_found, "there is no host named {}", name);
   if (host->accepting()) return {};
   if (!host->report) return fail(Errc::conflict, "{} does not answer", name);
-  if (!host->up()) return fail(Errc::conflict, "{} takes no VMs: {}", name, host->report->trouble);
+  if (!host->up()) return fail(Errc::conflict, "{} takes no VMs: {}", name, host->report->complaint());
   return fail(Errc::conflict, "{} is {}", name,
               host->report->leaving ? "shutting down" : to_string(host->record.mode));
 }
@@ -52,11 +52,19 @@ Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const Vm
     return std::pair(fleet.host(host)->report->runner_fails, placer.primaries(host));
   };
   const HostId* best = nullptr;
+  const HostId* cut_off = nullptr;
   for (const HostId& host : vm.goal.hosts) {
     if (host == vm.holder || !fleet.current(vm, host) || !check_destination(fleet, host)) continue;
+    if (fleet.would_return(vm, host)) {
+      cut_off = &host;
+      continue;
+    }
     if (best == nullptr || cost(host) < cost(*best)) best = &host;
   }
   if (best != nullptr) return *best;
+  if (cut_off != nullptr)
+    return fail(Errc::conflict, "{} could go only to {}, which cannot reach its external service", vm.name,
+                *cut_off);
   return fail(Errc::conflict, "{} has no current backup on a host that is up and uncordoned", vm.name);
 }
 

@@ -69,8 +69,15 @@ Result<Layout> Placer::place(ImageSizes sizes) const {
   for (const Host& host : ring_) {
     if (can_join(host, sizes, {}) && host.has_memory_to_run(sizes)) candidates.push_back(&host);
   }
-  std::ranges::sort(candidates, {}, [](const Host* host) {
-    return std::tuple(host->primaries, host->memory, host->replicas, host);
+  std::set<std::string> outlets;  // That some candidate reaches.
+  for (const Host* host : candidates) {
+    for (const OutletReach& one : host->info->report->outlets) {
+      if (host->info->reaches(one.outlet)) outlets.insert(one.outlet);
+    }
+  }
+  std::ranges::sort(candidates, {}, [&](const Host* host) {
+    const auto lacked = std::ranges::count_if(outlets, std::bind_front(&FleetHost::lacks, host->info));
+    return std::tuple(lacked, host->primaries, host->memory, host->replicas, host);
   });
   for (const Host* primary : candidates) {
     Hosts chosen{primary};

@@ -59,6 +59,11 @@ class Planner::Look {
     return host != nullptr && host->report && host->report->disk_is_full();
   }
 
+  bool disk_stalled(const HostId& name) const {
+    const FleetHost* host = fleet_.host(name);
+    return host != nullptr && host->report && host->report->disk_stalled;
+  }
+
   // A host can come back under another rack's name.
   bool shares_a_rack(const VmRecord& vm, const HostId& name) const {
     const FleetHost* host = fleet_.host(name);
@@ -100,8 +105,25 @@ class Planner::Look {
     if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
       count_copy(vm->holder, *joining);
     }
-    if (hand_over_if_draining(vm)) return;
+    if (hand_over_if_draining(vm) || make_way_for_another_stand_in(vm, *status)) return;
     if (at_rest(*vm) && !note_need(vm, *status) && !vm->goal.stand_in) choose_spares(vm);
+  }
+
+  // A VM has one stand-in at a time. Once that is kept, the next round chooses spares for the second loss.
+  bool make_way_for_another_stand_in(const Vm& vm, const VmStatus& status) {
+    if (!at_rest(*vm) || !vm->goal.stand_in) return false;
+    const auto& [seat, stand_in] = *vm->goal.stand_in;
+    if (!vm->stand_in_has_seat_of(seat) || !away(seat)) return false;
+    const auto lost = std::ranges::find_if(status.replicas, [&](const FollowerStatus& replica) {
+      return vm->member_on(replica.host) != nullptr && replica.state == ReplicaState::unreachable &&
+             away(replica.host);
+    });
+    if (lost == status.replicas.end()) return false;
+    Goal goal = with_replica_moved(vm->goal, seat, stand_in);
+    // Without a host to call, the seat is better left for its owner to return to.
+    if (!placer_.replacement(layout_of(*vm, goal), lost->host)) return false;
+    change(vm, std::move(goal), fmt::format("keeping {}: {} is away too", stand_in, lost->host));
+    return true;
   }
 
   // A spare that is away for a moment is kept, or each reboot would rewrite many records.
@@ -109,7 +131,8 @@ class Planner::Look {
     if (plan_.spares.size() >= kSpareChangesInARound) return void(plan_.busy = true);
     const auto may_return = [&](const HostId& host) {
       const auto gone_for = away(host);
-      return gone_for && *gone_for < memory_.repair_after_ && mode(host) == HostMode::active;
+      return gone_for && *gone_for < memory_.repair_after_ && mode(host) == HostMode::active &&
+             !disk_stalled(host);
     };
     Goal goal = vm->goal;
     goal.spares = memory_.stand_ins_ ? placer_.choose_spares(*vm, may_return) : std::vector<Spare>{};
@@ -183,6 +206,7 @@ class Planner::Look {
     const auto state = replica == status.replicas.end() ? ReplicaState::unreachable : replica->state;
     const bool displaced = vm.stand_in_has_seat_of(host);
     if (!displaced && (state == ReplicaState::current || state == ReplicaState::copying)) return {};
+    if (disk_stalled(host) && away(host) >= memory_.repair_after_) return "has a stalled disk";
     if (away(host) >= (lost_.contains(host) ? Duration{} : memory_.repair_after_)) return "is lost";
     if (memory_.lagging_.note({vm.id, host}) >= (displaced ? 1 : kLaggingGraces) * memory_.repair_after_) {
       return "does not keep up";

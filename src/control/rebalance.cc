@@ -9,12 +9,13 @@ namespace {
 using Vm = std::shared_ptr<const VmRecord>;
 
 // A hand-over costs milliseconds, so any that evens things out is worth it.
-std::optional<GoalChange> best_handover(const std::vector<Vm>& vms, const Placer& placer, const HostId& to) {
+std::optional<GoalChange> best_handover(const Fleet& fleet, const std::vector<Vm>& vms, const Placer& placer,
+                                        const HostId& to) {
   std::optional<GoalChange> best;
   int64_t most = placer.primaries(to) + 1;
   for (const Vm& vm : vms) {
     if (vm->member_on(to) == nullptr || placer.primaries(vm->holder) <= most) continue;
-    if (!placer.can_promote(layout_of(*vm, vm->goal), to)) continue;
+    if (!placer.can_promote(layout_of(*vm, vm->goal), to) || fleet.would_return(*vm, to)) continue;
     most = placer.primaries(vm->holder);
     best = {vm, with_primary(vm->goal, to), fmt::format("rebalancing from {} to {}", vm->holder, to)};
   }
@@ -60,7 +61,7 @@ Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer) {
   for (const auto& [name, host] : fleet.hosts) {
     if (under_way + result.changes.size() >= kRebalancingAtOnce) break;
     if (!host.record.filling || !host.accepting() || occupied.contains(name)) continue;
-    auto change = host.report->runner_fails ? std::nullopt : best_handover(movable, placer, name);
+    auto change = host.report->runner_fails ? std::nullopt : best_handover(fleet, movable, placer, name);
     if (!change) change = best_copy(movable, placer, name);
     if (!change) {
       result.filled.push_back(name);

@@ -28,6 +28,11 @@ struct Context {
   Time now() const { return ports.clock.now(); }
   Version level() const { return leases.seal() ? leases.seal()->level : kFirstLevel; }
   void send(const HostId& to, Message message) const { ports.network.send(to, std::move(message)); }
+  // A full disk delays writes too, and is reported as such.
+  bool disk_stalled() const {
+    return disk_probed_since && now() - *disk_probed_since > timing::kDiskStalled &&
+           ports.store.free_bytes() >= kLeastFreeDisk;
+  }
   Evidence evidence() const {
     return {life, disk, ports.store.position(), {suspects.begin(), suspects.end()}};
   }
@@ -44,7 +49,9 @@ struct Context {
   std::string trouble;    // While not empty, this host's replicas answer nothing.
   bool leaving = false;
   Time next_handover = kLongAgo;
-  Time runner_failed_at = kLongAgo;  // When it last could not run a guest, unless one has run since.
+  Time runner_failed_at = kLongAgo;       // When it last could not run a guest, unless one has run since.
+  std::optional<Time> disk_probed_since;  // A write that tests the disk has been unfinished since then.
+  std::map<std::string, Time> outlet_heard_at;  // When each last answered any of this host's streams.
   Peers peers;
   GuardedStore leases;
   Directory directory;

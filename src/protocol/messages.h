@@ -69,6 +69,7 @@ struct Heartbeat {
   bool check_outlet = false;
   Duration wanted{};
   std::string beat_key;  // Signs the sender's datagrams to the receiver. The transport fills it in.
+  std::vector<HostId> check_hosts;
 };
 
 struct HeartbeatAnswer {
@@ -81,6 +82,8 @@ struct HeartbeatAnswer {
   bool lease_store_reachable = false;
   Terms terms;
   std::string beat_key;
+  bool disk_stalled = false;
+  std::vector<HostId> heard_hosts;  // Of those that it was asked to check.
 };
 
 // Shows that the data path works. Its echo returns on the control path.
@@ -141,6 +144,7 @@ struct Fetch {
 // A holder asks its heir to get ready, while the guest still runs.
 struct Prepare {
   Route route;
+  std::optional<VmRecord> claim;  // For the heir to swap in, as the lease store does not answer the holder.
 };
 
 struct Prepared {
@@ -304,7 +308,8 @@ struct Restarting {
   std::string name;
 };
 
-// A VM has been created. The receiver writes to the lease store too, and so notices if that goes back to before.
+// A VM has been created. The receiver writes to the lease store too, and so notices if that goes back to
+// before.
 struct Witness {};
 
 struct Survey {

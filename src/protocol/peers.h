@@ -39,9 +39,11 @@ struct Peer {
   std::optional<Time> probed_since;                      // Data sent to it has gone unanswered since then.
   std::pair<Life, Time> latest_heartbeat{{}, kLongAgo};  // Its sender's life, and when it was sent.
   Time answered = kLongAgo;  // When the latest heartbeat that it answered was sent.
-  bool able = false;         // This and the next two are from that answer.
+  bool able = false;         // This and the next four are from that answer.
   std::vector<std::string> reachable_outlets;
   bool lease_store_reachable = false;
+  bool disk_stalled = false;
+  std::vector<HostId> heard_hosts;
   Life life;          // The newest that this host knows of.
   bool lost = false;  // That one is an operator's declaration.
   PulseStatus pulse;

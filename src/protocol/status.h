@@ -157,6 +157,11 @@ bool unexplained(const ReplicaStatus& replica, const VmRecord* record);
 
 inline constexpr uint64_t kLeastFreeDisk = 64 * MiB;
 
+struct OutletReach {
+  std::string outlet;
+  Duration unanswered_for{};
+};
+
 struct HostReport {
   std::string trouble;  // Empty while the host votes; otherwise why it does not.
   bool leaving = false;
@@ -173,7 +178,10 @@ struct HostReport {
   // not suspect.
   std::vector<ReplicaId> dropped;
   Life life;
+  bool disk_stalled = false;  // It still votes, but finishes no write.
+  std::vector<OutletReach> outlets;
 
+  std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }
 };
 

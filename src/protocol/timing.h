@@ -29,6 +29,10 @@ inline constexpr Duration kSubmit = 15s;
 inline constexpr Duration kStoreCheck = 1s;
 // A member that has been unreachable for this long is marked out.
 inline constexpr Duration kOutAfter = 300ms;
+// Each host tests its disk and its outlets this often, since a quiet one would not notice their loss.
+inline constexpr Duration kProbe = 1s;
+// A busy disk finishes a small write long before this.
+inline constexpr Duration kDiskStalled = 2500ms;
 
 // How much of a grant its holder counts on, which allows for clocks 5% apart in rate.
 constexpr Duration held(Duration granted) { return granted / 100 * 94; }

@@ -66,14 +66,17 @@ KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record), (15, roster), (16, run_change));
+KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
-            (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life));
+            (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
+            (70, disk_stalled), (71, outlets));
 
 // Messages. One without fields needs no line of its own.
 KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),
-            (7, beat_key));
+            (7, beat_key), (70, check_hosts));
 KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), (5, able),
-            (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key));
+            (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
+            (71, heard_hosts));
 KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
 KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
@@ -83,7 +86,7 @@ KEEL_FIELDS(Promise, (1, route), (2, sent_at), (3, freshness), (4, log), (5, ear
             (20, terms), (21, seating));
 KEEL_FIELDS(Refusal, (1, route), (2, promised));
 KEEL_FIELDS(Fetch, (1, route), (2, claimant), (3, log));
-KEEL_FIELDS(Prepare, (1, route));
+KEEL_FIELDS(Prepare, (1, route), (70, claim));
 KEEL_FIELDS(Prepared, (1, route));
 KEEL_FIELDS(Handover, (1, record), (2, released), (3, committed), (4, lives));
 KEEL_FIELDS(Append, (1, route), (2, round), (3, adopted), (4, previous), (5, checkpoints), (6, committed),

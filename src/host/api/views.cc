@@ -203,7 +203,7 @@ Json lease_store_json(const Overview& overview) {
 
 // A host with a full disk still votes, but it is why its replicas are behind.
 std::string trouble_of(const HostReport& report) {
-  return report.trouble.empty() && report.disk_is_full() ? "its disk is full" : report.trouble;
+  return report.trouble.empty() && report.disk_is_full() ? "its disk is full" : report.complaint();
 }
 
 Json versions_json(const Overview& overview) {

@@ -8,6 +8,7 @@ namespace {
 constexpr int kWaitDivisor = 4;
 constexpr Duration kLongestWait = 2s;
 constexpr Duration kReminder = 60s;  // Between events about the same trouble.
+constexpr Duration kOverdue = 400ms;
 
 }  // namespace
 
@@ -70,7 +71,15 @@ void Stream::pump(Time lease_deadline) {
   while (stage_ == Stage::open && sent_ < released_ && in_flight_ < window) send_batch();
 }
 
+bool Stream::held_up() const {
+  const bool calling = stage_ == Stage::opening || in_flight_ > 0;
+  return !trouble_.empty() || (calling && context_.now() - quiet_since_ > kOverdue);
+}
+
+void Stream::heard() { context_.outlet_heard_at[outlet_] = quiet_since_ = context_.now(); }
+
 void Stream::open() {
+  if (!failing_since_) quiet_since_ = context_.now();
   stage_ = Stage::opening;
   ++token_.attempt;
   context_.ports.outlets.named(outlet_).open(name_, token_,
@@ -102,6 +111,7 @@ std::string Stream::contradiction(const Opened& opened) const {
 }
 
 void Stream::on_opened(const Opened& opened) {
+  heard();
   if (std::string reason = contradiction(opened); !reason.empty())
     return hooks_.halt(outlet_ == kDefaultOutlet ? reason
                                                  : fmt::format("at {}, {}", service_of(outlet_), reason));
@@ -121,7 +131,7 @@ void Stream::send_batch() {
   const auto begin = state().swaps.begin() + static_cast<ptrdiff_t>(sent_ - state().learned);
   sent_ += count;
   ever_sent_ = std::max(ever_sent_, sent_);
-  ++in_flight_;
+  if (in_flight_++ == 0) quiet_since_ = context_.now();
   context_.ports.outlets.named(outlet_).send(
       name_, token_,
       {for_service(first), {begin, begin + static_cast<ptrdiff_t>(count)}, for_service(settled_)},
@@ -139,6 +149,7 @@ void Stream::on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcom
     return close({Errc::invalid, "the service answered for other requests than were sent"});
   }
   --in_flight_;
+  heard();
   if (first == answered_ + 1) progressed();
   take(std::move(*outcomes));
   pump(lease_deadline_);

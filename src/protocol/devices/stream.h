@@ -37,6 +37,8 @@ class Stream {
   uint64_t answered() const { return answered_; }
   // Why output waits, if the service cannot be reached or refuses it.
   const std::string& trouble() const { return trouble_; }
+  // It has trouble, or a call has gone unanswered for a while. A slow service looks the same.
+  bool held_up() const;
 
  private:
   enum class Stage : uint8_t { closed, opening, open };
@@ -55,6 +57,7 @@ class Stream {
   void take(std::vector<Outcome> outcomes);
   void close(const Error& error);
   void progressed();
+  void heard();
 
   Context& context_;
   const Replica& local_;
@@ -69,6 +72,7 @@ class Stream {
   Time lease_deadline_ = kLongAgo;
   Time reopen_at_ = kLongAgo;
   std::optional<Time> failing_since_;  // The first failure since the service last gave what was due.
+  Time quiet_since_ = kLongAgo;        // The latest answer, or the call that followed a rest.
   std::string trouble_;
   Time trouble_noted_at_ = kLongAgo;
 

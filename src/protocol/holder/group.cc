@@ -287,6 +287,8 @@ ReplicaState Group::state_of(const HostId& host) const {
     return ReplicaState::unreachable;
   }
   const Feeder& feeder = *found->second.feeder;
+  // With nothing to write it would pass for current.
+  if (context_.peers[host].disk_stalled) return ReplicaState::behind;
   if (feeder.copying()) return ReplicaState::copying;
   const Member* member = record_.member_on(host);
   const bool out = member != nullptr && member->out && follower(*member) != nullptr;
@@ -295,7 +297,8 @@ ReplicaState Group::state_of(const HostId& host) const {
 }
 
 Fitness Group::fitness(const HostId& host) const {
-  if (state_of(host) == ReplicaState::unreachable) return Fitness::stalled;
+  if (state_of(host) == ReplicaState::unreachable || context_.peers[host].disk_stalled)
+    return Fitness::stalled;
   const Feeder& feeder = *followers_.at(host).feeder;
   if (feeder.state() == Feeder::State::stalled) return Fitness::stalled;
   if (!feeder.vote()) return Fitness::filling;

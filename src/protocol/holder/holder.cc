@@ -80,7 +80,16 @@ void Holder::on_record(const VmRecord& record) {
 void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const {
   group_.add_renewals(heartbeats);
   if (const auto& spare = recruiter_.candidate()) heartbeats.try_emplace(spare->host);
-  if (!primary_ || primary_->streams().trouble().empty()) return;
+  if (!primary_) return;
+  if (const auto missed = backup_missed_while_stuck()) {
+    for (const auto& [host, follower] : group_.followers()) {
+      std::vector<HostId>& hosts = heartbeats[host].check_hosts;
+      if (host != context_.self() && host != *missed && std::ranges::count(hosts, *missed) == 0)
+        hosts.push_back(*missed);
+    }
+  }
+  const Streams& streams = primary_->streams();
+  if (std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams))) return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
 }
 

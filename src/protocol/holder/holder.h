@@ -33,6 +33,9 @@ class Holder {
   void on_claim_given_up() { outbid_since_ = kLongAgo; }
   void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const;
 
+  // The backup that should claim the VM, if this host can neither commit nor hand over.
+  std::optional<HostId> rescuer() const;
+
   Group& group() { return group_; }
   Primary* primary() { return primary_.get(); }
   Duration lease_lost_for() { return context_.now() - group_.lease_deadline(); }
@@ -57,9 +60,11 @@ class Holder {
   std::optional<HostId> backup_with_outlet();
   std::optional<HostId> next_backup() const;
   std::optional<HostId> backup_with_faster_disk();
+  std::optional<HostId> backup_missed_while_stuck() const;
   void consider_leaving();
   void check_lease_store();
   void keep_heir_close();
+  void press_claim();
   void send_claim();
   bool claim_open() const { return leaving_ && leaving_->claim && !leaving_->began; }
   void settle_claim(const VmRecord& record);

@@ -16,6 +16,9 @@ constexpr Duration kLastCheckpoint = 500ms;
 constexpr Duration kOwnDiskLag = 500ms;
 constexpr Duration kSlowDisk = 2s;
 constexpr Duration kNoOutlet = 1500ms;
+// The heir is asked to make a claim that has been unanswered for this long.
+constexpr Duration kClaimOverdue = 250ms;
+constexpr Duration kOwnDiskStuck = 1500ms;
 constexpr auto kAny = [](const HostId&) { return true; };
 
 }  // namespace
@@ -53,12 +56,36 @@ std::optional<HostId> Holder::backup_with_faster_disk() {
   return slow && now - *slow_since_ > kSlowDisk ? best_backup(kAny) : std::nullopt;
 }
 
+// Without it, commits wait for this host's disk.
+std::optional<HostId> Holder::backup_missed_while_stuck() const {
+  if (local_.backlog(context_.now()) < kOwnDiskLag || group_.committed() >= group_.log().last().number)
+    return std::nullopt;
+  for (const Member& member : group_.record().members) {
+    if (member.host != context_.self() && group_.state_of(member.host) == ReplicaState::unreachable)
+      return member.host;
+  }
+  return std::nullopt;
+}
+
+// It must reach the other backup, or it would wait for this host's disk as well.
+std::optional<HostId> Holder::rescuer() const {
+  const auto missed = primary_ && !leaving_ ? backup_missed_while_stuck() : std::nullopt;
+  if (!missed || local_.backlog(context_.now()) < kOwnDiskStuck) return std::nullopt;
+  for (const Member& member : group_.record().members) {
+    const Peer& peer = context_.peers[member.host];
+    if (!member.out && group_.votes(member) && peer.able && peer.lease_store_reachable &&
+        std::ranges::count(peer.heard_hosts, *missed) > 0)
+      return member.host;
+  }
+  return std::nullopt;
+}
+
 // The backup must reach more of the VM's outlets, or two hosts that each lack one would trade it for ever.
 std::optional<HostId> Holder::backup_with_outlet() {
   const Streams& streams = primary_->streams();
   const auto reached_by = [&](const HostId& host) {
     return std::ranges::count_if(streams.in_use(), [&](const std::string& outlet) {
-      return (host == context_.self() && !streams.in_trouble(outlet)) ||
+      return (host == context_.self() && !streams.held_up(outlet)) ||
              std::ranges::count(context_.peers[host].reachable_outlets, outlet) > 0;
     });
   };
@@ -120,8 +147,8 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
 
 void Holder::consider_leaving() {
   const Time now = context_.now();
+  if (claim_open()) return press_claim();
   if (now < leave_after_ || (leaving_ && leaving_->began)) return;
-  if (claim_open()) return send_claim();
   auto wanted = reason_to_leave();
   if (!wanted || !leaving_ || wanted->heir != leaving_->heir) leaving_ = std::move(wanted);
   if (!leaving_) return;
@@ -166,20 +193,39 @@ void Holder::keep_heir_close() {
   if (!(close || late) || group_.state_of(heir->first) != ReplicaState::current) return;
   leaving_->claim =
       group_.record().claimed_by(heir->first, heir->second.promise->route.life, group_.generation());
+  leaving_->asked_at = context_.now();
   send_claim();
+}
+
+// This host may be cut from the lease store. The guest runs on until either host's swap is known to be
+// decided.
+void Holder::press_claim() {
+  const Time now = context_.now();
+  const auto heir = group_.followers().find(leaving_->heir);
+  if (now - leaving_->asked_at >= kClaimOverdue && heir != group_.followers().end() && heir->second.promise) {
+    leaving_->asked_at = now;
+    context_.send(heir->first, Prepare{heir->second.promise->route, leaving_->claim});
+  }
+  if (now >= leave_after_) send_claim();
 }
 
 // The swap names a revision, so it fails if the move has been cancelled, and the same swap again is harmless.
 void Holder::send_claim() {
   leave_after_ = Time::max();
-  context_.directory.swap(*leaving_->claim, life_.guard([this](const Result<VmRecord>& now) {
-    leave_after_ = context_.now() + (now ? timing::kTick : timing::kRetry);
-    if (now && claim_open()) settle_claim(*now);
-    advance();
-  }));
+  context_.directory.swap(
+      *leaving_->claim,
+      life_.guard([this, revision = leaving_->claim->revision](const Result<VmRecord>& now) {
+        // The answer says nothing of a later claim.
+        if (claim_open() && leaving_->claim->revision == revision) {
+          leave_after_ = context_.now() + timing::kRetry;
+          if (now) settle_claim(*now);
+        }
+        advance();
+      }));
 }
 
 void Holder::settle_claim(const VmRecord& record) {
+  leave_after_ = context_.now() + timing::kTick;
   if (record.generation != leaving_->claim->generation || record.holder != leaving_->heir)
     return leaving_.reset();
   leaving_->claim = record;

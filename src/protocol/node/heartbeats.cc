@@ -27,7 +27,11 @@ bool Heartbeats::tick() {
   }
   if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return false;
   sent_at_ = now;
-  disk_prompt_ = true;
+  for (const std::string& outlet : context_.ports.outlets.names()) {
+    const Pings& pings = pings_[outlet];
+    if (now - pings.sent_at >= (pings.unanswered_since ? kPing : timing::kProbe)) ping(outlet, false);
+  }
+  disk_prompt_ = !context_.disk_stalled();
   std::map<HostId, Heartbeat> heartbeats;
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
@@ -58,9 +62,14 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
                          .yours = context_.peers[from].life,
                          .able = voting && disk_prompt_ && !context_.leaving,
                          .lease_store_reachable = context_.leases.reachable() && context_.leases.in_service(),
-                         .terms = grant_pulse(context_, from, heartbeat.mine, heartbeat.wanted)};
+                         .terms = grant_pulse(context_, from, heartbeat.mine, heartbeat.wanted),
+                         .disk_stalled = context_.disk_stalled()};
   for (const std::string& outlet : heartbeat.check_outlet ? context_.ports.outlets.names() : OutletNames{}) {
     if (reaches(outlet)) answer.reachable_outlets.push_back(outlet);
+  }
+  for (const HostId& host : heartbeat.check_hosts) {
+    context_.send(host, DataProbe{});
+    if (context_.now() - context_.peers[host].heard_at < flow::kAbsent) answer.heard_hosts.push_back(host);
   }
   for (const Renewal& renewal : heartbeat.renewals) {
     Vm* vm = find(renewal.vm);
@@ -87,6 +96,8 @@ void Heartbeats::on(const HostId& from, const HeartbeatAnswer& answer) {
     peer.able = answer.able;
     peer.reachable_outlets = answer.reachable_outlets;
     peer.lease_store_reachable = answer.lease_store_reachable;
+    peer.disk_stalled = answer.disk_stalled;
+    peer.heard_hosts = answer.heard_hosts;
   }
   for (const Renewal& renewal : answer.granted) {
     Vm* vm = find(renewal.vm);
@@ -102,17 +113,38 @@ bool Heartbeats::compare_lives(const HostId& from, Life theirs, Life mine) {
   return theirs == peer.life;
 }
 
-// Asks again for as long as it is asked.
-bool Heartbeats::reaches(const std::string& outlet) {
+void Heartbeats::ping(const std::string& outlet, bool asked) {
   Pings& pings = pings_[outlet];
-  if (context_.now() >= pings.next) {
-    pings.next = Time::max();
-    context_.ports.outlets.named(outlet).ping(life_.guard([this, &pings](const Result<>& answered) {
-      pings.next = context_.now() + kPing;
-      if (answered) pings.answered = context_.now();
-    }));
+  if (context_.now() < pings.next) return;
+  pings.next = Time::max();
+  pings.sent_at = context_.now();
+  if (!pings.unanswered_since) pings.unanswered_since = pings.sent_at;
+  context_.ports.outlets.named(outlet).ping(life_.guard([this, &pings, asked](const Result<>& answered) {
+    pings.next = context_.now() + (asked ? kPing : Duration{});
+    if (answered) pings.unanswered_since.reset();
+    if (answered && asked) pings.answered = context_.now();
+  }));
+}
+
+// Asks again for as long as it is asked. On a busy host a ping may wait behind the streams' own calls.
+bool Heartbeats::reaches(const std::string& outlet) {
+  ping(outlet, true);
+  const auto heard = context_.outlet_heard_at.find(outlet);
+  return context_.now() - pings_[outlet].answered < 3 * kPing ||
+         (heard != context_.outlet_heard_at.end() && context_.now() - heard->second < kPing);
+}
+
+std::vector<OutletReach> Heartbeats::outlets() const {
+  std::vector<OutletReach> all;
+  all.reserve(pings_.size());
+  const Time now = context_.now();
+  for (const auto& [outlet, pings] : pings_) {
+    const auto heard = context_.outlet_heard_at.find(outlet);
+    const Time since = std::max(pings.unanswered_since.value_or(now),
+                                heard != context_.outlet_heard_at.end() ? heard->second : kLongAgo);
+    all.push_back({outlet, now - since});
   }
-  return context_.now() - pings.answered < 3 * kPing;
+  return all;
 }
 
 }  // namespace keel

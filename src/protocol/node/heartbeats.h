@@ -15,16 +15,20 @@ class Heartbeats {
   bool tick();  // Whether it was time to send them.
   void on(const HostId& from, const Heartbeat& heartbeat);
   void on(const HostId& from, const HeartbeatAnswer& answer);
+  std::vector<OutletReach> outlets() const;
 
  private:
   struct Pings {
     Time next = kLongAgo;
-    Time answered = kLongAgo;
+    Time answered = kLongAgo;  // The latest that a holder asked for.
+    std::optional<Time> unanswered_since;
+    Time sent_at = kLongAgo;
   };
 
   // Whether the message is from the newest life of its sender's host.
   bool compare_lives(const HostId& from, Life theirs, Life mine);
   static void extend_lease(Holder& holder);
+  void ping(const std::string& outlet, bool asked);
   bool reaches(const std::string& outlet);
   Vm* find(VmId id) const;
 

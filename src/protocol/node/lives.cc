@@ -177,6 +177,7 @@ void Lives::register_after(const LifeRecord& before) {
 
 void Lives::tick() {
   context_.leases.tick();
+  probe_disk();
   if (context_.now() < next_write_) return;
   const bool leaving = stage_ == Stage::stopping && !hooks_.writing();
   const bool due = news_ && context_.now() >= next_news_;
@@ -187,6 +188,23 @@ void Lives::tick() {
     if (leaving) unwritten_->left = context_.evidence();
   }
   if (unwritten_) write();
+}
+
+// Saving the identity again changes nothing, and takes the way that every checkpoint takes.
+void Lives::probe_disk() {
+  const Time now = context_.now();
+  // A disk that finishes other writes needs no test, however long its queue is.
+  if (const uint64_t position = context_.ports.store.position();
+      std::exchange(position_seen_, position) != position) {
+    next_probe_ = now + timing::kProbe;
+    if (context_.disk_probed_since) context_.disk_probed_since = now;
+  }
+  if (stage_ != Stage::living || context_.disk_probed_since || now < next_probe_) return;
+  next_probe_ = now + timing::kProbe;
+  if (context_.ports.store.free_bytes() < kLeastFreeDisk) return;
+  context_.disk_probed_since = now;
+  context_.ports.store.save_identity(identity_,
+                                     lifetime_.guard([this] { context_.disk_probed_since.reset(); }));
 }
 
 void Lives::write() {

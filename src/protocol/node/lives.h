@@ -50,6 +50,7 @@ class Lives {
   void register_after(const LifeRecord& before);
   std::optional<Evidence> evidence_of(const LifeRecord& before) const;
   std::string sign_of_loss(const LifeRecord& before) const;
+  void probe_disk();
   void write();
   void on_written(const LifeRecord& now);
   void begin();
@@ -73,6 +74,8 @@ class Lives {
   bool news_ = false;
   Time next_write_ = kLongAgo;
   Time next_news_ = kLongAgo;
+  Time next_probe_ = kLongAgo;
+  uint64_t position_seen_ = 0;
   std::string reason_to_exit_;
   Lifetime stage_lifetime_;
   Lifetime lifetime_;

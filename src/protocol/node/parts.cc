@@ -16,12 +16,13 @@ concept OneOf = (std::is_same_v<T, Types> || ...);
 constexpr Duration kDistrustRunner = 30min;
 constexpr size_t kWitnesses = 8;
 
-// If only its own hosts knew of a VM, and they were away while the lease store went back, the others would give
-// its name to a second VM.
+// If only its own hosts knew of a VM, and they were away while the lease store went back, the others would
+// give its name to a second VM.
 void call_witnesses(Context& context, const VmRecord& record) {
   std::vector<HostId> hosts = context.ports.network.hosts();
   std::erase_if(hosts, [&](const HostId& host) { return record.involves(host); });
-  std::ranges::sort(hosts, {}, [&](const HostId& host) { return hash64(host.value, hash64(context.self().value)); });
+  std::ranges::sort(hosts, {},
+                    [&](const HostId& host) { return hash64(host.value, hash64(context.self().value)); });
   for (const HostId& host : hosts | std::views::take(kWitnesses)) context.send(host, Witness{});
 }
 
@@ -58,6 +59,8 @@ void Node::Parts::begin_life(const std::optional<Evidence>& evidence) {
 void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
   if (!context.trouble.empty())
     return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
+  if (context.disk_stalled())
+    return done(fail(Errc::unavailable, "the disk of {} has stalled", context.self()));
   // The controller's survey may be older than that, and the first write would wait for room.
   if (context.ports.store.free_bytes() < kLeastFreeDisk)
     return done(fail(Errc::busy, "the disk of {} is full", context.self()));
@@ -226,7 +229,9 @@ void Node::Parts::receive(const HostId& from, Message message) {
 
 HostReport Node::Parts::report(const std::string& only_vm) const {
   HostReport report{context.trouble, context.leaving, context.ports.store.free_bytes()};
-  report.may_hold_still = lives.may_hold_still();
+  report.disk_stalled = context.disk_stalled();
+  report.outlets = heartbeats.outlets();
+  report.may_hold_still = !report.disk_stalled && lives.may_hold_still();
   report.era = lives.era();
   if (lives.held_still() && only_vm.empty()) report.records = context.directory.all();
   if (const VmRecord* known = context.directory.find(only_vm)) report.records.push_back(*known);

@@ -129,6 +129,7 @@ class Vm {
   Duration patience_ = timing::kTakeoverStep;
   Time abandoned_at_ = kLongAgo;
   bool swapping_ = false;  // A claim, or the first record, is on its way to the lease store.
+  bool swapping_for_holder_ = false;
   std::string store_trouble_;
   Time next_read_ = kLongAgo;
   bool removable_ = false;

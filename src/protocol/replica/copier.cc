@@ -26,7 +26,8 @@ Copier::Copier(const Feed& feed, HostId to, Route route, Position replica_last, 
 void Copier::tick() {
   const Time now = feed_.context.now();
   if (stage_ == Stage::finished) return;
-  if (feed_.context.peers[to_].silent(now) || !feed_.local.whole()) return slot_.reset();
+  const Peer& peer = feed_.context.peers[to_];
+  if (peer.silent(now) || peer.disk_stalled || !feed_.local.whole()) return slot_.reset();
   if (stage_ == Stage::queued) return begin();
   if (now - asked_at_ > kUnanswered) ask_again();
   pump();

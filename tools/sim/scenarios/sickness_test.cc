@@ -1,0 +1,141 @@
+// Hosts that are sick but still beat, and troubles that only look like that.
+#include "sim/scenarios/scenario.h"
+#include "sim/spares.h"
+
+namespace keel::sim {
+namespace {
+
+class Sickness : public Scenario {
+ protected:
+  using Scenario::Scenario;
+
+  static void hang_disk(Host& host) { host.disk.set_latency(1h); }
+  bool is_member(const Host& host) { return vm().record().member_on(host.name) != nullptr; }
+};
+
+TEST_F(Sickness, APrimaryCutFromTheBankLetsGoInTime) {
+  world.bank.cut_off = {A.name};
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, APrimaryCutFromTheBankAndTheLeaseStoreLetsGoInTime) {
+  world.bank.cut_off = world.leases.cut_off = {A.name};
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, APrimaryCutFromTheLeaseStoreCanBeMoved) {
+  world.leases.cut_off = {A.name};
+  B.node().change_goal(
+      "vm",
+      [&](const VmRecord& record) -> Result<Goal> {
+        Goal goal = record.goal;
+        goal.primary = B.name;
+        return goal;
+      },
+      [](const auto&) {});
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == &B; }));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, APrimaryThatNoHostCouldRelieveKeepsItsGuest) {
+  world.leases.down = true;
+  world.bank.cut_off = {A.name};
+  settle();
+  wait(10s);
+  EXPECT_EQ(count(EventKind::handing_over) + count(EventKind::deposed), 0);
+  EXPECT_EQ(running_on(), &A);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, ABankThatIsDownForAllMovesNothing) {
+  for (Duration outage = 300ms; outage < 9s; outage += 700ms) {
+    world.bank.down = true;
+    const Request& request = settle();
+    wait(outage);
+    world.bank.down = false;
+    EXPECT_TRUE(answered(request, 10s));
+  }
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_F(Sickness, APrimaryWithAHungDiskAndOneBackupInReachLetsGoInTime) {
+  hang_disk(A);
+  drop((from(A) & to(B)) | (from(B) & to(A)));
+  EXPECT_TRUE(answered(settle({&C}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, AQuietVmIsNotProtectedByAHungDisk) {
+  hang_disk(C);
+  wait(4s);
+  EXPECT_FALSE(status().fully_protected);
+  EXPECT_FALSE(C.node().report().may_hold_still);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, DisksThatAreAllSlowAreNotStalled) {
+  choose_spares(world, "vm");
+  for (Host& host : world.hosts) host.disk.set_latency(300ms);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_TRUE(answered(settle(), 20s));
+    for (Host& host : world.hosts) EXPECT_FALSE(host.node().report().disk_stalled);
+  }
+  EXPECT_EQ(generation(), 1);
+}
+
+class SicknessUnderControl : public Sickness {
+ protected:
+  SicknessUnderControl() : Sickness({.racks = 5, .controller = true}) {}
+
+  void SetUp() override {
+    Sickness::SetUp();
+    wait(5s);
+  }
+
+  bool protected_within(Duration limit, const Host& without) {
+    return world.poll_until([&] { return !is_member(without) && status().fully_protected; }, limit);
+  }
+};
+
+TEST_F(SicknessUnderControl, AHostWithAHungDiskIsNoSpareAndGetsNoNewVm) {
+  Host& spare = world.host(vm().record().goal.spares.back().host);
+  hang_disk(spare);
+  wait(6s);
+  launch("new", {});
+  EXPECT_FALSE(vm("new").record().involves(spare.name));
+  C.lose_power();
+  EXPECT_TRUE(protected_within(kPromised, C));
+}
+
+TEST_F(SicknessUnderControl, ADrainPassesOverAHostCutFromTheBank) {
+  for (Host* cut_off : {&B, &C}) {
+    world.bank.cut_off = {cut_off->name};
+    wait(4s);
+    Host& drained = holder();
+    operate.drain(drained, false);
+    wait(5s);
+    EXPECT_NE(running_on(), &drained);
+    EXPECT_EQ(count(EventKind::resumed, cut_off), cut_off == &B ? 0 : 1);
+    operate.end_drain(drained);
+  }
+}
+
+TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
+  for (Host* lost : {&B, &C}) {
+    lost->lose_power();
+    EXPECT_TRUE(protected_within(12s, *lost)) << lost->name.value;
+  }
+}
+
+TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  if (&controller == &A) operate.move("vm", B.name);
+  wait(2s);
+  drop((from(holder()) & to(controller)) | (from(controller) & to(holder())));
+  EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
+}
+
+}  // namespace
+}  // namespace keel::sim
