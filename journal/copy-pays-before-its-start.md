@@ -14,6 +14,9 @@ running still sends what it had committed. A holder of an earlier release ignore
 `vm recover` of such a copy used to wait for a service that is never asked (the case `recover-of-a-held-copy-never-returns`). A copy that has sent
 nothing now counts as checked.
 
+The tester `repeats`, a model, showed that such a holder then pays after a failover (`an-unstarted-copy-pays-on-a-host-of-0.3.0`). So below level 6 an
+import leaves a copy with open swaps held, and says that `vm accept` lets it send them.
+
 ## Test
 `test_a_copy_sends_no_open_swap_until_it_is_started` and `test_a_held_copy_is_recovered_without_waiting_for_the_service` in
 tests/test_import_repeats.py.

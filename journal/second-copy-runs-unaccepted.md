@@ -18,6 +18,9 @@ long swept, so there is no evidence to find. Every export of a guest that 0.1.0 
 copy without accepting it, and so cannot pass with a sound fix: its cluster and export are the same as if a copy had run elsewhere. With `vm accept`
 added before its first start it is as strict, and tests/upgrade/test_upgrade.py has that step too.
 
+The tester `repeats`, a model, then showed a gap (`a-copy-of-an-accepted-copy-pays-unaccepted`): a drill was accepted for `2-2`, never started, and
+exported, and its copy ran unasked. The ancestor now keeps the accepted range, and counts as shared until the guest has made that many swaps.
+
 ## Cost
 One more open for each ancestor and outlet at an import. Some safe restores now need `vm accept`.
 

@@ -322,3 +322,15 @@ def test_a_halted_original_stays_halted_through_a_power_cut_after_its_import(sit
     cluster.dev("kill", *cluster.hosts)
     cluster.dev("restart", *cluster.hosts)
     cluster.wait_for_vm("original", lambda vm: vm["state"] == "halted")
+
+
+def test_an_acceptance_that_was_not_used_does_not_pass_to_a_copy_of_the_copy(site):
+    site.keel("vm", "export", "original", site.export)
+    site.pay("original", 2)
+    site.keel("vm", "delete", "original")
+    site.keel("vm", "import", "drill", site.export)
+    site.keel("vm", "accept", "drill", "2-2")
+    site.keel("vm", "export", "drill", site.export.with_name("again"))
+    site.keel("vm", "delete", "drill")
+    site.keel("vm", "import", "copy", site.export.with_name("again"))
+    assert site.is_held("copy", "1-")

@@ -9,6 +9,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
+from open_bugs import open_bug
 
 from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
@@ -168,6 +169,19 @@ def test_a_host_that_reaches_nobody_shows_guests_data_only_to_the_first_operator
     wait_for(lambda: status(cluster, ana, "h4", target="/v1/hosts/h4/audit") == 503, "h4 to fall behind")
     assert status(cluster, ana, "h4", target="/metrics") == 200
     assert status(cluster, cluster.directory, "h4", target="/v1/hosts/h4/audit") == 200
+
+
+@open_bug("two-hosts-cut-off-together-serve-the-revoked")
+@pytest.mark.network_faults
+def test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    ana = issue(cluster, "ana", operator=True)
+    for host in ("h4", "h5"):
+        wait_for(lambda: len(cluster.get("/v1/hosts", via=[host])["hosts"]) == 5, "the hosts to meet")
+    cluster.dev("partition", "h4", "h5")
+    assert cluster.call("POST", "/v1/revocations?holder=operator:ana", via=["h1"]).status == 200
+    time.sleep(5)
+    assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
 
 
 def test_hosts_that_stall_together_serve_again_without_the_lease_store(cluster):

@@ -141,7 +141,11 @@ class Review : public std::enable_shared_from_this<Review> {
       each.risk = assess(each.copy, *each.findings);
       if (refused_ == nullptr && !accepted(each.risk)) refused_ = &each.risk;
     }
-    if (refused_ != nullptr) return conclude(false);
+    // A holder of an earlier release would send the open swaps of a copy that has not been started.
+    const bool would_send =
+        !request_.by_operator && node_.level() < kSixthLevel &&
+        std::ranges::any_of(cases_, [](const Case& each) { return !each.risk.copy.open.empty(); });
+    if (refused_ != nullptr || would_send) return conclude(false);
     origin_.id ? mark_from(marked_) : conclude(true);
   }
 
@@ -163,6 +167,9 @@ class Review : public std::enable_shared_from_this<Review> {
   }
 
   std::string reason_to_hold() const {
+    if (!trouble_ && refused_ == nullptr)
+      return fmt::format("it has open swaps, which it may send as soon as you run `keel vm accept {}`",
+                         name());
     if (!trouble_) return refused_->reason_to_hold(name());
     return fmt::format("{} has not said what its original did ({}); try `keel vm accept {}`",
                        service_of(trouble_->first), trouble_->second, name());

@@ -12,6 +12,7 @@ struct ReviewRequest {
   std::map<std::string, SwapRange> accepted;  // By outlet.
   bool resend_open = false;
   GivenDecisions decisions;
+  bool by_operator = true;  // Not the one that ends an import.
 };
 
 struct Reviewed {

@@ -16,7 +16,11 @@ constexpr Duration kHoldWait = timing::kStoreCheck + 5s;
 class Rebuild : public std::enable_shared_from_this<Rebuild> {
  public:
   Rebuild(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done)
-      : node_(node), store_(store), later_(std::move(later)), options_(std::move(options)), done_(std::move(done)) {
+      : node_(node),
+        store_(store),
+        later_(std::move(later)),
+        options_(std::move(options)),
+        done_(std::move(done)) {
     for (const auto& [host, rack] : options_.remembered_racks) {
       if (options_.lost.contains(host)) racks_[host] = rack;
     }
@@ -88,7 +92,8 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
     });
   }
 
-  // Hosts that an emptied store has yet to hear of will have joined by the time that the plan is made for good.
+  // Hosts that an emptied store has yet to hear of will have joined by the time that the plan is made for
+  // good.
   void try_plan() {
     std::map<HostId, std::string> racks = racks_;
     for (const auto& [host, report] : reports_) racks.try_emplace(host, "?" + host.value);
@@ -184,22 +189,28 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
           then<Entry>([this](const Entry&) { await_lives(2 * timing::kStoreCheck / timing::kRetry); }));
   }
 
-  // Another rebuild may have finished after the hosts' last answers, and the store have gone back to this one's
-  // seal. Only the hosts can tell, and they then break the new seal instead of beginning their lives under it.
+  // Another rebuild may have finished after the hosts' last answers, and the store have gone back to this
+  // one's seal. Only the hosts can tell, and they then break the new seal instead of beginning their lives
+  // under it.
   void await_lives(int64_t looks_left) {
     store_.list(std::string(kLifeKeyPrefix), then<std::vector<Entry>>([this, looks_left](const auto& lives) {
-      const auto has_begun = [&](const auto& report) {
-        const auto entry = std::ranges::find(lives, life_key(report.first), &Entry::key);
-        return entry != lives.end() && era_of(decode_life(*entry).value_or(LifeRecord{}).serial) >= seal_.era;
-      };
-      const bool over = looks_left == 0 || std::ranges::all_of(reports_, has_begun);
-      store_.get(kSealKey, then<Entry>([this, looks_left, over](const Entry& entry) {
-        if (const Seal now = decode_seal(entry); now.state != Seal::State::intact || now.era < seal_.era)
-          return done_(fail(Errc::busy, "the lease store has gone back again meanwhile; try again"));
-        if (over) return done_(plan_.outcome);
-        later_(timing::kRetry, [this, self = shared_from_this(), looks_left] { await_lives(looks_left - 1); });
-      }));
-    }));
+                  const auto has_begun = [&](const auto& report) {
+                    const auto entry = std::ranges::find(lives, life_key(report.first), &Entry::key);
+                    return entry != lives.end() &&
+                           era_of(decode_life(*entry).value_or(LifeRecord{}).serial) >= seal_.era;
+                  };
+                  const bool over = looks_left == 0 || std::ranges::all_of(reports_, has_begun);
+                  store_.get(kSealKey, then<Entry>([this, looks_left, over](const Entry& entry) {
+                               if (const Seal now = decode_seal(entry);
+                                   now.state != Seal::State::intact || now.era < seal_.era)
+                                 return done_(fail(
+                                     Errc::busy, "the lease store has gone back again meanwhile; try again"));
+                               if (over) return done_(plan_.outcome);
+                               later_(timing::kRetry, [this, self = shared_from_this(), looks_left] {
+                                 await_lives(looks_left - 1);
+                               });
+                             }));
+                }));
   }
 
   // If another rebuild has finished, the hosts have moved on from what this one heard.
@@ -230,7 +241,8 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
 }  // namespace
 
-void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done) {
+void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options,
+                     Callback<Rebuilt> done) {
   std::make_shared<Rebuild>(node, store, std::move(later), std::move(options), std::move(done))->start();
 }
 

@@ -13,10 +13,10 @@
 namespace keel {
 
 struct RebuildOptions {
-  std::set<HostId> expected;  // Hosts that must answer, besides those in the snapshot.
-  std::set<HostId> lost;      // Hosts to go on without.
-  bool stopped = false;       // Start no VM.
-  bool start_found = false;   // Start even those that had no record.
+  std::set<HostId> expected;                       // Hosts that must answer, besides those in the snapshot.
+  std::set<HostId> lost;                           // Hosts to go on without.
+  bool stopped = false;                            // Start no VM.
+  bool start_found = false;                        // Start even those that had no record.
   std::map<HostId, std::string> remembered_racks;  // An emptied store knows no lost host.
 };
 
@@ -32,7 +32,9 @@ struct Rebuilt {
 using Later = std::function<void(Duration, std::function<void()>)>;
 
 // `store` must give the restored records, which the Node's own lease store refuses to. Errc::conflict if the
-// seal is intact and a record explains every replica, and no VM that lacked a majority can now do better. Safe to repeat.
-void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options, Callback<Rebuilt> done);
+// seal is intact and a record explains every replica, and no VM that lacked a majority can now do better.
+// Safe to repeat.
+void rebuild_records(Node& node, LeaseStore& store, Later later, RebuildOptions options,
+                     Callback<Rebuilt> done);
 
 }  // namespace keel

@@ -103,7 +103,8 @@ struct Planner {
     // Without a record, nothing is sure to say that an operator had stopped it.
     RunChange latest = known ? RunChange{old->generation, old->revision, !old->goal.run} : RunChange{};
     for (const Found& each : traces.replicas) latest = std::max(latest, each.replica->run_change);
-    record.goal = {.run = !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
+    record.goal = {.run =
+                       !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
     if (known) record.goal.labels = old->goal.labels;
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);
@@ -119,7 +120,8 @@ struct Planner {
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
     const bool any_will_do = racks_without_data(traces.replicas) < 2;
     for (const auto& [host, replica] : traces.replicas) {
-      if (record.members.size() < 2 && (any_will_do || were_a_majority(freshest, *replica))) seat(host, replica->id);
+      if (record.members.size() < 2 && (any_will_do || were_a_majority(freshest, *replica)))
+        seat(host, replica->id);
     }
     for (const auto& [host, replica] : traces.replicas) seat(host, kNoReplica);
     for (const HostId& host : known ? old->goal.hosts : std::vector<HostId>{}) seat(host, kNoReplica);
@@ -138,7 +140,8 @@ struct Planner {
     std::set<uint64_t> rosters;
     for (const Found& each : replicas) rosters.insert(each.replica->roster);
     std::set<HostId> without_data = options.lost;
-    if (rosters.size() == replicas.size() && !rosters.contains(0)) without_data.insert(empty.begin(), empty.end());
+    if (rosters.size() == replicas.size() && !rosters.contains(0))
+      without_data.insert(empty.begin(), empty.end());
     std::set<std::string> lost;
     for (const HostId& host : without_data)
       lost.insert(racks.contains(host) ? racks.at(host) : "?" + host.value);
@@ -176,7 +179,8 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
 }
 
 bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
-  if (record.goal.deleted || std::ranges::count(record.members, kNoReplica, &Member::replica) < 2) return false;
+  if (record.goal.deleted || std::ranges::count(record.members, kNoReplica, &Member::replica) < 2)
+    return false;
   Traces traces{.record = record};
   for (const auto& [host, report] : reports) {
     for (const ReplicaStatus& replica : report.replicas) {

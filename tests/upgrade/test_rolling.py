@@ -276,3 +276,21 @@ def test_a_copy_that_the_first_release_ran_holds_the_next_copy(site, tmp_path):
     assert all(site.await_start(host) for host in HOSTS)
     second = site.cluster.keel("vm", "import", "second", tmp_path / "export")
     assert "could repeat swaps 1-" in second["reason"]
+
+
+@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
+def test_beside_older_hosts_a_copy_with_open_swaps_stays_held(site, tmp_path):
+    cluster, operator = site.cluster, Operator(site)
+    operator.install(H1, BUILD)
+    site.keel("vm", "create", "teller", "--program", site.build / "guests/settle", *PLACES)
+    site.stop("bank")
+    with suppress(TimeoutError):
+        cluster.send("teller", "settle a paid", timeout=1)
+    cluster.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1 and vm["committed"] == vm["checkpoint"])
+    cluster.keel("vm", "export", "teller", tmp_path / "export")
+    site.keel("vm", "delete", "teller")
+    wait_for(lambda: not cluster.get(f"/v1/hosts/{H2}/report")["vms"], "its primary to end")
+    operator.start("bank")
+    cluster.keel("vm", "import", "copy", tmp_path / "export", "--hosts", f"{H1},{H2},{H3}")
+    assert "it has open swaps" in cluster.keel("vm", "move", "copy", to=H2)["reason"]
+    assert not applied_keys(cluster.audit())

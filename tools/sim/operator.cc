@@ -227,10 +227,9 @@ void Operator::rebuild_lease_store(Duration after) {
     Host& host = world_.any_host();
     host.run([this, &host] {
       const std::set<HostId> all(world_.names().begin(), world_.names().end());
-      host.rebuild({.expected = all, .start_found = true},
-                      [this](const Result<Rebuilt>& rebuilt) {
-                        world_.sim.trace("operator: rebuild: {}", rebuilt ? "done" : rebuilt.error().message);
-                      });
+      host.rebuild({.expected = all, .start_found = true}, [this](const Result<Rebuilt>& rebuilt) {
+        world_.sim.trace("operator: rebuild: {}", rebuilt ? "done" : rebuilt.error().message);
+      });
     });
   });
 }

@@ -69,7 +69,8 @@ void finish(const Services& services, const Exchange& exchange) {
     Result<std::vector<DeviceEvent>> events = end.and_then(imported_events);
     if (!events) return pass_on(events);
     return [&services, parts = end->parts, events = std::move(*events),
-            review = ReviewRequest{.copy = record, .decisions = end->decisions}](const Callback<Json>& done) {
+            review = ReviewRequest{.copy = record, .decisions = end->decisions, .by_operator = false}](
+               const Callback<Json>& done) {
       const auto whole = [&services, review, done](const Result<>& ended) {
         if (!ended) return done(pass_on(ended));
         // The import has succeeded even if this fails. The VM is then held, and says why.

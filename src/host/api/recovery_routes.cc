@@ -19,10 +19,11 @@ void with_plan(const Services& services, const Exchange& exchange, const VmRecor
   services.node.survey(
       hosts, record.name, kSurveyWait, [exchange, record, use](std::map<HostId, HostReport> reports) {
         if (has_better_replicas(record, reports)) {
-          return exchange.refuse(fail(Errc::conflict,
-                                      "more replicas of {} have returned since the rebuild: run `keel lease-store "
-                                      "rebuild` again, which loses less",
-                                      record.name));
+          return exchange.refuse(
+              fail(Errc::conflict,
+                   "more replicas of {} have returned since the rebuild: run `keel lease-store "
+                   "rebuild` again, which loses less",
+                   record.name));
         }
         std::erase_if(reports, [&](const auto& report) { return !record.involves(report.first); });
         const Result<Salvage> plan = plan_salvage(record, reports);
@@ -88,12 +89,13 @@ void rebuild(const Services& services, const Exchange& exchange) {
     const auto timer = std::make_shared<Timer>(services.core);
     timer->after(wait, [timer, task = std::move(task)] { task(); });
   };
-  rebuild_records(services.node, services.leases, later, options, exchange.then([exchange](const Rebuilt& vms) {
-    exchange.reply({{"restored", vms.restored},
-                    {"found", vms.found},
-                    {"gone", vms.gone},
-                    {"no_majority", vms.no_majority}});
-  }));
+  rebuild_records(services.node, services.leases, later, options,
+                  exchange.then([exchange](const Rebuilt& vms) {
+                    exchange.reply({{"restored", vms.restored},
+                                    {"found", vms.found},
+                                    {"gone", vms.gone},
+                                    {"no_majority", vms.no_majority}});
+                  }));
 }
 
 }  // namespace

@@ -7,6 +7,9 @@ namespace keel::lineage {
 struct Ancestor {
   VmId id;  // 0 stands for any that are not known.
   bool sole = false;
+  // The swaps that an operator let the next VM repeat end at these numbers of its guest, at these outlets.
+  std::vector<std::string> outlets;
+  std::vector<uint64_t> accepted_until;
 };
 struct Unstarted {
   bool so = true;  // An empty value would remove the extension.
@@ -16,7 +19,7 @@ struct Unstarted {
 }  // namespace keel::lineage
 
 namespace keel {
-KEEL_FIELDS(lineage::Ancestor, (1, id), (2, sole));
+KEEL_FIELDS(lineage::Ancestor, (1, id), (2, sole), (3, outlets), (4, accepted_until));
 KEEL_FIELDS(lineage::Unstarted, (1, so), (2, last_restart));
 }  // namespace keel
 
@@ -47,7 +50,11 @@ Ancestors of_original(const DeviceState& state) {
     if (name.first != kAncestorKind) continue;
     const Ancestor ancestor = protobuf::decode<Ancestor>(Bytes(std::string(value))).value_or(Ancestor{});
     if (ancestor.id && ancestor.id == state.origin->id) continue;
-    ancestor.sole ? all.sole.push_back(ancestor.id) : void(all.shared = true);
+    // The acceptance was for that VM. Until it has used it up, a copy of it could repeat the same swaps.
+    bool sole = ancestor.sole && ancestor.outlets.size() == ancestor.accepted_until.size();
+    for (size_t i = 0; sole && i < ancestor.outlets.size(); ++i)
+      sole = state.stream(ancestor.outlets[i]).issued() >= ancestor.accepted_until[i];
+    sole ? all.sole.push_back(ancestor.id) : void(all.shared = true);
   }
   return all;
 }
@@ -58,7 +65,14 @@ void add_original(DeviceState& state, VmId original) {
   state.apply(extension_of({original}));
 }
 
-device::Extension only_copy_of(VmId original) { return extension_of({original, true}); }
+device::Extension only_copy_of(VmId original, const std::map<std::string, uint64_t>& accepted_until) {
+  Ancestor ancestor{original, true};
+  for (const auto& [outlet, last] : accepted_until) {
+    ancestor.outlets.push_back(outlet);
+    ancestor.accepted_until.push_back(last);
+  }
+  return extension_of(ancestor);
+}
 
 void await_start(DeviceState& state) {
   state.apply(device::Extension{kUnstartedKind, "", unstarted_value(state)});

@@ -16,7 +16,8 @@ Ancestors of_original(const DeviceState& state);
 
 // For the state of an export that becomes a copy's, before it has `original` as its origin.
 void add_original(DeviceState& state, VmId original);
-device::Extension only_copy_of(VmId original);
+// `accepted_until` has the guest's number for the last swap that it may repeat, by outlet.
+device::Extension only_copy_of(VmId original, const std::map<std::string, uint64_t>& accepted_until);
 
 // A copy sends nothing until it is first started, so that one can be imported only to look at it.
 void await_start(DeviceState& state);

@@ -92,8 +92,13 @@ std::vector<DeviceEvent> hold_events(const DeviceState& state, const std::vector
   if (!state.origin) return {};
   std::vector<DeviceEvent> events{device::Halted{reason},
                                   reason.empty() ? device::Held{} : device::Held{risks.front().copy.origin}};
-  if (reason.empty() && std::ranges::none_of(risks, &Risk::endless))
-    events.emplace_back(lineage::only_copy_of(state.origin->id));
+  if (reason.empty() && std::ranges::none_of(risks, &Risk::endless)) {
+    std::map<std::string, uint64_t> accepted_until;
+    for (const Risk& risk : risks) {
+      if (risk.swaps) accepted_until[risk.copy.outlet] = risk.swaps->last + risk.copy.exported.offset;
+    }
+    events.emplace_back(lineage::only_copy_of(state.origin->id, accepted_until));
+  }
   for (const Risk& risk : risks) {
     const HeldCopy& copy = risk.copy;
     // A stream in the state would make the VM wait for that outlet after a power cut.

@@ -44,7 +44,8 @@ void Replica::grow_to(ImageSizes sizes) {
 
 void Replica::note_goal(const VmRecord& record) {
   const RunChange change{record.generation, record.revision, !record.goal.run};
-  if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes()) return;
+  if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes())
+    return;
   meta_.run_change = change;
   save();
 }

@@ -67,8 +67,8 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 }
 
 void set(stored::Record& to, const MetaRecord& record) {
-  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost,
-               mendable, run_change] = record.meta;
+  const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
+               run_change] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -132,7 +132,7 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            {meta.promised_to()},
            meta.log_lost(),
            meta.mendable(),
- {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()}},
+           {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()}},
           meta.key()};
 }
 

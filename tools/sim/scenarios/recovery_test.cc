@@ -270,9 +270,7 @@ class Restored : public Disaster {
 
   Result<Rebuilt> rebuild(const std::set<HostId>& lost = {}) {
     Host& asked = world.any_host();
-    return call<Rebuilt>([&](const auto& done) {
-      asked.rebuild({.lost = lost}, done);
-    });
+    return call<Rebuilt>([&](const auto& done) { asked.rebuild({.lost = lost}, done); });
   }
 };
 
@@ -347,8 +345,7 @@ class OvertakenRebuild : public Restored {
       return packet.as<Surveyed>() != nullptr &&
              packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt");
     });
-    E.rebuild({},
-                    [this](const Result<Rebuilt>& result) { first = result; });
+    E.rebuild({}, [this](const Result<Rebuilt>& result) { first = result; });
     wait(1s);
     return late;
   }
@@ -359,8 +356,7 @@ class OvertakenRebuild : public Restored {
 TEST_F(OvertakenRebuild, StopsThoughTheStoreGoesBackToItsSeal) {
   const auto late = begin_first_rebuild();
   const auto midway = world.leases.snapshot();
-  ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle(), kPromised));
   world.restore_lease_store(midway, false);
   lift(late);
@@ -376,8 +372,7 @@ TEST_F(OvertakenRebuild, StopsThoughTheHostsThatMovedOnHaveRestarted) {
   const auto late = begin_first_rebuild();
   const auto midway = world.leases.snapshot();
   world.leases.cut_off.insert({D.name, E.name});
-  ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle({&A}), kPromised));
   for (Host* host : {&A, &B, &C}) host->lose_power();
   world.restore_lease_store(midway, false);
@@ -691,8 +686,7 @@ TEST_F(WentBack, ARebuildThatIsOvertakenByAnotherWritesNothing) {
   std::optional<Result<Rebuilt>> slow;
   E.rebuild({}, [&](const Result<Rebuilt>& result) { slow = result; });
   wait(1s);
-  ASSERT_TRUE(
-      call<Rebuilt>([&](const auto& done) { D.rebuild({}, done); }));
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { D.rebuild({}, done); }));
   ASSERT_TRUE(answered(settle({&A}), kPromised));
   const uint64_t resumed_as = generation();
   ASSERT_FALSE(slow);
