@@ -52,7 +52,8 @@ def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
     assert pays(cluster, "h2", "h3")
 
 
-@open_bug("known-frozen-runner-keeps-its-vm, primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
+@open_bug("primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk, "
+          "known-frozen-runner-keeps-its-vm")
 def test_a_primary_behind_a_slow_link_lets_go(start):
     cluster = start()
     cluster.dev("slow-net", "h1", delay_ms=400)
