@@ -25,3 +25,9 @@ drain is checked only as its handler starts. A tombstone has only its last creat
 **Test.** `test_no_change_is_carried_out_by_a_host_that_wakes_with_it`, which sends every changing route of the manual and so found `POST
 /v1/revocations`, and two more in tests/test_calls.py.
 `test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too` shows what is left, and is expected to fail.
+
+**Found afterwards** by the tester repeats, a model. In `a-closed-change-arrives-when-the-link-heals`, an ordinary close let the caller's kernel
+deliver a delete when the link returned, a round trip ahead of the close. A change on a connection that was quiet for 200 ms, the least time to a
+retransmission, now waits three round trips and 25 ms before it begins. If the close is lost once more, it still runs. In
+`an-export-cannot-be-restored-twice-under-its-name`, the tombstone refused a second import, whose `request` names its export, so imports are exempt.
+Each has a test in tests/test_calls.py.

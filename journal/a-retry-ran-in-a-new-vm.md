@@ -12,6 +12,10 @@ VM. A host also never passes a waiting call on to a namesake.
 
 **Cost.** One round trip before an inbox's first request. The journal gains a column, which earlier clients ignore.
 
-**Left.** Requests that an earlier client journalled have no id. `keel vm send` and curl name none unless they are given the header.
+**Found afterwards** by the tester repeats, a model. In `first-keys-after-a-restore-are-abandoned-for-good`, new keys took the dead VM's id, and a
+second attempt put them in doubt. The id now lapses after half a second without a reply, which costs a sparse sender a round trip for each request.
+In `vm-sends-advice-pays-again-in-a-new-vm`, the command named no id. It now asks for it first, and its `--tag` carries it. Each has a test.
+
+**Left.** Requests that an earlier client journalled have no id, and nor have those of `vm send --number` without a tag.
 
 **Test.** `test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name` in tests/test_python_client.py.

@@ -18,3 +18,6 @@ earlier manual says, would pay twice. A finer clock only makes the loss rarer.
 
 **Test.** `test_commands_that_read_the_same_time_are_different_requests` in tests/test_calls.py, which stops the clock, and
 `InboxTest.ATagTellsARepeatFromAnotherRequestThatDrewTheSameNumber`.
+
+**Found afterwards** by the tester repeats, a model: `vm-send-pays-again-beside-hosts-of-0.1.0`. That release says `conflict` of an abandoned
+request too, so the command drew again and paid again. It now does so only if the number was used for another request.

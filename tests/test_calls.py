@@ -148,6 +148,43 @@ def test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store(c):
         c.keel("vm", "create", f"new{number}", program=BUILD / "guests/starter")
 
 
+@pytest.mark.network_faults
+def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.dev("slow-net", "h4", delay_ms=10)
+    ip, port = c.servers["h4"]["address"].split(":")
+    wall = f"chain in {{ type filter hook input priority 0; ip daddr {ip} tcp dport {port} drop; }}"
+    with closing(connect(c, "h4")) as link:
+        subprocess.run(["/usr/sbin/nft", f"table ip wall {{ {wall}; }}"], check=True)
+        link.request("DELETE", "/v1/vms/teller")
+        time.sleep(1)
+    subprocess.run(["/usr/sbin/nft", "delete table ip wall"], check=True)
+    time.sleep(3)  # TCP tries again within this.
+    assert c.vm("teller", via=["h1"])["state"] == "running"
+
+
+def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):
+    c = shared_cluster
+    c.create_vm("restored")
+    c.keel("vm", "export", "restored", tmp_path / "export")
+    for _ in range(2):
+        c.keel("vm", "delete", "restored")
+        assert c.keel("vm", "import", "restored", tmp_path / "export")
+
+
+def test_vm_sends_advice_runs_nothing_in_a_new_vm_of_the_name(shared_cluster):
+    c = shared_cluster
+    c.create_vm("replaced", guest="starter")
+    send = ["--profile", c.profile, "vm", "send", "replaced", "hang"]
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(failure, *send)
+        c.wait_for_vm("replaced", lambda vm: vm["open_requests"] == 1)
+        c.keel("vm", "delete", "replaced")
+    c.create_vm("replaced")
+    repeat = failure(*send, *re.search("again with (--.*)", first.result().message)[1].split())
+    assert (repeat.code, "another VM" in repeat.message) == (UNKNOWN, True)
+
+
 def test_a_repeated_create_does_not_bring_back_its_deleted_vm(shared_cluster):
     c, target = shared_cluster, "/v1/vms/job?memory_mib=16&request="
     assert once(c, "h1", "PUT", target + "1", SETTLE)[0] == 201

@@ -352,6 +352,19 @@ def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_pat
         assert inbox.unfinished() == [] and inbox.send("count", key="b") == b"settled 0 refused 0"
 
 
+def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluster):
+    c = shared_cluster
+    c.create_vm("reborn")
+    with Client(c.profile) as client:
+        inbox = client.inbox("reborn", "a", patience=0.001)  # So that each makes several attempts.
+        inbox.send("count")
+        c.keel("vm", "delete", "reborn")
+        c.create_vm("reborn")
+        time.sleep(0.5)
+        futures = [inbox.submit("count") for _ in range(30)]
+        assert {future.result() for future in futures} == {b"settled 0 refused 0"}
+
+
 def test_an_attempt_on_a_slow_line_is_left_to_finish(scripted):
     client, _ = scripted(SLOW_REPLY)
     assert b"as scripted" in client.inbox("vm", "a").send("x", timeout=10)

@@ -1,7 +1,6 @@
 """Which VM has a name. One that is created anew remembers no request, so it must not get its namesake's."""
 
 import asyncio
-import math
 import time
 
 from keel_client.connections import Message
@@ -9,6 +8,7 @@ from keel_client.delivery import Delivery
 from keel_client.errors import Unavailable
 from keel_client.hosts import Hosts, Trail
 
+FRESH_S = 0.5  # After so long without a reply, the VM may have been replaced.
 OLD_HOST_S = 10  # For so long, a cluster that cannot tell is not asked again.
 
 
@@ -23,7 +23,7 @@ class Identity:
         self.vm_id: str | None = None
         self.good_until = 0.0
 
-    async def learn(self, deadline: float) -> str | None:
+    async def learn(self, deadline: float, primary: str | None) -> str | None:
         """None from a host of a release before 0.4.0."""
         if time.monotonic() < self.good_until:
             return self.vm_id
@@ -34,12 +34,19 @@ class Identity:
             raise Unavailable("no host answered in time") from None
         try:
             if time.monotonic() >= self.good_until:
-                answer = await Delivery(self.hosts, Trail(), self.question, self.patience).run(deadline)
+                trail = Trail()
+                trail.primary = primary
+                answer = await Delivery(self.hosts, trail, self.question, self.patience).run(deadline)
                 self.vm_id = None if b"no such route" in answer.body else str(answer.json()["id"])
-                self.good_until = math.inf if self.vm_id else time.monotonic() + OLD_HOST_S
+                self.good_until = time.monotonic() + (FRESH_S if self.vm_id else OLD_HOST_S)
             return self.vm_id
         finally:
             self.asking.release()
+
+    def confirm(self, vm_id: str | None) -> None:
+        """A request for this VM has been answered. An imported copy does that too, so a lapse stays."""
+        if vm_id and vm_id == self.vm_id and (now := time.monotonic()) < self.good_until:
+            self.good_until = now + FRESH_S
 
     def doubt(self, vm_id: str | None) -> None:
         if vm_id == self.vm_id:

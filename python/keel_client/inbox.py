@@ -149,13 +149,15 @@ class Inbox:
         delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before,
                             overtaken=lambda: request.number < self._highest_answered, linger=LINGER_S)
         response = await delivery.run(deadline)
+        if response.status == HTTPStatus.OK and not sent_before:
+            self._identity.confirm(request.vm_id)
         if response.status != HTTPStatus.NOT_FOUND:
             return response
         self._identity.doubt(request.vm_id)
         if b"is now another VM" in response.body:
             if response.in_doubt:
                 raise Abandoned("the VM that it was sent to was deleted, and may have run it")
-            if await self._identity.learn(deadline) != request.vm_id:
+            if await self._identity.learn(deadline, self._trail.primary) != request.vm_id:
                 raise Stale
         return response
 
@@ -172,7 +174,7 @@ class Inbox:
             self._room.release()
 
     async def _number(self, request: Request, deadline: float) -> Request:
-        vm_id = await self._identity.learn(deadline)
+        vm_id = await self._identity.learn(deadline, self._trail.primary)
         while self._trail.any_outrun() and time.monotonic() < deadline:
             await asyncio.sleep(OUTRUN_POLL_S)
         # The time, so that a process which remembers nothing does not meet its predecessor's replies.

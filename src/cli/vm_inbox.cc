@@ -43,14 +43,21 @@ void say_if_interrupted(std::string text) {
   }
 }
 
+// A tag ends with a dot and the id of the VM that it was made for, so that no repeat runs in a namesake.
+HttpFields headers_for(const std::string& tag) {
+  if (tag.empty()) return {};
+  const size_t dot = tag.find('.');
+  if (dot == std::string::npos) return {{kTagHeader, tag}};
+  return {{kTagHeader, tag.substr(0, dot)}, {kVmIdHeader, tag.substr(dot + 1)}};
+}
+
 Result<Reply> submit(ApiClient& api, const Options& options, const std::string& body, bool maybe_a_repeat) {
   const std::string advice =
       fmt::format("To learn the outcome, send it again with --client {} --number {}{}", options.client,
                   options.number, options.tag.empty() ? "" : " --tag " + options.tag);
   say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
-  Result<Reply> reply =
-      api.submit(options.vm, options.client, options.number, body, 300s, options.parameters,
-                 options.tag.empty() ? HttpFields{} : HttpFields{{kTagHeader, options.tag}});
+  Result<Reply> reply = api.submit(options.vm, options.client, options.number, body, 300s, options.parameters,
+                                   headers_for(options.tag));
   if (reply) return reply;
   const auto& [code, message] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old)
@@ -66,11 +73,18 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
 Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& body) {
   std::random_device random;
   options.tag = fmt::format("{:08x}{:08x}", random(), random());
+  // A host before 0.4.0 has no such route.
+  const Result<Json> vm = api.get(vm_target(options.vm) + "/id");
+  if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
+  if (vm) options.tag += "." + word(vm->at("id"));
   for (uint64_t tries = 1;; ++tries) {
     // In whole microseconds, and by growing steps in case the clock stands still.
     options.number = std::max(number_from_clock(), options.number + 1000 * (1 + random() % (tries * tries)));
     Result<Reply> reply = submit(api, options, body, false);
-    if (reply || reply.error().code != Errc::conflict) return reply;
+    // A host of 0.1.0 also says `conflict` of a request that ran and was abandoned.
+    if (reply || reply.error().message.find("has used number") == std::string::npos ||
+        reply.error().code != Errc::conflict)
+      return reply;
   }
 }
 

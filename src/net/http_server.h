@@ -22,6 +22,8 @@ struct HttpRequest {
   std::string body;
   Identity caller;
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
+  // If the request may have waited for a dead link: how much later the caller's close could still arrive.
+  Duration close_may_lag{};
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
   std::function<bool()> caller_has_left = [] { return false; };
   std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.

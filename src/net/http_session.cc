@@ -190,7 +190,9 @@ std::optional<HttpSession::Refusal> HttpSession::admit(uint64_t large_body) {
 void HttpSession::handle() {
   if (const auto refusal = admit(0)) return refuse(*refusal, true);
   request_.body = std::move(reader_.message().body);
-  request_.unread_for = since_last_received(stream_.socket().descriptor());
+  const Arrival arrival = last_arrival(stream_.socket().descriptor());
+  request_.unread_for = arrival.age;
+  request_.close_may_lag = arrival.rest_within;
   request_.caller_has_left = [line = line_] { return line->closed(); };
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {

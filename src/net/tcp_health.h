@@ -16,7 +16,16 @@ struct TcpHealth {
 };
 
 TcpHealth tcp_health(int descriptor);
-Duration since_last_received(int descriptor);  // By the kernel, whether or not the process was running.
+
+// What the kernel knows of the data that has come last, whether or not the process was running.
+struct Arrival {
+  Duration age;
+  // Not 0 if it may be a retransmission. Its sender would then go on, with a close too, only after a round
+  // trip.
+  Duration rest_within;
+};
+
+Arrival last_arrival(int descriptor);
 
 // Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
 // nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it

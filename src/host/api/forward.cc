@@ -89,6 +89,17 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   std::optional<HttpClient::CallId> call_;  // Until it has ended.
 };
 
+// A change that a returning link delivers comes a round trip before its caller's close, so it waits for that.
+void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
+  auto begin = [exchange, work = std::move(work)] {
+    const Result<> timely = may_begin(exchange);
+    timely ? work() : exchange.refuse(timely.error());
+  };
+  const Duration lag = exchange.request().method == "GET" ? Duration{} : exchange.request().close_may_lag;
+  if (lag == Duration{}) return services.on_core(std::move(begin));
+  services.on_core([&services, lag, begin = std::move(begin)] { run_after(services.core, lag, begin); });
+}
+
 }  // namespace
 
 Result<> may_begin(const Exchange& exchange) {
@@ -128,17 +139,13 @@ void find_record(const Services& services, const std::string& vm, Callback<VmRec
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
-    services.on_core([&services, handler, exchange] {
-      const Result<> timely = may_begin(exchange);
-      timely ? handler(services, exchange) : exchange.refuse(timely.error());
-    });
+    begin_on_core(services, exchange, [&services, handler, exchange] { handler(services, exchange); });
   };
 }
 
 std::function<void(const Exchange&)> on_named_host(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
-    services.on_core([&services, handler, exchange] {
-      if (const Result<> timely = may_begin(exchange); !timely) return exchange.refuse(timely.error());
+    begin_on_core(services, exchange, [&services, handler, exchange] {
       const HostId& host = exchange.names().host;
       if (host == services.config.name) return handler(services, exchange);
       forward(services, exchange, host, kLongestAnswer);

@@ -64,14 +64,19 @@ void submit(const Services& services, const Exchange& exchange) {
 }
 
 void identify(const Services& services, const Exchange& exchange) {
-  const auto reply = [](const Exchange& to, const VmRecord& record) {
-    to.reply({{"vm", record.name}, {"id", to_hex(record.id.value)}});
+  const auto reply = [](const Exchange& to, VmId id) {
+    to.reply({{"vm", to.names().vm}, {"id", to_hex(id.value)}});
   };
+  // Its primary need not wait for the lease store.
+  for (const VmStatus& held : services.node.report(exchange.names().vm).vms) {
+    if (held.state == VmState::running) return reply(exchange, held.id);
+  }
   const auto on_its_holder = [&services, reply](const Exchange& there) {
-    find_record(services, there.names().vm, there.then(std::bind_front(reply, there)));
+    find_record(services, there.names().vm,
+                there.then([=](const VmRecord& record) { reply(there, record.id); }));
   };
   find_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
-    record ? reply(exchange, *record) : on_holder(services, exchange, on_its_holder);
+    record ? reply(exchange, record->id) : on_holder(services, exchange, on_its_holder);
   });
 }
 

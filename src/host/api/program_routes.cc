@@ -79,11 +79,12 @@ class Creation : public std::enable_shared_from_this<Creation> {
         });
   }
 
-  // Without a `request`, the same program may simply be wanted again.
+  // Without a `request`, the same program may simply be wanted again. An import's `request` names its export,
+  // which may be restored many times, and what a late one makes is empty and never runs.
   bool was_deleted() const {
     const VmRecord* tombstone = services_.node.known_record(vm_.name);
-    return exchange_.parameter("request") && tombstone != nullptr && tombstone->goal.deleted &&
-           tombstone->fingerprint == vm_.fingerprint;
+    return !vm_.import_after && exchange_.parameter("request") && tombstone != nullptr &&
+           tombstone->goal.deleted && tombstone->fingerprint == vm_.fingerprint;
   }
 
   void refuse_repeat() const {
