@@ -199,7 +199,8 @@ def test_replacing_a_lease_store_member(site):
 @pytest.mark.parametrize("site", [5], indirect=True)
 def test_replacing_two_of_five_members(site):
     site.destroy("lease4", "lease5")
-    site.shell(SECTIONS["Replacing a lease store member"][0].replace('"lease3"', '"lease4 lease5"'))
+    block = SECTIONS["Replacing a lease store member"][0].replace('"lease3"', '"lease4 lease5"')
+    site.shell(block.replace("keel-rejoin", "rejoin-$member"))  # Here they share a machine.
     assert site.shell("etcd_at lease5 member list").count(", started,") == 5
 
 
