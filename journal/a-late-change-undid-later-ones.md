@@ -28,6 +28,7 @@ drain is checked only as its handler starts. A tombstone has only its last creat
 
 **Found afterwards** by the tester repeats, a model. In `a-closed-change-arrives-when-the-link-heals`, an ordinary close let the caller's kernel
 deliver a delete when the link returned, a round trip ahead of the close. A change on a connection that was quiet for 200 ms, the least time to a
-retransmission, now waits three round trips and 25 ms before it begins. If the close is lost once more, it still runs. In
+retransmission, now begins only once the caller's kernel has acknowledged a TLS key update. A closed socket answers that with a reset. It costs such
+a change a round trip and a delayed acknowledgement. A fixed wait was tried first, and failed when the close was lost once more. In
 `an-export-cannot-be-restored-twice-under-its-name`, the tombstone refused a second import, whose `request` names its export, so imports are exempt.
 Each has a test in tests/test_calls.py.

@@ -149,13 +149,20 @@ def test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store(c):
 
 
 @pytest.mark.network_faults
-def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c):
+@pytest.mark.parametrize("still_lost", ["", "tcp flags & fin == fin"])
+def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c, still_lost):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     c.dev("slow-net", "h4", delay_ms=10)
     ip, port = c.servers["h4"]["address"].split(":")
-    wall = f"chain in {{ type filter hook input priority 0; ip daddr {ip} tcp dport {port} drop; }}"
+
+    def drop(table, which=""):
+        rule = f"type filter hook input priority 0; ip daddr {ip} tcp dport {port} {which} drop;"
+        subprocess.run(["/usr/sbin/nft", f"table ip {table} {{ chain in {{ {rule} }}; }}"], check=True)
+
     with closing(connect(c, "h4")) as link:
-        subprocess.run(["/usr/sbin/nft", f"table ip wall {{ {wall}; }}"], check=True)
+        drop("wall")
+        if still_lost:
+            drop("sieve", still_lost)
         link.request("DELETE", "/v1/vms/teller")
         time.sleep(1)
     subprocess.run(["/usr/sbin/nft", "delete table ip wall"], check=True)

@@ -22,8 +22,9 @@ struct HttpRequest {
   std::string body;
   Identity caller;
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
-  // If the request may have waited for a dead link: how much later the caller's close could still arrive.
-  Duration close_may_lag{};
+  // For any thread. A dead link may have delayed a change, and its caller's close even longer. This is false
+  // until the caller's kernel has answered since, by an acknowledgement or a reset.
+  std::function<bool()> caller_is_heard = [] { return true; };
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
   std::function<bool()> caller_has_left = [] { return false; };
   std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.

@@ -55,6 +55,11 @@ struct HttpSession::Line {
   int descriptor;  // -1 once the session has ended.
   std::mutex mutex;
 
+  bool acknowledged() {
+    const std::scoped_lock lock(mutex);
+    return !tcp_health(descriptor).pending;
+  }
+
   bool closed() {
     const std::scoped_lock lock(mutex);
     pollfd watched{.fd = descriptor, .events = POLLRDHUP};
@@ -192,7 +197,12 @@ void HttpSession::handle() {
   request_.body = std::move(reader_.message().body);
   const Arrival arrival = last_arrival(stream_.socket().descriptor());
   request_.unread_for = arrival.age;
-  request_.close_may_lag = arrival.rest_within;
+  const Role role = request_.caller.role;
+  if (arrival.may_be_retransmitted && request_.method != "GET" &&
+      (role == Role::operator_ || role == Role::host)) {
+    stream_.ping();
+    request_.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
+  }
   request_.caller_has_left = [line = line_] { return line->closed(); };
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {

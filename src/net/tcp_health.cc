@@ -12,7 +12,6 @@ namespace {
 constexpr uint32_t kSilenceMs = 250;
 
 constexpr uint32_t kLeastRetransmissionMs = 200;
-constexpr Duration kRoundTripMargin = 25ms;
 
 constexpr uint64_t kLeastWindow = 512 * 1024;
 // The measured round trip includes the queue. This is slower than a receiver drains it, so the queue shrinks.
@@ -35,12 +34,7 @@ void narrow_receive_window(int descriptor) {
 
 Arrival last_arrival(int descriptor) {
   const tcp_info info = info_of(descriptor);
-  Arrival arrival{info.tcpi_last_data_recv * 1ms, {}};
-  if (info.tcpi_last_data_sent < kLeastRetransmissionMs) return arrival;
-  const int at_once = 1;  // The round trip begins with the acknowledgement.
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &at_once, sizeof at_once);
-  arrival.rest_within = std::min<Duration>(3 * info.tcpi_rtt * 1us + kRoundTripMargin, 1s);
-  return arrival;
+  return {info.tcpi_last_data_recv * 1ms, info.tcpi_last_data_sent >= kLeastRetransmissionMs};
 }
 
 TcpHealth tcp_health(int descriptor) {

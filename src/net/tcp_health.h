@@ -20,9 +20,7 @@ TcpHealth tcp_health(int descriptor);
 // What the kernel knows of the data that has come last, whether or not the process was running.
 struct Arrival {
   Duration age;
-  // Not 0 if it may be a retransmission. Its sender would then go on, with a close too, only after a round
-  // trip.
-  Duration rest_within;
+  bool may_be_retransmitted;
 };
 
 Arrival last_arrival(int descriptor);

@@ -245,6 +245,12 @@ Result<bool> TlsStream::flush() {
   return true;
 }
 
+void TlsStream::ping() {
+  if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) SSL_do_handshake(session_.get());
+  ERR_clear_error();
+  std::ignore = flush();
+}
+
 void TlsStream::end_output() {
   SSL_shutdown(session_.get());
   ERR_clear_error();

@@ -43,6 +43,7 @@ class TlsStream {
   // `write` only gathers. `flush` says whether the kernel took it all; if not, repeat it when writable.
   void write(std::string_view bytes);
   Result<bool> flush();
+  void ping();        // Sends what the peer's TLS consumes unseen, for its kernel to acknowledge.
   void end_output();  // After the last flush: tells the peer that nothing was cut off.
 
  private:

@@ -9,6 +9,7 @@ constexpr const char* kForwardedHeader = "keel-forwarded-by";
 constexpr Duration kRecordWait = 400ms;
 constexpr Duration kLongestAnswer = 60s;  // Digests of large images, and waits for events.
 constexpr Duration kWatchCaller = 20ms;
+constexpr Duration kListen = 5ms;
 constexpr Duration kProbe = 5s;  // Between probes, and twice this for each.
 
 HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeout) {
@@ -89,15 +90,19 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
   std::optional<HttpClient::CallId> call_;  // Until it has ended.
 };
 
-// A change that a returning link delivers comes a round trip before its caller's close, so it waits for that.
-void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
-  auto begin = [exchange, work = std::move(work)] {
+// On the core thread. A returning link delivers a change ahead of its caller's close, so that is waited for.
+void begin(const Services& services, const Exchange& exchange, const std::function<void()>& work,
+           Duration waited = {}) {
+  if (exchange.request().caller_is_heard()) {
     const Result<> timely = may_begin(exchange);
-    timely ? work() : exchange.refuse(timely.error());
-  };
-  const Duration lag = exchange.request().method == "GET" ? Duration{} : exchange.request().close_may_lag;
-  if (lag == Duration{}) return services.on_core(std::move(begin));
-  services.on_core([&services, lag, begin = std::move(begin)] { run_after(services.core, lag, begin); });
+    return timely ? work() : exchange.refuse(timely.error());
+  }
+  if (waited >= kProbe) return exchange.refuse(fail(Errc::unavailable, "its caller cannot be reached"));
+  run_after(services.core, kListen, [=, &services] { begin(services, exchange, work, waited + kListen); });
+}
+
+void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
+  services.on_core([&services, exchange, work = std::move(work)] { begin(services, exchange, work); });
 }
 
 }  // namespace
