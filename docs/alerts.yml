@@ -13,6 +13,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A VM with a replica on {{ $labels.instance }} lacks a quorum, and cannot run. See `keel status`."
+      - alert: KeelVmHostsDown
+        expr: max(max_over_time(keel_vms_hosts_down[15s])) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} VMs cannot run, since none of their hosts answers. See `keel status`."
+      - alert: KeelClusterDown
+        expr: absent(keel_ready == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No host is up and ready, or Prometheus can reach none."
       - alert: KeelServiceFailing
         expr: keel_vms_failing > 0
         for: 1m

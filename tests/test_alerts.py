@@ -47,7 +47,7 @@ def scrape(cluster):
                 float(value) - (time.time() if "timestamp" in name else 0) for name, labels, value in found}
 
     with ThreadPoolExecutor() as pool:
-        return {series: value for one in pool.map(of_host, HOSTS) for series, value in one.items()}
+        return {series: value for one in pool.map(of_host, cluster.hosts) for series, value in one.items()}
 
 
 def replay(alert, healthy, first, second, seconds, file):
@@ -105,6 +105,11 @@ def the_bank_forgets(c):
 @fault("KeelVmPaused")
 def both_backups_die(c):
     c.dev("kill", "h2", "h3")
+
+
+@fault("KeelVmHostsDown", "KeelClusterDown")
+def all_three_hosts_die(c):
+    c.dev("kill", *HOSTS)
 
 
 @fault("KeelVmAwaitsHost")
@@ -218,7 +223,7 @@ def a_lease_members_certificate_is_about_to_expire(c):
 @pytest.mark.network_faults
 @pytest.mark.parametrize("alert", ALERTS)
 def test_the_alert_fires_on_the_real_fault(start_cluster, tmp_path, alert):
-    c = start_cluster(hosts=3, racks=3)
+    c = start_cluster(hosts=4 if alert == "KeelVmHostsDown" else 3, racks=3)
     if alert == "KeelDiskFilling":  # The machine's own disk may be as full as the alert's limit.
         for host in HOSTS:
             OwnDisk(c, host).resize("20g")

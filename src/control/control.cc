@@ -129,6 +129,10 @@ bool Control::registered() const { return parts_->registered; }
 
 bool Control::leading() const { return parts_->election.leading(); }
 
+size_t Control::vms_with_hosts_down() const {
+  return parts_->controller ? parts_->controller->vms_with_hosts_down() : 0;
+}
+
 size_t Control::unexplained_vms() const {
   return parts_->controller ? parts_->controller->unexplained_vms() : 0;
 }

@@ -49,9 +49,10 @@ class Control {
 
   void tick();  // Every timing::kTick.
 
-  bool registered() const;         // This host's record is in the store.
-  bool leading() const;            // This host is the controller.
-  size_t unexplained_vms() const;  // As the controller last counted them; 0 on any other host.
+  bool registered() const;             // This host's record is in the store.
+  bool leading() const;                // This host is the controller.
+  size_t unexplained_vms() const;      // As the controller last counted them; 0 on any other host.
+  size_t vms_with_hosts_down() const;  // Likewise.
   void find_controller(Callback<HostId> done);
 
   // Chooses a new VM's hosts, and holds room on them until Node::create has run on the first.

@@ -29,6 +29,17 @@ bool misses_a_holder(const Fleet& fleet) {
   });
 }
 
+// Only the controller can tell, since each host's metrics count just the VMs that it has.
+size_t count_with_hosts_down(const Fleet& fleet) {
+  const auto answers = [&](const HostId& name) {
+    const FleetHost* host = fleet.host(name);
+    return host != nullptr && host->report;
+  };
+  return std::ranges::count_if(fleet.vms, [&](const auto& vm) {
+    return vm->goal.run && !vm->goal.deleted && std::ranges::none_of(vm->hosts(), answers);
+  });
+}
+
 }  // namespace
 
 Controller::Controller(const ControlConfig& config, Node& node, Ports ports, FleetReader& reader)
@@ -123,6 +134,7 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   look_for_old_records(*fleet);
   sweeper_.look(*fleet, now);
   count_unexplained(*fleet, now);
+  vms_with_hosts_down_ = count_with_hosts_down(*fleet);
   busy_ = plan.busy;
 
   if (plan.changes.empty() && plan.calm_for >= config_.rebalance_after) {

@@ -21,6 +21,8 @@ class Controller {
   bool removed() const { return removed_; }
   // VMs that had unexplained replicas in the last two rounds.
   size_t unexplained_vms() const { return unexplained_vms_; }
+  // VMs that should run, and none of whose hosts answered in the last round.
+  size_t vms_with_hosts_down() const { return vms_with_hosts_down_; }
   // Answers the placements that are waiting. Call it before destroying a controller whose host lives on.
   void retire();
 
@@ -66,6 +68,7 @@ class Controller {
   bool removed_ = false;
   Streaks<VmId> unexplained_;
   size_t unexplained_vms_ = 0;
+  size_t vms_with_hosts_down_ = 0;
   Lifetime lifetime_;
 };
 

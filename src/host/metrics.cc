@@ -88,6 +88,8 @@ void add_condition(Registry& out, const Readings& readings) {
       readings.replicas_out);
   put(gauges(out, "keel_vms_unexplained", "On the controller: VMs with replicas that no record explains."),
       {}, readings.unexplained_vms);
+  put(gauges(out, "keel_vms_hosts_down", "On the controller: VMs none of whose hosts answers."), {},
+      readings.vms_with_hosts_down);
   put(gauges(out, "keel_lease_store_needs_rebuild", "1 if the lease store has gone back or was emptied."), {},
       readings.lease_store_needs_rebuild);
   put(gauges(out, "keel_ready", "1 while /readyz answers 200."), {}, readings.ready);

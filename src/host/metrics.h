@@ -19,6 +19,7 @@ struct Readings {
   bool lease_store_needs_rebuild = false;
   size_t replicas_out = 0;  // Of the VMs held here.
   size_t unexplained_vms = 0;
+  size_t vms_with_hosts_down = 0;
   PeerCounters network;
   LeaseRequests leases;
   Pulse::Summary pulse;

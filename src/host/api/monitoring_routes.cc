@@ -38,6 +38,7 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
                     .lease_store_alarmed = alarmed,
                     .lease_store_needs_rebuild = services.node.lease_store_is_old(),
                     .unexplained_vms = services.control.unexplained_vms(),
+                    .vms_with_hosts_down = services.control.vms_with_hosts_down(),
                     .network = services.peers.counters(),
                     .leases = services.leases.requests(),
                     .pulse = services.pulse.summary(steady_now()),
