@@ -75,9 +75,14 @@ class Stage:
         wait_for(lambda: str(self.cluster.server(server)["state"]) == "yielded", f"{server} to yield")
 
     def stalled_since(self, time_ns: int) -> bool:
-        """Whether a busy machine has held the primary's daemon up, which rightly causes a failover."""
+        """Whether each failover came as a busy machine held the primary's daemon up."""
         stalls = self.cluster.events(kind="host_stalled", host=self.primary)
-        return any(int(stall["time_ns"]) > time_ns for stall in stalls)
+        claims = [int(one["time_ns"]) for one in self.cluster.events(kind="claimed", vm=self.vm)]
+        spans = [(int(one["time_ns"]) - int(one["detail"].split()[1]) * 10**6, int(one["time_ns"]))
+                 for one in stalls]
+        # A claim follows within a second of the silence that caused it.
+        return all(any(began < claim < ended + 10**9 for began, ended in spans)
+                   for claim in claims if claim > time_ns)
 
     def await_protection(self) -> None:
         for host in self.cluster.hosts:

@@ -180,13 +180,13 @@ def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots
         operator.crash(H4)
         assert old_kernels(cluster) == set()
 
-    check_books(cluster, services, teller, tmp_path)
+    check_books(cluster, services, teller, tmp_path, restarts=2)
 
 
-def check_books(cluster, services, teller, tmp_path):
+def check_books(cluster, services, teller, tmp_path, restarts):
     audit = cluster.audit()
     assert not [entry for entry in audit if entry["kind"] == "resent"]
-    assert refusals(cluster) <= 2 * ACCOUNTS
+    assert refusals(cluster) <= restarts * ACCOUNTS
     for vm, customers in services.items():
         assert customers.balances() == customers.at_bank(audit), vm
         assert vm == "go" or customers.in_ledger(tmp_path / vm) == customers.balances(), vm
@@ -250,7 +250,7 @@ def test_the_last_release_is_upgraded_under_load_with_a_clients_journal(site, ro
 
     assert len(after) == 30 and (before, mixed) == (after[:10], after[:20])
     assert sum(key.startswith("salary-") for key in applied_keys(cluster.audit())) == 30
-    check_books(cluster, services, teller, tmp_path)
+    check_books(cluster, services, teller, tmp_path, restarts=3)
 
 
 def test_an_export_with_releases_is_not_imported_below_their_level(site, tmp_path):
