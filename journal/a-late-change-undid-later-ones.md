@@ -18,13 +18,18 @@ with a `request` is refused by its tombstone.
 **Cost.** A change that is interrupted before it has begun is dropped, and an interrupted restart is no longer repeated at a new primary.
 One more system call for each request, and a few for each change.
 
-**Left.** Calls still do not name the state that they saw. A host that is cut from its caller just after it has read a change cannot see the
-caller leave, and carries it out if it reaches the lease store or the primary again within its own waits, of 2 to 15 s. A move, cordon or
-drain is checked only as its handler starts. A tombstone has only its last create's fingerprint.
+**A caller that is cut off too.** A host that lost its caller just after reading a change could not see it leave, and carried the change out if it reached the lease store
+or the primary within its own waits, of 2 to 15 s. While a change is under way, the kernel now probes its caller each second and ends the connection after 3 s of silence. `keel` waits those 3 s
+out after any change that went unanswered. Moves, cordons, drains and removals now also ask before each swap.
+Having each call name the state that it saw would cost every command a read, and do nothing for `curl`. TLS key updates as probes would be finer, but Go's client ends a connection after 16 of them.
+It costs a command 3 s more beside a host that fails in mid-call, and a change is dropped if two probes in a row are lost.
+
+**Left.** A script that makes a contrary change within 3 s of being cut off from a host that still has the first. It has had no answer, so the two overlap. A tombstone has only its last create's fingerprint.
 
 **Test.** `test_no_change_is_carried_out_by_a_host_that_wakes_with_it`, which sends every changing route of the manual and so found `POST
 /v1/revocations`, and two more in tests/test_calls.py.
-`test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too` shows what is left, and is expected to fail.
+`test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too` and `test_a_command_outlasts_the_host_that_was_cut_off_with_it` cover the cut caller.
+The first once left its caller connected and waiting, which was no bug; it now drops that caller's packets.
 
 **Found afterwards** by the tester repeats, a model. In `a-closed-change-arrives-when-the-link-heals`, an ordinary close let the caller's kernel
 deliver a delete when the link returned, a round trip ahead of the close. A change on a connection that was quiet for 200 ms, the least time to a

@@ -16,5 +16,5 @@ after 2 s. A host asks all hosts for a VM whenever what it knows leads nowhere.
 **Test.** `test_a_command_gets_past_a_host_that_is_cut_off` and `test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store` in
 tests/test_calls.py.
 
-**Left.** A create or an import still fails if placement makes the host without the lease store its primary. Asking another host does not
-help, since the controller chooses the same one. `test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store` shows it.
+**Placement.** A create or an import still failed if the host without the lease store was made its primary, and the controller chose the same one each time. Hosts now report that they lack it.
+Such a host is the last choice for a new VM or a hand-over, and is not rebalanced onto. `test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store` shows it.

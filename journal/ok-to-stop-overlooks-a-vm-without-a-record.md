@@ -8,6 +8,6 @@ The testers `journal` and `faults`, models too, listed two more wrong answers: a
 **Fix.** A drain counts what its host reports without a record, and says why it is stuck. `ok-to-stop` refuses for such a replica, as `host remove` does. For a silent host, a drain waits until each
 VM's holder reports that it has started. `status` reads the members' alarms.
 
-**Cost.** A left-over replica must be discarded before its host is ok to stop. A host that is silent and also holds a VM without a record still passes.
+**Cost.** A left-over replica must be discarded before its host is ok to stop. If the host is silent, all hosts are asked whom their replicas last promised, which takes another 300 ms. Hosts older than 0.4.0 do not say.
 
-**Tests.** `AVmWithNoRecordHoldsUpADrainAndAStop` and `ADrainOfASilentHostWaitsUntilTheHeirRuns` in `src/control/goals_test.cc`, and `tests/test_lease_store_space.py`.
+**Tests.** `AVmWithNoRecordHoldsUpADrainAndAStop`, `ASilentHolderOfAVmWithNoRecordIsNeitherDrainedNorOkToStop` and `ADrainOfASilentHostWaitsUntilTheHeirRuns` in `src/control/goals_test.cc`, and `tests/test_lease_store_space.py`.

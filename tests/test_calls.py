@@ -8,7 +8,7 @@ import subprocess
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPSConnection
 
 import pytest
@@ -122,23 +122,57 @@ def test_a_change_that_waits_for_a_dead_link_ends_with_its_caller(c):
     assert c.get("/v1/vms/teller/inbox")["clients"]
 
 
-@pytest.mark.xfail(reason="late-forget-lets-a-payment-run-twice, if the host cannot see its caller leave")
+@contextmanager
+def dropping(table, packets):
+    rule = f"type filter hook input priority 0; {packets} drop;"
+    subprocess.run(["/usr/sbin/nft", f"table ip {table} {{ chain in {{ {rule} }}; }}"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["/usr/sbin/nft", f"delete table ip {table}"], check=True)
+
+
+def to_api_of(c, host):
+    return "ip daddr {} tcp dport {}".format(*c.servers[host]["address"].split(":"))
+
+
 @pytest.mark.network_faults
 def test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too(c):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     request = ("PUT", "/v1/vms/teller/inbox/branch/1", b"count")
     assert once(c, "h1", *request)[0] == 200
-    with closing(connect(c, "h4")) as link:  # It stays open, as one seems to whose reset is lost.
-        c.dev("partition", "h4", from_=["h1"])
-        link.request("DELETE", "/v1/vms/teller/inbox/branch")
+    c.dev("partition", "h4", from_=["h1"])
+    link = connect(c, "h4")
+    link.request("DELETE", "/v1/vms/teller/inbox/branch")
+    time.sleep(0.3)
+    with dropping("wall", f"{to_api_of(c, 'h4')} tcp sport {link.sock.getsockname()[1]}"):
+        link.close()
+        time.sleep(3.3)
         assert once(c, "h2", "DELETE", "/v1/vms/teller/inbox/branch")[0] == 200
         assert once(c, "h2", *request)[0] == 200
         c.dev("heal")
-        link.getresponse().read()
+        time.sleep(3)  # In which it would take effect.
     assert c.get("/v1/vms/teller/inbox")["clients"]
 
 
-@pytest.mark.xfail(reason="commands-fail-when-one-host-lacks-etcd: placement may choose that host")
+@pytest.mark.network_faults
+def test_a_command_outlasts_the_host_that_was_cut_off_with_it(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    request = ("PUT", "/v1/vms/teller/inbox/branch/1", b"count")
+    assert once(c, "h1", *request)[0] == 200
+    c.dev("partition", "h4", from_=["h1"])
+    with ThreadPoolExecutor() as pool, ExitStack() as cut:
+        with dropping("steer", to_api_of(c, "h2")):
+            forget = pool.submit(keel, "vm", "forget", "teller", "branch", profile=profile_of(c, "h2", "h4"))
+            time.sleep(1)
+            cut.enter_context(dropping("wall", to_api_of(c, "h4")))
+        forget.result()
+        assert once(c, "h2", *request)[0] == 200
+        c.dev("heal")
+        time.sleep(3)
+    assert c.get("/v1/vms/teller/inbox")["clients"]
+
+
 @pytest.mark.network_faults
 def test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store(c):
     cut = next(host for host in c.hosts if host != c.keel("status")["controller"])
@@ -153,21 +187,15 @@ def test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store(c):
 def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c, still_lost):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     c.dev("slow-net", "h4", delay_ms=10)
-    ip, port = c.servers["h4"]["address"].split(":")
-
-    def drop(table, which=""):
-        rule = f"type filter hook input priority 0; ip daddr {ip} tcp dport {port} {which} drop;"
-        subprocess.run(["/usr/sbin/nft", f"table ip {table} {{ chain in {{ {rule} }}; }}"], check=True)
-
-    with closing(connect(c, "h4")) as link:
-        drop("wall")
+    with closing(connect(c, "h4")) as link, ExitStack() as sieve:
         if still_lost:
-            drop("sieve", still_lost)
-        link.request("DELETE", "/v1/vms/teller")
-        time.sleep(1)
-    subprocess.run(["/usr/sbin/nft", "delete table ip wall"], check=True)
-    time.sleep(3)  # TCP tries again within this.
-    assert c.vm("teller", via=["h1"])["state"] == "running"
+            sieve.enter_context(dropping("sieve", f"{to_api_of(c, 'h4')} {still_lost}"))
+        with dropping("wall", to_api_of(c, "h4")):
+            link.request("DELETE", "/v1/vms/teller")
+            time.sleep(1)
+            link.close()
+        time.sleep(3)  # TCP tries again within this.
+        assert c.vm("teller", via=["h1"])["state"] == "running"
 
 
 def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "api/errors.h"
+#include "net/tcp_health.h"
 #include "net/timer.h"
 #include "protocol/program.h"
 
@@ -101,6 +102,15 @@ class ApiClient::Session {
   void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
 
   Result<HttpResponse> ask_any(const HttpCall& call, Kind kind) {
+    Time forgotten_at = kLongAgo;
+    Result<HttpResponse> response = ask_in_turn(call, kind, forgotten_at);
+    // A host that was cut off with the change may make it until then, which must not be after the next one.
+    if (steady_now() < forgotten_at) context_.run_until(forgotten_at);
+    return response;
+  }
+
+ private:
+  Result<HttpResponse> ask_in_turn(const HttpCall& call, Kind kind, Time& forgotten_at) {
     const int attempts = kind == Kind::once ? 1 : kind == Kind::inbox ? kAttempts + 2 : kAttempts;
     std::optional<HttpResponse> unavailable;
     Error last;
@@ -124,14 +134,15 @@ class ApiClient::Session {
       }
       if (response) return may_have_acted ? after_doubt(call, kind, std::move(*response)) : response;
       last = response.error();
-      may_have_acted = may_have_acted || (last.code == Errc::unknown && call.method != "GET");
+      if (last.code != Errc::unknown || call.method == "GET") continue;
+      may_have_acted = true;
+      if (kind != Kind::inbox) forgotten_at = steady_now() + kCloseWatch;
     }
     if (unavailable && !may_have_acted) return std::move(*unavailable);
     if (last.code == Errc::forbidden && !may_have_acted) return tl::unexpected(last);
     return fail(may_have_acted ? Errc::unknown : Errc::unavailable, "no host answers: {}", last.message);
   }
 
- private:
   // A call in flight, cancelled when it goes out of scope.
   struct Pending {
     Pending(Session& session, const Address& host, HttpCall call)

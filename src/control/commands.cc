@@ -22,7 +22,18 @@ void Commands::with_fleet(const Scope& scope, const Callback<T>& done,
   }));
 }
 
-void Commands::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {
+// Any host might be the one to know that a silent one holds a VM with no record.
+template <class T>
+void Commands::with_peers_of(const std::vector<HostId>& hosts, const Callback<T>& done,
+                             std::function<void(const FleetView&)> use) {
+  with_fleet(with_peers(hosts), done, [this, hosts, done, use = std::move(use)](const FleetView& fleet) {
+    const auto silent = [&](const HostId& name) { return fleet->host(name) && !fleet->host(name)->report; };
+    std::ranges::any_of(hosts, silent) ? with_fleet(every_host, done, use) : use(fleet);
+  });
+}
+
+void Commands::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
+                    const Wanted& wanted) {
   const auto scope = [vm, to](const Fleet& fleet) {
     std::set<HostId> hosts;
     if (const VmRecord* record = fleet.vm(vm))
@@ -30,11 +41,13 @@ void Commands::move(const std::string& vm, const std::optional<HostId>& to, cons
     if (to) hosts.insert(*to);
     return hosts;
   };
-  with_fleet(scope, done, [this, vm, to, done](const FleetView& fleet) {
-    node_.change_goal(
-        vm, [fleet, to](const VmRecord& record) { return move_goal(*fleet, Placer(*fleet), record, to); },
-        lifetime_.guard(
-            [this, done](const Result<VmRecord>& record) { record ? pin(*record, done) : done(record); }));
+  with_fleet(scope, done, [this, vm, to, done, wanted](const FleetView& fleet) {
+    const auto change = [fleet, to, wanted](const VmRecord& record) {
+      return wanted().and_then([&] { return move_goal(*fleet, Placer(*fleet), record, to); });
+    };
+    node_.change_goal(vm, change, lifetime_.guard([this, done](const Result<VmRecord>& record) {
+      record ? pin(*record, done) : done(record);
+    }));
   });
 }
 
@@ -48,26 +61,29 @@ void Commands::pin(const VmRecord& vm, const Callback<VmRecord>& done) {
   }));
 }
 
-void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done) {
-  const auto cancel = [](const VmRecord& record) -> Result<Goal> {
+void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted) {
+  const auto cancel = [wanted](const VmRecord& record) -> Result<Goal> {
+    if (const Result<> still = wanted(); !still) return pass_on(still);
     if (record.goal.deleted) return fail(Errc::not_found, "there is no VM named {}", record.name);
     return record.goal.primary && record.members.size() >= kReplicas ? abandoned_goal(record) : record.goal;
   };
   node_.change_goal(vm, cancel, lifetime_.guard(std::move(done)));
 }
 
-void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done) {
-  const auto change = [mode](HostRecord& record) -> Result<> {
+void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done,
+                        const Wanted& wanted) {
+  const auto change = [mode, wanted](HostRecord& record) -> Result<> {
     if (record.revision == 0) return fail(Errc::not_found, "there is no host named {}", record.name);
     if (mode == HostMode::active && record.mode != mode) record.filling = true;
     // A drain includes a cordon.
     if (mode != HostMode::cordoned || record.mode == HostMode::active) record.mode = mode;
-    return {};
+    return wanted();
   };
   change_host(leases_, host, change, lifetime_.guard(done));
 }
 
-void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
+void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done,
+                     const Wanted& wanted) {
   const auto hand_over = [this, host, for_removal, done](const FleetView& fleet) {
     const Drain drain = plan_drain(*fleet, host, for_removal);
     for (const GoalChange& change : drain.handovers) {
@@ -75,25 +91,26 @@ void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainP
     }
     done(drain.progress);
   };
-  const Scope scope = for_removal ? every_host : with_peers({host});
-  set_mode(host, for_removal ? HostMode::removing : HostMode::draining,
-           [this, scope, done, hand_over](const Result<HostRecord>& marked) {
-             marked ? with_fleet(scope, done, hand_over) : done(pass_on(marked));
-           });
+  const auto go_on = [this, host, for_removal, done, hand_over](const Result<HostRecord>& marked) {
+    if (!marked) return done(pass_on(marked));
+    for_removal ? with_fleet(every_host, done, hand_over) : with_peers_of({host}, done, hand_over);
+  };
+  set_mode(host, for_removal ? HostMode::removing : HostMode::draining, go_on, wanted);
 }
 
 void Commands::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt) {
-  with_fleet(with_peers(hosts), done, [this, hosts, done, attempt](const FleetView& fleet) {
+  with_peers_of(hosts, done, [this, hosts, done, attempt](const FleetView& fleet) {
     const Result<> verdict = check_ok_to_stop(*fleet, hosts);
     if (verdict || attempt == kOkToStopAttempts) return done(verdict);
     alarms_.after(kOkToStopPause, lifetime_.guard([=, this] { ok_to_stop(hosts, done, attempt + 1); }));
   });
 }
 
-void Commands::remove_host(const HostId& host, const Callback<>& done) {
+void Commands::remove_host(const HostId& host, const Callback<>& done, const Wanted& wanted) {
   with_fleet([host](const Fleet&) { return std::set{host}; }, done,
-             [this, host, done](const FleetView& fleet) {
-               if (const auto unused = check_unused(*fleet, host); !unused) return done(unused);
+             [this, host, done, wanted](const FleetView& fleet) {
+               if (const auto unused = check_unused(*fleet, host).and_then(wanted); !unused)
+                 return done(unused);
                leases_.swap(host_key(host), fleet->host(host)->record.revision, std::nullopt,
                             lifetime_.guard([host, done](const Result<Swapped>& swapped) {
                               if (!swapped) return done(pass_on(swapped));

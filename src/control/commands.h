@@ -11,16 +11,20 @@ class Commands {
   Commands(Node& node, LeaseStore& leases, FleetReader& reader, Alarms& alarms)
       : node_(node), leases_(leases), reader_(reader), alarms_(alarms) {}
 
-  void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done);
-  void cancel_move(const std::string& vm, Callback<VmRecord> done);
-  void set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done);
-  void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
+  void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
+            const Wanted& wanted);
+  void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted);
+  void set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done, const Wanted& wanted);
+  void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done, const Wanted& wanted);
   void ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt = 1);
-  void remove_host(const HostId& host, const Callback<>& done);
+  void remove_host(const HostId& host, const Callback<>& done, const Wanted& wanted);
 
  private:
   template <class T>
   void with_fleet(const Scope& scope, const Callback<T>& done, std::function<void(const FleetView&)> use);
+  template <class T>
+  void with_peers_of(const std::vector<HostId>& hosts, const Callback<T>& done,
+                     std::function<void(const FleetView&)> use);
   void pin(const VmRecord& vm, const Callback<VmRecord>& done);
 
   Node& node_;

@@ -147,36 +147,38 @@ void Control::place_here(const PlacementRequest& request, Callback<Placement> do
   parts_->place_here(request, std::move(done));
 }
 
-void Control::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done) {
-  parts_->commands.move(vm, to, done);
+void Control::move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
+                   const Wanted& wanted) {
+  parts_->commands.move(vm, to, done, wanted);
 }
 
-void Control::cancel_move(const std::string& vm, Callback<VmRecord> done) {
-  parts_->commands.cancel_move(vm, std::move(done));
+void Control::cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted) {
+  parts_->commands.cancel_move(vm, std::move(done), wanted);
 }
 
 void Control::review_import(ReviewRequest request, Callback<Reviewed> done) {
   keel::review_import(parts_->node, parts_->ports, std::move(request), std::move(done));
 }
 
-void Control::cordon(const HostId& host, const Callback<HostRecord>& done) {
-  parts_->commands.set_mode(host, HostMode::cordoned, done);
+void Control::cordon(const HostId& host, const Callback<HostRecord>& done, const Wanted& wanted) {
+  parts_->commands.set_mode(host, HostMode::cordoned, done, wanted);
 }
 
-void Control::uncordon(const HostId& host, const Callback<HostRecord>& done) {
-  parts_->commands.set_mode(host, HostMode::active, done);
+void Control::uncordon(const HostId& host, const Callback<HostRecord>& done, const Wanted& wanted) {
+  parts_->commands.set_mode(host, HostMode::active, done, wanted);
 }
 
-void Control::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
-  parts_->commands.drain(host, for_removal, done);
+void Control::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done,
+                    const Wanted& wanted) {
+  parts_->commands.drain(host, for_removal, done, wanted);
 }
 
 void Control::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done) {
   parts_->commands.ok_to_stop(hosts, done);
 }
 
-void Control::remove_host(const HostId& host, const Callback<>& done) {
-  parts_->commands.remove_host(host, done);
+void Control::remove_host(const HostId& host, const Callback<>& done, const Wanted& wanted) {
+  parts_->commands.remove_host(host, done, wanted);
 }
 
 LostHosts& Control::lost_hosts() { return parts_->lost_hosts; }

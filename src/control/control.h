@@ -31,6 +31,11 @@ struct ControlConfig {
       ask_controller;
 };
 
+// Asked between reading a record and swapping it, so that a command whose caller has left undoes no later
+// one.
+using Wanted = std::function<Result<>()>;
+inline Result<> always_wanted() { return {}; }
+
 // What still keeps a drain from being finished.
 struct DrainProgress {
   bool finished = false;
@@ -63,20 +68,23 @@ class Control {
   // Starts a move, by default to the least busy current backup. The destination is the record's
   // `goal.primary`, or its holder if the VM is already there. The move is over when `goal.primary` is
   // empty, and succeeded if the holder is then the destination.
-  void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done);
-  void cancel_move(const std::string& vm, Callback<VmRecord> done);
+  void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
+            const Wanted& wanted = always_wanted);
+  void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted = always_wanted);
 
   void review_import(ReviewRequest request, Callback<Reviewed> done);  // See import_review.h.
 
-  void cordon(const HostId& host, const Callback<HostRecord>& done);
-  void uncordon(const HostId& host, const Callback<HostRecord>& done);  // Also ends a drain.
+  void cordon(const HostId& host, const Callback<HostRecord>& done, const Wanted& wanted = always_wanted);
+  void uncordon(const HostId& host, const Callback<HostRecord>& done,
+                const Wanted& wanted = always_wanted);  // Also ends a drain.
   // Marks the host and asks all its primaries to hand over, without waiting for them. Call it again until
   // it is finished; the controller finishes it in any case.
-  void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
+  void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done,
+             const Wanted& wanted = always_wanted);
   // Refuses if stopping all these hosts now would leave any VM without a current majority.
   void ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done);
   // Deletes the record of a host that no VM uses.
-  void remove_host(const HostId& host, const Callback<>& done);
+  void remove_host(const HostId& host, const Callback<>& done, const Wanted& wanted = always_wanted);
   LostHosts& lost_hosts();
 
  private:

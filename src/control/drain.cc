@@ -28,11 +28,18 @@ Result<> refuse_if_any(const Fleet& fleet, const std::vector<HostId>& hosts, std
               more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
+// Of a silent host, the others can tell those that it holds.
 std::vector<ReplicaSet> unexplained_on(const Fleet& fleet, const HostId& name) {
+  const FleetHost* host = fleet.host(name);
+  if (host == nullptr) return {};
   UnexplainedVms found;
-  if (const FleetHost* host = fleet.host(name); host != nullptr && host->report)
-    found.look_at(name, *host->report, std::bind_front(&Fleet::vm, &fleet));
-  return found.list();
+  for (const auto& [other, its] : fleet.hosts) {
+    if (its.report && (other == name || !host->report))
+      found.look_at(other, *its.report, std::bind_front(&Fleet::vm, &fleet));
+  }
+  std::vector<ReplicaSet> vms = found.list();
+  std::erase_if(vms, [&](const ReplicaSet& vm) { return !host->report && vm.promised_to != name; });
+  return vms;
 }
 
 std::string complaint_of(const ReplicaSet& vm) {
@@ -64,7 +71,8 @@ Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
   DrainProgress& progress = drain.progress;
   // Without its record a VM can neither be handed over nor get another replica.
   for (const ReplicaSet& vm : unexplained_on(fleet, host)) {
-    const bool holds = std::ranges::count(fleet.host(host)->report->vms, vm.id, &VmStatus::id) > 0;
+    const std::optional<HostReport>& report = fleet.host(host)->report;
+    const bool holds = !report || std::ranges::count(report->vms, vm.id, &VmStatus::id) > 0;
     ++progress.replicas;
     progress.primaries += holds ? 1 : 0;
     if (holds || for_removal) progress.stuck.push_back(complaint_of(vm));

@@ -49,7 +49,8 @@ Goal with_replica_moved(Goal goal, const HostId& from, const HostId& to) {
 
 Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const VmRecord& vm) {
   const auto cost = [&](const HostId& host) {
-    return std::pair(fleet.host(host)->report->runner_fails, placer.primaries(host));
+    const HostReport& report = *fleet.host(host)->report;
+    return std::tuple(report.runner_fails, report.lacks_lease_store, placer.primaries(host));
   };
   const HostId* best = nullptr;
   const HostId* cut_off = nullptr;

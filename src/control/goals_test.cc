@@ -114,6 +114,17 @@ TEST_F(GoalsTest, AVmWithNoRecordHoldsUpADrainAndAStop) {
   EXPECT_TRUE(check_ok_to_stop(view, {host(4)}));
 }
 
+TEST_F(GoalsTest, ASilentHolderOfAVmWithNoRecordIsNeitherDrainedNorOkToStop) {
+  fleet.down = {host(0), host(4)};
+  Fleet view = fleet.view();
+  view.vms.clear();
+  view.hosts[host(1)].report->replicas.front().promised_to = host(0);
+  EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
+  EXPECT_FALSE(check_ok_to_stop(view, {host(0)}));
+  EXPECT_TRUE(plan_drain(view, host(4), false).progress.finished);
+  EXPECT_TRUE(check_ok_to_stop(view, {host(4)}));
+}
+
 TEST_F(GoalsTest, ADrainSaysWhatIsStuck) {
   fleet.behind = {host(1), host(2)};
   EXPECT_THAT(plan_drain(fleet.view(), host(0), false).progress.stuck, ElementsAre(HasSubstr("no current")));

@@ -77,7 +77,8 @@ Result<Layout> Placer::place(ImageSizes sizes) const {
   }
   std::ranges::sort(candidates, {}, [&](const Host* host) {
     const auto lacked = std::ranges::count_if(outlets, std::bind_front(&FleetHost::lacks, host->info));
-    return std::tuple(lacked, host->primaries, host->memory, host->replicas, host);
+    return std::tuple(host->info->report->lacks_lease_store, lacked, host->primaries, host->memory,
+                      host->replicas, host);
   });
   for (const Host* primary : candidates) {
     Hosts chosen{primary};

@@ -61,6 +61,7 @@ Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer) {
   for (const auto& [name, host] : fleet.hosts) {
     if (under_way + result.changes.size() >= kRebalancingAtOnce) break;
     if (!host.record.filling || !host.accepting() || occupied.contains(name)) continue;
+    if (host.report->lacks_lease_store) continue;
     auto change = host.report->runner_fails ? std::nullopt : best_handover(fleet, movable, placer, name);
     if (!change) change = best_copy(movable, placer, name);
     if (!change) {

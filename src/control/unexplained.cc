@@ -49,7 +49,8 @@ ReplicaSet replicas_of(const Reports& reports, const std::string& name, VmId id)
 void ReplicaSet::add(const HostId& host, const HostReport& report, const ReplicaStatus& replica) {
   sizes = replica.sizes;
   replicas.push_back({host, replica.id});
-  promised = std::max(promised, replica.promised);
+  std::tie(promised, promised_to) =
+      std::max(std::tuple(promised, promised_to), std::tuple(replica.promised, replica.promised_to));
   if (std::tie(replica.stamp, replica.last.number) > std::tie(stamp, checkpoint))
     std::tie(stamp, checkpoint) = std::tie(replica.stamp, replica.last.number);
   const auto held = std::ranges::find(report.vms, id, &VmStatus::id);

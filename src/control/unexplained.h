@@ -17,6 +17,7 @@ struct ReplicaSet {
   CheckpointNumber checkpoint = 0;  // The last of the freshest.
   Generation stamp;                 // Of the freshest.
   Generation promised;              // The highest.
+  HostId promised_to;               // That generation's holder.
   HostId running_on;                // Empty unless a host is running its guest.
 
   void add(const HostId& host, const HostReport& report, const ReplicaStatus& replica);

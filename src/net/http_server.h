@@ -27,6 +27,8 @@ struct HttpRequest {
   std::function<bool()> caller_is_heard = [] { return true; };
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
   std::function<bool()> caller_has_left = [] { return false; };
+  // For any thread. Until the answer, a caller that is out of reach for kCloseWatch counts as having left.
+  std::function<void()> watch_caller = [] {};
   std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.
 };
 

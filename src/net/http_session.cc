@@ -54,10 +54,16 @@ std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive)
 struct HttpSession::Line {
   int descriptor;  // -1 once the session has ended.
   std::mutex mutex;
+  Watch watching = Watch::loosely;
 
   bool acknowledged() {
     const std::scoped_lock lock(mutex);
     return !tcp_health(descriptor).pending;
+  }
+
+  void watch(Watch wanted) {
+    const std::scoped_lock lock(mutex);
+    if (std::exchange(watching, wanted) != wanted) watch_peer(descriptor, wanted);
   }
 
   bool closed() {
@@ -204,6 +210,7 @@ void HttpSession::handle() {
     request_.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
   }
   request_.caller_has_left = [line = line_] { return line->closed(); };
+  request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();
@@ -223,6 +230,7 @@ void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
 }
 
 void HttpSession::answer(HttpResponse response) {
+  line_->watch(Watch::loosely);
   const std::string head = head_of(response, chunked_, keep_alive_);
   if (!head_only_) source_ = std::move(response.stream);
   const bool bare = head_only_ || source_ || response.status == 204;

@@ -11,6 +11,7 @@
 
 #include "base/lifetime.h"
 #include "net/names.h"
+#include "net/tcp_health.h"
 #include "net/timer.h"
 
 namespace keel {
@@ -32,10 +33,7 @@ constexpr int kAcceptsPerTurn = 8;
 std::unique_ptr<Socket> adopt(const Executor& executor, int descriptor) {
   auto socket = std::make_unique<Socket>(executor, descriptor);
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  // Ends an idle connection whose peer vanished, within about a minute.
-  socket->set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  socket->set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  socket->set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  watch_peer(descriptor, Watch::loosely);
   return socket;
 }
 

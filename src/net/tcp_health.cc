@@ -26,6 +26,17 @@ tcp_info info_of(int descriptor) {
 
 }  // namespace
 
+void watch_peer(int descriptor, Watch watch) {
+  const auto set = [descriptor](int level, int name, int value) {
+    ::setsockopt(descriptor, level, name, &value, sizeof value);
+  };
+  const bool closely = watch == Watch::closely;
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, closely ? 1 : 30);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, closely ? 1 : 5);
+  set(IPPROTO_TCP, TCP_KEEPCNT, closely ? kCloseWatch / 1s - 1 : 9);
+}
+
 void narrow_receive_window(int descriptor) {
   const auto window = static_cast<int>(
       std::clamp<uint64_t>(info_of(descriptor).tcpi_rcv_rtt * kBytesPerMicrosecond, kLeastWindow, INT32_MAX));

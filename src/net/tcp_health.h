@@ -25,6 +25,12 @@ struct Arrival {
 
 Arrival last_arrival(int descriptor);
 
+// The kernel ends an idle connection whose peer has vanished: within about a minute, or within kCloseWatch.
+enum class Watch : uint8_t { loosely, closely };
+inline constexpr Duration kCloseWatch = 3s;
+
+void watch_peer(int descriptor, Watch watch);
+
 // Left alone, the kernel lets tens of megabytes queue for a receiver that is slower than its sender, and
 // nothing can overtake them. This holds the window to what the round trip needs. The kernel widens it
 // again, so repeat it while bulk data flows.

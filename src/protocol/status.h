@@ -147,6 +147,7 @@ struct ReplicaStatus {
   bool outdated_record = false;  // The external service has seen a later generation than the record has.
   uint64_t roster = 0;           // The latest that a holder has told it of.
   RunChange run_change;
+  HostId promised_to;
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };
@@ -180,6 +181,7 @@ struct HostReport {
   Life life;
   bool disk_stalled = false;  // It still votes, but finishes no write.
   std::vector<OutletReach> outlets;
+  bool lacks_lease_store = false;
 
   std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }

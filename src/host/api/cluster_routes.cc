@@ -33,24 +33,24 @@ void peers(const Services& services, const Exchange& exchange) {
 }
 
 void cordon(const Services& services, const Exchange& exchange) {
-  services.control.cordon(exchange.names().host, reply_with_host(exchange));
+  services.control.cordon(exchange.names().host, reply_with_host(exchange), exchange.wanted());
 }
 
 void uncordon(const Services& services, const Exchange& exchange) {
-  services.control.uncordon(exchange.names().host, reply_with_host(exchange));
+  services.control.uncordon(exchange.names().host, reply_with_host(exchange), exchange.wanted());
 }
 
 void drain(const Services& services, const Exchange& exchange) {
   const Result<bool> replicas = exchange.flag("replicas");
   if (!replicas) return exchange.refuse(replicas.error());
-  services.control.drain(exchange.names().host, *replicas,
-                         exchange.then([exchange](const DrainProgress& progress) {
-                           exchange.reply({{"host", exchange.names().host.value},
-                                           {"finished", progress.finished},
-                                           {"primaries", progress.primaries},
-                                           {"replicas", progress.replicas},
-                                           {"stuck", progress.stuck}});
-                         }));
+  const auto reply = exchange.then([exchange](const DrainProgress& progress) {
+    exchange.reply({{"host", exchange.names().host.value},
+                    {"finished", progress.finished},
+                    {"primaries", progress.primaries},
+                    {"replicas", progress.replicas},
+                    {"stuck", progress.stuck}});
+  });
+  services.control.drain(exchange.names().host, *replicas, reply, exchange.wanted());
 }
 
 std::vector<HostId> named_hosts(const Exchange& exchange) {
@@ -75,10 +75,8 @@ void ok_to_stop(const Services& services, const Exchange& exchange) {
 void remove(const Services& services, const Exchange& exchange) {
   const HostId& host = exchange.names().host;
   hand_over_trail(services, {host}, kReplicas, exchange.then([&services, exchange, host] {
-    if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
-    services.control.remove_host(host, exchange.then([exchange, host] {
-      exchange.reply({{"removed", host.value}});
-    }));
+    const auto reply = exchange.then([exchange, host] { exchange.reply({{"removed", host.value}}); });
+    services.control.remove_host(host, reply, exchange.wanted());
   }));
 }
 

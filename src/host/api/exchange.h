@@ -42,6 +42,7 @@ class Exchange {
   // Fails for a change whose caller has left. That caller may have repeated it elsewhere and made later ones,
   // so ask again after every wait, until the change has begun.
   Result<> still_wanted() const;
+  auto wanted() const { return std::bind_front(&Exchange::still_wanted, *this); }
 
   // Shows it the answer before that is sent. Only for the thread that has the exchange at present.
   void when_answered(std::function<void(const HttpResponse&)> observe) const;

@@ -102,6 +102,7 @@ void begin(const Services& services, const Exchange& exchange, const std::functi
 }
 
 void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
+  if (exchange.request().method != "GET") exchange.request().watch_caller();
   services.on_core([&services, exchange, work = std::move(work)] { begin(services, exchange, work); });
 }
 

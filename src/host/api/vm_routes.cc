@@ -90,11 +90,11 @@ void remove(const Services& services, const Exchange& exchange) {
 void move(const Services& services, const Exchange& exchange) {
   std::optional<HostId> to;
   if (const auto name = exchange.parameter("to")) to = HostId{*name};
-  services.control.move(exchange.names().vm, to, reply_with_record(exchange));
+  services.control.move(exchange.names().vm, to, reply_with_record(exchange), exchange.wanted());
 }
 
 void cancel_move(const Services& services, const Exchange& exchange) {
-  services.control.cancel_move(exchange.names().vm, reply_with_record(exchange));
+  services.control.cancel_move(exchange.names().vm, reply_with_record(exchange), exchange.wanted());
 }
 
 void console(const Services& services, const Exchange& original) {

@@ -170,6 +170,7 @@ ReplicaStatus Vm::replica_status() const {
   ReplicaStatus status = replica_.status();
   status.roster = replica_.meta().seating.roster;
   status.run_change = replica_.meta().run_change;
+  status.promised_to = replica_.meta().promised_to;
   if (holder_ || !watchdog_.holder_silent()) return status;
   if (const VmRecord* known = record()) {
     status.awaited = watchdog_.awaited(*known);
