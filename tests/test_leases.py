@@ -78,7 +78,7 @@ def test_a_runner_that_is_stopped_does_not_keep_its_vm(cluster):
         teller.wait_for_progress(20)
     assert tally(cluster, teller).exactly_once()
     assert [event["detail"] for event in cluster.events(kind="runner_failed")] == [
-        "the runner was stopped by a signal"]
+        "the runner was stopped or frozen"]
 
 
 @pytest.mark.network_faults

@@ -1,5 +1,6 @@
 """Hosts that are sick but not dead, with default settings. With a quorum, a VM must answer within 3 s."""
 
+import ctypes
 import json
 import os
 import resource
@@ -9,6 +10,7 @@ from contextlib import suppress
 
 import pytest
 from open_bugs import open_bug
+from test_leases import PTRACE_SEIZE, WAIT_ALL
 from test_named_outlets import London
 
 from harness import BUILD, CommandFailed, Teller, wait_for
@@ -16,6 +18,7 @@ from harness.processes import children_of
 
 MEMBERS = ["h1", "h2", "h3"]
 PROMISED_S = 3
+PTRACE_INTERRUPT = 0x4207
 
 pytestmark = pytest.mark.network_faults
 
@@ -52,8 +55,7 @@ def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
     assert pays(cluster, "h2", "h3")
 
 
-@open_bug("primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk, "
-          "known-frozen-runner-keeps-its-vm")
+@open_bug("primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
 def test_a_primary_behind_a_slow_link_lets_go(start):
     cluster = start()
     cluster.dev("slow-net", "h1", delay_ms=400)
@@ -62,6 +64,19 @@ def test_a_primary_behind_a_slow_link_lets_go(start):
     for _ in range(3):
         assert pays(cluster, "h2", "h3")
     assert time.monotonic() < began + PROMISED_S
+
+
+def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
+    cluster = start(hosts=3)
+    runner, = children_of(cluster.server("h1")["pid"])
+    ptrace = ctypes.CDLL(None).ptrace
+    assert ptrace(PTRACE_SEIZE, runner, 0, 0) == ptrace(PTRACE_INTERRUPT, runner, 0, 0) == 0
+    try:
+        assert pays(cluster)
+    finally:
+        os.kill(runner, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(runner, WAIT_ALL)[1]):
+            pass
 
 
 @open_bug("rack-lost-during-a-move, k23-proposal-outlives-holder-and-newcomer")

@@ -5,7 +5,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <system_error>
+#include <utility>
 
 #include "base/scheduling.h"
 #include "vm/layout.h"
@@ -85,11 +87,15 @@ void Process::set_slice(Duration slice) {
   if (std::exchange(slice_, slice) != slice && pid_ != 0 && !killed_) ask_for_slice(pid_, slice);
 }
 
-bool Process::stopped() {
+bool Process::stands_still() {
+  const Duration used = cpu_time();
   const std::lock_guard lock(mutex_);
-  siginfo_t state{};
-  return pid_ != 0 && !killed_ && waitid(P_PID, pid_, &state, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
-         state.si_pid != 0;
+  if (pid_ == 0 || killed_ || std::exchange(used_, used) != used) return false;
+  // The state follows the program's name, which is in brackets and may hold any character.
+  std::string stat;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), stat, '\0');
+  const size_t name_ends = stat.rfind(") ");
+  return name_ends != std::string::npos && stat[name_ends + 2] != 'R';
 }
 
 Duration Process::cpu_time() {

@@ -34,7 +34,8 @@ class Process {
   Result<> spawn(const std::filesystem::path& program, const std::string& name, Inheritance& inheritance);
   void interrupt();
   void set_slice(Duration slice);  // It starts with kShortSlice.
-  bool stopped();                  // By a signal.
+  // It has not run since the last call, and does not wait for a processor either.
+  bool stands_still();
   Duration cpu_time();
   void kill();
   // After `kill`: blocks until the process is gone.
@@ -44,6 +45,7 @@ class Process {
   std::mutex mutex_;
   pid_t pid_ = 0;
   bool killed_ = false;
+  Duration used_ = Duration::min();  // At the last `stands_still`.
   Duration slice_ = kShortSlice;
   std::mutex spawning_;
 };

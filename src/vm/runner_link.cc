@@ -13,8 +13,14 @@
 namespace keel::vm {
 namespace {
 
-constexpr Duration kBetweenLooks = 500ms;
-constexpr int kStoppedLooks = 2;  // One could fall between the waking of a whole host's daemon and runners.
+constexpr Duration kBetweenLooks = 250ms;
+constexpr int kStoppedLooks = 3;  // One could fall between the waking of a whole host's daemon and runners.
+
+// Moving its sleepers to the same place counts them and wakes none. A process that is stopped is not among
+// them.
+bool has_sleeper(std::atomic<uint32_t>& futex) {
+  return syscall(SYS_futex, &futex, FUTEX_CMP_REQUEUE, 0, 1L, &futex, futex.load()) != 0;
+}
 
 }  // namespace
 
@@ -141,12 +147,15 @@ void RunnerLink::lease_until(Time deadline) {
   end_if_stopped();
 }
 
-// Such a runner would keep its VM for ever. Ending it is handled as any other death.
+// A runner that a signal, a debugger or a freezer holds would keep its VM for ever. It neither runs nor waits
+// for this daemon. Ending it is handled as any other death.
 void RunnerLink::end_if_stopped() {
   const Time now = Time::clock::now();
   if (now < next_look_ || found_stopped_ == kStoppedLooks) return;
   next_look_ = now + kBetweenLooks;
-  found_stopped_ = process_.stopped() ? found_stopped_ + 1 : 0;
+  const bool stopped =
+      !has_sleeper(control_.updates) && desk().turn != PageDesk::kDaemons && process_.stands_still();
+  found_stopped_ = stopped ? found_stopped_ + 1 : 0;
   if (found_stopped_ == kStoppedLooks) process_.kill();
 }
 
@@ -170,7 +179,7 @@ Result<EpochReader::Progress> RunnerLink::read(size_t budget) {
 }
 
 std::optional<Error> RunnerLink::failure() const {
-  if (found_stopped_ == kStoppedLooks) return Error{Errc::io, "the runner was stopped by a signal"};
+  if (found_stopped_ == kStoppedLooks) return Error{Errc::io, "the runner was stopped or frozen"};
   const uint32_t code = control_.failure;
   if (code == 0) return std::nullopt;
   std::string text(control_.failure_text.begin(), control_.failure_text.end());
