@@ -1,19 +1,22 @@
-# A damaged tail passes for a torn one
+# A damaged tail passed for a torn one
 
-Shown by the tester `leads`, a model, with `known-k3-damaged-tail-passes-for-a-torn-one`. **It is open.**
+Shown by the tester `leads`, a model, with `known-k3-damaged-tail-passes-for-a-torn-one`.
 
-**How it shows.** A backup loses power with an old `acknowledged`, and its newest frames are damaged. It cuts them as torn, and says nothing. If the primary's disk is lost too and the third host is behind, a confirmed reply is undone.
+**How it showed.** A backup lost power with an old `acknowledged`, and its newest frames were damaged. It cut them as torn, and said nothing. With the primary's disk lost too and the third host behind, a confirmed reply was undone.
 
-**Cause.** No commit waits for the sync of `acknowledged`, and the kernel may leave it for 30 s.
+**Cause.** No commit waited for the sync of `acknowledged`, and the kernel may leave it for 30 s.
 
-**What I tried.** I synced the file 100 ms after a commit, off the commit's path, and then only once the log was quiet. A unit test showed that this narrows the window from 30 s to 200 ms. It does not close
-it, and the case, which sets the old mark by hand, still showed. Each version also changed the simulator's draws, and one scenario then failed: `StandIn.NoneIsCalledWhileEveryMemberIsSlow` (the slowest of three slow
-disks got a stand-in), and then `StandIn.ASlowBackupHoldsTheGuestBackOnlyUntilItsStandInIsWhole` (134 checkpoints, where over 135 are due). I took the sync out again. The first failure came back without it, and
-is [fixed](one-slow-answer-called-a-stand-in.md). The second did not, and I have not found its cause.
+**Fix.** Every frame waits for that sync, after its own.
 
-**What I considered, and did not build.**
-- To wait for that sync in every commit would close it, for a second sync after the first in each.
-- The bytes cannot tell. In a reused segment the blocks past the log's end hold anything, and a good head with a bad body is just what a tear leaves.
-- To call every such tail damage would give most disks a new id after a common power cut, and so lose VMs that survive today.
+**Cost.** Two syncs in turn for each group commit. `storage-bench steady`, on three cores and a busy shared disk, in two runs each: the median append went from 4.1 and 4.5 ms to 4.5 and 7.4 ms,
+and frames from about 5,000 a second to 3,200 and 4,300. It took as many checkpoints. Where a sync is most of a commit's time, expect twice that time.
 
-**Test.** `test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed`, which is expected to fail.
+**Wrong guesses.**
+- A sync 100 ms after the commit only narrows the window.
+- A start cannot doubt just the tails that are not clean. In a reused segment the blocks past the log's end hold anything, so a frame with a damaged head looks like no frame. And a good head with a bad body is what a tear leaves.
+- To doubt every tail would pause, after a common power cut with one lost disk, VMs that have lost nothing.
+
+**The case** writes the old mark back by hand, which a power cut no longer does. That is a file put back, beside damage and a lost disk, and it still shows. So it was run again with a real cut: the backup's XFS was shut down
+with its cache unwritten. The reply was undone before the fix, and the VM stays paused with it.
+
+**Tests.** `FramesInFlight.ThoseThatAreDamagedInAPowerCutAfterTheirAcknowledgementAreMissed` and `Lives/FrameWithNoEcho`, whose disk forgets what was not synced.

@@ -264,6 +264,23 @@ TEST_F(Recovery, DamageToAnyAcknowledgedFrameIsMendedOrReported) {
   }
 }
 
+TEST_F(FramesInFlight, ThoseThatAreDamagedInAPowerCutAfterTheirAcknowledgementAreMissed) {
+  for_each_seed(60, [&](TestHost& host, uint64_t seed) {
+    const CheckpointNumber last = 1 + seed % 6;
+    for (CheckpointNumber number = 1; number < last; ++number)
+      host.store->append(kVm, filling(number, 0, 1, 'a'), [] {});
+    bool acknowledged = false;
+    host.store->append(kVm, filling(last, 0, 1, 'b'), [&] { acknowledged = true; });
+    while (!acknowledged) ASSERT_TRUE(host.step());
+    host.close();
+    host.files->lose_power();
+    host.flip_bit(kDataName, survey(*host.files, 0).value().unsure.back().address + 100);
+    host.open();
+    const RecoveredReplica& replica = host.recovered.replicas.at(0);
+    EXPECT_TRUE(last_of(replica) == last || !(host.recovered.damage + replica.damage).empty());
+  });
+}
+
 TEST_F(Recovery, NoFrameIsAcknowledgedWithoutItsMark) {
   files->stop_after(2);  // The frame's write and its sync.
   EXPECT_FALSE(append(filling(1, 0, 1, 'a')));
@@ -274,7 +291,7 @@ TEST_F(Recovery, NoFrameIsAcknowledgedWithoutItsMark) {
 TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsOld) {
   use_large_segments(32 * KiB);
   for (CheckpointNumber number = 1; number <= 4; ++number) ASSERT_TRUE(append(filling(number, 0, 1, 'a')));
-  // The log has just entered its second segment, so no power loss leaves an older mark than this.
+  // The log has just entered its second segment, where releases before 0.4.0 synced the mark.
   const uint64_t second = log_end() - 2 * kBlockSize;
   ASSERT_EQ(second % options.settings.segment, 0);
   reopen_after_power_loss();

@@ -44,8 +44,7 @@ class FakeFileSystem final : public FileSystem {
   // While it is full, writes that need a new block or a new file fail.
   void set_full(bool full) { full_ = full; }
   // Flips one bit of a file whose name starts with `prefix`, and returns that name, or "" if none has data.
-  // Rot takes time, so everything is written back first. The store detects it if it strikes before a power
-  // loss or after the next open; in between, see "What cannot be detected" in docs/storage-format.md.
+  // Rot takes time, so everything is written back first.
   std::string rot(std::string_view prefix = {});
   // The block that holds this offset cannot be read, or written in part, until it is written whole or freed.
   void spoil(const std::string& name, uint64_t offset);

@@ -30,23 +30,20 @@ Mark decode_acknowledged(std::string_view bytes, uint64_t salt) {
           std::string(decode_mark(mark(2), hash64(echoes, salt)) == size ? echoes : "")};
 }
 
-Result<> Acknowledged::add(const FrameHead& head, bool first_in_segment, std::string echo) {
+Result<> Acknowledged::add(const FrameHead& head, std::string echo) {
   const std::lock_guard lock(mutex_);
-  frames_.erase(frames_.begin(), frames_.lower_bound(head.acknowledged));
-  frames_[head.sequence] = {first_in_segment, std::move(echo)};
+  echoes_.erase(echoes_.begin(), echoes_.lower_bound(head.acknowledged));
+  echoes_[head.sequence] = std::move(echo);
   if (head.sequence > next_) return {};
-  // A start finds the later frames of a segment only through its first, so they cannot prove that one
-  // damaged.
-  for (; frames_.contains(next_); ++next_) must_sync_ = must_sync_ || frames_.at(next_).first_in_segment;
+  while (echoes_.contains(next_)) ++next_;
   Mark mark{next_};
-  for (const auto& [sequence, frame] : frames_) {
-    if (sequence < next_) mark.echoes += frame.echo;
+  for (const auto& [sequence, own] : echoes_) {
+    if (sequence < next_) mark.echoes += own;
   }
   // The zeros cover older echoes, which may name a key that is gone.
   KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
-  if (must_sync_) KEEL_TRY(file_.sync());
-  must_sync_ = false;
-  return {};
+  // No bytes of a frame tell damage from a tear. Only a mark that was written after it, and kept, does.
+  return file_.sync();
 }
 
 }  // namespace keel::storage::segments

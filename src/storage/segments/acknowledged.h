@@ -23,21 +23,15 @@ class Acknowledged {
   Acknowledged(File& file, uint64_t next, uint64_t salt) : file_(file), next_(next), salt_(salt) {}
 
   // Takes note of a durable frame. Once this has succeeded for a frame and for all before it, the file covers
-  // them. It may be repeated after a failure.
-  Result<> add(const FrameHead& head, bool first_in_segment, std::string echo);
+  // them durably. It may be repeated after a failure.
+  Result<> add(const FrameHead& head, std::string echo);
 
  private:
-  struct Frame {
-    bool first_in_segment = false;
-    std::string echo;
-  };
-
   File& file_;
   std::mutex mutex_;
   uint64_t next_;
   const uint64_t salt_;
-  std::map<uint64_t, Frame> frames_;  // The durable ones whose echoes are in no durable frame.
-  bool must_sync_ = false;
+  std::map<uint64_t, std::string> echoes_;  // Of the durable frames, those that are in no durable frame.
 };
 
 }  // namespace keel::storage::segments

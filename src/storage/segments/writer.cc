@@ -193,9 +193,7 @@ void Writer::write() {
   ++frames_in_segment_;
   pool_.write(
       frame.address, [this, &frame, head](std::string& bytes) { encode(frame, head, bytes); },
-      [this, &frame, head, first = frame.address % pool_.segment_size() == 0] {
-        return acknowledged_.add(head, first, frame.echo);
-      },
+      [this, &frame, head] { return acknowledged_.add(head, frame.echo); },
       [this, &frame, began = disk_.now()](Pool::Written written) {
         write_size_.took(disk_.now() - began);
         frame.written = written;

@@ -90,11 +90,10 @@ TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
   expect_resumes_with(confirmed);
 }
 
-// Whether a power loss has also left an old `acknowledged`.
+// Whether the host has lost power, and not only its daemon.
 class FrameWithNoEcho : public Lives, public testing::WithParamInterface<bool> {};
 
-// Any vote may have been in such a frame, so the disk cannot keep its id. If nothing shows that the frame was
-// acknowledged, the disk is like one that was put back.
+// Any vote may have been in such a frame, so the disk cannot keep its id.
 TEST_P(FrameWithNoEcho, CostsOneRepairAndNoVm) {
   using namespace storage;
   launch("other", {C.name, B.name, A.name});
@@ -120,12 +119,8 @@ TEST_P(FrameWithNoEcho, CostsOneRepairAndNoVm) {
   B.crash();
   const uint64_t end = segments::survey(*B.disk.files, 0)->end.address;
   for (uint64_t at = end - kSpoiled; at < end; at += kBlockSize) B.disk.files->spoil(segments::kDataName, at);
-  const bool unnoticed = GetParam();
-  if (unnoticed) {
-    B.lose_power();
-    world.audit.disk_put_back(B.name);
-  }
-  ASSERT_EQ(segments::survey(*B.disk.files, 0)->damage.empty(), unnoticed);
+  if (GetParam()) B.lose_power();
+  ASSERT_NE(segments::survey(*B.disk.files, 0)->damage, "");
   world.audit.rotten = B.name;
   const auto recovered = [&] {
     return world.fully_protected(vm()) && world.fully_protected(vm("other")) &&
@@ -135,7 +130,7 @@ TEST_P(FrameWithNoEcho, CostsOneRepairAndNoVm) {
     starts == 0 ? B.start() : reboot(B);
     ASSERT_EQ(await(EventKind::host_ready), &B);
     ASSERT_TRUE(world.poll_until(recovered, 10s));
-    EXPECT_EQ(count(EventKind::disk_renewed, &B), unnoticed ? 0 : 1);
+    EXPECT_EQ(count(EventKind::disk_renewed, &B), 1);
   }
   EXPECT_EQ(count(EventKind::disk_failed), 0);
 
