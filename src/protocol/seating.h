@@ -10,7 +10,8 @@ namespace keel {
 
 struct Seat {
   HostId host;
-  ReplicaId replica;
+  ReplicaId
+      replica;  // None if the host is to leave. Releases before 0.4.0 store that, and take it for absent.
 
   auto operator<=>(const Seat&) const = default;
 };
@@ -20,7 +21,7 @@ struct Seating {
   uint64_t roster = 0;  // The record has had this VmRecord::roster.
   Generation generation;
   uint64_t edition = 0;
-  std::vector<Seat> newcomers;  // A swap that makes these members may land.
+  std::vector<Seat> newcomers;  // A swap that makes these changes may land.
 
   auto operator<=>(const Seating&) const = default;
 };

@@ -30,7 +30,9 @@ bool Group::proposal_is_durable() const {
 void Group::on_seating(const Seating& stored) {
   if (stored.newcomers.empty() || stored < seating_ || stored.generation == generation()) return;
   if (adopted_) return reseat({});
-  for (const Seat& seat : stored.newcomers) enlist(seat.host);
+  for (const Seat& seat : stored.newcomers) {
+    if (seat.replica) enlist(seat.host);
+  }
 }
 
 std::vector<HostId> Group::awaited_witnesses() const {
@@ -39,13 +41,21 @@ std::vector<HostId> Group::awaited_witnesses() const {
     if (follower.promise && follower.promise->seating > *latest) latest = &follower.promise->seating;
   }
   std::vector<HostId> absent;
+  std::vector<Member> staying = record_.members;
   for (const auto& [host, replica] : latest->newcomers) {
+    if (!replica) {
+      std::erase_if(staying, [&, leaver = host](const Member& member) { return member.host == leaver; });
+      continue;
+    }
     // With a quorum of the old members it makes a majority of the new ones.
     if (follower({host, replica}) != nullptr) return {};
     if (standing({host, replica}) == Standing::absent) absent.push_back(host);
   }
   if (latest->newcomers.empty() || record_.members.size() < kReplicas) return absent;
-  // So do all of the old members.
+  // So do the two that stay,
+  const auto sound = [this](const Member& member) { return standing(member) == Standing::trusted; };
+  if (std::ranges::all_of(staying, sound)) return {};
+  // and all of the old members.
   absent.clear();
   for (const Member& member : record_.members) {
     if (standing(member) == Standing::absent) absent.push_back(member.host);

@@ -6,6 +6,18 @@ namespace {
 // Commits may be waiting for the new members, so an unsent change is soon given up.
 constexpr Duration kPatience = 300ms;
 
+std::vector<Seat> changed_seats(const std::vector<Member>& before, const std::vector<Member>& after) {
+  std::vector<Seat> seats;
+  for (const Member& member : after) {
+    if (std::ranges::count(before, member.replica, &Member::replica) == 0)
+      seats.push_back({member.host, member.replica});
+  }
+  for (const Member& member : before) {
+    if (std::ranges::count(after, member.replica, &Member::replica) == 0) seats.push_back({member.host, {}});
+  }
+  return seats;
+}
+
 }  // namespace
 
 void Membership::advance(bool taking_over) {
@@ -16,14 +28,12 @@ void Membership::advance(bool taking_over) {
   if (!change_) {
     std::vector<Member> members = propose(taking_over);
     if (members == group_.record().members) return;
-    if (!same_replicas(members, group_.record().members))
+    if (!same_replicas(members, group_.record().members)) {
+      // A proposal can make a takeover wait, so it must not stand through an outage.
+      if (group_.record().members.size() == kReplicas && !store_answers()) return note_wait(members);
       local_.note(EventKind::members_changing, group_.generation(), host_list(members));
-    std::vector<Seat> newcomers;
-    for (const Member& member : members) {
-      if (!group_.record().has_member(member.host, member.replica))
-        newcomers.push_back({member.host, member.replica});
     }
-    group_.propose(std::move(newcomers));
+    group_.propose(changed_seats(group_.record().members, members));
     group_.also_require(members);
     change_ = {group_.record(), std::move(members), now};
   }
@@ -64,16 +74,26 @@ std::vector<Member> Membership::with_mark() {
   if (!unreachable_since_) unreachable_since_ = now;
   if (now - *unreachable_since_ < timing::kOutAfter) return members;
   // A mark whose fate is unknown would keep the member from counting for as long as the store is down.
-  if (now - store_answered_ < timing::kRetry) {
-    away->out = true;
-    return members;
-  }
+  away->out = store_answers();
+  return members;
+}
+
+// If it has not just done so, it is asked, and nothing is proposed until that ends.
+bool Membership::store_answers() {
+  if (context_.now() - store_answered_ < timing::kRetry) return true;
   next_try_ = Time::max();
   context_.leases.check({}, life_.guard([this](const Result<>& answered) {
     if (answered) store_answered_ = context_.now();
+    failed_checks_ = answered ? 0 : failed_checks_ + 1;
     next_try_ = context_.now() + (answered ? Duration{} : timing::kLease);
   }));
-  return members;
+  return false;
+}
+
+void Membership::note_wait(const std::vector<Member>& members) const {
+  if (failed_checks_ != 1) return;
+  local_.note(EventKind::members_changing, group_.generation(),
+              fmt::format("{}, once the lease store answers", host_list(members)));
 }
 
 // A move that can still be cancelled needs the members as they are.

@@ -33,6 +33,8 @@ class Membership {
   std::vector<Member> with_mark();
   std::vector<Member> with_fitter_host(bool taking_over);
   bool may_change() const;
+  bool store_answers();
+  void note_wait(const std::vector<Member>& members) const;
   void send_swap();
   void note_change() const;
   void end_change();
@@ -45,6 +47,7 @@ class Membership {
   std::optional<Time> unreachable_since_;  // One backup has been, while the other two members voted.
   std::optional<Time> fitter_since_;       // Another host has been fitter for the seat of a stand-in.
   Time store_answered_ = kLongAgo;
+  uint64_t failed_checks_ = 0;  // Of the store, in a row.
   Lifetime life_;
 };
 

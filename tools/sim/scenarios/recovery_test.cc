@@ -593,6 +593,39 @@ TEST_F(WentBack, AHolderThatDiesAsItProposesAMemberCostsNoMoreThanAnyOther) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(WentBack, TheTwoMembersThatStayDoNotWaitForARackThatIsLostInAMove) {
+  world.leases.rule = [&](const HostId& host, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    if (host != D.name || !record || record->member_on(D.name) == nullptr) return Fate::pass;
+    world.sim.after(0ns, [&] { A.lose_power(), D.lose_power(); });
+    return Fate::drop;
+  };
+  E.node().change_goal(
+      "vm",
+      [&](const VmRecord&) {
+        return Goal{{D.name, B.name, C.name}, D.name};
+      },
+      [](const auto&) {});
+  ASSERT_TRUE(within(10s, [&] { return !D.up(); }));
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
+TEST_F(WentBack, NoMemberIsProposedWhileTheLeaseStoreIsDown) {
+  E.node().change_goal(
+      "vm",
+      [&](const VmRecord&) {
+        return Goal{{A.name, B.name, D.name}};
+      },
+      [](const auto&) {});
+  ASSERT_NE(await(EventKind::copy_started), nullptr);
+  world.leases.down = true;
+  ASSERT_EQ(await(EventKind::members_changing, 10s), &A);
+  wait(100ms);
+  for (Host* host : {&A, &D}) host->lose_power();
+  world.leases.heal();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 TEST_F(WentBack, AnotherHostsRecordOfAnUnknownNamesakeDeposesNobody) {
   VmRecord stranger = vm().record();
   stranger.id = {7};
