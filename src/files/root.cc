@@ -185,6 +185,16 @@ uint64_t data_bytes(archive_entry* entry) {
   return total;
 }
 
+// After a `path` record libarchive writes a sparse file's name again, cut to fit the old header, and its
+// reader prefers that. Readers skip a key that they do not know.
+void disable_shortened_name(std::string& header, std::string_view path) {
+  const std::string record = fmt::format(" path={}\n", path);
+  const size_t found = header.find(record);
+  if (found == std::string::npos) return;
+  if (const size_t key = header.find(" GNU.sparse.name=", found + record.size()); key != std::string::npos)
+    header.replace(key + 1, 3, "OLD");
+}
+
 // One entry with no end after it, in the pax format: libarchive writes holes in no other.
 std::string pack_sparse_file(const Archive& source, archive_entry* entry, const std::string& piece) {
   std::string tar;
@@ -196,6 +206,7 @@ std::string pack_sparse_file(const Archive& source, archive_entry* entry, const 
   archive_entry_unset_ctime(entry);
   proceeds(sink, archive_write_open(sink.get(), &tar, nullptr, append, nullptr));
   proceeds(sink, archive_write_header(sink.get(), entry));
+  disable_shortened_name(tar, archive_entry_pathname(entry));
   const void* data = nullptr;
   size_t size = 0;
   for (la_int64_t at = 0, done = 0;

@@ -135,6 +135,22 @@ TEST(Root, AFoldersHolesTakeNoRoom) {
   EXPECT_TRUE(contents(disk, "/log/l\xff") == expected && contents(disk, "/same") == expected);
 }
 
+TEST(Root, AFileWithHolesKeepsALongPath) {
+  const std::filesystem::path folder = testing::TempDir() + "keel-long-holes-" + std::to_string(getpid());
+  const std::string deep = std::string(200, 'd') + "/" + std::string(200, 'e');
+  const std::array names{std::string(110, 'n') + "1", std::string(110, 'n') + "2", deep + "/log"};
+  std::filesystem::create_directories(folder / deep);
+  std::ofstream(folder / "app") << kProgram.content;
+  for (const std::string& name : names) {
+    std::ofstream(folder / name) << name;
+    std::filesystem::resize_file(folder / name, 9 * MiB);
+  }
+  const Result<std::string> tar = pack_folder(folder, 8 * MiB);
+  std::filesystem::remove_all(folder);
+  SparseDisk disk = unpacked(tar.value());
+  for (const std::string& name : names) EXPECT_EQ(contents(disk, "/" + name).substr(0, name.size()), name);
+}
+
 // A fifth extent needs a block for the tree, besides the folder's own.
 TEST(Volume, AFolderThatCannotGrowGivesNoSpace) {
   SparseDisk disk(MiB / kBlockSize);
