@@ -180,6 +180,9 @@ void HttpPool::received(Place connection) {
   }
   const CallId id = connection->call;
   if (!connection->ticket_taken) take_ticket(*connection);
+  // The name may have a better address, or be given one, which only a new connection would find.
+  const bool unserved = response.status >= 502 && response.status <= 504;
+  if (unserved && demote_peer(address_, connection->stream->socket())) message.keep_alive = false;
   if (message.keep_alive && !connection->writer.busy()) {
     calls_.at(id).connection.reset();
     connection->call = 0;

@@ -35,16 +35,23 @@ struct NameLookup::Name {
     return all[text];
   }
 
+  void put_demoted_last() {
+    std::erase_if(demoted, [this](const auto& address) { return std::erase(last, address) == 0; });
+    last.insert(last.end(), demoted.begin(), demoted.end());
+  }
+
   void renew(const std::string& text) {
     const Result<Addresses> found = ask(text);
     const std::scoped_lock lock(mutex);
     asking = false;
     if (found) last = *found;
+    put_demoted_last();
     for (const auto& [lookup, tell] : std::exchange(waiting, {})) tell(found);
   }
 
   std::mutex mutex;
   Addresses last;
+  Addresses demoted;  // The latest is last.
   bool asking = false;
   std::map<const NameLookup*, Callback<Addresses>> waiting;
 };
@@ -61,6 +68,15 @@ NameLookup::NameLookup(const Executor& executor, const std::string& name, Callba
     tell(name_.last);
   }
   if (!std::exchange(name_.asking, true)) std::thread(&Name::renew, &name_, name).detach();
+}
+
+bool NameLookup::demote(const std::string& name, const boost::asio::ip::address& address) {
+  Name& known = Name::of(name);
+  const std::scoped_lock lock(known.mutex);
+  std::erase(known.demoted, address);
+  known.demoted.push_back(address);
+  known.put_demoted_last();
+  return !known.last.empty();
 }
 
 NameLookup::~NameLookup() {

@@ -23,6 +23,10 @@ class NameLookup {
   NameLookup(const NameLookup&) = delete;
   ~NameLookup();
 
+  // The address took a connection and then did not serve, so it now comes after the name's others.
+  // False if `name` was never looked up, as when it is itself an address.
+  static bool demote(const std::string& name, const boost::asio::ip::address& address);
+
  private:
   struct Name;
 

@@ -6,6 +6,8 @@
 #include <atomic>
 #include <thread>
 
+#include "net/http_client.h"
+#include "net/http_server.h"
 #include "net/tcp.h"
 #include "net/test_support.h"
 
@@ -23,6 +25,7 @@ std::atomic<bool>& servers_answer() {
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   const std::string_view text = name;
+  if (text.starts_with("127.")) return real(name, service, hints, found);
   while (text.starts_with("slow") && !servers_answer())
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   const int error = real("127.0.0.1", service, hints, found);
@@ -83,6 +86,39 @@ TEST_F(Names, AnAddressThatRefusesDoesNotEndTheWaitForAnother) {
   test::run_for(context, 400ms);
   test::set_deaf(listener->address(), false);
   EXPECT_TRUE(connects());
+}
+
+// The name's first address is `listener`'s, and its second serves.
+class TwoAddresses : public Names {
+ protected:
+  std::unique_ptr<HttpServer> serve(const std::string& ip, int status) {
+    const auto answer = [status](const HttpRequest&, const HttpRespond& respond) { respond({status}); };
+    return HttpServer::start(context.get_executor(), tls, {.listen = {ip, port}, .handler = answer}).value();
+  }
+
+  bool served_by_second_call(const std::string& name) {
+    HttpClient client(context.get_executor(), tls, {.spare_connections = 0});
+    const auto call = [&] {
+      return test::await<HttpResponse>(context, [&](auto done) { client.send({name, port}, {}, done); });
+    };
+    EXPECT_NE(call().value_or(HttpResponse{0}).status, 200);
+    return call().value_or(HttpResponse{0}).status == 200;
+  }
+
+  const uint16_t port = listener->address().port;
+  const test::Authority authority;
+  const Tls tls = authority.tls({"h1", Role::host}, {"two-closes.test", "two-unserved.test"});
+  const std::unique_ptr<HttpServer> good = serve("127.0.0.2", 200);
+};
+
+TEST_F(TwoAddresses, OneThatAcceptsAndClosesIsPassedOver) {
+  EXPECT_TRUE(served_by_second_call("two-closes.test"));
+}
+
+TEST_F(TwoAddresses, OneThatCannotServeIsPassedOver) {
+  listener.reset();
+  const auto bad = serve("127.0.0.1", 503);
+  EXPECT_TRUE(served_by_second_call("two-unserved.test"));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "net/names.h"
@@ -49,6 +50,10 @@ class RacingDial final : public Dial {
     run_soon(executor, lifetime_.guard([this, source] {
       resolve({source, 0}, sources_, [this] { resolve(to_, targets_, [this] { attempt(); }); });
     }));
+  }
+
+  void demote() const override {
+    if (reached_) NameLookup::demote(to_.host, *reached_);
   }
 
  private:
@@ -102,6 +107,7 @@ class RacingDial final : public Dial {
     socklen_t size = sizeof error;
     ::getsockopt(attempts_[number].socket->descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
     if (error != 0) return failed(attempts_[number].target, error);
+    reached_ = attempts_[number].target.address();
     auto socket = std::move(attempts_[number].socket);
     socket->attach(executor_);  // Afresh, or asio would go on reporting that it is writable.
     finish(std::move(socket));
@@ -135,6 +141,7 @@ class RacingDial final : public Dial {
   std::map<size_t, Attempt> attempts_;
   std::deque<size_t> fresh_;  // The attempts that are not the first at their address.
   size_t started_ = 0;
+  std::optional<boost::asio::ip::address> reached_;
   Timer timer_;
   Lifetime lifetime_;
 };
@@ -181,6 +188,13 @@ class TcpListener final : public Listener {
 std::unique_ptr<Dial> Dial::start(const Executor& executor, const Address& to, const std::string& source,
                                   Callback<std::unique_ptr<Socket>> done, std::function<bool()> may_open) {
   return std::make_unique<RacingDial>(executor, to, source, std::move(done), std::move(may_open));
+}
+
+bool demote_peer(const Address& to, const Socket& socket) {
+  tcp::endpoint peer;
+  socklen_t size = peer.capacity();
+  ::getpeername(socket.descriptor(), peer.data(), &size);
+  return NameLookup::demote(to.host, peer.address());
 }
 
 Result<std::unique_ptr<Listener>> Listener::start(const Executor& executor, const Address& address,

@@ -14,7 +14,13 @@ class Dial {
                                      Callback<std::unique_ptr<Socket>> done,
                                      std::function<bool()> may_open = {});
   virtual ~Dial() = default;
+
+  // The address that it connected to has not served, so later dials try the name's others first.
+  virtual void demote() const = 0;
 };
+
+// The same for a connection that is open. False unless `to` is a name.
+bool demote_peer(const Address& to, const Socket& socket);
 
 class Listener {
  public:

@@ -6,13 +6,18 @@ TlsDial::TlsDial(const Executor& executor, const Tls& tls, const Address& to, co
                  TlsClient client, Callback<std::unique_ptr<TlsStream>> done, std::function<bool()> may_open)
     : done_(std::move(done)), deadline_(executor) {
   const auto give_up = [this, to](std::string_view reason) {
+    dial_->demote();
     finish(fail(Errc::unavailable, "cannot connect to {}: {}", to, reason));
   };
-  deadline_.after(kDeadline, [give_up] { give_up("it does not answer"); });
+  const auto set_deadline = [this, give_up] {
+    deadline_.after(kDeadline, [give_up] { give_up("it does not answer"); });
+  };
+  set_deadline();
   dial_ = Dial::start(
       executor, to, source,
-      [this, tls, client = std::move(client), give_up](auto socket) {
+      [this, tls, client = std::move(client), give_up, set_deadline](auto socket) {
         if (!socket) return finish(pass_on(socket));
+        set_deadline();
         stream_ = std::make_unique<TlsStream>(tls, std::move(*socket));
         stream_->connect(client, [this, give_up](const Result<>& greeted) {
           greeted ? finish(std::move(stream_)) : give_up(greeted.error().message);

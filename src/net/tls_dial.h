@@ -6,7 +6,7 @@
 
 namespace keel {
 
-// A connection and its handshake, within a deadline. Destroy it to give up, which `done` may do.
+// A connection and its handshake, each within a deadline. Destroy it to give up, which `done` may do.
 class TlsDial {
  public:
   static constexpr Duration kDeadline = 2s;
