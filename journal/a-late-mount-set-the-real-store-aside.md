@@ -9,6 +9,8 @@ Found by the tester `assumptions`, a model, with `late-mount-sets-the-real-store
 **Fix.** It gives way to a store that has replicas and shares none with its own, if its own has none or has been mounted over. Neither destroys anything. To ask whether the store began empty in this process
 would not do: the daemon may have restarted on the bare folder, and other hosts may have begun to fill it.
 
+It then [gave way too readily](a-mount-displaced-the-live-store.md).
+
 **Cost.** A VM that was created on the bare folders stays under the mounts, as it would after a restart.
 
 **Tests.** `test_volumes_that_are_mounted_late_keep_their_stores` and `Folder.AStoreWithNoReplicaGivesWayToOneThatComesLate`.

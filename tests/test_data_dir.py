@@ -146,6 +146,22 @@ def test_volumes_that_are_mounted_late_keep_their_stores(start_cluster):
         shell(cluster, host, "test -s data/key-* && ! ls -d volume/set-aside-*")
 
 
+@pytest.mark.network_faults  # For its user namespace.
+def test_volumes_that_are_mounted_once_their_hosts_have_been_refilled_displace_nothing(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    on_hosts = []
+    for host in MEMBERS:
+        on_hosts.append(restart_with_mounts(cluster, host, "mv data volume; mkdir data"))
+        wait_for(lambda: len(cluster.events(kind="members_changed")) > len(on_hosts), "the refill")
+        cluster.wait_until_protected("vm")
+    confirmed = int(cluster.send("vm", "count"))
+    for on_host in on_hosts:
+        on_host("mount --no-canonicalize --bind volume data")
+    wait_for(lambda: all(cluster.events(kind="disk_failed", host=host) for host in MEMBERS), "all to notice")
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+
+
 def fill_most_of_a_volume(start_cluster):
     """Leaves h1 less free room than its store takes."""
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)

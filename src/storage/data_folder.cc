@@ -9,6 +9,7 @@
 #include "base/changes.h"
 #include "storage/disk_store.h"
 #include "storage/posix_file_system.h"
+#include "storage/segments/survey.h"
 #include "storage/try.h"
 
 namespace keel::storage {
@@ -20,6 +21,7 @@ constexpr const char* kDraftName = "being-put-back";
 constexpr uint64_t kPastAnyEnd = uint64_t{1} << 42;
 constexpr size_t kCopyPiece = 256 * KiB;
 constexpr uint64_t kMostUnfreed = 64 * MiB;
+constexpr Duration kLongestPassingError = 1min;
 // One bad block is rot, which the store's checksums find and repair at less cost. An older copy differs in at
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
@@ -43,8 +45,24 @@ bool is_of_a_replica(const std::string& name) {
   return is_store_file(name) && name.find_first_of("0123456789") != std::string::npos;
 }
 
-// Keeps holes. `on_copied` hears how far it has come. Errc::corrupt if it is the source that fails.
-Result<> copy_contents(File& from, File& to, const std::function<Result<>(uint64_t end)>& on_copied) {
+Result<segments::Survey> look_into(FileSystem& files) {
+  return segments::survey(files, segments::Settings().segment);
+}
+
+std::set<VmId> stamped_replicas(FileSystem& files) {
+  std::set<VmId> vms;
+  const auto found = look_into(files);
+  if (!found) return vms;
+  for (const auto& [vm, replica] : found->contents.catalog.replicas) {
+    if (replica.meta.stamp) vms.insert(vm);
+  }
+  return vms;
+}
+
+// Keeps holes. `on_copied` hears how far it has come. Errc::corrupt if it is the source that fails. Unless
+// `every_block` is needed, one that cannot be read becomes zeros.
+Result<> copy_contents(File& from, File& to, bool every_block,
+                       const std::function<Result<>(uint64_t end)>& on_copied) {
   const auto unreadable = [](const auto& result) {
     return fail(Errc::corrupt, "{}", result.error().message);
   };
@@ -56,7 +74,9 @@ Result<> copy_contents(File& from, File& to, const std::function<Result<>(uint64
     if (!data) return unreadable(data);
     if (!*data) break;
     offset = **data / kBlockSize * kBlockSize;
-    if (const auto read = from.read_what_is_left(offset, piece); !read) return unreadable(read);
+    const auto read =
+        every_block ? from.read(offset, piece) : from.read_what_is_left(offset, piece).map([](bool) {});
+    if (!read) return unreadable(read);
     for (size_t first = 0, end = 0; first < kCopyPiece; first = end += kBlockSize) {
       while (end < kCopyPiece && !all_zeros(piece.data() + end)) end += kBlockSize;
       if (end > first) KEEL_TRY(to.write(offset + first, {piece.data() + first, end - first}));
@@ -85,8 +105,8 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
-Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path) {
-  const std::shared_ptr<DataFolder> folder(new DataFolder(path));
+Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path, std::string owner) {
+  const std::shared_ptr<DataFolder> folder(new DataFolder(path, std::move(owner)));
   KEEL_TRY(folder->enter());
   KEEL_TRY(folder->hold_all());
   return folder;
@@ -236,11 +256,14 @@ Result<std::string> DataFolder::mend() {
     if (!held.file->sync()) held.watch->forget();
   }
   std::ignore = check_contents();  // For the files that it marks.
+  const Inode before = folder_;
+  if (inode_at(path_) != folder_) served_ = stamped_replicas(*files_);
   KEEL_TRY(enter());
   const auto yields = yields_to_newcomer();
   KEEL_TRY(yields);
   if (*yields) {
     held_.clear();
+    left_ = before;
     return hold_all().map([this] {
       return fmt::format("{} now leads to another store, which this host uses from now on", path_.native());
     });
@@ -286,6 +309,10 @@ Result<bool> DataFolder::yields_to_newcomer() {
   if (found->empty() ||
       std::ranges::any_of(*found, [this](const auto& name) { return held_.contains(name); }))
     return false;
+  if (const auto outranks = outranks_newcomer(); !outranks || *outranks)
+    return outranks.map(std::logical_not());
+  // The store that this one displaced is uncovered again.
+  if (folder_ == left_ && !has_only_copy()) return true;
   std::error_code error;
   const fs::path folder = fs::canonical(path_, error);
   return std::ranges::all_of(held_, [&](const auto& entry) {
@@ -293,6 +320,19 @@ Result<bool> DataFolder::yields_to_newcomer() {
     // The kernel still gives a file that has been mounted over the path that it had.
     const bool covered = fs::read_symlink(path_of_descriptor(*held.file), error) == folder / name;
     return inode_at(path_ / name) != held.inode && (covered || !is_of_a_replica(name));
+  });
+}
+
+// A VM that has refilled this store has gone on without the newcomer's replica.
+Result<bool> DataFolder::outranks_newcomer() {
+  if (std::ranges::none_of(held_, [](const auto& entry) { return is_of_a_replica(entry.first); }))
+    return false;
+  return look_into(*files_).map([this](const segments::Survey& newcomer) {
+    // Releases before 0.4.0 name no owner.
+    const std::string owner = newcomer.found ? newcomer.found->root.owner() : "";
+    return (!owner.empty() && owner != owner_) || std::ranges::any_of(served_, [&](VmId vm) {
+             return newcomer.contents.catalog.replicas.contains(vm);
+           });
   });
 }
 
@@ -316,7 +356,7 @@ Result<std::string> DataFolder::set_aside_strangers() {
 
 // A deleted file keeps its room, and the volume may have none for a second copy. So each part of it is freed
 // once the draft has that durably, and the draft is kept for the next try.
-Result<> DataFolder::copy_to_draft(Held& held) {
+Result<> DataFolder::copy_to_draft(Held& held, bool every_block) {
   if (!held.draft) {
     KEEL_TRY(files_->remove(kDraftName));
     KEEL_TRY(files_->open(kDraftName, Access::write).map([&](auto draft) { held.draft = std::move(draft); }));
@@ -324,7 +364,7 @@ Result<> DataFolder::copy_to_draft(Held& held) {
   const bool deleted = is_deleted(*held.file);
   const uint64_t step = std::min(kMostUnfreed, files_->free_bytes() / 2);
   uint64_t freed = 0;
-  return copy_contents(*held.file, *held.draft, [&](uint64_t end) -> Result<> {
+  return copy_contents(*held.file, *held.draft, every_block, [&](uint64_t end) -> Result<> {
     if (!deleted || end - freed + kCopyPiece < step) return {};
     KEEL_TRY(held.draft->sync());
     held.watch->forget();  // Or the holes would pass for another program's writes.
@@ -339,7 +379,15 @@ Result<> DataFolder::put_back(const std::string& name, Held& held) {
       linkat(AT_FDCWD, path_of_descriptor(*held.file).c_str(), AT_FDCWD, (path_ / name).c_str(),
              AT_SYMLINK_FOLLOW) == 0)
     return files_->sync();
-  if (const auto copied = copy_to_draft(held); !copied) {
+  // What cannot be read of a deleted file goes for good, so the error first gets time to pass.
+  const Time now = std::chrono::steady_clock::now();
+  const bool patient =
+      is_deleted(*held.file) && now - held.unreadable_since.value_or(now) < kLongestPassingError;
+  if (const auto copied = copy_to_draft(held, patient); !copied) {
+    if (copied.error().code == Errc::corrupt && patient) {
+      held.unreadable_since = held.unreadable_since.value_or(now);
+      return fail(Errc::io, "{}", copied.error().message);
+    }
     if (copied.error().code == Errc::corrupt || !is_deleted(*held.file)) {
       held.draft.reset();
       KEEL_TRY(files_->remove(kDraftName));

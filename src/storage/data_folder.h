@@ -2,12 +2,16 @@
 //
 // An open file outlives its name: writes to one that was deleted, replaced or unmounted go on succeeding, and
 // are gone at the next start. So the folder holds each of the store's files open, notices when its path leads
-// elsewhere, and can then write it back from the descriptor. It knows nothing of what the files mean.
+// elsewhere, and can then write it back from the descriptor. It looks into the files only to choose
+// between two stores.
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <set>
 
+#include "base/ids.h"
+#include "base/time.h"
 #include "storage/watched_file.h"
 
 namespace keel::storage {
@@ -16,7 +20,8 @@ namespace keel::storage {
 class DataFolder final : public FileSystem {
  public:
   // Makes the directory if need be, and keeps it locked. Errc::conflict if it already is.
-  static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path);
+  // `owner` is that of the store's settings.
+  static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path, std::string owner = {});
 
   // Fails unless a start would find, under the path, the very files that the store has been writing.
   // For one thread at a time.
@@ -47,9 +52,11 @@ class DataFolder final : public FileSystem {
     std::shared_ptr<Watch> watch = std::make_shared<Watch>();
     bool spoiled = false;         // Somebody else has written into it, so what it held is gone.
     std::shared_ptr<File> draft;  // Holds what has been punched out of `file`, while that is being put back.
+    std::optional<Time> unreadable_since;
   };
 
-  explicit DataFolder(std::filesystem::path path) : path_(std::move(path)) {}
+  DataFolder(std::filesystem::path path, std::string owner)
+      : path_(std::move(path)), owner_(std::move(owner)) {}
 
   static Result<Inode> inode_at(const std::filesystem::path& path);
   Result<> enter();
@@ -61,13 +68,17 @@ class DataFolder final : public FileSystem {
   Result<std::string> set_aside_strangers();
   Result<> hold_all();
   Result<bool> yields_to_newcomer();
+  Result<bool> outranks_newcomer();
   Result<> put_back(const std::string& name, Held& held);
-  Result<> copy_to_draft(Held& held);
+  Result<> copy_to_draft(Held& held, bool every_block);
 
   const std::filesystem::path path_;
+  const std::string owner_;
   std::shared_ptr<FileSystem> files_;
   Inode folder_;
-  std::mutex mutex_;  // Guards `held_`, and is never held while waiting for the disk.
+  std::optional<Inode> left_;  // The folder of the store that last gave way.
+  std::set<VmId> served_;      // The VMs that had filled a replica of this store when its path last changed.
+  std::mutex mutex_;           // Guards `held_`, and is never held while waiting for the disk.
   std::map<std::string, Held> held_;
 };
 

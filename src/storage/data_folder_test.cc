@@ -1,6 +1,8 @@
 #include "storage/data_folder.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <random>
@@ -152,6 +154,30 @@ TEST_F(Folder, AStoreWithNoReplicaGivesWayToOneThatComesLate) {
   EXPECT_EQ(complaint(), "");
   for (const auto& [name, access] : kFiles)
     EXPECT_TRUE(found_at(fs::path("data") / name) == contents('a')) << name;
+}
+
+TEST_F(Folder, AStoreThatGaveWayIsTakenUpAgainWhenItIsBack) {
+  ASSERT_TRUE(folder->remove("log-1"));
+  ASSERT_EQ(shell("mv data first && mv old data && touch first/log-2"), 0);
+  ASSERT_THAT(folder->mend().value(), HasSubstr("another store"));
+  ASSERT_EQ(shell("mv data old && mv first data"), 0);
+  EXPECT_THAT(folder->mend().value(), HasSubstr("another store"));
+  EXPECT_TRUE(found_at("data/mark") == contents('b'));
+}
+
+TEST_F(Folder, ADeletedFileOutlastsAPassingReadError) {
+  const int held = folder->open("mark", Access::write).value()->descriptor();
+  const int readable = dup(held);
+  const int unreadable = open((root / "data/mark").c_str(), O_WRONLY);
+  ASSERT_EQ(shell("rm data/mark"), 0);
+  ASSERT_EQ(dup2(unreadable, held), held);
+  EXPECT_FALSE(folder->mend());
+  EXPECT_TRUE(folder->has_only_copy());
+  ASSERT_EQ(dup2(readable, held), held);
+  EXPECT_TRUE(folder->mend());
+  EXPECT_TRUE(found_at("data/mark") == contents('b'));
+  close(readable);
+  close(unreadable);
 }
 
 TEST_F(Folder, AnotherDaemonsFolderIsLeftAlone) {
