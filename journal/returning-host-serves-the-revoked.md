@@ -20,9 +20,7 @@ cannot tell that from an outage of the store, through which VMs must serve. The 
 A host that is behind refuses operators' reads too. The first operator and hosts are excepted, since a lone survivor must be exportable, and those
 keys open etcd anyway.
 
-That remainder is open. The tester `repeats`, a model, showed it as `two-hosts-cut-off-together-serve-the-revoked`: the pair holds a revoked client's
-request, and passes it on when the cut heals. A majority of racks as vouchers would stop VMs that must serve without the store. Still to try: send the
-certificate's time of issue with a request, so that the primary, which knows, checks it again.
+That trust between two hosts was itself a bug, and [a majority has replaced it](two-cut-off-hosts-vouched-for-each-other.md).
 
 ## Cost
 One mutex for each request. `cert revoke` takes 3 s more when a host is silent. After a stall of over 2 s, requests wait for one round trip. A host

@@ -2,14 +2,16 @@
 
 import json
 import re
+import select
 import shutil
+import ssl
+import subprocess
 import time
 from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
-from open_bugs import open_bug
 
 from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
@@ -171,7 +173,6 @@ def test_a_host_that_reaches_nobody_shows_guests_data_only_to_the_first_operator
     assert status(cluster, cluster.directory, "h4", target="/v1/hosts/h4/audit") == 200
 
 
-@open_bug("two-hosts-cut-off-together-serve-the-revoked")
 @pytest.mark.network_faults
 def test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other(start_cluster):
     cluster = start_cluster(hosts=5, stand_ins=True)
@@ -182,6 +183,94 @@ def test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_othe
     assert cluster.call("POST", "/v1/revocations?holder=operator:ana", via=["h1"]).status == 200
     time.sleep(5)
     assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
+
+
+@pytest.mark.network_faults
+def test_a_pair_that_is_cut_off_keeps_no_revoked_payment_for_later(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    east = issue(cluster, "east")
+    assert status(cluster, east, "h4", "PUT", "/v1/vms/teller/inbox/east/1") == 200
+    cluster.dev("partition", "h4", "h5")
+    assert cluster.call("POST", "/v1/revocations?holder=client:east", via=["h1"]).status == 200
+    time.sleep(3.2)
+    link = HTTPSConnection(cluster.servers["h4"]["address"], context=tls_context(east), timeout=30)
+    with closing(link):
+        link.request("PUT", "/v1/vms/teller/inbox/east/2", b"settle stolen paid")
+        time.sleep(0.5)
+        cluster.dev("heal")
+        with suppress(OSError):
+            assert link.getresponse().status in (403, 503)
+    assert cluster.send("teller", "count", via=["h4"]) == "settled 0 refused 0"
+
+
+def test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revocation(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    east = issue(cluster, "east")
+    cluster.dev("kill", "lease-store")
+    fault = cluster.dev("kill", "h3", "h4", "h5")["fault"]
+    time.sleep(3.2)
+    for number, host in enumerate(("h1", "h2"), 1):
+        assert status(cluster, east, host, "PUT", f"/v1/vms/teller/inbox/east/{number}") == 200
+    cluster.dev("heal", fault)
+    cluster.dev("restart", "lease-store")
+    wait_for(lambda: cluster.get("/v1/vms/teller")["protected"], "the replicas")
+
+    cluster.dev("kill", "h1", "h2")
+    with pytest.raises(CommandFailed, match="two hosts of teller"):
+        cluster.keel("cert", "revoke", "client:east")
+    cluster.dev("restart", "h1", "h2")
+
+
+def etcdctl(cluster, member, folder, *arguments):
+    return ["etcdctl", "--endpoints", f"https://{cluster.servers[member]['address']}", "--dial-timeout=1s",
+            "--command-timeout=1s", "--cacert", folder / "ca.pem", "--cert", folder / "certificate.pem",
+            "--key", folder / "key.pem", *arguments]
+
+
+def test_etcd_and_the_bank_refuse_a_revoked_hosts_key(start_cluster):
+    cluster = start_cluster(stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    stolen, sound = (cluster.directory / "servers" / host for host in ("h4", "h3"))
+
+    def etcd_takes(folder, member):
+        put = etcdctl(cluster, member, folder, "put", "a", "b")
+        return subprocess.run(put, capture_output=True).returncode == 0
+
+    def bank_answers(folder):
+        tls = ssl.create_default_context(cafile=folder / "ca.pem")
+        tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+        with closing(Api([cluster.servers["bank"]["address"]], tls, 30)) as api:
+            return api.call("POST", "/v1/streams/other/open", b'{"generation": 9, "attempt": 1}').status
+
+    wait_for(lambda: etcd_takes(stolen, "lease1"), "etcd")
+    assert bank_answers(stolen) == 200
+    watch = etcdctl(cluster, "lease1", stolen, "watch", "a")
+    with subprocess.Popen(watch, stdout=subprocess.PIPE) as watcher:
+        try:
+            wait_for(lambda: etcd_takes(sound, "lease1") and select.select([watcher.stdout], [], [], 0.2)[0],
+                     "the watch to begin")
+            cluster.dev("kill", "lease3")
+            cluster.keel("cert", "revoke", "host:h4", cut_off=True)
+            run(*etcdctl(cluster, "lease1", sound, "put", "a", "afterwards", "--command-timeout=20s"))
+            cluster.dev("restart", "lease3")
+            assert not any(etcd_takes(stolen, member) for member in ("lease3", "lease1"))
+        finally:
+            watcher.kill()
+        assert b"afterwards" not in watcher.stdout.read()
+    wait_for(lambda: etcd_takes(sound, "lease3"), "the member that was down")
+    assert not etcd_takes(stolen, "lease3")
+    assert bank_answers(stolen) == 403
+    assert cluster.send("teller", "settle a paid", via=["h1"]) == "settled 1"
+
+    # Neither needs a host to remind it.
+    cluster.dev("kill", *cluster.hosts)
+    cluster.dev("delete-records")
+    cluster.dev("restart", "lease-store", "bank")
+    wait_for(lambda: etcd_takes(sound, "lease2"), "etcd")
+    assert not etcd_takes(stolen, "lease2")
+    assert bank_answers(stolen) == 403
 
 
 def test_hosts_that_stall_together_serve_again_without_the_lease_store(cluster):

@@ -21,6 +21,33 @@ struct Options {
   WaitOptions wait;
 };
 
+// etcd's gates and the banks answer no question about it, and have learnt of it in that time.
+bool calls_other_servers(const std::string& holder) {
+  const Role role = parse_holder(holder)->role;
+  return role == Role::host || role == Role::etcd || role == Role::operator_;
+}
+
+// Silent hosts may only be cut off. A majority of them, or of one VM's, would vouch for each other.
+Result<> check_minority(ApiClient& api, const std::set<std::string>& down, size_t hosts) {
+  if (down.size() < 2) return {};
+  const auto unsure = [&](const std::string& which) {
+    return fail(
+        Errc::unknown,
+        "the revocation is in force on every host that answers. {} do not, and {}: if they still run, "
+        "they accept the certificate until they reach the others",
+        some_of(down), which);
+  };
+  if (2 * down.size() > hosts) return unsure("are most of the hosts");
+  const Result<Json> listed = api.get("/v1/vms");
+  if (!listed) return unsure("may be most of a VM's hosts");
+  for (const Json& vm : listed->at("vms")) {
+    const auto silent = [&](const Json& replica) { return down.contains(replica.at("host")); };
+    if (std::ranges::count_if(vm.at("replicas"), silent) >= 2)
+      return unsure(fmt::format("include two hosts of {}", word(vm.at("name"))));
+  }
+  return {};
+}
+
 Result<std::string> revoke_target(const Options& options) {
   const Result<Identity> holder = parse_holder(options.holder);
   if (!holder) return pass_on(holder);
@@ -50,6 +77,7 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
   std::set<std::string>& down = (*hosts)->down;
   std::set<std::string> unsure = (*hosts)->up;
   unsure.insert(down.begin(), down.end());
+  const size_t host_count = unsure.size();
   const Time spread_at = steady_now() + kSpreading;
   std::optional<Time> all_know_at;
   const auto look = [&]() -> Pending {
@@ -67,10 +95,14 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
     if (const Result<> answered = (*hosts)->wait(); !answered) return pass_on(answered);
     if (!unsure.empty()) return "not yet in force on " + some_of(unsure);
     all_know_at = all_know_at.value_or(steady_now());
+    if (down.empty() && steady_now() < spread_at && calls_other_servers(revocation.at("holder")))
+      return "waiting for etcd and the bank to learn of it";
     if (down.empty() || steady_now() > *all_know_at + kRevocationsTrusted) return kDone;
     return fmt::format("waiting until {} can no longer go by an older list", some_of(down));
   };
-  return wait_for(wait, look).map([&] { return down; });
+  return wait_for(wait, look).and_then([&] { return check_minority(api, down, host_count); }).map([&] {
+    return down;
+  });
 }
 
 Result<> revoke(const Cli& cli, ApiClient& api, const Options& options) {

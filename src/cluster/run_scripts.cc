@@ -17,8 +17,15 @@ cd "$(dirname "$0")"
 // With this timing, an election is over about when the shortest lease of a host that died with the leader
 // ends.
 constexpr std::string_view kEtcd = R"sh(export GOMAXPROCS=4
+ca=$PWD/ca.pem certificate=$PWD/certificate.pem key=$PWD/key.pem
+# etcd puts its socket in the working folder. Clients reach it through the gate, and each ends with the other.
+mkdir -p {state}
+cd {state}
+rm -f etcd-$$:0
+{{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
+  --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
 exec etcd --name {name} --data-dir {data} \
-  --listen-client-urls https://{client} --advertise-client-urls https://{client} \
+  --listen-client-urls unix://etcd-$$:0 --advertise-client-urls https://{client} \
   --listen-peer-urls https://{listeners} \
   --initial-advertise-peer-urls https://{peer} \
   --initial-cluster {members} \
@@ -26,10 +33,8 @@ exec etcd --name {name} --data-dir {data} \
   --heartbeat-interval 15 --election-timeout 150 --pre-vote \
   --auto-compaction-mode periodic --auto-compaction-retention 10m --snapshot-count 10000 \
   --enable-grpc-gateway=false --logger zap \
-  --client-cert-auth --client-cert-allowed-hostname {user_name} \
-  --trusted-ca-file ca.pem --cert-file certificate.pem --key-file key.pem \
   --peer-client-cert-auth --peer-cert-allowed-hostname {peer_name} \
-  --peer-trusted-ca-file ca.pem --peer-cert-file certificate.pem --peer-key-file key.pem \
+  --peer-trusted-ca-file "$ca" --peer-cert-file "$certificate" --peer-key-file "$key" \
   "$@"
 )sh";
 
@@ -103,9 +108,10 @@ std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
                         const std::filesystem::path& data) {
   using namespace fmt::literals;
   return std::string(kPreamble) +
-         fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data), "client"_a = member.client,
-                     "listeners"_a = fmt::join(member.listeners, ",https://"), "peer"_a = member.peer,
-                     "members"_a = peer_list(spec), "cluster"_a = spec.name, "user_name"_a = kEtcdUserName,
+         fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data.filename()),
+                     "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ",https://"),
+                     "peer"_a = member.peer, "members"_a = peer_list(spec), "cluster"_a = spec.name,
+                     "state"_a = quoted(data.has_parent_path() ? data.parent_path() : "."),
                      "peer_name"_a = kEtcdPeerName);
 }
 

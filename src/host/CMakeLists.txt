@@ -1,12 +1,14 @@
 find_package(CLI11 REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 
+keel_library(keel_revocation_file SOURCES durable_file.cc revocation_file.cc DEPS keel_net nlohmann_json::nlohmann_json)
+
 keel_library(keel_host
   SOURCES
     beat_network.cc signed_beat.cc supervisor.cc
     api/cluster_routes.cc api/deadline.cc api/exchange.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
-    api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc durable_file.cc revoker.cc
+    api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc etcd_gate.cc revoker.cc
     api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/import_json.cc api/import_routes.cc api/recovery_routes.cc
     api/environment.cc api/on_holder.cc api/program_json.cc api/restart_routes.cc api/root_program.cc
@@ -15,7 +17,7 @@ keel_library(keel_host
     threaded_store.cc
   DEPS
     keel_api keel_control keel_etcd_outlet keel_files keel_lease keel_outlet keel_protocol keel_storage keel_vm
-    prometheus-cpp::core spdlog::spdlog)
+    keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.
 file(READ page/index.html PAGE_HTML)

@@ -2,6 +2,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
@@ -12,6 +13,7 @@
 #include "base/scheduling.h"
 #include "base/standard_streams.h"
 #include "host/daemon.h"
+#include "host/etcd_gate.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
 #include "net/descriptors.h"
@@ -64,6 +66,38 @@ void prepare_process() {
   spdlog::set_formatter(std::move(format));
 }
 
+struct GateArguments {
+  std::string listen;
+  keel::TlsFiles files;
+  keel::host::GateOptions options;
+
+  CLI::App* add_to(CLI::App& app) {
+    CLI::App* gate = app.add_subcommand("etcd-gate", "Keep revoked certificates from an etcd member");
+    gate->add_option("--listen", listen, "The member's client address")->required();
+    gate->add_option("--etcd-socket", options.etcd_socket, "Where etcd listens")->required();
+    gate->add_option("--etcd-pid", options.etcd, "The gate ends with this process")->required();
+    gate->add_option("--state-dir", options.state_dir, "The folder for revoked.jsonl")->required();
+    gate->add_option("--ca", files.ca, "The authority")->required();
+    gate->add_option("--cert", files.certificate, "The member's certificate")->required();
+    gate->add_option("--key", files.key, "Its key")->required();
+    return gate;
+  }
+};
+
+int run_gate(GateArguments gate) {
+  using namespace keel;
+  const Result<Tls> tls = parse_address(gate.listen).and_then([&](const Address& address) {
+    gate.options.listen = address;
+    return Tls::load(gate.files);
+  });
+  if (!tls) return complain(tls.error(), kBadConfiguration);
+  ::prctl(PR_SET_NAME, "keel-etcd-gate");
+  prepare_process();
+  const Result<> ran = host::run_etcd_gate(gate.options, *tls);
+  end_soon_in_any_case(ran ? EXIT_SUCCESS : EXIT_FAILURE);
+  return ran ? EXIT_SUCCESS : complain(ran.error(), EXIT_FAILURE);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -74,16 +108,20 @@ int main(int argc, char** argv) {
   bool supervised = false;
   CLI::App app("One host of a Keel cluster.", "keeld");
   app.set_version_flag("--version", "keeld " KEEL_VERSION);
-  app.add_option("--config", file, "The host's keeld.toml")->required()->type_name("FILE");
+  app.add_option("--config", file, "The host's keeld.toml")->type_name("FILE");
   app.add_flag("--check", check_only, "Read the configuration and certificates, and exit");
   app.add_flag("--supervise", supervised,
                "Run the daemon as a child, and tell the other hosts when it has ended");
+  GateArguments gate_arguments;
+  const CLI::App* gate = gate_arguments.add_to(app);
   try {
     app.parse(argc, argv);
+    if (!*gate && app.count("--config") == 0) throw CLI::RequiredError("--config");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kBadConfiguration;
   }
 
+  if (*gate) return run_gate(gate_arguments);
   if (supervised && !check_only && std::getenv(host::kSupervisorVariable) == nullptr) {
     const Result<int> ended = host::supervise(argv);
     return ended ? *ended : complain(ended.error(), EXIT_FAILURE);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
-#include <sstream>
 
 #include "api/revocation_time.h"
 #include "api/sha256.h"
@@ -11,60 +10,21 @@
 #include "host/api/forward.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
-#include "host/durable_file.h"
 #include "net/certificates.h"
 
 namespace keel::host {
 namespace {
 
-constexpr const char* kFileName = "revoked.jsonl";
-constexpr std::string_view kKeyPrefix = "/keel/revoked/";
-// The digest of all that the last writer knew, so that a poll reads one small key.
-constexpr const char* kDigestKey = "/keel/revoked-digest";
 constexpr const char* kExchangeTarget = "/v1/revocations/exchange";
 constexpr const char* kRecordHeader = "keel-host-record";  // The caller's own.
-// A line of an exchange's answer, which older hosts skip.
-constexpr std::string_view kBehindToo = "{\"behind\":true}\n";
 constexpr const char* kRevokeTarget = "/v1/revocations";
 constexpr Duration kPoll = 1s;
-constexpr Duration kQuickPoll = 200ms;  // While requests are held.
+constexpr Duration kQuickPoll = 100ms;  // While requests are held.
 constexpr Duration kLongestHold = 1s;
 constexpr Duration kLargestSkew = 5min;
 constexpr size_t kHostsAsked = 2;
 constexpr size_t kMostRevocations = 10'000;
 constexpr size_t kLongestSerial = 40;
-constexpr size_t kMostBytes = 16 * MiB;
-
-Json json_of(const Revocation& revocation) {
-  return {{"holder", revocation.holder},
-          {"issued_until_ns", revocation.issued_until_ns},
-          {"keep", revocation.kept}};
-}
-
-std::string lines_of(const std::set<Revocation>& all) {
-  std::string lines;
-  for (const Revocation& revocation : all) lines += to_text(json_of(revocation)) + "\n";
-  return lines;
-}
-
-// A line that a power cut tore was never confirmed, and is skipped.
-std::set<Revocation> read_lines(const std::string& text) {
-  std::set<Revocation> all;
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    Json in = parse_json(line).value_or(Json());
-    if (in.is_object() && in["holder"].is_string() && in["issued_until_ns"].is_number_integer() &&
-        in["keep"].is_string())
-      all.insert({in["holder"], in["issued_until_ns"], in["keep"]});
-  }
-  return all;
-}
-
-std::set<Revocation> lacking(const std::set<Revocation>& all, const std::set<Revocation>& present) {
-  std::set<Revocation> rest;
-  std::ranges::set_difference(all, present, std::inserter(rest, rest.end()));
-  return rest;
-}
 
 // An empty set has none, so a cluster that has revoked nothing writes nothing.
 std::string digest_of(const std::set<Revocation>& all) { return all.empty() ? "" : sha256(lines_of(all)); }
@@ -90,8 +50,7 @@ Result<Revocation> read_revocation(const Exchange& exchange) {
 }
 
 // Somebody must be able to see what is wrong with a host that reaches nobody, to rescue a VM from it, and to
-// tell it of a revocation. Hosts' keys and the first operator's are not stopped by one anyway: etcd takes
-// them.
+// tell it of a revocation.
 bool allowed_while_behind(const ApiRoute& route, const HttpRequest& request) {
   const Identity& caller = request.caller;
   const bool trusted =
@@ -112,12 +71,12 @@ Revoker::Revoker(const Services& services, Executor disk)
     : services_(services),
       disk_(std::move(disk)),
       revoked_(services.tls.revocations()),
-      saved_(read_lines(read_all_lines(services.config.log_dir / kFileName, kMostBytes).value_or(""))),
+      file_(services.config.log_dir, revoked_),
+      banks_(services),
+      digest_(digest_of(revoked_.list())),
       poller_(services.core),
       patience_(services.core) {
-  revoked_.add(saved_);
-  digest_ = digest_of(revoked_.list());
-  unsaved_ = revoked_.list() != saved_;
+  banks_.send();
   poller_.after({}, [this] { poll(); });
 }
 
@@ -132,49 +91,104 @@ void Revoker::add_routes(Router& router) {
   };
   router.add(
       {"POST", kRevokeTarget, on_core_of_this(&Revoker::revoke), {"holder", "issued_until_ns", "keep"}});
-  router.add(
-      {"POST", kExchangeTarget, on_core_of_this(&Revoker::on_exchange), {}, Access::hosts, kMostBytes});
+  router.add({"POST",
+              kExchangeTarget,
+              on_core_of_this(&Revoker::on_exchange),
+              {},
+              Access::hosts,
+              kMostRevokedBytes});
   router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list)});
 }
 
 void Revoker::admit(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {
-  const bool unconditional = route.access == Access::anyone || route.access == Access::hosts;
-  auto decide = [this, &route, unconditional, exchange, serve = std::move(serve)] {
-    // A request can lie in a socket's buffer from before the revocation closed its connection.
-    if (const Result<> valid = revoked_.check(exchange.request().caller); !valid)
-      return exchange.refuse(valid.error());
-    if (unconditional || caught_up() || allowed_while_behind(route, exchange.request())) return serve();
-    exchange.refuse(fail(Errc::unavailable,
-                         "{} has not reached the lease store or another rack lately, so it may have missed a "
-                         "revocation",
-                         services_.config.name));
-  };
-  if (unconditional || caught_up()) return decide();
-  services_.on_core([this, decide = std::move(decide)] {
-    hold_if_behind();
-    holding_ ? held_.push_back(decide) : decide();
+  if (route.access == Access::anyone || route.access == Access::hosts || has_the_store())
+    return pass(exchange, serve);
+  services_.on_core([this, &route, exchange, serve = std::move(serve)] {
+    hold({exchange, serve, allowed_while_behind(route, exchange.request())});
   });
 }
 
-void Revoker::hold_if_behind() {
-  if (caught_up() || std::exchange(behind_, true)) return;
-  holding_ = true;
-  patience_.after(kLongestHold, [this] { release_held(); });
-  poller_.after({}, [this] { poll(); });
+// A request can lie in a socket's buffer from before the revocation closed its connection.
+void Revoker::pass(const Exchange& exchange, const std::function<void()>& serve) {
+  const Result<> valid = revoked_.check(exchange.request().caller);
+  valid ? serve() : exchange.refuse(valid.error());
 }
 
-// An answer may have waited out a freeze, so it speaks only for the time of the question.
-void Revoker::note_compared(Time asked_at) {
-  trusted_until_ = std::max(trusted_until_.load(), asked_at + kRevocationsTrusted);
-  if (!caught_up()) return;
-  behind_ = false;
-  all_behind_since_.reset();
-  release_held();
+bool Revoker::has_the_store() const { return steady_now() < synced_at_.load() + kRevocationsTrusted; }
+
+std::vector<HostId> Revoker::hosts_of(const std::string& vm) const {
+  std::vector<HostId> hosts;
+  const VmRecord* record = services_.node.known_record(vm);
+  if (record == nullptr || record->goal.deleted) return hosts;
+  for (const Member& member : record->members) hosts.push_back(member.host);
+  return hosts;
 }
 
-void Revoker::release_held() {
-  holding_ = false;
-  for (const auto& decide : std::exchange(held_, {})) decide();
+// Nothing for a host that knows no other, since it would be its own majority.
+std::vector<HostId> Revoker::all_hosts() const {
+  std::vector<HostId> hosts;
+  for (const auto& [host, record] : services_.addresses.records()) hosts.push_back(host);
+  if (hosts.size() == 1) hosts.clear();
+  return hosts;
+}
+
+bool Revoker::compared_with_most_of(const std::vector<HostId>& hosts) const {
+  const Time since = steady_now() - kRevocationsTrusted;
+  const auto compared = [&](const HostId& host) {
+    const auto peer = peers_.find(host);
+    return host == services_.config.name || (peer != peers_.end() && peer->second.compared_at > since);
+  };
+  return 2 * std::ranges::count_if(hosts, compared) > std::ssize(hosts);
+}
+
+bool Revoker::caught_up_for(const std::string& vm) const {
+  return has_the_store() || compared_with_most_of(hosts_of(vm)) || compared_with_most_of(all_hosts());
+}
+
+// A VM's own hosts are asked before their last answers run out, so that steady requests never wait.
+void Revoker::hold(Held request) {
+  if (has_the_store()) return pass(request.exchange, request.serve);
+  const Time now = steady_now();
+  if (!behind_since_) {
+    behind_since_ = now;
+    poller_.after({}, [this] { poll(); });
+  }
+  request.until = (request.allowed_while_behind ? *behind_since_ : now) + kLongestHold;
+  const std::vector<HostId> own = hosts_of(request.exchange.names().vm);
+  ask(own);
+  if (settle(request)) return;
+  if (own.empty()) ask(all_hosts());
+  if (held_.empty()) patience_.after(kQuickPoll, [this] { look_further(); });
+  held_.push_back(std::move(request));
+}
+
+// False if it is to wait on.
+bool Revoker::settle(const Held& request) {
+  const bool caught_up = caught_up_for(request.exchange.names().vm);
+  if (!caught_up && steady_now() < request.until) return false;
+  if (caught_up || request.allowed_while_behind || !revoked_.check(request.exchange.request().caller)) {
+    pass(request.exchange, request.serve);
+  } else {
+    request.exchange.refuse(fail(Errc::unavailable,
+                                 "{} has not reached the lease store or enough other hosts lately, so it may "
+                                 "have missed a revocation",
+                                 services_.config.name));
+  }
+  return true;
+}
+
+void Revoker::settle_held() {
+  for (Held& request : std::exchange(held_, {})) {
+    if (!settle(request)) held_.push_back(std::move(request));
+  }
+}
+
+// This host's record of a VM may be missing or old.
+void Revoker::look_further() {
+  settle_held();
+  if (held_.empty()) return;
+  patience_.after(kQuickPoll, [this] { look_further(); });
+  ask(all_hosts());
 }
 
 void Revoker::revoke(const Exchange& exchange) {
@@ -197,6 +211,7 @@ void Revoker::revoke(const Exchange& exchange) {
 void Revoker::take(const Set& more) {
   if (!revoked_.add(more)) return;
   digest_ = digest_of(revoked_.list());
+  banks_.send();
   save([](const Result<>& saved) {
     if (!saved) spdlog::warn("revocations are not on this host's disk: {}", saved.error().message);
   });
@@ -205,41 +220,38 @@ void Revoker::take(const Set& more) {
 void Revoker::save(Callback<> done) {
   unsaved_ = false;
   run_soon(disk_, [this, done = std::move(done)] {
-    const Set fresh = lacking(revoked_.list(), saved_);
-    // The empty line ends one that was torn.
-    const Result<uint64_t> written =
-        fresh.empty() ? 0 : append_durably(services_.config.log_dir / kFileName, "\n" + lines_of(fresh));
-    if (written) saved_.insert(fresh.begin(), fresh.end());
-    services_.on_core([this, done, written] {
-      unsaved_ = unsaved_ || !written;
-      done(written.map([](uint64_t) {}));
+    services_.on_core([this, done, saved = file_.save()] {
+      unsaved_ = unsaved_ || !saved;
+      done(saved);
     });
   });
 }
 
 void Revoker::poll() {
-  hold_if_behind();
   const Time now = steady_now();
-  poller_.after(holding_ ? kQuickPoll : kPoll, [this] { poll(); });
+  if (!has_the_store() && !behind_since_) behind_since_ = now;
+  const bool just_behind = behind_since_ && now < *behind_since_ + kLongestHold;
+  poller_.after(just_behind ? kQuickPoll : kPoll, [this] { poll(); });
   if (unsaved_) save([](const Result<>&) {});
-  if (!introduced_ || syncing_ || now > synced_at_ + kPoll * 3 / 2) ask_other_hosts();
+  if (!introduced_ || syncing_ || now > synced_at_.load() + kPoll * 3 / 2) ask_a_few_hosts();
   if (std::exchange(syncing_, true)) return;
   sync_with_store([this, now](const Result<>& synced) {
     syncing_ = false;
     if (!synced) return;
-    if (std::exchange(synced_at_, now) == kLongAgo) introduce();
-    note_compared(now);
+    if (synced_at_.exchange(now) == kLongAgo) introduce();
+    if (has_the_store()) behind_since_.reset();
+    settle_held();
   });
 }
 
 // Others list the hosts only about once a minute. If the lease store went down before that, nobody could name
 // this one.
 void Revoker::introduce() {
-  services_.addresses.refresh([this](const Result<>&) { ask_other_hosts(); });
+  services_.addresses.refresh([this](const Result<>&) { ask_a_few_hosts(); });
 }
 
 void Revoker::sync_with_store(const Callback<>& done) {
-  services_.leases.get(kDigestKey, [this, done](const Result<Entry>& digest) {
+  services_.leases.get(kRevokedDigestKey, [this, done](const Result<Entry>& digest) {
     if (!digest) return done(pass_on(digest));
     digest->value == digest_ ? done({}) : merge_with_store(*digest, done);
   });
@@ -247,10 +259,10 @@ void Revoker::sync_with_store(const Callback<>& done) {
 
 void Revoker::merge_with_store(const Entry& digest, const Callback<>& done) {
   services_.leases.list(
-      std::string(kKeyPrefix), [this, digest, done](const Result<std::vector<Entry>>& entries) {
+      std::string(kRevokedKeyPrefix), [this, digest, done](const Result<std::vector<Entry>>& entries) {
         if (!entries) return done(pass_on(entries));
         Set stored;
-        for (const Entry& entry : *entries) stored.merge(read_lines(entry.value));
+        for (const Entry& entry : *entries) stored.merge(revocations_in(entry.value));
         take(stored);
         const Set missing = lacking(revoked_.list(), stored);
         struct Writes {
@@ -259,61 +271,59 @@ void Revoker::merge_with_store(const Entry& digest, const Callback<>& done) {
         };
         // The digest goes last. If another host's gets in first, the next poll sees whether that one is
         // complete.
-        const auto written =
-            [this, digest, done, mine = digest_,
-             writes = std::make_shared<Writes>(Writes{missing.size() + 1})](const Result<Swapped>& swapped) {
-              if (!swapped) writes->result = pass_on(swapped);
-              if (--writes->open > 0) return;
-              if (writes->result && mine != digest.value)
-                services_.leases.swap(kDigestKey, digest.revision, mine, [](const Result<Swapped>&) {});
-              done(writes->result);
-            };
+        const auto written = [this, digest, done, mine = digest_,
+                              writes = std::make_shared<Writes>(Writes{missing.size() + 1})](
+                                 const Result<Swapped>& swapped) {
+          if (!swapped) writes->result = pass_on(swapped);
+          if (--writes->open > 0) return;
+          if (writes->result && mine != digest.value)
+            services_.leases.swap(kRevokedDigestKey, digest.revision, mine, [](const Result<Swapped>&) {});
+          done(writes->result);
+        };
         for (const Revocation& revocation : missing) {
           const std::string line = lines_of({revocation});
-          services_.leases.swap(std::string(kKeyPrefix) + sha256(line), 0, line, written);
+          services_.leases.swap(std::string(kRevokedKeyPrefix) + sha256(line), 0, line, written);
         }
         written(Swapped{});
       });
 }
 
-void Revoker::ask_other_hosts() {
-  std::vector<HostId> others = services_.addresses.hosts();
-  // Hosts of one rack can be cut off together, and then run no VM that would need them to go on.
-  std::erase_if(others, [this](const HostId& host) {
-    return services_.addresses.find(host)->rack == services_.config.rack;
-  });
-  const bool has_voucher = voucher_ && std::erase(others, *voucher_) > 0;
+void Revoker::ask_a_few_hosts() {
+  std::vector<HostId> others = all_hosts();
+  std::erase(others, services_.config.name);
   std::vector<HostId> chosen;
   std::ranges::sample(others, std::back_inserter(chosen), kHostsAsked, std::mt19937(std::random_device()()));
-  if (has_voucher) chosen.push_back(*voucher_);
-  HttpFields headers;
-  if (!services_.addresses.removed())
-    headers[kRecordHeader] = encode_host(*services_.addresses.find(services_.config.name));
-  for (const HostId& host : chosen) {
-    call_host(services_, *services_.addresses.find(host),
+  ask(chosen);
+}
+
+// Leaves out those whose answers are recent or awaited.
+void Revoker::ask(const std::vector<HostId>& hosts) {
+  const Time now = steady_now();
+  for (const HostId& host : hosts) {
+    const HostRecord* record = services_.addresses.find(host);
+    if (record == nullptr || host == services_.config.name) continue;
+    Peer& peer = peers_[host];
+    if (peer.asking || now < peer.compared_at + kPoll / 2 || now < peer.asked_at + kQuickPoll) continue;
+    peer.asking = true;
+    peer.asked_at = now;
+    HttpFields headers;
+    if (!services_.addresses.removed())
+      headers[kRecordHeader] = encode_host(*services_.addresses.find(services_.config.name));
+    call_host(services_, *record,
               {.method = "POST",
                .target = kExchangeTarget,
                .body = lines_of(revoked_.list()),
                .headers = headers,
                .timeout = 2 * kPoll},
-              [this, host, asked_at = steady_now()](const Result<std::string>& theirs) {
-                if (theirs) on_answer(host, asked_at, *theirs);
+              [this, &peer](const Result<std::string>& theirs) {
+                peer.asking = false;
+                if (!theirs) return;
+                take(revocations_in(*theirs));
+                introduced_ = true;
+                peer.compared_at = peer.asked_at;
+                settle_held();
               });
   }
-}
-
-// Hosts that stalled together while the store is down have only each other. They settle for that once the
-// store and the rest have had their time to answer.
-void Revoker::on_answer(const HostId& host, Time asked_at, const std::string& theirs) {
-  take(read_lines(theirs));
-  introduced_ = true;
-  voucher_ = host;
-  if (theirs.starts_with(kBehindToo)) {
-    if (!all_behind_since_ || asked_at > *all_behind_since_ + kRevocationsTrusted)
-      all_behind_since_ = steady_now();
-    if (asked_at < *all_behind_since_ + kLongestHold / 2) return;
-  }
-  note_compared(asked_at);
 }
 
 void Revoker::on_exchange(const Exchange& exchange) {
@@ -323,13 +333,15 @@ void Revoker::on_exchange(const Exchange& exchange) {
     const Result<HostRecord> record = decode_host({host_key(caller), stated->second, 1});
     if (record && record->name == caller) services_.addresses.introduce(*record);
   }
-  const Set theirs = read_lines(request.body);
+  const Set theirs = revocations_in(request.body);
   take(theirs);
-  if (trusted_until_.load() == kLongAgo)
+  // Its disk may be new, and it would then vouch for an empty list.
+  if (!introduced_ && synced_at_.load() == kLongAgo) {
+    ask({HostId{request.caller.name}});
     return exchange.refuse(fail(Errc::unavailable, "this host has not caught up since it started"));
+  }
   exchange.respond(
-      {.body = std::string(caught_up() ? "" : kBehindToo) + lines_of(lacking(revoked_.list(), theirs)),
-       .content_type = "application/x-ndjson"});
+      {.body = lines_of(lacking(revoked_.list(), theirs)), .content_type = "application/x-ndjson"});
 }
 
 }  // namespace keel::host

@@ -40,6 +40,16 @@ Expiry expiry_alone(SSL_CTX* context) {
   return expiry;
 }
 
+// gRPC's clients insist on it, and offer nothing else. All others do without.
+int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, const unsigned char* offered,
+                   unsigned offered_size, void*) {
+  if (std::string_view(reinterpret_cast<const char*>(offered), offered_size) != "\2h2")
+    return SSL_TLSEXT_ERR_NOACK;
+  *chosen = offered + 1;
+  *size = 2;
+  return SSL_TLSEXT_ERR_OK;
+}
+
 Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   Context owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
@@ -73,6 +83,7 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_session_id_context(context, reinterpret_cast<const unsigned char*>("keel"), 4);
   SSL_CTX_set_num_tickets(context, 1);
+  SSL_CTX_set_alpn_select_cb(context, agree_to_http2, nullptr);
   return Loaded{owner, *expiry};
 }
 

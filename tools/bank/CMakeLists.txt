@@ -5,7 +5,7 @@ keel_library(keel_bank_log
   DEPS keel_net)
 keel_library(keel_bank_service
   SOURCES imitation.cc service.cc
-  DEPS keel_bank_client keel_bank_log keel_ledger)
+  DEPS keel_bank_client keel_bank_log keel_ledger keel_revocation_file)
 keel_program(keel-bank SOURCES load.cc main.cc DEPS keel_bank_service keel_conformance)
 keel_use_jemalloc(keel-bank)
 install(TARGETS keel-bank)

@@ -8,6 +8,7 @@
 #include "bank/ledger.h"
 #include "bank/log_writer.h"
 #include "bank/operator_json.h"
+#include "host/revocation_file.h"
 
 namespace keel::bank {
 namespace {
@@ -28,6 +29,10 @@ bool is(const HttpRequest& request, std::string_view method, std::initializer_li
     return want == "*" || part == want;
   };
   return request.method == method && std::ranges::equal(request.path, path, matches);
+}
+
+bool is_revocation(const HttpRequest& request) {
+  return request.caller.role == Role::host && is(request, "POST", {"v1", "revocations"});
 }
 
 Result<uint64_t> number_in(const HttpRequest& request, const char* name, uint64_t fallback) {
@@ -56,8 +61,12 @@ Result<StreamHistory> search_log(LogReader& log, const std::string& stream, uint
 
 class HttpService final : public Service {
  public:
-  HttpService(const Executor& executor, const LogFiles& files)
-      : audit_reader_(files), imitation_(executor), expiry_(executor) {}
+  HttpService(const Executor& executor, const Tls& tls, const LogFiles& files)
+      : revoked_(tls.revocations()),
+        revocation_file_(files.directory, revoked_),
+        audit_reader_(files),
+        imitation_(executor),
+        expiry_(executor) {}
 
   Result<> start(const Executor& executor, const Tls& tls, const ServiceOptions& options) {
     auto log = LogWriter::open(
@@ -68,7 +77,10 @@ class HttpService final : public Service {
     auto server = HttpServer::start(executor, tls,
                                     {.listen = options.listen,
                                      .handler = std::bind_front(&HttpService::handle, this),
-                                     .body_limit = [](const HttpRequest&) { return kMaxBody; },
+                                     .body_limit =
+                                         [](const HttpRequest& request) {
+                                           return is_revocation(request) ? host::kMostRevokedBytes : kMaxBody;
+                                         },
                                      .max_connections = kMaxConnections,
                                      .connection_loops = options.connection_loops});
     if (!server) return pass_on(server);
@@ -82,7 +94,12 @@ class HttpService final : public Service {
  private:
   void handle(HttpRequest request, const HttpRespond& respond) {
     const auto answer_error = [respond](const Error& error) { respond(error_response(error)); };
-    if (request.caller.role == Role::host) {
+    // A request can lie in a socket's buffer from before the revocation closed its connection.
+    if (const Result<> valid = revoked_.check(request.caller); !valid) {
+      answer_error(valid.error());
+    } else if (is_revocation(request)) {
+      take_revocations(request, respond);
+    } else if (request.caller.role == Role::host) {
       imitation_
           .admit([this, request = std::move(request), respond, answer_error] {
             serve_host(request, respond).map_error(answer_error);
@@ -93,6 +110,14 @@ class HttpService final : public Service {
     } else {
       answer_error({Errc::forbidden, "the bank serves only hosts and operators"});
     }
+  }
+
+  void take_revocations(const HttpRequest& request, const HttpRespond& respond) {
+    revoked_.add(host::revocations_in(request.body));
+    boost::asio::post(audit_thread_, [this, respond] {
+      const Result<> saved = revocation_file_.save();
+      respond(saved ? HttpResponse{.body = "{}"} : error_response(saved.error()));
+    });
   }
 
   // An error from these has not been answered yet.
@@ -179,7 +204,9 @@ class HttpService final : public Service {
   }
 
   Ledger ledger_{[this](AuditEntry entry) { record(std::move(entry)); }};
-  LogReader audit_reader_;  // Only on `audit_thread_`.
+  Revocations& revoked_;
+  host::RevocationFile revocation_file_;  // Only on `audit_thread_`.
+  LogReader audit_reader_;                // Only on `audit_thread_`.
   boost::asio::thread_pool audit_thread_{1};
   std::unique_ptr<LogWriter> log_;
   Imitation imitation_;
@@ -191,7 +218,7 @@ class HttpService final : public Service {
 
 Result<std::unique_ptr<Service>> Service::start(const Executor& executor, const Tls& tls,
                                                 const ServiceOptions& options) {
-  auto service = std::make_unique<HttpService>(executor, options.log);
+  auto service = std::make_unique<HttpService>(executor, tls, options.log);
   if (auto started = service->start(executor, tls, options); !started) return pass_on(started);
   return service;
 }

@@ -1,0 +1,15 @@
+# Two hosts that were cut off together vouched for each other
+
+Found by the tester `repeats`, a model. Case: `two-hosts-cut-off-together-serve-the-revoked`.
+
+**How it showed.** `keel cert revoke` waited for two silent hosts, and succeeded. One of them then took the revoked client's payment, and passed it on when the cut healed.
+
+**Cause.** Without the lease store, any one host on another rack could vouch for a list, and so two could for ever.
+
+**Fix.** Without the store a host needs a majority: of the hosts of the VM in question, or of all hosts. It asks them when a request comes. A VM that runs has such a
+majority, so it still serves. The command makes sure that each majority has a host that knows, and exits with 5 where it cannot: two hosts of a VM cannot tell a cut from the loss
+of all the others. A second check at the primary was the other idea. It does nothing when the primary is one of the pair or runs 0.3.0, and needs a new field.
+
+**Cost.** While the store is down, a VM's first request after a pause of 3 s waits for one round trip, and a host that lacks both majorities answers 503 after a second.
+
+**Test.** The three tests from `test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other` on, in tests/test_revocation.py.

@@ -1,0 +1,32 @@
+// Tells the banks that trust the cluster's authority which of their callers are revoked.
+#pragma once
+
+#include "host/services.h"
+
+namespace keel::host {
+
+// For the core thread.
+class BankNotices {
+ public:
+  explicit BankNotices(const Services& services);
+
+  // Call it whenever the list grows.
+  void send();
+
+ private:
+  struct Bank {
+    Address address;
+    std::string told;
+    Time told_at = kLongAgo;
+    bool telling = false;
+  };
+
+  void tick();
+
+  const Services& services_;
+  std::vector<Bank> banks_;
+  std::string lines_;
+  Timer timer_;
+};
+
+}  // namespace keel::host

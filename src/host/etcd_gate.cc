@@ -1,0 +1,247 @@
+#include "host/etcd_gate.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <thread>
+
+#include "api/revocation_time.h"
+#include "base/lifetime.h"
+#include "host/revocation_file.h"
+#include "lease/etcd_lease_store.h"
+#include "net/certificates.h"
+#include "net/event_loop.h"
+#include "net/io_thread.h"
+#include "net/tcp.h"
+#include "net/tls_dial.h"
+
+namespace keel::host {
+namespace {
+
+constexpr Duration kPoll = 250ms;
+constexpr Duration kLongestRead = 2s;  // The lease store's client gives up then.
+constexpr Duration kLookAgain = 5ms;
+constexpr Duration kPortWait = 2s;  // The last gate ends just after its etcd.
+constexpr size_t kPiece = 32 * KiB;
+constexpr size_t kMostStrangers = 1024;
+
+bool may_use_etcd(const Identity& caller) {
+  return caller.role == Role::host || caller.role == Role::etcd ||
+         (caller.role == Role::operator_ && caller.name == kFirstOperator);
+}
+
+// Nothing if etcd is not listening.
+std::unique_ptr<Socket> connect_to(const Executor& executor, const std::filesystem::path& path) {
+  const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return nullptr;
+  auto socket = std::make_unique<Socket>(executor, descriptor);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(std::data(address.sun_path), sizeof address.sun_path - 1);
+  if (::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return nullptr;
+  return socket;
+}
+
+// One caller's connection. `ended` destroys it.
+class Relay {
+ public:
+  Relay(std::unique_ptr<TlsStream> caller, std::unique_ptr<Socket> etcd, std::function<void()> ended)
+      : caller_(std::move(caller)),
+        etcd_(std::move(etcd)),
+        ended_(std::move(ended)),
+        timer_(etcd_->executor()) {}
+
+  // `known` gets the caller, and says whether it may go on. `may_pass` is asked before each piece of its.
+  void start(std::function<bool(const Identity&)> known,
+             std::function<Result<bool>(const Identity&)> may_pass) {
+    may_pass_ = std::move(may_pass);
+    timer_.after(TlsDial::kDeadline, [this] { end(); });
+    caller_->accept(false, [this, known = std::move(known)](const Result<>& done) {
+      const Result<Identity> identity = done.and_then([this] { return caller_->peer(); });
+      if (!identity || !known(*identity)) return end();
+      identity_ = *identity;
+      timer_.cancel();
+      soon(&Relay::inward);
+      soon(&Relay::outward);
+    });
+  }
+
+ private:
+  void end() { std::exchange(ended_, nullptr)(); }
+  void soon(void (Relay::*step)()) {
+    run_soon(etcd_->executor(), life_.guard([this, step] { (this->*step)(); }));
+  }
+
+  void inward() {
+    if (unsent_.empty()) {
+      std::array<char, kPiece> piece;  // NOLINT(*-member-init)
+      const Result<size_t> got = caller_->read(piece);
+      if (!got) return end();
+      if (*got == 0) return caller_->socket().when_readable([this] { inward(); });
+      unsent_.assign(piece.data(), *got);
+    }
+    const Result<bool> passes = may_pass_(identity_);
+    if (!passes) return end();
+    if (!*passes) return timer_.after(kLookAgain, [this] { inward(); });
+    const ssize_t sent = ::send(etcd_->descriptor(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
+    if (sent < 0) return errno == EAGAIN ? etcd_->when_writable([this] { inward(); }) : end();
+    unsent_.erase(0, sent);
+    soon(&Relay::inward);
+  }
+
+  void outward() {
+    const Result<bool> flushed = caller_->flush();
+    if (!flushed) return end();
+    if (!*flushed) return caller_->socket().when_writable([this] { outward(); });
+    std::array<char, kPiece> piece;  // NOLINT(*-member-init)
+    const ssize_t got = ::recv(etcd_->descriptor(), piece.data(), piece.size(), 0);
+    if (got < 0 && errno == EAGAIN) return etcd_->when_readable([this] { outward(); });
+    if (got == 0) caller_->end_output();
+    if (got <= 0) return end();
+    caller_->write({piece.data(), static_cast<size_t>(got)});
+    soon(&Relay::outward);
+  }
+
+  const std::unique_ptr<TlsStream> caller_;
+  const std::unique_ptr<Socket> etcd_;
+  std::function<void()> ended_;
+  std::function<Result<bool>(const Identity&)> may_pass_;
+  Identity identity_;
+  std::string unsent_;
+  Timer timer_;
+  Lifetime life_;
+};
+
+class Gate {
+ public:
+  Gate(const Executor& executor, const GateOptions& options, const Tls& tls)
+      : executor_(executor),
+        options_(options),
+        tls_(tls),
+        file_(options.state_dir, tls.revocations()),
+        poller_(executor) {}
+  Gate(const Gate&) = delete;
+  ~Gate() { disk_.stop(); }
+
+  Result<> listen() {
+    auto listener = Listener::start(executor_, options_.listen, std::bind_front(&Gate::accept, this));
+    if (!listener) return pass_on(listener);
+    listener_ = std::move(*listener);
+    remove_old_sockets();
+    store_ = EtcdLeaseStore::start(executor_, tls_, {{options_.listen}, options_.listen.host});
+    poll();
+    return {};
+  }
+
+ private:
+  // etcd leaves its socket when it is killed. Each has its own name, or a second start would take the
+  // first's.
+  void remove_old_sockets() const {
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator(options_.state_dir, ignored)) {
+      const std::filesystem::path name = entry.path().filename();
+      if (entry.is_socket(ignored) && name.native().starts_with("etcd-") &&
+          name != options_.etcd_socket.filename())
+        std::filesystem::remove(entry, ignored);
+    }
+  }
+
+  // etcd comes first, so that a caller who is turned away for its absence knows that it has sent nothing.
+  void accept(std::unique_ptr<Socket> socket) {
+    std::unique_ptr<Socket> etcd = connect_to(executor_, options_.etcd_socket);
+    if (!etcd) return;
+    if (strangers_.size() >= kMostStrangers) drop(*strangers_.begin());
+    const uint64_t id = ++last_id_;
+    strangers_.insert(id);
+    auto caller = std::make_unique<TlsStream>(tls_, std::move(socket));
+    Relay& relay =
+        relays_.try_emplace(id, std::move(caller), std::move(etcd), [this, id] { drop(id); }).first->second;
+    const auto known = [this, id](const Identity& identity) {
+      strangers_.erase(id);
+      return may_use_etcd(identity);
+    };
+    relay.start(known, std::bind_front(&Gate::may_pass, this));
+  }
+
+  void drop(uint64_t id) {
+    strangers_.erase(id);
+    relays_.erase(id);
+  }
+
+  // A member that was down or frozen reads the list before it hears a host. The others may be here to mend
+  // it, or to read that list.
+  Result<bool> may_pass(const Identity& caller) const {
+    return tls_.revocations().check(caller).map(
+        [&] { return caller.role != Role::host || steady_now() < open_until_; });
+  }
+
+  void poll() {
+    read_list([this, asked_at = steady_now()](const Result<>& read) {
+      // A member that has lost its quorum takes no writes, and hosts must be able to hear that from it.
+      if (read || open_until_ != kLongAgo)
+        open_until_ = asked_at + kRevocationsTrusted + (read ? Duration() : kLongestRead);
+      poller_.at(asked_at + kPoll, [this] { poll(); });
+    });
+  }
+
+  void read_list(const Callback<>& done) {
+    store_->get(kRevokedDigestKey, [this, done](const Result<Entry>& digest) {
+      if (!digest) return done(pass_on(digest));
+      if (digest->value == digest_) return done({});
+      store_->list(std::string(kRevokedKeyPrefix),
+                   [this, done, digest = digest->value](const Result<std::vector<Entry>>& entries) {
+                     done(entries.map([&](const std::vector<Entry>& all) {
+                       take(all);
+                       digest_ = digest;
+                     }));
+                   });
+    });
+  }
+
+  void take(const std::vector<Entry>& entries) {
+    std::set<Revocation> all;
+    for (const Entry& entry : entries) all.merge(revocations_in(entry.value));
+    tls_.revocations().add(all);
+    run_soon(disk_.executor(), [this] {
+      if (const Result<> saved = file_.save(); !saved)
+        spdlog::warn("revocations are not on this member's disk: {}", saved.error().message);
+    });
+  }
+
+  const Executor executor_;
+  const GateOptions& options_;
+  const Tls tls_;
+  IoThread disk_{"keel-disk"};
+  RevocationFile file_;  // The disk thread's.
+  Timer poller_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<EtcdLeaseStore> store_;  // Through this gate, with the member's own certificate.
+  std::map<uint64_t, Relay> relays_;
+  std::set<uint64_t> strangers_;  // Those still in their handshakes.
+  uint64_t last_id_ = 0;
+  std::string digest_;
+  Time open_until_ = kLongAgo;
+};
+
+}  // namespace
+
+Result<> run_etcd_gate(const GateOptions& options, const Tls& tls) {
+  const int process = static_cast<int>(::syscall(SYS_pidfd_open, options.etcd, 0));
+  if (process < 0 && errno == ESRCH) return {};
+  if (process < 0) return fail(Errc::io, "cannot watch etcd: {}", std::strerror(errno));
+  EventLoop loop;
+  Socket etcd(loop.executor(), process);
+  etcd.when_readable([&] { loop.stop(); });
+  Gate gate(loop.executor(), options, tls);
+  const Time give_up_at = steady_now() + kPortWait;
+  for (Result<> listening; !(listening = gate.listen()); std::this_thread::sleep_for(kLookAgain)) {
+    if (steady_now() > give_up_at) return listening;
+  }
+  loop.run();
+  return {};
+}
+
+}  // namespace keel::host
