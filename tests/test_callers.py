@@ -1,9 +1,10 @@
 """No caller can shut out another, or hold up what a host does for itself."""
 
 import json
+import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPResponse, HTTPSConnection
 from pathlib import Path
 
@@ -82,6 +83,37 @@ def test_uploads_past_the_budget_are_refused_before_they_are_read(cluster, ask):
     assert [status for _, status in uploads] == [100, 100, 429]
     uploads[0][0].close()
     wait_for(lambda: upload()[1] == 100, "room for another")
+
+
+def test_an_operators_unread_answers_are_bounded_in_bytes(cluster, ask):
+    folder = Path(cluster.servers["h1"]["events"]).with_name("audit")
+    folder.mkdir(exist_ok=True)
+    with open(folder / "large.jsonl", "w") as file:
+        file.truncate(15 << 20)
+    greedy, line = issue(cluster, "greedy", operator=True), "GET /v1/hosts/h1/audit/large"
+    assert [status_of(ask(greedy, line)) for _ in range(14)] == [200] * 13 + [429]
+    assert status_of(ask(greedy, "GET /v1/status")) == 200
+    assert status_of(ask(cluster.tls, line)) == 200
+
+
+def test_a_client_cannot_have_a_host_search_for_many_vms_at_once(cluster, ask):
+    greedy = issue(cluster, "greedy", vm="*")
+    cluster.dev("kill", "lease-store")
+    searches = [ask(greedy, "GET /v1/vms/nowhere/id") for _ in range(200)]
+    assert 429 in {status_of(search) for search in searches}
+    cluster.dev("restart", "lease-store")
+
+
+def test_the_kernel_would_kill_a_runner_before_the_daemon(cluster):
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    cluster.send("teller", "count")
+    daemon = next(one["pid"] for one in cluster.dev("status")["servers"] if one["name"] == "h1")
+    scores = {}
+    for folder in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if os.getpgid(int(folder.name)) == os.getpgid(daemon):
+                scores[(folder / "comm").read_text().strip()] = int((folder / "oom_score_adj").read_text())
+    assert scores["keel-runner"] == 1000
 
 
 def test_callers_share_the_lists_that_status_needs(cluster):

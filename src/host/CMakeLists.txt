@@ -31,4 +31,4 @@ keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
 keel_use_jemalloc(keeld)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 
-keel_test(host_test SOURCES api/views_test.cc event_log_test.cc evidence_file_test.cc signed_beat_test.cc DEPS keel_host keel_net_testing)
+keel_test(host_test SOURCES api/shares_test.cc api/views_test.cc event_log_test.cc evidence_file_test.cc signed_beat_test.cc DEPS keel_host keel_net_testing)

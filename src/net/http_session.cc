@@ -202,6 +202,7 @@ void HttpSession::handle() {
   if (const auto refusal = admit(0)) return refuse(*refusal, true);
   request_.body = std::move(reader_.message().body);
   const Arrival arrival = last_arrival(stream_.socket().descriptor());
+  request_.place = place_.value_or(nullptr);
   request_.unread_for = arrival.age;
   const Role role = request_.caller.role;
   if (arrival.may_be_retransmitted && request_.method != "GET" &&

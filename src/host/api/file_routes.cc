@@ -10,6 +10,7 @@
 namespace keel::host {
 namespace {
 
+constexpr size_t kMachineBytes = 16 * MiB;  // What each question counts as, for the runner that it starts.
 constexpr Duration kPatience = 120s;  // The first question to a disk of an earlier Keel's reads all its root.
 constexpr size_t kLargestExchange = 64 * MiB;
 constexpr size_t kLastWords = 1 * KiB;
@@ -77,6 +78,9 @@ void ask_here(const Services& services, const Exchange& exchange, const VmRecord
         load_errand(compare ? files::Ask::compare : files::Ask::inventory, exchange.request().body,
                     {.name = "/", .environment = environment_with_files()}, 0, current, previous);
     if (!errand) return exchange.refuse(errand.error());
+    const Result<> held =
+        Shares::hold(exchange.request().place, Shares::Use::image, errand->image.size() + kMachineBytes);
+    if (!held) return exchange.refuse(held.error());
     services.on_core([&services, exchange, record, errand] {
       const auto on_disk = [&services, exchange, record, errand](std::shared_ptr<const DiskSnapshot> disk) {
         std::make_shared<Question>(services, exchange)->ask(record, *errand, std::move(disk));

@@ -76,7 +76,9 @@ void identify(const Services& services, const Exchange& exchange) {
                 there.then([=](const VmRecord& record) { reply(there, record.id); }));
   };
   find_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
-    record ? reply(exchange, record->id) : on_holder(services, exchange, on_its_holder);
+    if (record) return reply(exchange, record->id);
+    const Result<> held = Shares::hold(exchange.request().place, Shares::Use::look_up, 1);
+    held ? on_holder(services, exchange, on_its_holder) : exchange.refuse(held.error());
   });
 }
 

@@ -5,6 +5,7 @@
 #include "api/client.h"
 #include "api/sha256.h"
 #include "host/api/root_program.h"
+#include "host/api/shares.h"
 #include "vm/loader.h"
 
 namespace keel::host {
@@ -20,27 +21,9 @@ Result<Arguments> from_json(const std::string& text) {
   return arguments.get<Arguments>();
 }
 
-}  // namespace
-
-Result<std::optional<Arguments>> read_arguments(const Exchange& exchange) {
-  const auto json = exchange.parameter("args");
-  const auto bytes = exchange.parameter("argv");
-  if (json && bytes) return fail(Errc::invalid, "give args or argv, not both");
-  if (!json && !bytes) return std::nullopt;
-  return json ? from_json(*json) : split_arguments(*bytes);
-}
-
-Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback) {
-  const Result<uint64_t> ms = exchange.number(name, fallback / 1ms);
-  if (!ms) return pass_on(ms);
-  if (std::cmp_greater(*ms, kLongestWait.count()))
-    return fail(Errc::too_large, "{} must be at most {}", name, kLongestWait.count());
-  return std::chrono::milliseconds(*ms);
-}
-
-Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
-                                const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
-                                const Environment& previous) {
+Result<NewProgram> load_given(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
+                              const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
+                              const Environment& previous) {
   const std::string name = exchange.parameter("program").value_or("");
   if (name.size() > kMaxFileName)
     return fail(Errc::too_large, "a program's name has at most {} bytes", kMaxFileName);
@@ -69,6 +52,38 @@ Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, u
   if (!image) return pass_on(image);
   Bytes executable(has_files(program.environment) ? std::string() : file);
   return NewProgram{std::move(program), std::move(*image), *up_after, *start_within, std::move(executable)};
+}
+
+}  // namespace
+
+Result<std::optional<Arguments>> read_arguments(const Exchange& exchange) {
+  const auto json = exchange.parameter("args");
+  const auto bytes = exchange.parameter("argv");
+  if (json && bytes) return fail(Errc::invalid, "give args or argv, not both");
+  if (!json && !bytes) return std::nullopt;
+  return json ? from_json(*json) : split_arguments(*bytes);
+}
+
+Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback) {
+  const Result<uint64_t> ms = exchange.number(name, fallback / 1ms);
+  if (!ms) return pass_on(ms);
+  if (std::cmp_greater(*ms, kLongestWait.count()))
+    return fail(Errc::too_large, "{} must be at most {}", name, kLongestWait.count());
+  return std::chrono::milliseconds(*ms);
+}
+
+// A small archive can unpack to the largest root.
+Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
+                                const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
+                                const Environment& previous) {
+  const auto hold = std::bind_front(&Shares::hold, exchange.request().place, Shares::Use::image);
+  if (const Result<> room = hold(0); !room) return pass_on(room);
+  Result<NewProgram> loaded =
+      load_given(exchange, std::move(arguments), memory_pages, old_environment, new_disk_pages, previous);
+  if (!loaded) return loaded;
+  return hold(loaded->image.size() + (loaded->files ? loaded->files->image.size() : 0)).map([&] {
+    return std::move(*loaded);
+  });
 }
 
 Json program_json(const ProgramStatus& status) {

@@ -10,6 +10,7 @@
 namespace keel::host {
 namespace {
 
+constexpr size_t kSmallAnswer = 64 * KiB;
 constexpr uint64_t kExportBytes = 32 * MiB;  // About what one holds for a client that does not read.
 
 bool fits(const std::vector<std::string>& segments, const std::vector<std::string>& path) {
@@ -39,6 +40,17 @@ Result<PathNames> read_names(const std::vector<std::string>& segments, const std
     }
   }
   return names;
+}
+
+bool only_reads(const ApiRoute& route) { return route.method == "GET" || route.pattern.ends_with("/files"); }
+
+// Only a read can be refused once its answer is known, and only reads have large answers.
+HttpRespond within_share(const HttpRequest& request, HttpRespond respond) {
+  return [place = request.place, respond = std::move(respond)](HttpResponse response) {
+    const size_t size = response.body.size();
+    const Result<> held = size > kSmallAnswer ? Shares::hold(place, Shares::Use::answer, size) : Result<>();
+    respond(held ? std::move(response) : error_response(held.error()));
+  };
 }
 
 Result<> authorise(const Identity& caller, Access access, const std::string& vm) {
@@ -142,6 +154,7 @@ void Router::handle(HttpRequest request, HttpRespond respond) {
       --open_;
     };
   }
+  if (only_reads(*found->route)) respond = within_share(request, std::move(respond));
   gate_(*found->route, Exchange(std::move(request), std::move(found->names), std::move(respond)));
 }
 

@@ -1,5 +1,7 @@
 // keel-runner: runs one guest for keeld. Its only argument is the VM's name, for the process list.
+#include <fcntl.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -13,6 +15,13 @@ namespace keel::vm {
 namespace {
 
 constexpr uint64_t kGeneralProtection = 13;
+
+// When memory runs out, the kernel is to kill one guest, which resumes, and not the daemon with all of them.
+void be_killed_first() {
+  const int file = ::open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC);
+  std::ignore = ::write(file, "1000", 4);
+  ::close(file);
+}
 
 class Runner {
  public:
@@ -126,6 +135,7 @@ int main() {
     give_up(keel::Errc::io, "keel-runner and keeld are of different versions");
   prctl(PR_SET_NAME, kRunnerName);  // The daemon may have started it through a descriptor.
   die_with(setup.daemon_pid);
+  be_killed_first();
   static Guest guest(setup);
   // Twice the writes, because a block that is written again is held in two versions until the next cut.
   enter_sandbox(address_of(setup.sizes.memory_pages) + (setup.trial ? 2 * kMaxTrialWrites : 0));
