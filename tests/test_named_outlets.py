@@ -104,6 +104,14 @@ def test_each_outlet_has_its_own_stream_and_a_dead_one_holds_up_no_other(cluster
             service.restart(*(word for name in names for word in ("--outlet", name)))
 
 
+def test_an_outlets_own_certificate_is_watched_for_its_expiry(cluster, london, start):
+    for host in cluster.hosts:
+        london.tell(host)
+    assert start("--outlet", "london").swap(number=1, key="first", value="v") == MADE
+    metrics = cluster.call("GET", "/metrics", via=["h1"]).body
+    assert b'keel_peer_certificate_expiry_timestamp_seconds{subject="CN=london"}' in metrics
+
+
 def test_an_outlets_authority_may_be_an_intermediate_one(cluster, london, start):
     def certify(name, *options):
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={name}",

@@ -292,7 +292,8 @@ class Daemon : Observer {
                                *machines_,
                                gatherings_,
                                *http_,
-                               *errand_http_});
+                               *errand_http_,
+                               lasting_.outlet_trust});
     add_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
     Result<> listening;

@@ -43,6 +43,8 @@ struct Services {
   // For the thread of errands.
   HttpClient& errand_http;
 
+  const std::map<std::string, Tls>& outlet_trust;  // For any thread.
+
   void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
   void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }
 };

@@ -10,6 +10,19 @@
 namespace keel::host {
 namespace {
 
+// Soonest first, and each subject once. For an outlet with its own trust, both ends' certificates count.
+std::vector<Expiry> other_certificates(const Services& services) {
+  std::vector<Expiry> all = services.tls.peers().list();
+  for (const auto& [name, tls] : services.outlet_trust) {
+    std::ranges::copy(tls.peers().list(), std::back_inserter(all));
+    if (services.config.outlets.at(name).certificate) all.push_back(tls.expiry());
+  }
+  std::ranges::sort(all);
+  std::set<std::string> seen;
+  std::erase_if(all, [&](const Expiry& expiry) { return !seen.insert(expiry.subject).second; });
+  return all;
+}
+
 constexpr uint64_t kMaxEventWaitMs = 30'000;
 constexpr Duration kStoreWait = 500ms;
 constexpr Duration kEventGathering = 30ms;  // Events come in groups, which then share an answer.
@@ -44,7 +57,7 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
                     .pulse = services.pulse.summary(steady_now()),
                     .store = services.store.stats(),
                     .certificate = services.tls.expiry(),
-                    .peer_certificates = services.tls.peers().list()};
+                    .peer_certificates = other_certificates(services)};
   for (VmStatus& vm : readings.report.vms) {
     const VmRecord* record = services.node.known_record(vm.name);
     if (record == nullptr) continue;
