@@ -23,6 +23,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/keel.pc DESTINATION share/pkgconfig)
 install(FILES keel@.service DESTINATION lib/systemd/system)
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME keel)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/keel)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/keel PATTERN __pycache__ EXCLUDE)
+install(SCRIPT installed_links.cmake)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION share/keel)
 
 set(CPACK_GENERATOR DEB)

@@ -48,6 +48,14 @@ def shell(tmp_path_factory):
     return run
 
 
+def test_the_manual_links_only_to_what_is_installed(shell):
+    manual = Path(shell("echo $USR/share/doc/keel").strip())
+    links = {(page.name, link) for page in manual.glob("*.md")
+             for link in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text())}
+    assert len(links) > 100
+    assert [(page, link) for page, link in links if not (manual / link).exists()] == []
+
+
 def test_the_demo_runs(shell):
     assert "0 duplicated, 0 lost" in shell("keel-demo")
 
