@@ -714,6 +714,19 @@ paths:
                 type: object
                 properties: {revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: nameAuditFiles
+      summary: The names of the audit trail's files, as the lease store has them
+      responses:
+        "200":
+          description: A file that no host has is lost
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {files: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}/audit:
     parameters: *host
     get:

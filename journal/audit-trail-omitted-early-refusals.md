@@ -10,9 +10,9 @@ send` has no line, and a trace forgets its swaps at a crash.
 **Fix.** Such a change is recorded as `refused`, with its method, path and the names of its parameters. Values are kept up to 64 KiB, and a cut is marked. A 413
 leaves before its line is synced.
 
-**Still open.** The second case. No fix was built. A line for each request to a guest would add two syncs on two racks to every request of a program that uses
-an operator's certificate, and 400 bytes for good; a line for each name's first use would be cheaper, and would not say what was sent. A trace's swaps are only
-in the primary's memory, and keeping them needs room in the VM's state.
+`vm send` marks its request with a header, and an operator's request that has it is recorded, without its path or body. A line for every request with an operator's
+certificate would add two syncs to each of a program's thousands a second, and 400 bytes for good. The command pays those syncs.
 
-**Test.** `test_it_has_changes_that_are_refused_early_and_long_values` in tests/test_audit.py. `test_it_has_an_operators_request_to_a_guest` is expected to
-fail.
+**Still open.** A trace's swaps are only in the primary's memory.
+
+**Test.** `test_it_has_changes_that_are_refused_early_and_long_values` and `test_it_has_an_operators_request_to_a_guest_and_nothing_of_its_data` in tests/test_audit.py.

@@ -130,8 +130,23 @@ def test_it_has_changes_that_are_refused_early_and_long_values(cluster):
     assert also in [one["parameters"].get("also") for one in actions]
 
 
-@pytest.mark.xfail(strict=True, reason="known-d1-send-and-swaps-leave-no-record")
-def test_it_has_an_operators_request_to_a_guest(cluster):
+def test_it_has_an_operators_request_to_a_guest_and_nothing_of_its_data(cluster):
     cluster.create_vm("teller")
-    cluster.keel("vm", "send", "teller", "count", client="desk")
-    assert "desk" in str(trail(cluster))
+    cluster.keel("vm", "send", "teller", "settle private paid", client="desk", number=41)
+    sent = trail(cluster)[-1]
+    assert (sent["action"], sent["vm"], sent["status"]) == ("vm send", "teller", 200)
+    assert sent["parameters"] == {"client": "desk", "number": "41"}
+
+
+def test_it_tells_when_every_copy_of_a_file_is_gone(cluster):
+    assert cluster.call("POST", "/v1/hosts/h1/uncordon").status == 200
+    trail(cluster)
+    names = wait_for(lambda: cluster.get("/v1/audit")["files"], "the file's name")
+    assert cluster.keel("audit", all=True)["missing_files"] == []
+    cluster.dev("kill", *cluster.hosts)
+    for host in cluster.hosts:
+        shutil.rmtree(folder_of(cluster, host), ignore_errors=True)
+    cluster.dev("restart", *cluster.hosts)
+    assert cluster.keel("audit")["missing_files"] == names
+    with pytest.raises(CommandFailed, match=f"actions are missing.*{names[0]}"):
+        cluster.keel("audit", all=True)

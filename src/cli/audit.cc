@@ -41,6 +41,10 @@ class Reader {
 
   const std::multimap<int64_t, Json>& actions() const { return actions_; }
   const std::vector<std::string>& silent() const { return silent_; }
+  std::set<std::string> missing_from(std::set<std::string> names) const {
+    for (const File& file : files_) names.erase(file.name);
+    return names;
+  }
   size_t unread_files() const { return unread_; }
 
  private:
@@ -137,17 +141,27 @@ std::vector<std::string> row_of(const Json& action) {
 Result<> audit(Cli& cli, ApiClient& api, const Options& options) {
   const auto hosts = EveryHost::find(cli, api);
   if (!hosts) return pass_on(hosts);
+  // First, since a file is named only once it exists. A lease store that is down names none.
+  const Result<Json> named =
+      api.call({.target = "/v1/audit", .timeout = 3s}).and_then([](const HttpResponse& answer) {
+        return parse_json(answer.body);
+      });
   Reader reader(**hosts, options);
   if (const Result<> read = reader.read(); !read) return pass_on(read);
   std::vector<std::vector<std::string>> rows{{"TIME", "BY", "VIA", "RESULT", "ACTION"}};
   Json actions = Json::array();
   for (const auto& [time, action] : reader.actions())
     cli.json() ? actions.push_back(action) : rows.push_back(row_of(action));
-  cli.print({{"actions", std::move(actions)}, {"silent_hosts", reader.silent()}}, table(rows));
+  const auto missing = reader.missing_from(named ? named->at("files") : Json::array());
+  cli.print({{"actions", std::move(actions)}, {"silent_hosts", reader.silent()}, {"missing_files", missing}},
+            table(rows));
+  if (!missing.empty())
+    fmt::print(stderr, "keel: actions are missing: no host that answers has the trail's file {}\n",
+               some_of(missing));
   if (!reader.silent().empty())
     fmt::print(stderr, "keel: no answer from {}, so an action that only they recorded is missing\n",
                some_of(reader.silent()));
-  if (reader.unread_files() > 0) cli.set_exit(Exit::failed);
+  if (reader.unread_files() > 0 || (options.all && !missing.empty())) cli.set_exit(Exit::failed);
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <list>
 #include <random>
 
+#include "api/audit_header.h"
 #include "cli/cli.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
@@ -56,8 +57,10 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
       fmt::format("To learn the outcome, send it again with --client {} --number {}{}", options.client,
                   options.number, options.tag.empty() ? "" : " --tag " + options.tag);
   say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
-  Result<Reply> reply = api.submit(options.vm, options.client, options.number, body, 300s, options.parameters,
-                                   headers_for(options.tag));
+  HttpFields headers = headers_for(options.tag);
+  headers[kAuditHeader] = "true";
+  Result<Reply> reply =
+      api.submit(options.vm, options.client, options.number, body, 300s, options.parameters, headers);
   if (reply) return reply;
   const auto& [code, message] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old)

@@ -1,6 +1,7 @@
 // What stands between a request that its role allows and the route's handler.
 #pragma once
 
+#include "host/audit/action.h"
 #include "host/audit/trail.h"
 #include "host/revoker.h"
 #include "net/io_thread.h"
@@ -15,7 +16,7 @@ class Oversight {
     trail_.add_routes(router);
     router.set_gate([this](const ApiRoute& route, const Exchange& exchange) {
       // Guests' requests are most of all, and pay only for this test.
-      if (route.access != Access::operators && revoker_.vouches_for(exchange.request().caller))
+      if (!is_action(route, exchange.request()) && revoker_.vouches_for(exchange.request().caller))
         return route.handler(exchange);
       revoker_.admit(route, exchange, [this, &route, exchange] {
         trail_.record(route, exchange, [&route, exchange] { route.handler(exchange); });

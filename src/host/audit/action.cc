@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "api/audit_header.h"
 #include "api/sha256.h"
 #include "host/api/forward.h"
 
@@ -39,6 +40,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},
       {{"DELETE", "/v1/vms/{vm}/move"}, "vm move --cancel"},
       {{"GET", "/v1/vms/{vm}/console"}, "vm logs"},
+      {{"PUT", "/v1/vms/{vm}/inbox/{client}/{number}"}, "vm send"},
       {{"POST", "/v1/vms/{vm}/inbox/{client}"}, "vm assign"},
       {{"DELETE", "/v1/vms/{vm}/inbox/{client}"}, "vm forget"},
       {{"GET", "/v1/vms/{vm}/inbox/{client}/{number}/trace"}, "trace"},
@@ -83,6 +85,10 @@ Json parameters_json(const HttpFields& query) {
 }  // namespace
 
 bool is_action(const ApiRoute& route, const HttpRequest& request) {
+  // A program may send thousands a second with an operator's certificate, and cannot wait for two syncs each.
+  if (route.access == Access::clients)
+    return request.caller.role == Role::operator_ && route.method != "GET" &&
+           request.headers.contains(kAuditHeader);
   if (route.access != Access::operators || is_forwarded(request)) return false;
   return route.method != "GET" || name_of(route) != nullptr;
 }
@@ -91,10 +97,13 @@ Json action_json(const ApiRoute& route, const Exchange& exchange) {
   const HttpRequest& request = exchange.request();
   const PathNames& names = exchange.names();
   const char* name = request.refusal ? kRefusedPattern : name_of(route);
-  Json parameters = request.refusal ? refused_json(request) : parameters_json(request.query);
+  // A request's path and body are the guest's data, and a short one could be guessed from its digest.
+  const bool for_guest = route.access == Access::clients;
+  Json parameters =
+      request.refusal ? refused_json(request) : parameters_json(for_guest ? HttpFields() : request.query);
   if (!names.client.empty()) parameters["client"] = names.client;
   if (!names.number.empty()) parameters["number"] = shortened(names.number);
-  if (!request.body.empty()) parameters["sha256"] = sha256(request.body);
+  if (!request.body.empty() && !for_guest) parameters["sha256"] = sha256(request.body);
   return {{"by", request.caller.holder()},
           {"serial", request.caller.serial},
           {"action", name != nullptr ? name : route.method + " " + route.pattern},

@@ -13,6 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kNamePrefix = "/keel/audit/";
 constexpr Duration kRepairEvery = 15s;
 constexpr Duration kCallTimeout = 10s;
 constexpr size_t kMostBytes =
@@ -37,6 +38,14 @@ Json list_files(const Services& services) {
 
 void list(const Services& services, const Exchange& exchange) {
   run_soon(services.files, [&services, exchange] { exchange.reply(list_files(services)); });
+}
+
+void list_names(const Services& services, const Exchange& exchange) {
+  services.leases.list(std::string(kNamePrefix), exchange.then([exchange](const std::vector<Entry>& entries) {
+    Json names = Json::array();
+    for (const Entry& entry : entries) names.push_back(entry.key.substr(kNamePrefix.size()));
+    exchange.reply({{"files", std::move(names)}});
+  }));
 }
 
 void read(const Services& services, const Exchange& exchange) {
@@ -82,6 +91,7 @@ void AuditCopies::add_routes(Router& router) {
     });
   };
   router.add({"POST", "/v1/audit/{file}", append, {"offset"}, Access::hosts, kMostBytes});
+  router.add({"GET", "/v1/audit", on_core(services_, list_names)});
   router.add({"GET", "/v1/hosts/{host}/audit", on_named_host(services_, list)});
   router.add({"GET", "/v1/hosts/{host}/audit/{file}", on_named_host(services_, read)});
 }
@@ -113,6 +123,14 @@ void AuditCopies::send(const HostRecord& host, const std::string& file, uint64_t
             });
 }
 
+void AuditCopies::enrol(const std::string& file) {
+  if (!enrolled_.insert(file).second) return;
+  services_.leases.swap(std::string(kNamePrefix) + file, 0, services_.config.name.value,
+                        [this, file](const Result<Swapped>& swapped) {
+                          if (!swapped) enrolled_.erase(file);
+                        });
+}
+
 // Whoever has a copy sees to it that the keepers do too, so a file outlives all of its first hosts.
 void AuditCopies::repair() {
   run_soon(services_.files, [this] {
@@ -120,6 +138,7 @@ void AuditCopies::repair() {
       repairer_.after(kRepairEvery, [this] { repair(); });
       std::map<HostId, Lengths> due;
       for (const auto& [file, length] : mine) {
+        enrol(file);
         for (const HostRecord& keeper : keepers(file)) due[keeper.name][file] = length;
       }
       for (const auto& [name, wanted] : due) {

@@ -30,6 +30,9 @@ class AuditCopies {
   // Gives the length of the copy that the host has synced. It may be this host.
   void send(const HostRecord& host, const std::string& file, uint64_t offset, std::string bytes,
             Callback<uint64_t> done);
+  // Writes a file's name in the lease store, so that the loss of all its copies can be told. Call it only
+  // once there is a copy.
+  void enrol(const std::string& file);
 
  private:
   using Lengths = AuditLengths;
@@ -42,6 +45,7 @@ class AuditCopies {
   const Executor disk_;
   Timer repairer_;
   std::set<HostId> filling_;
+  std::set<std::string> enrolled_;  // Or on their way.
 };
 
 }  // namespace keel::host

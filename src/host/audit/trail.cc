@@ -65,6 +65,7 @@ class AuditTrail::File : public std::enable_shared_from_this<File> {
                    copy.sending = false;
                    if (length) {
                      copy.length = *length;
+                     copies_.enrol(name_);
                    } else {
                      copy.failed_at = steady_now();
                      trouble_ = length.error().message;
