@@ -13,7 +13,6 @@ namespace keel {
 namespace {
 
 constexpr Duration kCallTimeout = 4s;
-constexpr Duration kPingTimeout = 1s;
 // Many VMs send at once after a failover, which is the worst time for every host to need handshakes.
 constexpr size_t kKeptOpen = 12;
 // A service that asks for longer by mistake is asked again after this long.
@@ -83,7 +82,7 @@ class HttpOutlet final : public Outlet {
   }
 
   void ping(Callback<> done) override {
-    client_.send(bank_, {.target = "/v1/ping", .timeout = kPingTimeout},
+    client_.send(bank_, {.target = "/v1/ping", .timeout = kCallTimeout},
                  [done = std::move(done)](const Result<HttpResponse>& response) {
                    done(response.and_then(check_response).map([](const HttpResponse&) {}));
                  });
