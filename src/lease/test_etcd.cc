@@ -45,6 +45,9 @@ Etcd::Etcd(const Authority& authority, size_t members)
                                      side + "cert-file=" + files.certificate.string(),
                                      side + "key-file=" + files.key.string()});
     }
+    // Tests beside this one can hold a sync up for longer than a call waits, and a lone member has no
+    // failover.
+    if (members == 1) command.emplace_back("--unsafe-no-fsync");
     start(i);
   }
   leader();

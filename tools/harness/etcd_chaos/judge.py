@@ -29,6 +29,7 @@ class Judge:
     def __init__(self, instructions: list[Instruction]) -> None:
         self.problems: defaultdict[str, list[str]] = defaultdict(list)
         self.values: defaultdict[str, list[tuple[int, str]]] = defaultdict(list)  # With their revisions.
+        self.answers: list[tuple[int, float]] = []  # When the client heard of each revision.
         self.decided_at: Counter[str] = Counter()
         self.tokens: dict[str, str] = {}
         self.last: Counter[str] = Counter()
@@ -51,7 +52,7 @@ class Judge:
                     as_of = read_at if int(number) <= read_up_to else revision
                     if as_of < self.decided_at[stream] or (as_of != revision and write.value == "swapped"):
                         self.problems["out_of_order"].append(f"{write} is dated back to revision {as_of}")
-                    wanted |= self.decide(stream, int(number), write.value, as_of)
+                    wanted |= self.decide(stream, int(number), write.value, as_of, revision)
                 case ["streams", _, "read"]:
                     read_at, read_up_to = map(int, write.value.split())
                 case ["streams", stream, "token"]:
@@ -66,7 +67,7 @@ class Judge:
             if "/outcomes/" in write.key:
                 self.decided_at[write.key.split("/")[1]] = revision
 
-    def decide(self, stream: str, number: int, outcome: str, as_of: int) -> dict[str, str]:
+    def decide(self, stream: str, number: int, outcome: str, as_of: int, revision: int) -> dict[str, str]:
         """Returns what the swap must have written."""
         if number != self.last[stream] + 1:
             self.problems["out_of_order"].append(f"swap {number} of {stream} follows {self.last[stream]}")
@@ -75,6 +76,10 @@ class Judge:
         if not instruction:
             self.problems["duplicated"].append(f"swap {number} of {stream} is no instruction's first")
             return {}
+        later = self.answers[bisect.bisect_right(self.answers, as_of, key=lambda each: each[0]):]
+        if any(answered_s < instruction.sent_s for _, answered_s in later):
+            self.problems["out_of_order"].append(f"{instruction} is dated back to before it was sent")
+        self.answers.append((revision, instruction.answered_s))
         values = self.values[instruction.key]
         known = bisect.bisect_right(values, as_of, key=lambda each: each[0])
         held = values[known - 1][1] if known else None
