@@ -40,8 +40,8 @@ Router::Router(Context& context, FindPrimary local_primary)
       local_primary_(std::move(local_primary)),
       last_call_(context.ports.clock.random() / 2) {}
 
-void Router::submit(Submission submission, Callback<Answer> done) {
-  add({std::move(submission), std::move(done)});
+void Router::submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left) {
+  add({std::move(submission), std::move(done)}, std::move(caller_has_left));
 }
 
 void Router::on(const HostId& from, Submit submit) {
@@ -99,7 +99,7 @@ bool Router::restarts_here(const std::string& name) const {
   return primary != nullptr && primary->holds_requests();
 }
 
-void Router::add(Call call) {
+void Router::add(Call call, std::function<bool()> caller_has_left) {
   if (const auto valid = check(call.submission); !valid) return call.done(pass_on(valid));
   Waiting& waiting = waiting_[call.submission.vm];
   // One owner's repeats can use up a limit, so an owner with few calls may go a little past it.
@@ -116,6 +116,9 @@ void Router::add(Call call) {
   ++waiting.by_owner[call.submission.owner];
   calls_.emplace(id, std::move(call));
   route(id);
+  // The first try is made whatever the caller does next.
+  if (const auto found = calls_.find(id); found != calls_.end())
+    found->second.caller_has_left = std::move(caller_has_left);
 }
 
 void Router::route(uint64_t id) {
@@ -125,13 +128,17 @@ void Router::route(uint64_t id) {
   const std::string& name = call.submission.vm;
   const VmRecord* record = context_.directory.find(name);
   const bool known = record != nullptr && !record->goal.deleted;
+  const bool for_earlier_vm = known && call.origin && call.submission.vm_id &&
+                              call.submission.vm_id != record->id && call.expected < record->generation;
+  if (for_earlier_vm) return decline(id, *record);
   if (known && call.tried_on && call.tried_on != record->id) {
     if (call.may_have_run()) return end_with_its_vm(id);
-    call = {std::move(call.submission), std::move(call.done), call.origin, call.expected, call.began};
+    call = {std::move(call.submission),     std::move(call.done), call.origin, call.expected, call.began,
+            std::move(call.caller_has_left)};
   }
   if (Primary* primary = local_primary_(name)) {
-    if (std::exchange(call.sent_to, primary->generation()) == primary->generation()) return;
-    ++call.tries;
+    if (std::exchange(call.sent_to, primary->generation()) == primary->generation() || !begin_try(id, call))
+      return;
     if (record != nullptr) call.tried_on = record->id;
     return primary->submit(call.submission, [this, id](Result<std::string> reply) {
       finish(id, std::move(reply).map([&](std::string&& text) {
@@ -143,8 +150,25 @@ void Router::route(uint64_t id) {
   // Its takeover or hand-over is under way.
   if (record->holder == context_.self() || record->generation < call.expected) return;
   if (!call.origin) return send_on(id, call, *record);
+  decline(id, *record);
+}
+
+// A caller that has left may have had its answer elsewhere, and then have forgotten its name or replaced its
+// VM.
+bool Router::begin_try(uint64_t id, Call& call) {
+  if (call.caller_has_left && call.caller_has_left()) {
+    finish(id, fail(call.may_have_run() ? Errc::unknown : Errc::unavailable, "its caller has left"));
+    return false;
+  }
+  ++call.tries;
+  return true;
+}
+
+// Its origin then decides what to do in the light of the record.
+void Router::decline(uint64_t id, const VmRecord& record) {
+  const Call& call = calls_.at(id);
   if (call.tries == 0) context_.send(call.origin->first, Declined{call.origin->second});
-  context_.send(call.origin->first, Announce{*record});
+  context_.send(call.origin->first, Announce{record});
   remove(id);
 }
 
@@ -157,12 +181,15 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
     if (context_.level() >= kSixthLevel)
       return context_.send(record.holder, Remind{id, record.name, call.tries});
   }
-  ++call.tries;
+  if (!begin_try(id, call)) return;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
-  context_.send(record.holder, Submit{id, call.submission, record.generation});
+  Submit submit{id, call.submission, record.generation};
+  // It may arrive so late that another VM has the name.
+  if (!submit.submission.vm_id) submit.submission.vm_id = record.id;
+  context_.send(record.holder, std::move(submit));
 }
 
 void Router::end_with_its_vm(uint64_t id) {

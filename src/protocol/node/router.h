@@ -15,7 +15,7 @@ class Router {
 
   Router(Context& context, FindPrimary local_primary);
 
-  void submit(Submission submission, Callback<Answer> done);
+  void submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left);
   void tick();
   // The VM's record has changed, or its Primary on this host has come or gone.
   void reroute(const std::string& name);
@@ -35,6 +35,7 @@ class Router {
     std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
     Generation expected;           // By its origin, which may know of a later record than this host.
     Time began;
+    std::function<bool()> caller_has_left;  // If it is known.
     uint32_t tries = 0;
     VmId tried_on;
     Generation sent_to;
@@ -54,11 +55,13 @@ class Router {
     Time restarting_at = kLongAgo;  // The calls' time counts from the end of a restart.
   };
 
-  void add(Call call);
+  void add(Call call, std::function<bool()> caller_has_left = {});
   bool restarts_here(const std::string& name) const;
   void expire_calls();
   void route(uint64_t id);
   void send_on(uint64_t id, Call& call, const VmRecord& record);
+  bool begin_try(uint64_t id, Call& call);  // False if it has ended the call instead.
+  void decline(uint64_t id, const VmRecord& record);
   void end_with_its_vm(uint64_t id);
   void look_for(const std::string& name, Waiting& waiting);
   void on_read(const std::string& name, uint64_t last_call, const Result<VmRecord>& record);
