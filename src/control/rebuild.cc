@@ -67,6 +67,12 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
   }
 
   Result<> check_hosts(bool held) {
+    for (const auto& [host, report] : reports_) {
+      if (report.may_hold_still || options_.lost.contains(host)) continue;
+      if (!report.disk_stalled && !report.disk_is_full()) continue;
+      return fail(Errc::unavailable,
+                  "{} cannot finish its writes: mend its disk or make room on it, or name it as lost", host);
+    }
     std::erase_if(reports_, [&](const auto& report) { return !report.second.may_hold_still; });
     std::vector<HostId> silent;
     for (const HostId& host : options_.expected) {

@@ -1,7 +1,6 @@
 #include "control/rebuild_plan.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/growth.h"
 
@@ -54,10 +53,39 @@ void keep_latest_vm(Traces& traces) {
   std::erase_if(replicas, [&](const Found& each) { return each.replica->vm != latest; });
 }
 
-// Two that followed the same holder under the same members were a majority, so they have every commit. One
-// that has since lost its seat knows an earlier roster. An older host does not report it.
+// Two members that followed the same holder under the same roster were a majority, so they have every commit.
+// One that has since lost its seat knows an earlier roster, or that it has none. An older host reports
+// neither.
 bool were_a_majority(const ReplicaStatus& one, const ReplicaStatus& other) {
-  return one.stamp == other.stamp && (one.roster == other.roster || one.roster == 0 || other.roster == 0);
+  return one.stamp == other.stamp && !one.unseated && !other.unseated &&
+         (one.roster == other.roster || one.roster == 0 || other.roster == 0);
+}
+
+// If a swap that they know only as a proposal has landed, the new members may have gone on without them.
+bool may_be_passed(const Found& one, const Found& other, const std::vector<Found>& all) {
+  const std::vector<Seat>& seats = std::max(one.replica->proposed, other.replica->proposed);
+  const auto spares_them = [&](const Seat& seat) {
+    if (!seat.replica) return seat.host != one.host && seat.host != other.host;
+    return std::ranges::any_of(all, [&](const Found& each) { return each.replica->id == seat.replica; });
+  };
+  return !seats.empty() && std::ranges::none_of(seats, spares_them);
+}
+
+// Whether the first of these, the freshest, is shown to have every commit.
+bool include_a_majority(const std::vector<Found>& replicas) {
+  for (auto one = replicas.begin(); one != replicas.end(); ++one) {
+    const auto completes = [&](const Found& other) {
+      return were_a_majority(*one->replica, *other.replica) && !may_be_passed(*one, other, replicas);
+    };
+    if (one->replica->stamp == replicas.front().replica->stamp &&
+        std::any_of(one + 1, replicas.end(), completes))
+      return true;
+  }
+  return false;
+}
+
+bool lacks_majority(const VmRecord& record) {
+  return std::ranges::count(record.members, kNoReplica, &Member::replica) > 1;
 }
 
 struct Planner {
@@ -101,7 +129,10 @@ struct Planner {
     record.holder = traces.replicas.front().host;
     record.holder_life = {};
     // Without a record, nothing is sure to say that an operator had stopped it.
-    RunChange latest = known ? RunChange{old->generation, old->revision, !old->goal.run} : RunChange{};
+    // A rebuild that lacked a majority could only guess that it was running.
+    const bool guessed = known && old->goal.run && lacks_majority(*old);
+    RunChange latest =
+        known && !guessed ? RunChange{old->generation, old->revision, !old->goal.run} : RunChange{};
     for (const Found& each : traces.replicas) latest = std::max(latest, each.replica->run_change);
     record.goal = {.run =
                        !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
@@ -111,17 +142,21 @@ struct Planner {
     record.members.clear();
 
     std::set<std::string> used;
-    const auto seat = [&](const HostId& host, ReplicaId replica) {
+    const auto seat = [&](const HostId& host, ReplicaId replica, bool on_any_rack = false) {
       const auto rack = racks.find(host);
-      if (used.size() == kReplicas || rack == racks.end() || !used.insert(rack->second).second) return;
-      record.members.push_back({host, replica, used.size() == kReplicas});
+      if (record.members.size() == kReplicas || rack == racks.end() || record.member_on(host) != nullptr ||
+          (!used.insert(rack->second).second && !on_any_rack))
+        return;
+      record.members.push_back({host, replica, record.members.size() == kReplicas - 1});
       record.goal.hosts.push_back(host);
     };
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
-    const bool any_will_do = racks_without_data(traces.replicas) < 2;
-    for (const auto& [host, replica] : traces.replicas) {
-      if (record.members.size() < 2 && (any_will_do || were_a_majority(freshest, *replica)))
-        seat(host, replica->id);
+    const bool complete = racks_without_data(traces.replicas) < 2 || include_a_majority(traces.replicas);
+    // Repair parts two of one rack later.
+    for (const bool on_any_rack : {false, true}) {
+      for (const auto& [host, replica] : traces.replicas) {
+        if (record.members.size() < (complete ? 2 : 1)) seat(host, replica->id, on_any_rack);
+      }
     }
     for (const auto& [host, replica] : traces.replicas) seat(host, kNoReplica);
     for (const HostId& host : known ? old->goal.hosts : std::vector<HostId>{}) seat(host, kNoReplica);
@@ -130,8 +165,7 @@ struct Planner {
     for (const auto& [host, rack] : racks) seat(host, kNoReplica);
 
     (known ? plan.outcome.restored : plan.outcome.found).push_back(record.name);
-    if (std::ranges::count(record.members, kNoReplica, &Member::replica) > 1)
-      plan.outcome.no_majority.push_back(record.name);
+    if (lacks_majority(record)) plan.outcome.no_majority.push_back(record.name);
     return record;
   }
 
@@ -179,8 +213,7 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
 }
 
 bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
-  if (record.goal.deleted || std::ranges::count(record.members, kNoReplica, &Member::replica) < 2)
-    return false;
+  if (record.goal.deleted || !lacks_majority(record)) return false;
   Traces traces{.record = record};
   for (const auto& [host, report] : reports) {
     for (const ReplicaStatus& replica : report.replicas) {
@@ -193,8 +226,7 @@ bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostRepo
   const auto voter = std::ranges::find_if(
       traces.replicas, [&](const Found& each) { return record.has_member(each.host, each.replica->id); });
   if (voter != traces.replicas.end() && voter->replica->freshness() < freshest.freshness()) return true;
-  return std::ranges::any_of(traces.replicas | std::views::drop(1),
-                             [&](const Found& each) { return were_a_majority(freshest, *each.replica); });
+  return include_a_majority(traces.replicas);
 }
 
 }  // namespace keel

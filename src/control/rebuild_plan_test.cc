@@ -69,6 +69,26 @@ TEST_F(StaleReplicasTest, OneThatHadLostItsSeatMakesNoMajority) {
   EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::IsEmpty());
 }
 
+TEST_F(StaleReplicasTest, AMemberAndTheHostThatItStandsInForMakeNoMajority) {
+  reports_[{"b"}].replicas[0].roster = 4;
+  reports_[{"b"}].replicas[0].unseated = true;
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::ElementsAre("vm"));
+}
+
+TEST_F(StaleReplicasTest, TwoMembersMakeNoMajorityIfOneMayHaveBeenReplaced) {
+  reports_[{"b"}].replicas[0].roster = 4;
+  reports_[{"a"}].replicas[0].proposed = {{{"e"}, {9}}, {{"b"}, {}}};
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::ElementsAre("vm"));
+  reports_[{"a"}].replicas[0].proposed.back().host = {"d"};
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::IsEmpty());
+}
+
+TEST_F(StaleReplicasTest, TwoMembersOfOneRackAreAMajority) {
+  reports_[{"b"}].replicas[0].roster = 4;
+  racks_[{"b"}] = "a";
+  EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::IsEmpty());
+}
+
 TEST_F(StaleReplicasTest, AnEmptiedDiskCountsAsALostHost) {
   reports_[{"d"}] = reports_[{"e"}] = {};
   EXPECT_THAT(plan({}).outcome.no_majority, testing::ElementsAre("vm"));

@@ -10,6 +10,7 @@
 #include "protocol/ports/machine.h"
 #include "protocol/ports/store.h"
 #include "protocol/record.h"
+#include "protocol/seating.h"
 
 namespace keel {
 
@@ -148,6 +149,8 @@ struct ReplicaStatus {
   uint64_t roster = 0;           // The latest that a holder has told it of.
   RunChange run_change;
   HostId promised_to;
+  bool unseated = false;       // It is no member under that roster.
+  std::vector<Seat> proposed;  // A change of members whose outcome it has not heard.
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

@@ -9,6 +9,8 @@
 namespace keel {
 namespace {
 
+constexpr Duration kLongestWrite = 3s;
+
 template <class T, class... Types>
 concept OneOf = (std::is_same_v<T, Types> || ...);
 
@@ -239,6 +241,8 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
   auto [vm, end] = only_vm.empty() ? std::pair(by_name.begin(), by_name.end()) : by_name.equal_range(only_vm);
   for (; vm != end; ++vm) {
     report.replicas.push_back(vm->second->replica_status());
+    // As when a checkpoint waits for room. A rebuild would wait for it after it had paused every VM.
+    if (vm->second->replica().backlog(context.now()) > kLongestWrite) report.may_hold_still = false;
     if (Holder* holder = vm->second->holder()) report.vms.push_back(holder->status());
   }
   for (VmStatus& status : report.vms) {

@@ -45,7 +45,8 @@ struct ReplicaMeta {
   // With `copying_over`: only pages are in doubt, and no copy has begun. So the replica is whole again once
   // every page passes its sum, which half a copy would do too. `begin_copy` clears it.
   bool mendable = false;
-  RunChange run_change;  // The latest.
+  RunChange run_change;   // The latest.
+  bool unseated = false;  // It is no member under the roster of `seating`.
 
   bool operator==(const ReplicaMeta&) const = default;
 };

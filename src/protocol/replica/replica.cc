@@ -46,6 +46,8 @@ void Replica::note_goal(const VmRecord& record) {
   const RunChange change{record.generation, record.revision, !record.goal.run};
   if (change.stopped == meta_.run_change.stopped || change < meta_.run_change || !meta_.promised || !votes())
     return;
+  // A rebuild that did not hear from this replica may have missed its stop.
+  if (!change.stopped && !record.has_member(context_.self(), id())) return;
   meta_.run_change = change;
   save();
 }
@@ -78,8 +80,13 @@ void Replica::on(const HostId& from, const Fence& fence) {
   if (generation == meta_.promised && !meta_.promised_to.value.empty() &&
       meta_.promised_to != fence.record.holder)
     return context_.directory.note_two_holders(meta_.name);
-  const bool reseated = generation >= meta_.promised && fence.seating > meta_.seating;
-  if (reseated) meta_.seating = fence.seating;
+  const bool unseated = !fence.record.has_member(context_.self(), id());
+  const bool reseated =
+      generation >= meta_.promised && (fence.seating > meta_.seating || unseated != meta_.unseated);
+  if (reseated) {
+    meta_.seating = std::max(meta_.seating, fence.seating);
+    meta_.unseated = unseated;
+  }
   if (generation > meta_.promised) {
     promise(fence);
   } else if (reseated) {
@@ -159,8 +166,11 @@ LogShape Replica::shape() const {
 }
 
 ReplicaStatus Replica::status() const {
-  return {meta_.name, meta_.vm, id(), meta_.promised,   meta_.stamp, log_.last(),
-          applied_,   !whole(), {},   freshness().last, meta_.sizes, suspect()};
+  ReplicaStatus status{meta_.name, meta_.vm, id(), meta_.promised,   meta_.stamp, log_.last(),
+                       applied_,   !whole(), {},   freshness().last, meta_.sizes, suspect()};
+  status.unseated = meta_.unseated;
+  status.proposed = meta_.seating.newcomers;
+  return status;
 }
 
 void Replica::note(EventKind kind, Generation generation, std::string detail) const {

@@ -68,7 +68,7 @@ void set(stored::Record::Seating& to, const Seating& seating) {
 
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
-               run_change] = record.meta;
+               run_change, unseated] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -85,6 +85,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_run_change_generation(run_change.generation.value);
   meta.set_run_change_revision(run_change.revision);
   meta.set_stopped(run_change.stopped);
+  meta.set_unseated(unseated);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
 
@@ -132,7 +133,8 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            {meta.promised_to()},
            meta.log_lost(),
            meta.mendable(),
-           {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()}},
+           {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()},
+           meta.unseated()},
           meta.key()};
 }
 

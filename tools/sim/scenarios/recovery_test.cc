@@ -433,6 +433,21 @@ TEST_F(Restored, ReplicasThatReturnAfterARebuildAreTakenInByTheNext) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+TEST_F(Restored, AStopThatOnlyTheReturningReplicasKnowOfIsKept) {
+  C.lose_power();
+  const auto snapshot = world.leases.snapshot();
+  ASSERT_TRUE(answered(settle(), kPromised));
+  operate.set_running("vm", false);
+  ASSERT_TRUE(world.poll_until([&] { return status().state == VmState::stopped; }, 5s));
+  wait(100ms);
+  restore(snapshot, {A.name, B.name});
+  ASSERT_EQ(rebuild({A.name, B.name}).value().no_majority, Names{"vm"});
+  for (Host* host : {&A, &B}) host->start();
+  wait(3s);
+  ASSERT_TRUE(rebuild());
+  EXPECT_FALSE(vm().record().goal.run);
+}
+
 TEST_F(Restored, OtherHostsNoticeThatACreationIsForgottenWhileItsOwnAreAway) {
   wait(2s);
   const auto snapshot = world.leases.snapshot();
@@ -624,6 +639,26 @@ TEST_F(WentBack, NoMemberIsProposedWhileTheLeaseStoreIsDown) {
   for (Host* host : {&A, &D}) host->lose_power();
   world.leases.heal();
   EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
+TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName) {
+  ASSERT_TRUE(answered(settle({&E}), kPromised));
+  const auto late = hold(from(E) & a<Submit>());
+  settle({&E});
+  wait(kPromptly);
+  const auto quiet = drop(to(E));
+  clients.abandon("vm");
+  VmRecord tombstone = vm().record();
+  tombstone.goal.deleted = true;
+  world.leases.cut_off = {E.name};
+  world.leases.swap(vm_key("vm"), tombstone.revision, encode_record(tombstone));
+  operate.create("vm", {32, 32}, {A.name, B.name, C.name});
+  ASSERT_TRUE(
+      world.poll_until([&] { return vm().record().id != tombstone.id && world.fully_protected(vm()); }, 10s));
+  lift(late);
+  wait(kPromptly);
+  EXPECT_EQ(applied_at_bank(), 0);
+  lift(quiet);
 }
 
 TEST_F(WentBack, AnotherHostsRecordOfAnUnknownNamesakeDeposesNobody) {
