@@ -1,6 +1,7 @@
 #include "storage/file_system.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace keel::storage {
 
@@ -25,5 +26,7 @@ Result<> File::write_whole_blocks(std::string bytes) {
   bytes.resize(round_up_to_block(bytes.size()));
   return write(0, bytes);
 }
+
+void FileSystem::pause(Duration time) { std::this_thread::sleep_for(time); }
 
 }  // namespace keel::storage

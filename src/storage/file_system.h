@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace keel::storage {
 
@@ -86,6 +87,8 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list() = 0;   // Sorted.
   virtual Result<> sync() = 0;
   virtual uint64_t free_bytes() = 0;
+  // Gives an error time to pass.
+  virtual void pause(Duration time);
 };
 
 }  // namespace keel::storage

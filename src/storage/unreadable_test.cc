@@ -173,5 +173,40 @@ TEST_F(Unreadable, ADiskThatReadsNothingForAWhileLosesNothing) {
   EXPECT_EQ(read_files(*store), models[kVm]);
 }
 
+TEST_F(Unreadable, ReadErrorsThatComeAndGoCostAStartNothing) {
+  ASSERT_TRUE(write(kVm, 0, 3));
+  churn();
+  ASSERT_TRUE(write(kVm, 1, 3));
+  close();
+  files->fail_some_reads(true);
+  for (int starts = 0; starts < 200; ++starts) std::ignore = try_open();
+  files->fail_some_reads(false);
+  reopen_after_power_loss();
+  ASSERT_EQ(recovered.damage, "");
+  for (const RecoveredReplica& replica : recovered.replicas) {
+    ASSERT_FALSE(replica.meta.copying_over);
+    for (const Checkpoint& logged : replica.log) ASSERT_TRUE(apply(logged, replica.meta.vm));
+    EXPECT_EQ(read_files(*store, replica.meta.vm), models[replica.meta.vm]);
+  }
+}
+
+TEST_F(Unreadable, NorDoTheyCostASweepAPage) {
+  ASSERT_TRUE(write(kVm, 0, 20));
+  for (int outages = 0; outages < 20; ++outages) {
+    files->fail_some_reads(true);
+    for (int count = 0; count < 100 && write(kOther, 0, 1); ++count) {
+    }
+    files->fail_some_reads(false);
+    failures.clear();
+    reopen_after_power_loss();
+    for (const RecoveredReplica& replica : recovered.replicas) {
+      for (const Checkpoint& logged : replica.log) ASSERT_TRUE(apply(logged, replica.meta.vm));
+      last[replica.meta.vm] = last_of(replica);
+    }
+    ASSERT_TRUE(try_read(*store));
+  }
+  EXPECT_EQ(read_files(*store), models[kVm]);
+}
+
 }  // namespace
 }  // namespace keel::storage

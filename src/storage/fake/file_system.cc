@@ -74,6 +74,7 @@ class FakeFileSystem::OpenFile final : public File {
 
   Result<> read(uint64_t offset, std::span<char> out) override {
     disk_.bytes_read_ += out.size();
+    if (disk_.some_reads_fail_ && disk_.coin()) return fail(Errc::corrupt, "read: Input/output error");
     while (!out.empty()) {
       const size_t within = offset % kBlockSize;
       const size_t count = std::min(out.size(), kBlockSize - within);

@@ -27,6 +27,7 @@ class FakeFileSystem final : public FileSystem {
   Result<std::vector<std::string>> list() override;
   Result<> sync() override;
   uint64_t free_bytes() override { return full_ ? 0 : uint64_t{1} << 40; }
+  void pause(Duration /*time*/) override {}
 
   // Stops the host in the middle of a task: after this many more writes, syncs and the like, one is cut
   // short and all others fail. Look at `stopped` after each task, then call one of the next two.
@@ -51,6 +52,7 @@ class FakeFileSystem final : public FileSystem {
   // The same for a block that is drawn as for `rot`.
   std::string spoil_any(std::string_view prefix = {});
   void fail_all_reads(bool failing) { reads_fail_ = failing; }
+  void fail_some_reads(bool failing) { some_reads_fail_ = failing; }  // Half of them.
 
   uint64_t bytes_read() const { return bytes_read_; }
 
@@ -75,6 +77,7 @@ class FakeFileSystem final : public FileSystem {
   bool fail_sync_ = false;
   bool full_ = false;
   bool reads_fail_ = false;
+  bool some_reads_fail_ = false;
 };
 
 }  // namespace keel::storage

@@ -122,7 +122,9 @@ class LogReader {
   // was once durable.
   Result<> judge_tail() {
     uint64_t reached = highest_sequence(current_.view());
-    if (const auto mark = read_whole(files_, kMarkName)) {
+    const auto mark = read_whole(files_, kMarkName);
+    if (!mark && mark.error().code != Errc::not_found) return pass_on(mark);
+    if (mark) {
       reached = std::max(reached, decode_mark(mark->view(), salt_));
     }
     for (const auto& [number, header] : first_headers_) {

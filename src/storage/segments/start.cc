@@ -96,17 +96,18 @@ class Starter {
     const Replay& replay = survey_.replays.at(vm);
     Held& held = survey_.contents.replicas.at(vm);
     held.index = new_index(**key, replica.meta, replay.leaves);
+    const auto vault = held.index->vault().with_sure_reads(files_);
     for (const Unread& unread : replay.committed) {
       // Only their frames vouch for the pages of a copy.
       if (!unread.checkpoint && in_mended_frame(unread.body))
         return fail(Errc::corrupt, "copied pages are damaged");
-      const auto checkpoint = load(held.index->vault(), unread, replica.meta.sizes);
+      const auto checkpoint = load(*vault, unread, replica.meta.sizes);
       KEEL_TRY(checkpoint);
       held.index->add(*checkpoint, unread.body);
       held.unswept += checkpoint->size();
     }
     for (size_t at = 0; at < replica.log.size(); ++at) {
-      auto checkpoint = load(held.index->vault(), replay.logged[at], replica.meta.sizes);
+      auto checkpoint = load(*vault, replay.logged[at], replica.meta.sizes);
       KEEL_TRY(checkpoint);
       replica.log[at].checkpoint = std::move(*checkpoint);
     }
@@ -143,7 +144,6 @@ class Starter {
   }
 
   Result<> record_damage() {
-    KEEL_TRY(read_root(files_));  // A disk that reads nothing at all has failed, and may come back whole.
     for (auto& [vm, replica] : catalog().replicas) {
       if (!keeps_its_log(vm)) KEEL_TRY(drop_log(vm, replica));
     }

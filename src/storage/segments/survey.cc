@@ -276,7 +276,9 @@ class Surveyor {
       starting_with.emplace(head->sequence, number);
       reached_ = std::max(reached_, head->acknowledged);
     }
-    if (const auto file = read_whole(files_, kAcknowledgedName)) {
+    const auto file = read_whole(files_, kAcknowledgedName);
+    if (!file && file.error().code != Errc::not_found) return pass_on(file);
+    if (file) {
       const Mark mark = decode_acknowledged(file->view(), root_.salt());
       reached_ = std::max(reached_, mark.next);
       if (stored::Frame frame; frame.ParseFromString(mark.echoes)) hear_echoes(frame);

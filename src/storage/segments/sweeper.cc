@@ -254,7 +254,8 @@ void Sweeper::start() {
   plan.heaviest_chain = std::min(kPageSize, minus(target_ * size / std::max<uint64_t>(pages_, 1), kPageSize));
   for (const auto& [vm, held] : contents_.replicas) {
     round.replicas.emplace_back(vm, Held{held.index, {}, held.unswept});
-    plan.views.push_back(held.index->whole_view());
+    plan.views.emplace_back(held.index->whole_view()).vault =
+        held.index->vault().with_sure_reads(disk_.files());
   }
   round.sweep.emplace(std::move(plan), settings_);
   step();
@@ -266,13 +267,7 @@ void Sweeper::step() {
   const bool frugal = pool_.room() < std::min(owed_, still_needed());
   disk_.run(
       Crew::background,
-      [this, size = writer_.write_size(), frugal]() -> Result<Sweep::Step> {
-        const size_t harmed = round_->sweep->harmed().size();
-        auto step = round_->sweep->step(size, frugal);
-        // A disk that reads nothing at all has failed, and may come back whole. No page is given up then.
-        if (round_->sweep->harmed().size() > harmed) KEEL_TRY(read_root(disk_.files()));
-        return step;
-      },
+      [this, size = writer_.write_size(), frugal] { return round_->sweep->step(size, frugal); },
       [this](Sweep::Step step) { stepped(std::move(step)); });
 }
 

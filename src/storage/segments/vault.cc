@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "storage/sure_reads.h"
 #include "storage/try.h"
 
 namespace keel::storage::segments {
@@ -62,6 +63,10 @@ Result<std::optional<Key>> load_key(FileSystem& files, uint64_t id) {
   KeyFile stored;
   KEEL_TRY((*file)->read_what_is_left(0, {reinterpret_cast<char*>(&stored), sizeof stored}));
   return (checksum_of(stored.key) ^ id) == stored.checksum ? std::optional(stored.key) : std::nullopt;
+}
+
+std::shared_ptr<const Vault> Vault::with_sure_reads(FileSystem& files) const {
+  return std::make_shared<Vault>(storage::with_sure_reads(data_, files), nonces_, key_);
 }
 
 Result<> Vault::mend_key(FileSystem& files, uint64_t id) const {

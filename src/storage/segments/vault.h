@@ -43,6 +43,9 @@ class Vault {
   // A block that cannot be read gives wrong bytes, as one that has rotted would, and sets `unreadable`.
   Result<std::string> read(std::span<const Extent> extents, bool* unreadable = nullptr) const;
 
+  // The same, for one who gives up what it cannot read. See sure_reads.h.
+  std::shared_ptr<const Vault> with_sure_reads(FileSystem& files) const;
+
   // Writes the key's file again if the device no longer has it right. A start would lose every page for that.
   Result<> mend_key(FileSystem& files, uint64_t id) const;
 
