@@ -162,6 +162,20 @@ def test_volumes_that_are_mounted_once_their_hosts_have_been_refilled_displace_n
     assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
 
 
+@pytest.mark.network_faults  # For its user namespace.
+def test_another_hosts_store_that_is_mounted_over_the_folder_is_not_taken_up(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    on_h1 = restart_with_mounts(cluster, "h1", "true")
+    cluster.wait_until_protected("vm")
+    shell(cluster, "h1", f"cp -a {cluster.servers['h2']['data']} stranger")
+    lives = len(cluster.events(kind="host_ready", host="h1"))
+    on_h1("mount --no-canonicalize --bind stranger data")
+    wait_for(lambda: len(cluster.events(kind="host_ready", host="h1")) > lives, "h1 to return")
+    cluster.wait_until_protected("vm")
+    shell(cluster, "h1", "test -s stranger/set-aside-*/key-* && cmp data/key-* stranger/key-*")
+
+
 def fill_most_of_a_volume(start_cluster):
     """Leaves h1 less free room than its store takes."""
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)

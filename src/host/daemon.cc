@@ -139,7 +139,7 @@ class Daemon : Observer {
   Result<> open_disk() {
     auto opened = open_threaded_store(
         lasting_.folder, core_.executor(),
-        {.settings = {.least = config_.log_mib * MiB},
+        {.settings = {.least = config_.log_mib * MiB, .owner = config_.name.value},
          .scrub_bytes_per_s = config_.scrub_mib_per_s * MiB,
          .on_failure = [this](const std::string& why) { on_disk_failure(why); },
          .on_corrupt = [this](VmId vm, const std::string& why) { node_->replica_damaged(vm, why); }});
@@ -423,7 +423,7 @@ class Daemon : Observer {
 Result<> run_daemon(const HostConfig& config, const Tls& tls) {
   const Result<fs::path> runner = pin_runner();
   if (!runner) return pass_on(runner);
-  const auto folder = storage::DataFolder::at(config.data_dir);
+  const auto folder = storage::DataFolder::at(config.data_dir, config.name.value);
   if (!folder) return pass_on(folder);
   const Result<OutletTrust> outlet_trust = load_outlet_trust(config);
   if (!outlet_trust) return pass_on(outlet_trust);
