@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from open_bugs import open_bug
 
 from harness import BUILD
 from harness.cluster import run, wait_for
@@ -88,3 +89,12 @@ def test_top_ranks_vms_by_what_they_really_use(cluster):
     assert teller["requests_per_s"] <= 1000 / 30 + 1  # It sends one at a time.
     assert teller["bytes_per_s"] > 0 == now["idle"]["requests_per_s"]
     wait_for(lambda: usage()["teller"]["requests_per_s"] == 0, "the rate to fall")
+
+
+@open_bug("known-d1-send-and-swaps-leave-no-record")
+def test_a_trace_keeps_its_swaps_when_the_primary_crashes(cluster):
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    assert send(cluster, 1, "settle acct paid") == "settled 1"
+    cluster.dev("reboot", "h1")
+    assert send(cluster, 2, "count") == "settled 1 refused 0"
+    assert [swap["key"] for swap in swaps_of(trace(cluster, 1))] == ["acct"]
