@@ -1,6 +1,7 @@
 // epoll.
 #include <sys/epoll.h>
 
+#include <bit>
 #include <climits>
 #include <map>
 
@@ -62,6 +63,7 @@ class Epoll final : public File {
   using Key = std::pair<int, const File*>;
 
   struct Item : boost::intrusive::list_base_hook<AutoUnlink> {
+    Key key;
     File* file = nullptr;  // Null once it is closed.
     epoll_event event{};
     bool armed = false;
@@ -73,14 +75,16 @@ class Epoll final : public File {
   using Items = boost::intrusive::list<Item, SizeNotKept>;
 
   Item& add(Key key, File& file) {
+    closed_.reserve(std::bit_ceil(items_.size() + 1));  // A file's destructor adds to it, and must not fail.
     Item& item = items_[key];
+    item.key = key;
     item.file = &file;
     item.changes.on_change = [this, &item](uint32_t events) {
       if ((events & (item.event.events | POLLHUP | POLLERR)) != 0) queue(item);
     };
-    item.closing.on_change = [this, &item, key](uint32_t) {
+    item.closing.on_change = [this, &item](uint32_t) {
       item.file = nullptr;
-      closed_.push_back(key);
+      closed_.push_back(item.key);
     };
     file.changed.add(item.changes);
     file.closing.add(item.closing);

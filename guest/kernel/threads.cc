@@ -1,7 +1,5 @@
 #include "kernel/threads.h"
 
-#include <deque>
-
 #include "kernel/calls.h"
 
 namespace keel::kernel {
@@ -16,7 +14,7 @@ constexpr int64_t kTurn = 1'000'000;
 constexpr int64_t kTimerSlack = 50'000;
 
 std::map<int, std::unique_ptr<Thread>> threads;
-std::deque<Thread*> ready;
+boost::intrusive::list<Thread, SizeNotKept> ready;
 Thread* current = nullptr;
 int last_id = 0;
 int64_t turn_ends = 0;
@@ -103,7 +101,7 @@ void give_turn(Thread& thread) {
   int64_t time = now();
   turn_ends = time + kTurn;
   for (bool goes_on = !thread.in_call || try_call(thread); goes_on;) {
-    if (!ready.empty() && time >= turn_ends) return ready.push_back(&thread);
+    if (!ready.empty() && time >= turn_ends) return ready.push_back(thread);
     deliver_signals(thread);
     goes_on = run_once(thread);
     const int64_t before = std::exchange(time, now());
@@ -135,8 +133,8 @@ Thread& add_thread() {
   do {
     last_id = last_id == kMostId ? kProcessId + 1 : last_id + 1;
   } while (threads.contains(last_id));
-  Thread& thread = *(threads[last_id] = std::make_unique<Thread>(last_id));
-  ready.push_back(&thread);
+  Thread& thread = *threads.emplace(last_id, std::make_unique<Thread>(last_id)).first->second;
+  ready.push_back(thread);
   if (current == nullptr) current = &thread;
   return thread;
 }
@@ -144,7 +142,7 @@ Thread& add_thread() {
 void wake(Thread& thread) {
   if (thread.state != Thread::State::blocked) return;
   thread.state = Thread::State::ready;
-  ready.push_back(&thread);
+  ready.push_back(thread);
 }
 
 void yield_turn() { turn_ends = 0; }
@@ -158,7 +156,7 @@ void run_threads() {
   for (;;) {
     Timer::run_due(now());
     if (!ready.empty()) {
-      Thread& next = *ready.front();
+      Thread& next = ready.front();
       ready.pop_front();
       give_turn(next);
     } else if (call_runner(KernelCall::idle, next_timer(), wants_input()) != 0) {

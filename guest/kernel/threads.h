@@ -23,7 +23,8 @@ struct CallProgress {
   std::vector<std::pair<int, std::shared_ptr<File>>> files;
 };
 
-struct Thread {
+// Its hook is for the queue of ready threads, so that waking one needs no memory.
+struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   enum class State : uint8_t { ready, blocked, exited };
 
   explicit Thread(int id);
@@ -56,7 +57,7 @@ void wake(Thread& thread);
 void yield_turn();
 
 // From now on `look` is called between system calls whenever there is an input of these InputKinds. It must
-// take that input, or stop watching for its kind.
+// take that input, or stop watching for its kind, and must not throw.
 void watch_inputs(uint8_t kinds, void (*look)());
 
 [[noreturn]] void run_threads();

@@ -36,8 +36,8 @@ class IntervalTimer {
  private:
   void expire() {
     const int64_t count = interval_ == 0 ? 1 : 1 + (now() - due_) / interval_;
-    if (interval_ != 0) timer_.set(due_ += count * interval_);
     on_expiry_(count);
+    if (interval_ != 0) timer_.set(due_ += count * interval_);
   }
 
   clockid_t clock_;

@@ -21,8 +21,12 @@ void Timer::run_due(int64_t time) {
   while (next_deadline() <= time) {
     Timer& timer = *timers.begin();
     timer.unlink();
-    const auto on_due = timer.on_due_;  // It may destroy the timer.
-    on_due();
+    try {
+      const auto on_due = timer.on_due_;  // It may destroy the timer.
+      on_due();
+    } catch (const std::bad_alloc&) {
+      timer.set(time + kRetryAfter);
+    }
   }
 }
 

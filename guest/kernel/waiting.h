@@ -41,8 +41,11 @@ class WaitQueue {
 };
 
 // Calls a function once, between system calls, when its deadline has passed. Destroying it cancels that.
+// One that throws std::bad_alloc is called again a little later, so it must be able to go on from there.
 class Timer : public boost::intrusive::set_base_hook<AutoUnlink> {
  public:
+  static constexpr int64_t kRetryAfter = 10'000'000;
+
   explicit Timer(std::function<void()> on_due) : on_due_(std::move(on_due)) {}
 
   void set(int64_t deadline);  // kNever cancels it.

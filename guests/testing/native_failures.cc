@@ -1,14 +1,19 @@
 // File calls that fail, and must then have changed nothing. These scenarios are only for a VM.
 #include <fcntl.h>
 #include <keel/guest.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -96,6 +101,7 @@ struct Site {
   const int other = open("/site/other", O_CREAT | O_RDWR, 0600);
   const int removed = open("/site/removed", O_CREAT | O_RDWR, 0600);
   const int sparse = open("/site/sparse", O_CREAT | O_RDWR, 0600);
+  const int unbound = socket(AF_UNIX, SOCK_STREAM, 0);
   char* bytes = nullptr;
   char* extra = nullptr;
 };
@@ -128,6 +134,10 @@ const std::vector<Call> kCalls{
     [](Site& s) -> int64_t { return mprotect(s.bytes + kPage, kPage, PROT_READ); },
     [](Site& s) { return result_of(s.extra = map(nullptr, kMapped, kReadWrite, MAP_SHARED, s.sparse)); },
     [](Site& s) { return result_of(map(s.bytes, kMapped, kReadWrite, MAP_SHARED | MAP_FIXED, s.file)); },
+    [](Site& s) -> int64_t {
+      const sockaddr_un address{AF_UNIX, "/site/socket"};
+      return bind(s.unbound, reinterpret_cast<const sockaddr*>(&address), sizeof address);
+    },
     [](Site& s) -> int64_t {
       const std::array<iovec, 2> parts{{{text.data(), 18}, {text.data(), text.size()}}};
       return writev(s.other, parts.data(), parts.size());
@@ -217,7 +227,62 @@ void last_mapping(uint64_t) {
   madvise(ledger, kPage, MADV_DONTNEED);
 }
 
-const Scenarios kScenarios{
-    {"short-of-memory", short_of_memory}, {"too-large", too_large}, {"last-mapping", last_mapping}};
+// The VM has 32 MiB, and the file 256.
+void larger_than_memory(uint64_t) {
+  constexpr off_t kHuge = off_t{1} << 28;
+  const int file = open("/huge", O_CREAT | O_RDWR, 0600);
+  ftruncate(file, kHuge);
+  if (error_of(result_of(map(nullptr, kHuge, PROT_READ, MAP_PRIVATE | MAP_NORESERVE, file))) != ENOMEM)
+    std::puts("mapped");
+
+  ftruncate(file, 0);
+  char* const ahead = map(nullptr, kHuge, kReadWrite, MAP_SHARED | MAP_NORESERVE, file);
+  if (ftruncate(file, 48 << 20) != 0) std::puts("not grown");
+  ahead[kPage] = 'm';
+  int marks = 0;
+  while (read(file, text.data(), kPage) > 0) marks += text[0] == 'm' ? 1 : 0;
+  off_t written = 2 * kPage;
+  text[0] = 'w';
+  while (pwrite(file, text.data(), 1, written) == 1) written += kPage;
+  if (errno != ENOMEM || ahead[written - kPage] != 'w') std::puts("a write was not refused for memory");
+  if (marks != 1 || munmap(ahead, kHuge) != 0 || pread(file, text.data(), 1, kPage) != 1 || text[0] != 'm')
+    std::puts("the store is lost");
+}
+
+void full_table(uint64_t) {
+  const int file = open("/ledger", O_CREAT | O_RDWR, 0600);
+  ftruncate(file, 3 * kPage);
+  const char* const ledger = map(nullptr, 3 * kPage, PROT_READ, MAP_SHARED, file);
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  constexpr size_t kFresh = 4 << 20;
+  char* const fresh = map(nullptr, kFresh, kReadWrite, kFlags, -1);
+  for (int count = 0; map(nullptr, kPage, count % 2 == 0 ? PROT_READ : 0, kFlags, -1) != MAP_FAILED;) ++count;
+  if (pwrite(file, "w", 1, kPage) != 1 || ledger[kPage] != 'w') std::puts("not written");
+  std::fill_n(fresh, kFresh, 'f');
+}
+
+// The heap refuses everything while a timer fires and an epoll's file is closed.
+void nothing_between_calls(uint64_t address_of_faults) {
+  auto* const faults =
+      reinterpret_cast<volatile uint64_t*>(address_of_faults);  // NOLINT(performance-no-int-to-ptr)
+  static volatile sig_atomic_t rang = 0;
+  signal(SIGALRM, [](int) { rang = 1; });
+  const int watched = eventfd(0, 0);
+  epoll_event event{EPOLLIN, {}};
+  epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, watched, &event);
+  ualarm(20'000, 0);
+  faults[1] = UINT64_MAX;
+  close(watched);
+  for (const int64_t end = keel_now() + 50'000'000; keel_now() < end;) continue;
+  faults[1] = 0;
+  while (rang == 0) usleep(1000);
+}
+
+const Scenarios kScenarios{{"larger-than-memory", larger_than_memory},
+                           {"full-table", full_table},
+                           {"nothing-between-calls", nothing_between_calls},
+                           {"short-of-memory", short_of_memory},
+                           {"too-large", too_large},
+                           {"last-mapping", last_mapping}};
 
 }  // namespace

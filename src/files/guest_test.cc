@@ -9,15 +9,15 @@ using files::SparseDisk;
 
 class Files : public NativeTest {
  protected:
-  static constexpr uint32_t kBlocks = 12 * MiB / kPageSize;
+  uint32_t blocks = 12 * MiB / kPageSize;
 
   // The VM's disk gets a root with the program as /guest.
   void prepare(TestVmOptions options, bool run_from_disk) {
-    SparseDisk disk(kBlocks);
+    SparseDisk disk(blocks);
     ASSERT_TRUE(unpack_root(files::make_tar({{"guest", read_guest(options.guest)}}), "/guest", disk, GiB));
     if (run_from_disk) options.guest = "/guest";
     options.environment = {"KEEL_FILES=1"};
-    options.disk = kBlocks * kPageSize;
+    options.disk = blocks * kPageSize;
     options.tracker = GetParam();
     vm = std::make_unique<TestVm>(options);
     const std::string changes = disk.take_changes();
@@ -30,8 +30,8 @@ class Files : public NativeTest {
   }
 
   SparseDisk stored_disk() {
-    SparseDisk disk(kBlocks);
-    for (uint32_t number = 0; number < kBlocks; ++number) {
+    SparseDisk disk(blocks);
+    for (uint32_t number = 0; number < blocks; ++number) {
       files::Block block;
       vm->disk.read(number).copy(block.data(), block.size());
       disk.write_together({{number, block}});
@@ -42,16 +42,17 @@ class Files : public NativeTest {
   // At each stop of the scenario, the disk alone must hold what the program has stored through its mapping.
   int follow_failures(const std::string& scenario, uint64_t number = 0) {
     struct Stored : files::Blocks {
-      explicit Stored(const TestImage& image) : image(image) {}
-      uint32_t count() const override { return kBlocks; }
+      Stored(const TestImage& image, uint32_t blocks) : image(image), blocks(blocks) {}
+      uint32_t count() const override { return blocks; }
       void read(uint32_t block, files::Block& out) const override {
         image.read(block).copy(out.data(), out.size());
       }
       void write_together(const files::BlockMap&) override { ADD_FAILURE(); }
       const TestImage& image;
+      uint32_t blocks;
     };
     start_native({.guest = "native", .arguments = {scenario, std::to_string(number)}});
-    Stored disk(vm->disk);
+    Stored disk(vm->disk, blocks);
     int stops = 0;
     for (; !HasFailure(); ++stops) {
       EXPECT_TRUE(vm->run_until([&] { return vm->console.ends_with("move me\n") || vm->stopped; }));
@@ -114,13 +115,28 @@ TEST_P(Files, AFullDiskRefusesAndLosesNothing) {
   }
 }
 
-TEST_P(Files, ACallThatFindsNoMemoryChangesNothing) {
+uint64_t address_of_heap_faults() {
   constexpr uint64_t kKernelBase = 0x3e000120000;
   FILE* symbols = popen("nm " KEEL_BUILD_DIR "/guest/keel-service-kernel | grep -w keel_heap_faults", "r");
   std::array<char, 100> line{};
-  ASSERT_NE(std::fgets(line.data(), line.size(), symbols), nullptr);
+  EXPECT_NE(std::fgets(line.data(), line.size(), symbols), nullptr);
   pclose(symbols);
-  EXPECT_GT(follow_failures("short-of-memory", kKernelBase + std::stoull(line.data(), nullptr, 16)), 100);
+  return kKernelBase + std::stoull(line.data(), nullptr, 16);
+}
+
+TEST_P(Files, ACallThatFindsNoMemoryChangesNothing) {
+  EXPECT_GT(follow_failures("short-of-memory", address_of_heap_faults()), 100);
+}
+
+TEST_P(Files, WorkBetweenCallsWaitsForMemory) {
+  EXPECT_EQ(follow_failures("nothing-between-calls", address_of_heap_faults()), 0);
+}
+
+TEST_P(Files, AFullPageTableStopsNeitherAWriteNorATouch) { EXPECT_EQ(follow_failures("full-table"), 0); }
+
+TEST_P(Files, AMappedFileMayBeLargerThanTheMemory) {
+  blocks = 64 * MiB / kPageSize;
+  EXPECT_EQ(follow_failures("larger-than-memory"), 0);
 }
 
 TEST_P(Files, ACallThatAsksForTooMuchChangesNothing) { EXPECT_EQ(follow_failures("too-large"), 5); }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint32_t kMostRegions = 65'536;
 constexpr uint32_t kSpareRegions = 8;
+constexpr uint32_t kSpareForCalls = 5;  // Frames may take the rest.
 
 // What is left of `whole` below and above `cut`. Either may be empty.
 std::array<PageRun, 2> remainders(PageRun whole, PageRun cut) {
@@ -142,7 +143,11 @@ std::optional<PageRun> AddressSpace::find_free(PageRun range, uint32_t count, ui
   }
 }
 
-bool AddressSpace::full() const { return offset_of(state_.regions + kSpareRegions) > state_.place.bytes(); }
+bool AddressSpace::full() const { return !has_room(kSpareRegions); }
+
+bool AddressSpace::has_room(uint32_t more_regions) const {
+  return offset_of(state_.regions + more_regions) <= state_.place.bytes();
+}
 
 void AddressSpace::add(Region region) {
   if (region.pages.empty()) return;
@@ -203,8 +208,24 @@ std::optional<uint32_t> AddressSpace::image_page(uint32_t page) const {
   return loan->second + (page - loan->first);
 }
 
+// A frame beside another adds no region. Failing that, the longest gap has room for the most neighbours.
+std::optional<PageRun> AddressSpace::frame_for_full_table() const {
+  std::optional<PageRun> beside;
+  PageRun longest;
+  for_each(direct(), [&](Region region) {
+    if (region.kind == kUnmapped && region.pages.count() > longest.count()) longest = region.pages;
+    if (region.kind != kWithheld) return;
+    for (const uint32_t first : {region.pages.end, region.pages.first - frame_pages_}) {
+      const PageRun frame = frame_around(first);
+      if (frame.first == first && first < direct().end && direct().contains(frame) && all_free(frame))
+        beside = frame;
+    }
+  });
+  return beside || !has_room(kSpareForCalls + 1) ? beside : find_free(longest, frame_pages_, frame_pages_);
+}
+
 std::optional<PageRun> AddressSpace::lend(uint32_t page) {
-  const auto frame = full() ? std::nullopt : find_free(direct(), frame_pages_, frame_pages_);
+  const auto frame = full() ? frame_for_full_table() : find_free(direct(), frame_pages_, frame_pages_);
   if (!frame) return std::nullopt;
   const uint32_t borrower = frame_around(page).first;
   set(*frame, kWithheld);

@@ -57,6 +57,7 @@ class AddressSpace {
   size_t regions() const { return index_.size(); }
   // Whether changes that add regions must be refused. A system call that starts before then cannot overflow.
   bool full() const;
+  bool has_room(uint32_t more_regions) const;
   void set(PageRun run, uint32_t kind);
 
   uint32_t frame_size() const { return frame_pages_; }
@@ -79,6 +80,7 @@ class AddressSpace {
   using Index = std::map<uint32_t, Entry>;  // By the region's end, so that upper_bound finds a page.
 
   size_t offset_of(uint32_t slot) const { return frames_ * sizeof(uint32_t) + slot * sizeof(Region); }
+  std::optional<PageRun> frame_for_full_table() const;
   void add(Region region);
   void remove(Index::iterator entry);
   template <class T>

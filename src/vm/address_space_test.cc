@@ -75,5 +75,16 @@ TEST(AddressSpace, LendsEachFrameOnceAndGetsItBack) {
   EXPECT_TRUE(space.all_free(space.direct()));
 }
 
+TEST(AddressSpace, LendsEveryFrameAlthoughItsTableIsFull) {
+  PageTable state;
+  AddressSpace space(state, kPages);
+  space.create(kPagesBeforeGuest);
+  for (uint32_t page = space.sparse().first; !space.full(); page += 2) space.set({page, page + 1}, kMapped);
+  const uint32_t frames = space.direct().count() / space.frame_size();
+  for (uint32_t i = 1; i <= frames; ++i) ASSERT_TRUE(space.lend(i * 1024)) << i;
+  EXPECT_FALSE(space.lend(kEndOfPages - 1));
+  EXPECT_TRUE(space.has_room(5));
+}
+
 }  // namespace
 }  // namespace keel::vm

@@ -51,10 +51,18 @@ enum class KernelCall : uint32_t {
   // (). The program listens on its port, and so is up.
   serving,
 
-  // A runner older than wire version 6 gives -ENOSYS for this.
+  // A runner older than wire version 6 gives -ENOSYS for these.
   // (). The files are about to take a step from one release to another, so the program has not begun.
   switching = 0x190,
+  // (address). Returns 0 if the page has never been touched, so that even to read it would take memory.
+  is_backed,
+  // (size). Returns 0 if to touch so many more bytes would end the guest.
+  can_back,
 };
+
+// A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those
+// may use the page table's spare room. A runner older than wire version 6 gives -EINVAL.
+inline constexpr uint64_t kBriefly = uint64_t{1} << 40;
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
 inline constexpr uint64_t kKernelVersion = 2;

@@ -11,7 +11,8 @@ constexpr size_t kCapacity = 256 * KiB;  // Each way.
 constexpr uint16_t kFirstFreePort = 32'768;
 constexpr uint16_t kFreePorts = 28'232;
 
-std::map<std::string, Socket*> bound;
+using Bound = std::map<std::string, Socket*>;
+Bound bound;
 
 // TCP and UDP each have their own ports.
 std::string port_name(uint16_t port, bool ipv4, bool datagrams) {
@@ -127,14 +128,20 @@ int64_t Socket::bind(Address address) {
   const bool both =
       address.family == AF_INET6 && address.any && (only_ipv6 == options.end() || only_ipv6->second[0] == 0);
   const bool chooses = address.family != AF_UNIX && address.port == 0;
+  // Nothing may fail once the file is made.
+  std::vector<std::string> names(both ? 2 : 1);
+  std::array entries{Bound{{"", this}}.extract(""), Bound{{"", this}}.extract("")};
   const UnixName file = address.family == AF_UNIX ? unix_name(address.path, true) : UnixName{};
   for (int tries = chooses ? kFreePorts : 1; tries > 0; --tries) {
     if (chooses) address.port = next_free_port();
-    std::vector names{address.family == AF_UNIX ? file.key
-                                                : port_name(address.port, address.ipv4, carries_messages())};
-    if (both) names.push_back(port_name(address.port, true, carries_messages()));
+    names[0] =
+        address.family == AF_UNIX ? file.key : port_name(address.port, address.ipv4, carries_messages());
+    if (both) names[1] = port_name(address.port, true, carries_messages());
     if (std::ranges::any_of(names, [](const std::string& name) { return bound.contains(name); })) continue;
-    for (const std::string& name : names) bound[name] = this;
+    for (size_t i = 0; i < names.size(); ++i) {
+      entries.at(i).key() = names[i];
+      bound.insert(std::move(entries.at(i)));
+    }
     names_ = std::move(names);
     name_hold_ = file.hold;
     local = std::move(address);
@@ -162,7 +169,7 @@ int64_t Socket::connect(const Address& address) {
   if (found == nullptr || !found->listening()) return -ECONNREFUSED;
   Socket& listener = *found;
   if (listener.read_shut_) return -ECONNREFUSED;
-  if (listener.waiting_.size() >= listener.backlog_) return -EAGAIN;
+  if (listener.held_ || listener.waiting_.size() >= listener.backlog_) return -EAGAIN;
 
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
   other->local = listener.local;
@@ -185,6 +192,10 @@ void Socket::join(Socket& other) {
     one->remote->family = one->local.family;
   }
   changed.wake(POLLOUT);
+}
+
+void Socket::hold_connections(bool held) {
+  if (std::exchange(held_, held) && !held) listeners_changed().wake();
 }
 
 SocketPointer Socket::accept() {

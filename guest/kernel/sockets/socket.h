@@ -48,6 +48,10 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // Null if no connection is waiting.
   SocketPointer accept();
 
+  // While it is held, a listener acts as if its queue were full.
+  void hold_connections(bool held);
+
+  std::string_view unread() const { return received_.view(); }
   int64_t read(std::span<char> out) override;
   int64_t write(std::string_view bytes) override;
   int64_t read_more(std::span<char> out) override;
@@ -105,6 +109,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::vector<std::string> names_;  // That it is bound to.
   std::shared_ptr<void> name_hold_;
   size_t backlog_ = 0;
+  bool held_ = false;
   std::deque<SocketPointer> waiting_;
   Socket* peer_ = nullptr;  // Null once it is closed.
   ByteQueue received_;

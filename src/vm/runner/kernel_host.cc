@@ -180,6 +180,15 @@ bool KernelHost::serve_call() {
     case KernelCall::switching:
       guest_.link.send_switching();
       break;
+    case KernelCall::is_backed:
+      result = guest_.memory.space().image_page(page_of(a)) ? 1 : 0;
+      break;
+    case KernelCall::can_back: {
+      const AddressSpace& space = guest_.memory.space();
+      const uint32_t pages = pages_for(std::min(a, space.direct().bytes()));
+      result = space.has_frames(pages / space.frame_size() + 2 + guest_.reserved_frames() / 4) ? 1 : 0;
+      break;
+    }
     case KernelCall::set_mirrors:
       result = guest_.mirrors.read(guest_.memory, a, b, guest_.sizes.disk_pages) ? 0 : -EINVAL;
       if (result == 0) std::tie(state_.mirrors, state_.mirror_count) = std::pair(a, b);

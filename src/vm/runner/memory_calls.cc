@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "vm/kernel_interface.h"
+
 namespace keel::vm {
 namespace {
 
@@ -181,12 +183,13 @@ int64_t MemoryCalls::check_mapped(uint64_t address, uint64_t size) const {
 int64_t MemoryCalls::mprotect(uint64_t address, uint64_t size, uint64_t protection) {
   if (!aligned(address)) return -EINVAL;
   if (size == 0) return 0;
-  if ((protection & ~(kAnyAccess | kProtSem)) != 0) return -EINVAL;
+  if ((protection & ~(kAnyAccess | kProtSem | kBriefly)) != 0) return -EINVAL;
   if (!in_address_space(address, size)) return -ENOMEM;
   const PageRun run = space_.leading(pages_of(address, size), kMapped);
   const bool whole_regions = space_.region_at(run.first).pages.first == run.first &&
                              space_.region_at(run.end - 1).pages.end == run.end;
-  if (space_.full() && !whole_regions) return -ENOMEM;
+  const bool fits = (protection & kBriefly) != 0 ? space_.has_room(2) : !space_.full();
+  if (!fits && !whole_regions) return -ENOMEM;
   // This is how a thread's heap grows, and how its stack is made.
   const bool commits = (protection & PROT_WRITE) != 0 && space_.region_at(run.first).kind == kMapped &&
                        !space_.image_page(run.end - 1) && !kKernelPages.contains(run);

@@ -19,6 +19,7 @@ size_t write_some(files::Inode file, uint64_t offset, std::string_view bytes) {
   for (bytes = bytes.substr(0, kMostAtOnce);;
        bytes = bytes.substr(0, std::max(bytes.size() / 2, in_first_block))) {
     try {
+      check_memory_for_mapped(file, offset, bytes.size());
       change_file(file, offset, offset + bytes.size(), [&] { volume().write(file, offset, bytes); });
       return bytes.size();
     } catch (const Failure& refusal) {

@@ -81,6 +81,12 @@ void free_orphans() try {
 
 Held::Held(files::Inode inode) : inode_(inode) { held.insert(inode); }
 
+void Held::become(files::Inode inode) {
+  auto entry = held.extract(inode_);
+  entry.value() = inode_ = inode;
+  held.insert(std::move(entry));
+}
+
 Held::~Held() {
   held.erase(held.find(inode_));
   free_orphans();

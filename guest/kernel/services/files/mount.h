@@ -25,6 +25,7 @@ class Held {
   Held& operator=(const Held&) = delete;
   ~Held();
 
+  void become(files::Inode inode);                  // It needs no memory.
   operator files::Inode() const { return inode_; }  // NOLINT(google-explicit-constructor)
 
  private:

@@ -135,8 +135,10 @@ int64_t sys_umask(mode_t given) { return std::exchange(mask, given & ACCESSPERMS
 UnixName find_socket_file(const std::string& path, bool create) {
   Place place = volume().locate(start_at(AT_FDCWD), path, !create);
   if (create && place.inode != 0) throw Failure{EADDRINUSE};
+  const auto hold = std::make_shared<Held>(files::kRoot);
   if (create) change([&] { place.inode = volume().make(place, S_IFSOCK | without_umask(ACCESSPERMS)); });
-  return {"inode " + std::to_string(existing(place)), std::make_shared<Held>(place.inode)};
+  hold->become(existing(place));
+  return {'#' + std::to_string(place.inode), hold};  // So short a string allocates nothing.
 }
 
 FilePointer open_from_root(std::string_view path) {

@@ -25,6 +25,22 @@ std::list<Mapping> mappings;
 
 uint64_t whole_pages(size_t size) { return (size + kPageSize - 1) / kPageSize * kPageSize; }
 
+// A page that is not backed has had no store, so the file has its bytes.
+bool is_backed(uint64_t address) { return call_runner(vm::KernelCall::is_backed, address) != 0; }
+
+void check_memory_for(size_t bytes) {
+  if (bytes > 0 && call_runner(vm::KernelCall::can_back, bytes) == 0) throw Failure{ENOMEM};
+}
+
+// Visits each page's part of these bytes, with how far into them it starts.
+template <class Visit>
+void each_page(uint64_t address, size_t size, Visit visit) {
+  for (size_t done = 0, count = 0; done < size; done += count) {
+    count = std::min(size - done, kPageSize - (address + done) % kPageSize);
+    visit(address + done, count, done);
+  }
+}
+
 // The runner's list of mirrors must stay as it is, so the next one is made beside it.
 std::vector<vm::Mirror> told;
 std::vector<vm::Mirror> draft;
@@ -106,7 +122,9 @@ void edit_parts(files::Inode file, uint64_t offset, uint64_t size, Edit edit) {
   each_part(file, offset, size, [&](const Mapping& mapping, uint64_t address, size_t count, size_t skipped) {
     const uint64_t page = address / kPageSize * kPageSize;
     const auto protect = [&](int as) {
-      if (!mapping.is_writable()) forward(SYS_mprotect, page, address + count - page, as);
+      const size_t length = address + count - page;
+      if (!mapping.is_writable() && forward(SYS_mprotect, page, length, as | vm::kBriefly) == -EINVAL)
+        forward(SYS_mprotect, page, length, as);
     };
     protect(PROT_READ | PROT_WRITE);
     edit(writable(address, count), skipped);
@@ -134,6 +152,7 @@ void store(const Mapping& mapping, uint64_t first = 0, uint64_t end = files::kLa
   end = std::min<uint64_t>(
       {end, mapping.offset + mapping.size, as_word(volume().status(mapping.inode).st_size)});
   for (uint64_t at = std::max(mapping.offset, first / kPageSize * kPageSize); at < end; at += kPageSize) {
+    if (!is_backed(mapping.address + (at - mapping.offset))) continue;
     files::Block stored;
     const size_t count = volume().read(mapping.inode, at, stored);
     const std::string_view bytes = readable(mapping.address + (at - mapping.offset), count);
@@ -196,6 +215,9 @@ int64_t replace(const std::vector<Mapping*>& within, Call call) {
 
 int64_t map_private(uint64_t address, size_t size, int protection, int flags, DiskFile& file, uint64_t offset,
                     const std::vector<Mapping*>& within) {
+  const uint64_t file_size = file.status().st_size;
+  if ((flags & MAP_FIXED) == 0 || !is_backed(address))
+    check_memory_for(std::min(size, file_size - std::min(offset, file_size)));
   const int64_t start = replace(within, [&] { return map_blank(address, size, flags); });
   return start < 0 ? start : fill_copy(start, size, protection, file, offset, size);
 }
@@ -287,8 +309,21 @@ const FileCalls kCalls{
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes) {
   each_part(file, offset, bytes.size(),
             [&](const Mapping& mapping, uint64_t at, size_t count, size_t skipped) {
-              if (mapping.is_writable()) std::memmove(&bytes[skipped], readable(at, count).data(), count);
+              if (!mapping.is_writable()) return;
+              each_page(at, count, [&](uint64_t address, size_t size, size_t done) {
+                if (is_backed(address))
+                  std::memmove(&bytes[skipped + done], readable(address, size).data(), size);
+              });
             });
+}
+
+void check_memory_for_mapped(files::Inode file, uint64_t offset, size_t size) {
+  size_t untouched = 0;
+  each_part(file, offset, size, [&](const Mapping&, uint64_t at, size_t count, size_t) {
+    each_page(at, count,
+              [&](uint64_t address, size_t, size_t) { untouched += is_backed(address) ? 0 : kPageSize; });
+  });
+  check_memory_for(untouched);
 }
 
 void write_mapped(files::Inode file, uint64_t offset, std::string_view bytes) {

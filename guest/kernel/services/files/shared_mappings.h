@@ -8,6 +8,8 @@ namespace keel::kernel {
 
 // Lays what writable mappings hold over bytes that were read from the disk.
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes);
+// Throws Failure unless there is memory for `write_mapped` to do its part.
+void check_memory_for_mapped(files::Inode file, uint64_t offset, size_t size);
 void write_mapped(files::Inode file, uint64_t offset, std::string_view bytes);
 // From `first` to the end of the page that holds `end`.
 void clear_mapped(files::Inode file, uint64_t first, uint64_t end);
