@@ -11,4 +11,6 @@ Found by the tester `clients`, a model. Case: `a-dead-outlet-holds-up-payments-t
 **What is left.** The holder cannot know a request's outlet before the program has it. So the healthy bank's payments pause for a second each time that the window
 fills, and stop once the dead bank's have filled the memory.
 
+[A later change](sleeping-handlers-ended-a-service.md) replaced the doubling, and ended the pauses.
+
 **Test.** `HeadroomTest.RequestsAtOneOutletDoNotHoldUpThoseForAnother`.

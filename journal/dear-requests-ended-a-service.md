@@ -15,4 +15,4 @@ through a second with no reply, whose memory has been measured.
 doubles for those. Bounding that too would make 400 requests that wait for a 401st hang in a VM in which they now finish. Requests that wait for a later one
 and fill the memory still wait for ever: nothing can give the program a request for which it has no room.
 
-**Test.** `HeadroomTest.NoHistoryWidensTheWindowPastTheMemory`. The two cases that are left have tests in `tests/test_waiting_work.py`, marked as expected to fail.
+**Test.** `HeadroomTest.NoHistoryWidensTheWindowPastTheMemory`. [A later change](sleeping-handlers-ended-a-service.md) took up what was left.

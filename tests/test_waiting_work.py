@@ -256,21 +256,16 @@ def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
         assert all(body_of(future) == b"" for future in held)
 
 
-@open_bug("requests that wait for a later one fill the memory, and keep it out")
 def test_a_request_gets_in_although_those_that_wait_for_it_are_large(
         shared_cluster, program, crowd_of):  # noqa: F811
     service = Service(shared_cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
     with crowd_of(service) as crowd:
-        for number in range(1, 29):
-            crowd.send(number, bytes(60000), "?path=/hold")
+        held = [crowd.send(number, bytes(60000), "?path=/hold") for number in range(1, 29)]
         open_requests(service, 28)
-        try:
-            assert crowd.send(29, b"", "?path=/release").result(8)[0] == 200
-        finally:
-            shared_cluster.keel("vm", "abandon", service.name, client="crowd")
+        assert crowd.send(29, b"", "?path=/release").result(30)[0] == 200
+        assert all(body_of(future) == b"" for future in held)
 
 
-@open_bug("k1-dear-requests-end-the-service, with handlers that sleep first")
 def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service(
         cluster, program, crowd_of):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080")
@@ -278,6 +273,16 @@ def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_servi
     with crowd_of(service) as crowd:
         sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?kib=3072%26idle_ms=4000")
                 for n in range(1, 33)]
+        assert all(map(body_of, sent))
+
+
+@open_bug("k1-dear-requests-end-the-service, with requests that take all of their share")
+def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(cluster, program, crowd_of):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080")
+    cluster.bank("behave", reply_ms=[100, 110])
+    with crowd_of(service) as crowd:
+        sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), f"?path=/swap?kib={4096 * (n > 64)}")
+                for n in range(1, 97)]
         assert all(map(body_of, sent))
 
 

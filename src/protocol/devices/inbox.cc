@@ -25,6 +25,14 @@ std::string common_entry(std::string_view owner) {
 
 std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(kBeforeOwner)); }
 
+// Requests that differ only in their numbers, queries or bodies are likely to have the same handler.
+uint64_t kind_of(std::string_view body) {
+  const http_guest::Request request = http_guest::unwrap(body).value_or(http_guest::Request{});
+  std::string kind = request.method + request.path.substr(0, request.path.find('?'));
+  std::erase_if(kind, [](char c) { return c >= '0' && c <= '9'; });
+  return hash64(kind);
+}
+
 tl::unexpected<Error> reused(const RequestKey& key) {
   return fail(Errc::conflict, "client {} has used number {} for another request", name_in(key.client),
               key.number);
@@ -133,19 +141,21 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
 
 void Inbox::hold(GuestRequest request) {
   if (!queued_.contains(request.ticket)) return;  // An operator has ended it.
+  out_of_turn_.erase(request.ticket);
+  const uint64_t kind = open_.at(queued_.at(request.ticket)).kind = kind_of(request.body);
   Load& load = loads_.at(request.owner);
   ++load.waiting;
   load.given_bytes -= request.body.size();
   ++waiting_count_;
   auto& line = waiting_[request.owner];
   const uint64_t ticket = request.ticket;
-  line.emplace(ticket, std::move(request));
+  line.emplace(ticket, Waiting{std::move(request), kind});
 }
 
 std::optional<GuestRequest> Inbox::stop_waiting(const std::string& owner, uint64_t ticket) {
   const auto line = waiting_.find(owner);
   if (line == waiting_.end() || !line->second.contains(ticket)) return std::nullopt;
-  GuestRequest request = std::move(line->second.extract(ticket).mapped());
+  GuestRequest request = std::move(line->second.extract(ticket).mapped().request);
   if (line->second.empty()) waiting_.erase(line);
   Load& load = loads_.at(request.owner);
   --load.waiting;
@@ -159,9 +169,26 @@ std::optional<GuestRequest> Inbox::give(const std::function<bool(const Demand&)>
   const auto line = std::ranges::min_element(waiting_, {}, [this](const auto& each) {
     return std::pair(loads_.at(each.first).given(), each.second.begin()->first);
   });
-  const GuestRequest& next = line->second.begin()->second;
+  const GuestRequest& next = line->second.begin()->second.request;
   if (fits && !fits(demand_with(next))) return std::nullopt;
   return stop_waiting(line->first, next.ticket);
+}
+
+std::optional<GuestRequest> Inbox::give_unlike(const std::vector<uint64_t>& silent, size_t most) {
+  if (silent.empty() || out_of_turn_.size() >= most) return std::nullopt;
+  std::set<uint64_t> kinds;
+  for (const uint64_t ticket : silent) {
+    if (is_open(ticket)) kinds.insert(open_.at(journal_.state().open.at(ticket).key).kind);
+  }
+  for (const auto& [owner, line] : waiting_) {
+    const auto unlike =
+        std::ranges::find_if(line, [&](const auto& each) { return !kinds.contains(each.second.kind); });
+    if (unlike == line.end()) continue;
+    const uint64_t ticket = unlike->first;
+    out_of_turn_.insert(ticket);
+    return stop_waiting(owner, ticket);
+  }
+  return std::nullopt;
 }
 
 Demand Inbox::demand_with(const GuestRequest& request) const {
@@ -273,6 +300,7 @@ RequestKey Inbox::unqueue(uint64_t ticket) {
 }
 
 void Inbox::unload(const Open& request) {
+  out_of_turn_.erase(request.ticket);
   const auto load = loads_.find(request.owner);
   request.size ? load->second.given_bytes -= *request.size : --load->second.unsized;
   if (--load->second.open == 0) loads_.erase(load);
@@ -281,8 +309,8 @@ void Inbox::unload(const Open& request) {
 void Inbox::withdraw_unsuited() {
   std::vector<uint64_t> unsuited;
   for (const auto& [owner, line] : waiting_) {
-    for (const auto& [ticket, request] : line) {
-      if (!suits_program(request.body)) unsuited.push_back(ticket);
+    for (const auto& [ticket, waiting] : line) {
+      if (!suits_program(waiting.request.body)) unsuited.push_back(ticket);
     }
   }
   for (const uint64_t ticket : unsuited) {

@@ -34,6 +34,9 @@ class Inbox {
   void hold(GuestRequest request);
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
+  // Out of turn: a waiting request whose method and path are unlike those of all the `silent` tickets.
+  // Nothing while `most` such requests are open.
+  std::optional<GuestRequest> give_unlike(const std::vector<uint64_t>& silent, size_t most);
   void recall_open();  // The requests that the journal shows as taken.
   void taken(const GuestRequest& request);
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
@@ -79,6 +82,12 @@ class Inbox {
     uint64_t ticket = 0;
     std::optional<size_t> size;  // Of its body, unless an earlier holder admitted it.
     Time since;
+    uint64_t kind = 0;  // Unknown if an earlier holder admitted it.
+  };
+
+  struct Waiting {
+    GuestRequest request;
+    uint64_t kind = 0;
   };
 
   struct Load {
@@ -118,7 +127,8 @@ class Inbox {
   std::map<RequestKey, Open> open_;
   std::map<uint64_t, RequestKey> queued_;  // Those not yet taken, by ticket.
   size_t queued_bytes_ = 0;
-  std::map<std::string, std::map<uint64_t, GuestRequest>> waiting_;  // By owner and ticket.
+  std::map<std::string, std::map<uint64_t, Waiting>> waiting_;  // By owner and ticket.
+  std::set<uint64_t> out_of_turn_;                              // Tickets.
   size_t waiting_count_ = 0;
   std::map<std::string, Load> loads_;  // By owner.
   Time now_;

@@ -20,8 +20,13 @@ constexpr uint64_t kFew = 8;
 // Clients that are answered together are all away until their replies are committed and they send again.
 constexpr Duration kTurnaround = 10ms;
 constexpr Duration kPatience = 1s;
-// Requests that are silent for this long have taken what they need, whatever others once did.
-constexpr Duration kSurelyStuck = 10s;
+// Requests that are open for this long are taken to have what they need. Without some such time, those that
+// wait for a later one of their own kind would wait for ever.
+constexpr Duration kParked = 15s;
+constexpr uint64_t kOutOfTurnShare = 8;  // Of the bound.
+constexpr uint64_t kLeastOutOfTurn = 2;
+
+uint64_t bound_for(uint64_t memory_bytes) { return std::max(kFew, memory_bytes / kRequestShare); }
 
 Headroom::Measure stored_measure(const DeviceState& state) {
   const auto found = state.extensions.find({kMeasureKind, ""});
@@ -43,9 +48,9 @@ void Headroom::reset() {
   measure_ = stored_ = {};
   window_ = kFew;
   window_full_ = false;
-  stuck_since_.reset();
-  alarms_ = 0;
-  resting_.clear();
+  open_since_.clear();
+  silent_.clear();
+  parked_ = 0;
   free_.reset();
 }
 
@@ -57,9 +62,9 @@ void Headroom::observe(const Sample& sample, Time now) {
     measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
 
-  std::erase_if(resting_, [this](uint64_t ticket) { return !journal_.state().open.contains(ticket); });
+  watch_silence(now);
+  if (sample.replies > 0) replied_at_ = now;
   if (sample.replies > 0 || !moved_at_) moved_at_ = now;
-  if (stuck_since_ && (sample.replies > 0 || has_open_swap())) stuck_since_.reset();
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
   if (window_full_) window_ += sample.replies;
 
@@ -73,7 +78,6 @@ void Headroom::observe(const Sample& sample, Time now) {
     const uint64_t kept = measure_.peak > kFew ? measure_.spent / measure_.peak : 0;
     measure_ = {.peak = open, .dearest = std::max(measure_.dearest, kept), .replies = 2 * open};
     window_ = std::clamp(2 * open, kFew, window_);
-    alarms_ = 0;
   }
 
   // Light traffic would change it in every epoch.
@@ -87,34 +91,38 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
   return std::max({measure_.dearest, measure_.highest, measure_.spent / std::max(payers, kFew)});
 }
 
-bool Headroom::has_open_swap() const {
-  const auto at_rest = [](const auto& stream) { return stream.second.swaps.empty(); };
-  return !std::ranges::all_of(journal_.state().streams, at_rest);
-}
-
-bool Headroom::has_idle_outlet() const {
+void Headroom::watch_silence(Time now) {
   const DeviceState& state = journal_.state();
-  return std::ranges::any_of(state.outlets,
-                             [&](const std::string& name) { return state.stream(name).swaps.empty(); });
+  std::erase_if(open_since_, [&](const auto& each) { return !state.open.contains(each.first); });
+  silent_.clear();
+  parked_ = 0;
+  for (const uint64_t ticket : std::views::keys(state.open)) {
+    const Duration age = now - open_since_.try_emplace(ticket, now).first->second;
+    if (age >= kPatience) silent_.push_back(ticket);
+    if (age >= kParked) ++parked_;
+  }
+  for (const std::string& outlet : state.outlets) {
+    const auto& stream = state.stream(outlet);
+    const uint64_t oldest = stream.issued() - stream.swaps.size() + 1;
+    if (stream.swaps.empty()) {
+      oldest_swaps_.erase(outlet);
+    } else if (OldestSwap& known = oldest_swaps_[outlet]; known.number != oldest) {
+      known = {oldest, now};
+    }
+  }
 }
 
-// Open requests that have no swap to wait for may be waiting for those behind them, and those at one outlet
-// must not hold up those for another. If all outlets are waited for, the one behind may still need none.
-void Headroom::widen_without_replies(Time now) {
-  const uint64_t taken = journal_.state().open.size();
-  moved_at_ = now;
-  const auto tickets = std::views::keys(journal_.state().open);
-  resting_.assign(tickets.begin(), tickets.end());
-  if (!has_idle_outlet()) {
-    window_ = std::max(window_, taken + 1);
-    return;
+std::optional<uint64_t> Headroom::swaps_at_stalled_outlets(Time now) const {
+  const DeviceState& state = journal_.state();
+  uint64_t swaps = 0;
+  size_t stalled = 0;
+  for (const std::string& outlet : state.outlets) {
+    const auto oldest = oldest_swaps_.find(outlet);
+    if (oldest == oldest_swaps_.end() || now - oldest->second.since < kPatience) continue;
+    swaps += state.stream(outlet).swaps.size();
+    ++stalled;
   }
-  window_ = std::max(window_, 2 * taken);
-  measure_.replies = std::max(measure_.replies, 2 * taken);
-  if (has_open_swap()) return;
-  ++alarms_;
-  stuck_since_ = stuck_since_.value_or(now);
-  if (now - *stuck_since_ >= kSurelyStuck) measure_.dearest = measure_.highest = 0;
+  return stalled < state.outlets.size() ? std::optional(swaps) : std::nullopt;
 }
 
 bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
@@ -124,21 +132,37 @@ bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
     return true;
   }
   if (!free_) return false;
-  // They may only be slow, so each doubling takes longer than the last.
-  if (now - moved_at_.value_or(now) >= kPatience * (has_open_swap() ? 1 : 1 + alarms_))
-    widen_without_replies(now);
+  const uint64_t bound = bound_for(memory_bytes);
+  const uint64_t taken = journal_.state().open.size();
+  const std::optional<uint64_t> stalled_swaps = swaps_at_stalled_outlets(now);
+  if (now - moved_at_.value_or(now) >= kPatience) {
+    moved_at_ = now;
+    // Those that wait for a bank have shown what they take. Others have not, so they get twice the share.
+    window_ = std::max(window_, std::min(2 * taken, bound / 2));
+    if (!stalled_swaps) window_ = std::max(window_, taken + 1);
+  }
+  // Requests at a dead outlet must not hold up those for another. If all are dead, more would only wait too.
+  const uint64_t at_rest = stalled_swaps ? std::max(parked_, std::min(*stalled_swaps, taken)) : 0;
+  // A heap that the program has kept must not shut out the request that others wait for.
+  if (parked_ > 0 && oldest_swaps_.empty() && now - replied_at_ >= kParked)
+    measure_.dearest = measure_.highest = 0;
+
   const uint64_t count = demand.requests;
-  const uint64_t paid = measure_.paid();
-  const uint64_t guess = kRequestGuess / (count <= paid || stuck_since_ ? kLeniency : 1);
+  const uint64_t at_work = count - std::min(count, at_rest);
+  if (at_work > bound) return false;
+  window_full_ = at_work > std::max(window_, 2 * at_rest);
+  const uint64_t paid = std::max(measure_.paid(), at_rest);
+  const uint64_t lenient = count <= paid ? count : count - at_work;
+  const uint64_t guess = (count - lenient) * kRequestGuess + lenient * kRequestGuess / kLeniency;
   // Those that have yet to take their memory must not make the others look cheap, and will lower what is
   // free.
   const uint64_t seen = count > kFew ? cost_each(paid) : 0;
-  // Any of them may be about to take it, unless they have all come to rest.
-  const uint64_t unpaid = stuck_since_ ? count - std::min(count, paid) : count;
-  if (!stuck_since_ && count > std::max(kFew, memory_bytes / kRequestShare) + resting_.size()) return false;
-  window_full_ = count > window_;
-  return !window_full_ &&
-         std::max(count * guess + demand.bytes * kBodyCopies, (count + unpaid) * seen) <= *free_;
+  return !window_full_ && std::max(guess + demand.bytes * kBodyCopies, (count + at_work) * seen) <= *free_;
+}
+
+size_t Headroom::most_out_of_turn(uint64_t memory_bytes) const {
+  if (free_.value_or(0) < kRequestGuess) return 0;
+  return std::max(kLeastOutOfTurn, bound_for(memory_bytes) / kOutOfTurnShare);
 }
 
 }  // namespace keel

@@ -4,7 +4,9 @@
 // Only a reply shows that a request's whole cost has been seen, so open requests have a window that replies
 // widen, as in TCP's slow start. They must also be matched by as much free memory as they cost, which leaves
 // a collector room to double its heap. Replies say nothing sure of later requests, so they never widen it
-// past a bound that follows from the VM's memory alone. journal/waiting-work.md has the reasons.
+// past a bound that follows from the VM's memory alone. Silence says even less: a handler may be asleep, with
+// its memory yet to take. journal/waiting-work.md and journal/sleeping-handlers-ended-a-service.md have the
+// reasons.
 #pragma once
 
 #include "protocol/devices/inbox.h"
@@ -38,21 +40,33 @@ class Headroom {
   // Call it once an epoch is in the journal, and before `admits`.
   void observe(const Sample& sample, Time now);
   bool admits(const Demand& demand, uint64_t memory_bytes, Time now);
+  // The tickets of requests that have been open for a second. They may be waiting for one that is behind
+  // them.
+  const std::vector<uint64_t>& silent() const { return silent_; }
+  // How many requests that are unlike the silent ones may be open besides those that it admits.
+  size_t most_out_of_turn(uint64_t memory_bytes) const;
 
  private:
+  struct OldestSwap {
+    uint64_t number = 0;
+    Time since;
+  };
+
   uint64_t cost_each(uint64_t payers) const;
-  bool has_open_swap() const;
-  bool has_idle_outlet() const;
-  void widen_without_replies(Time now);
+  void watch_silence(Time now);
+  // Nothing if all the program's outlets are stalled.
+  std::optional<uint64_t> swaps_at_stalled_outlets(Time now) const;
 
   Journal& journal_;
   Measure measure_;
   Measure stored_;
   uint64_t window_;
-  bool window_full_ = false;         // It has refused the request that is next in line.
-  std::optional<Time> stuck_since_;  // Open requests seem to wait for those behind them.
-  int alarms_ = 0;                   // How often that has doubled the window for the present crowd.
-  std::vector<uint64_t> resting_;    // The tickets of open requests that have been silent for a second.
+  bool window_full_ = false;                        // It has refused the request that is next in line.
+  std::map<uint64_t, Time> open_since_;             // By ticket.
+  std::map<std::string, OldestSwap> oldest_swaps_;  // By outlet, for those that have one open.
+  std::vector<uint64_t> silent_;
+  uint64_t parked_ = 0;  // Of the silent requests, those that are too old to be at work.
+  Time replied_at_{};
   std::optional<uint64_t> free_;
   Time crowded_at_{};             // When over half of the peak was last open.
   std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.

@@ -87,11 +87,25 @@ TEST_F(HeadroomTest, WhatAProgramKeepsInSteadyTrafficIsNotCharged) {
   EXPECT_EQ(rounds(3, 100), 100);
 }
 
-TEST_F(HeadroomTest, RequestsThatWaitForNoSwapDoubleEverMoreSlowly) {
-  for (const uint64_t count : {8, 16, 16, 32, 32, 32, 64}) {
+TEST_F(HeadroomTest, SilenceWidensTheWindowToHalfOfTheBound) {
+  memory_mib_ = 256;
+  for (const uint64_t count : {8, 16, 32, 32, 32}) {
     EXPECT_EQ(offer(), count);
     now_ += 1s;
   }
+}
+
+TEST_F(HeadroomTest, OnlyRequestsThatAreOpenForLongMakeWayForMore) {
+  memory_mib_ = 64;
+  for (const uint64_t count : {8, 24, 40}) {
+    for (int second = 0; second < 15; ++second, now_ += 1s) EXPECT_EQ(offer(), count);
+  }
+}
+
+TEST_F(HeadroomTest, NoStallOfTheBankWidensTheWindowPastTheMemory) {
+  memory_mib_ = 64;
+  open_a_swap();
+  for (int second = 0; second < 100; ++second, now_ += 1s) EXPECT_EQ(offer(), std::min(8 + second, 16));
 }
 
 TEST_F(HeadroomTest, ASpikeThatIsGivenBackIsForgottenWithItsCrowd) {
@@ -112,45 +126,28 @@ TEST_F(HeadroomTest, AKeptHeapDoesNotShutOutTheRequestThatOthersWaitFor) {
   reply_to_all();
   now_ += 20ms;
   for (int second = 0; second < 15; ++second, now_ += 1s) EXPECT_LE(offer(), 9);
-  EXPECT_EQ(offer(), 18);
-}
-
-TEST_F(HeadroomTest, RequestsThatWereOnlySlowAreNotTakenForStuckInEveryRound) {
-  EXPECT_EQ(offer(), 8);
-  now_ += 1500ms;
-  EXPECT_EQ(offer(), 16);
-  reply_to_all();
-  EXPECT_EQ(offer(), 32);
-  now_ += 1500ms;
-  EXPECT_EQ(offer(), 32);
-  now_ += 1500ms;
-  EXPECT_EQ(offer(), 64);
-}
-
-TEST_F(HeadroomTest, AStalledBankLetsInOneASecond) {
-  open_a_swap();
-  for (const uint64_t count : {8, 9, 10}) {
-    EXPECT_EQ(offer(), count);
-    now_ += 1s;
-  }
+  EXPECT_EQ(offer(), 24);
 }
 
 TEST_F(HeadroomTest, NoHistoryWidensTheWindowPastTheMemory) {
   memory_mib_ = 128;
   EXPECT_EQ(rounds(50, 300), 32);
-  for (int second = 0; second < 7; ++second, now_ += 1s) offer();
-  EXPECT_GT(open(), 32) << "they may wait for a later one";
+  for (int second = 0; second < 14; ++second, now_ += 1s) EXPECT_EQ(offer(), 32);
   reply_to_all();
   EXPECT_EQ(rounds(1, 300), 32);
 }
 
 TEST_F(HeadroomTest, RequestsAtOneOutletDoNotHoldUpThoseForAnother) {
   journal_.record(Program{.environment = {"KEEL_OUTLETS=default,london"}});
-  open_a_swap();
-  for (const uint64_t count : {8, 16, 32, 64}) {
-    EXPECT_EQ(offer(), count);
-    now_ += 1s;
-  }
+  memory_mib_ = 64;
+  const auto offer_payments = [this] {
+    for (uint64_t before = open(), now = offer(); before < now; ++before) open_a_swap();
+    return open();
+  };
+  EXPECT_EQ(offer_payments(), 8);
+  observe();
+  now_ += 1s;
+  for (const uint64_t count : {24, 40, 56}) EXPECT_EQ(offer_payments(), count);
 }
 
 TEST_F(HeadroomTest, TheCostOutlivesAFailover) {

@@ -115,15 +115,18 @@ void Primary::give_requests() {
   const std::optional<Vitals> vitals = machine_->vitals();
   if (vitals) old_kernel_ = vitals->old_kernel;
   if (holds_requests() || !inbox_.has_waiting()) return;
+  const uint64_t memory = uint64_t{guest_sizes().memory_pages} * kPageSize;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
     if (vitals) headroom_.observe({vitals->free_bytes, inbox_.given_untaken()}, context_.now());
     fits = [&](const Demand& demand) {
-      return inbox_.given_untaken() < kMostUnaccepted &&
-             headroom_.admits(demand, uint64_t{guest_sizes().memory_pages} * kPageSize, context_.now());
+      return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, memory, context_.now());
     };
   }
   while (auto request = inbox_.give(fits)) machine_->deliver(untaken_.emplace_back(std::move(*request)));
+  if (!serves_http()) return;
+  while (auto request = inbox_.give_unlike(headroom_.silent(), headroom_.most_out_of_turn(memory)))
+    machine_->deliver(untaken_.emplace_back(std::move(*request)));
 }
 
 void Primary::take_back_requests() {
