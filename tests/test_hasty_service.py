@@ -1,6 +1,8 @@
 """What a service has sent goes on when it exits, or stops waiting."""
 
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -26,9 +28,23 @@ def test_any_other_exit_abandons_the_request(shared_cluster, program, path):
     assert json.loads(Service(shared_cluster, program).put(path=path).body)["error"] == "abandoned"
 
 
+def expect_swaps(service, count):
+    wait_for(lambda: sum(entry["kind"] == "applied" for entry in service.cluster.audit()) == count, "swaps")
+    assert service.swaps_issued() == count
+
+
 def test_swaps_that_wait_for_room_are_made_once_although_their_callers_leave(shared_cluster, program):
     service = Service(shared_cluster, program)
     with stalled_bank(shared_cluster):
         service.ask(path="/swaps/1500")
-    wait_for(lambda: sum(entry["kind"] == "applied" for entry in shared_cluster.audit()) == 1500, "swaps")
-    assert service.swaps_issued() == 1500
+    expect_swaps(service, 1500)
+
+
+@pytest.mark.parametrize("path", ["/large/2000", "/last/1500", "/fatal/1500"])
+def test_no_swap_is_dropped_for_want_of_room_or_at_the_end(cluster, program, path):
+    service = Service(cluster, program, "--memory", 16)
+    with ThreadPoolExecutor() as client, stalled_bank(cluster):
+        client.submit(service.put, path=path)
+        wait_for(lambda: service.swaps_issued() == 1024, "the outlet to fill")
+        time.sleep(1)  # In which it would drop the rest.
+    expect_swaps(service, int(path.split("/")[2]))

@@ -120,8 +120,8 @@ def test_any_response_or_none_gives_the_client_a_definite_reply(start):
         (b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 404 Not Found\r\n\r\nto the end", 404, None, b"to the end"),
         (chunked + b"1\r\na\r\n2\r\nbc\r\n0\r\n\r\n", 200, None, b"abc"),
         (b"HTTP/1.1 200 OK\r\n\r\n" + bytes(16000), 200, None, bytes(16000)),
-        (b"HTTP/1.1 200 OK\r\n\r\n" + bytes(16380), 502, "too-large", None),
-        (b"HTTP/1.1 200 OK\r\n\r\n" + bytes(60000), 502, "too-large", None),
+        (b"HTTP/1.1 200 OK\r\n\r\n" + bytes(60000), 200, None, bytes(60000)),
+        (b"HTTP/1.1 200 OK\r\nContent-Length: 1048577\r\n\r\n", 502, "too-large", None),
         (chunked + b"0\r\nLong: " + b"a" * 60000, 502, "too-large", None),
         (b"", 502, "no-response", None),
         (b"HTTP/1.1 010 Odd\r\n\r\n", 502, "no-response", None),
@@ -134,6 +134,26 @@ def test_any_response_or_none_gives_the_client_a_definite_reply(start):
         assert (reply.status, reply.headers["Keel-Error"]) == (status, error), response[:80]
         assert body in (None, reply.body)
     assert service.json(number=100)["count"] == len(cases) + 1
+
+
+def test_replies_of_up_to_a_mebibyte_are_given_and_outlive_a_failover(start_cluster, program):
+    cluster = start_cluster(stand_ins=True)
+    service = Service(cluster, program, "--env", "LISTEN=:8080")
+    asked = [*enumerate([(20_000, ""), *[(1_040_000, kind) for kind in ("", "&sized") * 5]], 1)]
+
+    def check():
+        for number, (size, kind) in asked:
+            reply = service.ask(number=number, path=f"/receipt?bytes={size}{kind}")
+            assert (reply.status, reply.body == bytes([number]) * size) == (200, True)
+    check()
+    primary = cluster.wait_until_protected(service.name)["primary"]
+    cluster.dev("kill", primary)
+    cluster.dev("restart", primary)
+    check()
+    for number, kind in enumerate(("", "&sized"), 100):
+        reply = service.ask(number=number, path=f"/receipt?bytes={2**20}{kind}")
+        assert reply.headers["Keel-Error"] == "too-large"
+    assert service.json(number=102)["count"] == len(asked) + 3
 
 
 def test_requests_wait_while_nothing_listens_and_listening_is_being_up(start, shared_cluster):

@@ -14,7 +14,8 @@
 #define KEEL_MAX_CLIENT 63
 #define KEEL_MAX_OWNER 79
 #define KEEL_MAX_REQUEST 65536
-#define KEEL_MAX_REPLY 16384
+#define KEEL_MAX_REPLY 16384         /* In any cluster. */
+#define KEEL_MAX_LARGE_REPLY 1048576 /* From the cluster's level 6 on. */
 #define KEEL_MAX_KEY 256
 #define KEEL_MAX_VALUE 4096
 #define KEEL_MAX_OPEN_SWAPS 1024

@@ -25,7 +25,7 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
               KEEL_MAX_KEY == limits::kKey && KEEL_MAX_VALUE == limits::kValue &&
               KEEL_MAX_OPEN_SWAPS == limits::kOpenSwaps && KEEL_MAX_OUTLETS == limits::kOutlets);
 
-inline constexpr uint64_t kChannelFormat = 6;
+inline constexpr uint64_t kChannelFormat = 7;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
@@ -71,6 +71,7 @@ struct Control {
       terminate;  // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<int64_t> lease_ns;
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied;  // The Pace.
+  std::atomic<uint32_t> large_replies;
   std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.
 
   // Written by the runner.

@@ -101,7 +101,9 @@ Result<> EpochReader::take_swap(std::string_view body) {
 
 Result<> EpochReader::take_reply(std::string_view body) {
   const auto header = take_header<ReplyFrame>(body);
-  if (!header || body.size() > limits::kReply || epoch_.replies.size() >= kMaxEpochReplies) {
+  reply_bytes_ += body.size();
+  if (!header || body.size() > KEEL_MAX_LARGE_REPLY || reply_bytes_ > kMaxEpochBytes ||
+      epoch_.replies.size() >= kMaxEpochReplies) {
     return bad("an invalid reply");
   }
   epoch_.replies.push_back({header->ticket, std::string(body)});
@@ -120,6 +122,7 @@ Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs
   const auto cut = take_header<CutFrame>(body);
   if (!cut) return bad("an invalid cut");
   epoch_.changes = Bytes(std::exchange(changes_, {}));
+  reply_bytes_ = 0;
   epoch_.inputs_taken = cut->inputs_taken;
   if (cut->exited != 0) epoch_.exit = GuestExit{cut->exit_code, cut->exit_signal};
   epoch_.last = cut->last != 0 || cut->exited != 0;

@@ -32,6 +32,7 @@ class EpochReader {
   RingReader ring_;
   ImageSizes sizes_;
   std::string changes_;
+  size_t reply_bytes_ = 0;  // In `epoch_`.
   Epoch epoch_;
 };
 

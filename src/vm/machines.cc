@@ -89,6 +89,10 @@ class RunnerMachine final : public Machine {
 
   std::optional<Vitals> vitals() const override { return link_ ? link_->vitals() : std::nullopt; }
 
+  void allow_large_replies() override {
+    if (link_) link_->allow_large_replies();
+  }
+
   void lease_until(Time deadline) override {
     if (link_) link_->lease_until(deadline);
   }

@@ -39,7 +39,7 @@ class Handler(BaseHTTPRequestHandler):
         send(self.connection, bytes.fromhex(self.query.get("text", "")), int(self.query.get("piece", 99999)))
         then = self.query.get("then")
         if then == "write":
-            for _ in range(100):
+            for _ in range(110):
                 self.connection.sendall(bytes(10000))
         elif then == "look":
             time.sleep(0.01)

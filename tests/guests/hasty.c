@@ -1,17 +1,23 @@
 // A service that leaves before it has finished. A request for /exit/CODE gets a response that only the exit
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
+// /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
+// aborts.
 #include <netinet/in.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static void post_swap(int number) {
+static void post_swaps(int first, int count, int value_size) {
   const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
   const int outlet = socket(AF_INET, SOCK_STREAM, 0);
-  char form[64];
-  const int size = snprintf(form, sizeof form, "number=%d&key=k%d&value=v", number, number);
-  if (connect(outlet, (const struct sockaddr*)&address, sizeof address) == 0)
+  if (connect(outlet, (const struct sockaddr*)&address, sizeof address) != 0) abort();
+  for (int number = first; number < first + count; ++number) {
+    char form[4200];
+    const int size =
+        snprintf(form, sizeof form, "number=%d&key=k%d&value=%0*d", number, number, value_size, 0);
     dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
+  }
   close(outlet);
 }
 
@@ -27,8 +33,15 @@ int main(void) {
     if (read(client, request, sizeof request - 1) < 0 || strstr(request, "/silent")) return 0;
     dprintf(client, "HTTP/1.0 200 OK\r\n\r\ndone");
     if (sscanf(request, "POST /exit/%d", &count) == 1) return count;
-    sscanf(request, "POST /swaps/%d", &count);
-    for (int post = 0; post < 2 * count; ++post) post_swap(post % count);
+    char kind[8] = "";
+    sscanf(request, "POST /%7[a-z]/%d", kind, &count);
+    if (strcmp(kind, "large") == 0) {
+      for (int post = 0; post < count; post += 2) post_swaps(post, 2, 4000);
+    } else {
+      for (int post = 0; post < 2 * count; ++post) post_swaps(post % count, 1, 1);
+    }
+    if (strcmp(kind, "last") == 0) return 0;
+    if (strcmp(kind, "fatal") == 0) abort();
     close(client);
   }
 }

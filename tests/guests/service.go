@@ -86,6 +86,11 @@ func handle(w http.ResponseWriter, r *http.Request) {
 		connection, _, _ := w.(http.Hijacker).Hijack()
 		connection.Write(body)
 		connection.Close()
+	case "/receipt": // It has a length if `sized` is given, and otherwise comes in chunks.
+		if query.Has("sized") {
+			w.Header().Set("Content-Length", query.Get("bytes"))
+		}
+		w.Write(bytes.Repeat([]byte{byte(count)}, number(query.Get("bytes"))))
 	case "/rest":
 		listener.Close()
 		go serveAfter(500 * time.Millisecond)

@@ -70,9 +70,9 @@ void Replies::share_anew() {
   }
 }
 
-// The last of a share stays, as the share would go with it.
+// A share has room for some number of replies, however large. So large ones borrow the VM's spare room.
 bool Replies::Share::overflows() const {
-  return serials.size() > 1 &&
+  return serials.size() > limits::kRememberedReplyBytes / limits::kReply &&
          (serials.size() > limits::kRememberedReplies || bytes > limits::kRememberedReplyBytes);
 }
 
@@ -111,7 +111,14 @@ void Replies::add(const RequestKey& key, Reply reply) {
   }
   while (records_.size() > limits::kReplyShares * limits::kRememberedReplies ||
          bytes_ > limits::kReplyShares * limits::kRememberedReplyBytes) {
-    forget(aside_.empty() ? records_.begin()->first : *aside_.begin());
+    if (!aside_.empty()) {
+      forget(*aside_.begin());
+      continue;
+    }
+    const auto borrower =
+        std::ranges::max_element(shares_, {}, [](const auto& each) { return each.second.bytes; });
+    const bool borrows = borrower->second.bytes > limits::kRememberedReplyBytes;
+    forget(borrows ? *borrower->second.serials.begin() : records_.begin()->first);
   }
 }
 

@@ -63,6 +63,17 @@ TEST(Replies, ForgetsSoonerWhenRepliesAreLarge) {
   EXPECT_EQ(replies.find({"client", 1})->text, large);
 }
 
+TEST(Replies, VeryLargeOnesBorrowOnlyTheRoomThatOthersDoNotUse) {
+  Replies replies;
+  replies.claim("quiet", "east");
+  replies.claim("reports", "west");
+  replies.add({"quiet", 1}, {0, "only"});
+  for (uint64_t number = 1; number <= 100; ++number)
+    replies.add({"reports", number}, {0, std::string(MiB, 'r')});
+  EXPECT_TRUE(replies.find({"quiet", 1}));
+  EXPECT_EQ(replies.clients().find("reports")->floor, 100 - 15);
+}
+
 TEST(Replies, GivesANewClientNothingOfARemovedOne) {
   Replies replies;
   replies.add({"old", 1}, {1, "old's"});

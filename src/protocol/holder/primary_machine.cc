@@ -39,6 +39,8 @@ void Primary::drive_machine(bool handing_over) {
     journal_.record(device::Starting{});
     cut({});
   }
+  // An older holder would keep too few of them for retries.
+  if (context_.level() >= kSixthLevel) machine_->allow_large_replies();
   if (const Time deadline = group_.lease_deadline(); std::exchange(lease_, deadline) != deadline) {
     machine_->lease_until(deadline);
   }

@@ -109,6 +109,7 @@ class Machine {
   // Nobody waits for this request's reply any more. If it is untaken, it may count as taken and never be
   // seen.
   virtual void abandon(uint64_t /*ticket*/) {}
+  virtual void allow_large_replies() {}  // Until then, none may be over limits::kReply.
   // The guest runs only before this time, which never falls. The runner enforces it by itself.
   virtual void lease_until(Time deadline) = 0;
   virtual void pace(const Pace& pace) = 0;

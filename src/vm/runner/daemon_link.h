@@ -27,6 +27,7 @@ class DaemonLink {
 
   Pace pace() const { return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied}; }
   Time lease() const { return Time(Duration(control_.lease_ns)); }
+  size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
 
   // Read this first, then what the daemon writes, and then wait: no change can slip in between.

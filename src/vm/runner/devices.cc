@@ -52,7 +52,7 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
 }
 
 int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
-  if (size > limits::kReply) return -EMSGSIZE;
+  if (size > guest.link.largest_reply()) return -EMSGSIZE;
   if (!guest.memory.allows(body, size, PROT_READ)) return -EFAULT;
   guest.link.send_reply(ticket, guest.memory.readable(body, size));
   return 0;

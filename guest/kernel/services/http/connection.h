@@ -15,6 +15,7 @@ class Reaction {
   }
 
   void soon() { soon_.set(0); }
+  void later() { soon_.set(now() + Timer::kRetryAfter); }
 
  private:
   Timer soon_;
@@ -22,6 +23,7 @@ class Reaction {
 };
 
 // Reads requests from the program, or else responses. `on_change` is called once at first.
+// Nothing is lost when a method throws std::bad_alloc: call it again.
 template <bool Requests>
 class HttpConnection {
  public:
@@ -32,9 +34,9 @@ class HttpConnection {
     reaction.soon();
   }
 
+  void queue(std::string_view more) { unsent_.push(more); }
   // True once nothing is left that could be sent.
-  bool send(std::string_view more = "") {
-    unsent_.push(more);
+  bool send() {
     while (!unsent_.empty()) {
       const int64_t count = socket->write(unsent_.view());
       if (count == -EAGAIN) return false;
@@ -45,17 +47,18 @@ class HttpConnection {
 
   // Once a response is no longer `waiting`, the connection sees to its own end: destroy this object.
   Progress receive() {
-    Progress progress = reader.read();
-    for (; progress == Progress::waiting; progress = reader.read()) {
-      std::array<char, 4 * KiB> bytes;
-      const int64_t count = socket->read(bytes);
-      if (count == -EAGAIN) return progress;
-      // Other resets only say that the program closed with some input unread.
-      if (count < 0 && socket->peer_aborted()) return Progress::broken;
-      count <= 0 ? reader.end() : reader.add({bytes.data(), static_cast<size_t>(count)});
+    if (progress_ == Progress::waiting) progress_ = read();
+    if (!Requests && progress_ != Progress::waiting && !finishing_) {
+      hang_up(socket, !reader.message().keep_alive());
+      finishing_ = true;
     }
-    if (!Requests) hang_up(socket, !reader.message().keep_alive());
-    return progress;
+    return progress_;
+  }
+
+  void next_message() {
+    reader.next_message();
+    progress_ = Progress::waiting;
+    reaction.soon();
   }
 
   // Sends no more, and discards what comes. True once the program has done the same. To close sooner would
@@ -70,7 +73,22 @@ class HttpConnection {
   Reaction reaction;
 
  private:
+  Progress read() {
+    Progress progress = reader.read();
+    for (; progress == Progress::waiting; progress = reader.read()) {
+      std::array<char, 4 * KiB> bytes;
+      reader.add(socket->unread().substr(0, bytes.size()));  // If this fails, the socket keeps them.
+      const int64_t count = socket->read(bytes);
+      if (count == -EAGAIN) break;
+      // Other resets only say that the program closed with some input unread.
+      if (count < 0 && socket->peer_aborted()) return Progress::broken;
+      if (count <= 0) reader.end();
+    }
+    return progress;
+  }
+
   ByteQueue unsent_;
+  Progress progress_ = Progress::waiting;
   bool finishing_ = false;
 };
 

@@ -6,9 +6,12 @@
 namespace keel::kernel {
 
 void open_outlet();
+// For a program that is ending: takes each whole form that it has written, as if its caller had left.
+void take_last_swaps();
+bool has_unsent_swaps();
 
 // Makes the kernel the taker of the VM's events.
 void take_events_for_http();
-void on_outcome(const keel_event& event);
+void on_outcome(const keel_event& event);  // After std::bad_alloc, call it again.
 
 }  // namespace keel::kernel

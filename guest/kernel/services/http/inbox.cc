@@ -7,6 +7,7 @@
 #include <list>
 
 #include "kernel/calls.h"
+#include "kernel/clocks.h"
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
@@ -20,6 +21,7 @@ using vm::KernelCall;
 // Each open request may need more descriptors than its own, for the outlet or for files.
 constexpr size_t kDescriptorsEach = 4;
 constexpr size_t kEarlyShare = 8;  // Of the VM's memory.
+constexpr int64_t kWaitForMemory = 5 * kSecond;
 
 struct Request {
   uint64_t ticket = 0;
@@ -28,6 +30,7 @@ struct Request {
 struct Running {
   uint64_t ticket = 0;
   std::optional<HttpConnection<false>> connection;
+  std::optional<int64_t> short_since;  // Of memory for its response.
 };
 struct Offer {
   SocketPointer socket;
@@ -38,25 +41,23 @@ uint16_t port = 0;
 bool started = false;  // It takes inputs.
 bool serving = false;
 keel_event event;
+keel_owner owner;
+bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
 std::list<Running> running;
 std::optional<Reaction> on_change;
-// A VM can move to a host that is not upgraded yet, whose runner cannot let outcomes pass requests.
+// Requests that are taken and not yet accepted. There are more than one only on a host that is not upgraded
+// yet, whose runner cannot let outcomes pass requests.
 std::deque<Request> early;
 size_t early_bytes = 0;
+std::string no_memory_reply;
 
-void reply(uint64_t ticket, std::string_view text) { keel_reply(ticket, text.data(), text.size()); }
-
-// Deals with an event, unless it is a request for the program.
-std::optional<Request> request_in_event(std::string_view owner) {
-  if (event.type != KEEL_REQUEST) {
-    on_outcome(event);
-  } else if (const auto request = http_guest::unwrap({event.data, event.size})) {
-    return Request{event.ticket, request_text(*request, port, event.client, event.number, owner)};
-  } else {
-    reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
-  }
-  return std::nullopt;
+void reply(uint64_t ticket, std::string_view text) {
+  if (keel_reply(ticket, text.data(), text.size()) != -EMSGSIZE) return;
+  const std::string error = error_reply(
+      http::status::bad_gateway, "too-large",
+      "the request ran, but its response is over 16 KiB, the limit until the cluster's level is 6");
+  keel_reply(ticket, error.data(), error.size());
 }
 
 void keep_early(Request request) {
@@ -65,46 +66,68 @@ void keep_early(Request request) {
                  error_reply(http::status::service_unavailable, "full",
                              "the request did not run: waiting requests fill an eighth of the VM's memory"));
   }
-  early_bytes += request.text.size();
-  early.push_back(std::move(request));
+  early_bytes += early.emplace_back(std::move(request)).text.size();
 }
 
-std::optional<Request> take_request() {
-  if (!early.empty()) {
-    Request request = std::move(early.front());
-    early.pop_front();
-    early_bytes -= request.text.size();
-    return request;
+// Deals with one event, if there is one by the deadline. An event for which there is no memory is kept for
+// the next call.
+bool take_event(bool outcomes_only, int64_t deadline = 0) {
+  if (!has_event) {
+    owner.name[0] = '\0';
+    has_event = (outcomes_only ? keel_wait_for_outcome(&event, deadline)
+                               : keel_wait_with_owner(&event, deadline, &owner)) > 0;
   }
-  for (keel_owner owner; keel_wait_with_owner(&event, 0, &owner) > 0;) {
-    if (auto request = request_in_event(owner.name)) return request;
+  if (!has_event) return false;
+  if (event.type != KEEL_REQUEST) {
+    on_outcome(event);
+  } else if (const auto request = http_guest::unwrap({event.data, event.size})) {
+    keep_early({event.ticket, request_text(*request, port, event.client, event.number, owner.name)});
+  } else {
+    reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
   }
-  return std::nullopt;
+  has_event = false;
+  return true;
 }
 
 void advance(std::list<Running>::iterator request) {
   HttpConnection<false>& connection = *request->connection;
-  connection.send();
-  const Progress progress = connection.receive();
-  if (progress == Progress::waiting) return;
-  reply(request->ticket, reply_for(progress, connection.reader));
+  try {
+    connection.send();
+    const Progress progress = connection.receive();
+    if (progress == Progress::waiting) return request->short_since.reset();
+    reply(request->ticket, reply_for(progress, connection.reader));
+  } catch (const std::bad_alloc&) {
+    if (!request->short_since) request->short_since = now();
+    if (now() - *request->short_since < kWaitForMemory) throw;
+    reply(request->ticket, no_memory_reply);
+  }
   running.erase(request);
   on_change->soon();
 }
 
-// False if the request has gone, as it does in a failover until its client has sent it again.
-bool on_accept() {
+// False if the request has gone, as it does in a failover until its client has sent it again. If there is no
+// memory for it, it waits for the next offer.
+bool on_accept() try {
   const SocketPointer socket = offer->socket;
   offer.reset();
+  while (early.empty() && take_event(false)) continue;
   on_change->soon();
-  const std::optional<Request> request = take_request();
-  if (!request) return false;
-  const auto added = running.emplace(running.end());
-  added->ticket = request->ticket;
-  added->connection.emplace(socket, KEEL_MAX_REPLY, request->text.starts_with("HEAD "),
+  if (early.empty()) return false;
+  const Request& request = early.front();
+  std::list<Running> fresh(1);
+  const auto added = fresh.begin();
+  added->ticket = request.ticket;
+  added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.starts_with("HEAD "),
                             [added] { advance(added); });
-  added->connection->send(request->text);
+  added->connection->queue(request.text);
+  added->connection->send();
+  running.splice(running.end(), fresh);
+  early_bytes -= request.text.size();
+  early.pop_front();
   return true;
+} catch (const std::bad_alloc&) {
+  on_change->later();
+  return false;
 }
 
 Address program_address() {
@@ -123,9 +146,7 @@ void make_offer() {
 }
 
 void look() {
-  while (keel_wait_for_outcome(&event, 0) > 0) {
-    if (auto request = request_in_event("")) keep_early(std::move(*request));
-  }
+  while (take_event(true)) continue;
   for (int64_t ticket = 0; (ticket = call_runner(KernelCall::take_abandoned)) > 0;)
     running.remove_if([&](const Running& request) { return request.ticket == as_word(ticket); });
 
@@ -133,23 +154,46 @@ void look() {
     offer.reset();  // Its listener closed.
   const bool waits = offer || !early.empty() || call_runner(KernelCall::has_input, vm::kRequests) > 0;
   if (waits && !offer) make_offer();
-  watch_inputs(vm::kOutcomes | vm::kAbandonments | (waits ? 0 : vm::kRequests), look);
+  watch_inputs(vm::kOutcomes | vm::kAbandonments | (waits ? 0 : vm::kRequests), [] {
+    watch_inputs(vm::kNoInput, nullptr);
+    on_change->soon();
+  });
+}
+
+// The host makes the swaps that a program leaves open, but knows nothing of those that still wait for room.
+void send_last_swaps() try {
+  take_last_swaps();
+  if (!has_unsent_swaps()) return;
+  note(
+      "the program has ended with swaps that wait for room at an outlet; they are lost if the VM is cut "
+      "short now");
+  while (has_unsent_swaps()) take_event(true, kNever);
+  note("its last swaps are on their way");
+} catch (const std::bad_alloc&) {
+  note("the program's last swaps were not all made: there was no memory for them");
 }
 
 // An exit closes the program's connections, which is how some responses end. After a failure, such a response
 // may be cut short, so its request is abandoned.
-int64_t sys_exit_group(int code) try {
+void send_last_replies(int code) {
   for (Running& request : running) {
     HttpConnection<false>& connection = *request.connection;
-    Progress progress = connection.receive();
-    if (progress == Progress::waiting && code == 0) {
-      connection.reader.end();
-      progress = connection.reader.read();
+    try {
+      Progress progress = connection.receive();
+      if (progress == Progress::waiting && code == 0) {
+        connection.reader.end();
+        progress = connection.reader.read();
+      }
+      if (progress == Progress::complete) reply(request.ticket, reply_for(progress, connection.reader));
+    } catch (const std::bad_alloc&) {
+      reply(request.ticket, no_memory_reply);
     }
-    if (progress == Progress::complete) reply(request.ticket, reply_for(progress, connection.reader));
   }
-  return forward(SYS_exit_group, code);
-} catch (const std::bad_alloc&) {
+}
+
+int64_t sys_exit_group(int code) {
+  send_last_replies(code);
+  send_last_swaps();
   return forward(SYS_exit_group, code);
 }
 
@@ -163,7 +207,10 @@ void start_http() {
     }
     if (started) look();
   });
+  no_memory_reply = error_reply(http::status::bad_gateway, "no-response",
+                                "the VM had no memory for the response; the request may have run");
   open_outlet();
+  before_fatal_signal = send_last_swaps;
   replace_calls({{SYS_exit_group, handler<sys_exit_group>}});
 }
 

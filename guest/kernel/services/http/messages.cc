@@ -74,11 +74,11 @@ std::string reply_for(Progress progress, const HttpReader<false>& reader) {
     std::string text = status_line(response.status, response.reason);
     for (const HttpField& field : response.fields) text += reply_field(field, response.bodiless);
     if (!response.bodiless) text += header("Content-Length", std::to_string(response.body.size()));
-    text.append("\r\n").append(response.body);
-    if (text.size() <= KEEL_MAX_REPLY) return text;
+    text += "\r\n";
+    if (text.size() + response.body.size() <= KEEL_MAX_LARGE_REPLY) return std::move(text) + response.body;
   }
   return error_reply(http::status::bad_gateway, "too-large",
-                     "the request ran, but its response is over the limit of 16 KiB");
+                     "the request ran, but its response is over the limit of 1 MiB");
 }
 
 uint64_t SwapForm::hash(uint64_t seed) const {

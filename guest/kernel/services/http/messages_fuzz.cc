@@ -37,11 +37,11 @@ void check_request(std::string_view body) {
 
 // Whatever the program sends, the client gets one whole response.
 void check_response(std::string_view text, size_t piece) {
-  HttpReader<false> reader(KEEL_MAX_REPLY);
+  HttpReader<false> reader(KEEL_MAX_LARGE_REPLY);
   const Progress progress = read_all(reader, text, piece);
   const std::string reply = reply_for(progress, reader);
-  KEEL_ASSERT(reply.size() <= KEEL_MAX_REPLY);
-  HttpReader<false> client(KEEL_MAX_REPLY);
+  KEEL_ASSERT(reply.size() <= KEEL_MAX_LARGE_REPLY);
+  HttpReader<false> client(KEEL_MAX_LARGE_REPLY);
   KEEL_ASSERT(read_all(client, reply, SIZE_MAX) == Progress::complete);
   const HttpMessage& got = client.message();
   if (std::ranges::any_of(got.fields, [](const HttpField& field) { return field.is("Keel-Error"); })) {

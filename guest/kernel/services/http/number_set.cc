@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <queue>
+#include <utility>
 #include <vector>
 
 namespace keel::kernel {
@@ -13,6 +14,8 @@ constexpr size_t kMostRunsInPeriod = 32;
 constexpr size_t kRunsThatShowPeriod = 64;  // Too many to repeat by chance.
 // A counter with no gaps takes a run in every lane, so the stride must leave room for this many of those.
 constexpr size_t kRunsForEachLane = 64;
+constexpr size_t kLargestLeaf = 256;
+constexpr size_t kLeafGrowth = 16;
 
 }  // namespace
 
@@ -25,8 +28,9 @@ NumberSet::Has NumberSet::has(uint64_t number) const {
   if (batch_.contains(number)) return Has::yes;
   const uint64_t place = lanes_.place_of(number);
   const auto run = std::ranges::lower_bound(runs_, place, {}, &Run::last);
-  if (run == runs_.end() || run->first > place) return Has::no;
-  return run->unsure ? Has::unsure : Has::yes;
+  if (std::ranges::binary_search(std::prev(leaves_.upper_bound(number))->second, number)) return Has::yes;
+  if (run != runs_.end() && run->first <= place) return run->unsure ? Has::unsure : Has::yes;
+  return scattered_ >= most_scattered_ && number <= highest_ ? Has::unsure : Has::no;
 }
 
 template <class Predicate>
@@ -45,9 +49,43 @@ void NumberSet::join(Predicate fills) {
 void NumberSet::add(uint64_t number) {
   if (has(number) != Has::no) return;
   batch_.insert(number);
+  highest_ = std::max(highest_, number);
   if (batch_.size() < kBatch) return;
+  if (runs_.size() + kBatch <= most_runs_ || scattered_ >= most_scattered_ || !batch_is_scattered())
+    return keep_batch_in_runs();
+  for (; !batch_.empty(); batch_.erase(batch_.begin())) keep_scattered(*batch_.begin());
+}
+
+// Counters in ranges of their own fall into few gaps, and those that share a range take few different steps.
+bool NumberSet::batch_is_scattered() const {
+  std::set<ptrdiff_t> gaps;
+  std::set<uint64_t> steps;
+  uint64_t before = 0;
+  for (const uint64_t number : batch_) {
+    gaps.insert(std::ranges::lower_bound(runs_, lanes_.place_of(number), {}, &Run::last) - runs_.begin());
+    steps.insert(number - std::exchange(before, number));
+  }
+  return std::min(gaps.size(), steps.size()) > kBatch / 4;
+}
+
+void NumberSet::keep_scattered(uint64_t number) {
+  std::vector<uint64_t>& leaf = std::prev(leaves_.upper_bound(number))->second;
+  if (std::ranges::binary_search(leaf, number)) return;  // A try that found no memory got this far.
+  if (leaf.size() == leaf.capacity()) leaf.reserve(leaf.size() + kLeafGrowth);
+  leaf.insert(std::ranges::lower_bound(leaf, number), number);
+  ++scattered_;
+  if (leaf.size() < kLargestLeaf) return;
+  const auto middle = leaf.begin() + std::ssize(leaf) / 2;
+  std::vector<uint64_t> lower(leaf.begin(), middle);
+  leaves_.try_emplace(*middle, middle, leaf.end());
+  leaf = std::move(lower);
+}
+
+void NumberSet::keep_batch_in_runs() {
   const auto old_size = std::ssize(runs_);
-  for (const uint64_t added : batch_) runs_.push_back({lanes_.place_of(added)});
+  runs_.resize(runs_.size() + batch_.size());
+  std::ranges::transform(batch_, runs_.begin() + old_size,
+                         [this](uint64_t added) { return Run{lanes_.place_of(added)}; });
   batch_.clear();
   std::ranges::sort(runs_.begin() + old_size, runs_.end(), {}, &Run::first);
   std::ranges::inplace_merge(runs_, runs_.begin() + old_size, {}, &Run::first);

@@ -4,7 +4,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <set>
+#include <vector>
 
 namespace keel::kernel {
 
@@ -12,14 +14,19 @@ namespace keel::kernel {
 // stride, which parts counters that take turns in one range. Failing that, it fills the narrowest gaps
 // between runs, and is unsure of those runs. Such gaps lie among the numbers that a counter has passed, while
 // the gaps ahead of counters are wide.
+//
+// Random numbers would come to meet those runs, so at the limit they are kept one by one instead. Once there
+// are too many of those too, it is unsure of every other number below the highest.
 class NumberSet {
  public:
   enum class Has : uint8_t { no, yes, unsure };
 
-  explicit NumberSet(size_t most_bytes) : most_runs_(most_bytes / sizeof(Run)) {}
+  NumberSet(size_t bytes_of_runs, size_t most_scattered)
+      : most_runs_(bytes_of_runs / sizeof(Run)), most_scattered_(most_scattered) {}
 
-  void add(uint64_t number);
+  void add(uint64_t number);  // After std::bad_alloc, call it again.
   Has has(uint64_t number) const;
+  bool has_scattered() const { return scattered_ > 0; }
 
  private:
   // Orders numbers by their remainders first. The lanes are so far apart that no run spans two.
@@ -49,11 +56,20 @@ class NumberSet {
   bool lengthen_stride();          // Only if that saves runs.
   void fill_narrowest(size_t gaps);
 
+  bool batch_is_scattered() const;
+  void keep_batch_in_runs();
+  void keep_scattered(uint64_t number);
+
   size_t most_runs_;
+  size_t most_scattered_;
   Lanes lanes_;
   std::deque<Run> runs_;  // In order, with a gap after each.
   // Numbers enter `runs_` in batches, since one insertion changes all the pages after it.
   std::set<uint64_t> batch_;
+  // Short sorted lists of scattered numbers, each by the least that it may hold.
+  std::map<uint64_t, std::vector<uint64_t>> leaves_{{0, {}}};
+  size_t scattered_ = 0;
+  uint64_t highest_ = 0;
 };
 
 }  // namespace keel::kernel

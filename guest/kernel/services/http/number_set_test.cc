@@ -13,11 +13,12 @@ namespace {
 using enum NumberSet::Has;
 
 constexpr size_t kBytesOfARun = 16;
+constexpr size_t kScattered = 16'384;
 
 TEST(NumberSet, IsExactWithinItsLimitAndNeverWrongPastIt) {
   for (const size_t runs : {100'000, 500}) {
     std::mt19937_64 random(runs);
-    NumberSet set(runs * kBytesOfARun);
+    NumberSet set(runs * kBytesOfARun, kScattered);
     std::vector<bool> added(100'000);
     for (int i = 0; i < 50'000; ++i) {
       const uint64_t number = random() % added.size();
@@ -33,7 +34,7 @@ TEST(NumberSet, IsExactWithinItsLimitAndNeverWrongPastIt) {
 
 TEST(NumberSet, CountersWithGapsNeverMeetAUsedNumber) {
   std::mt19937_64 random(1);
-  NumberSet set(500 * kBytesOfARun);
+  NumberSet set(500 * kBytesOfARun, kScattered);
   std::array<uint64_t, 4> counters{0, uint64_t{1} << 30, uint64_t{1} << 40, INT64_MAX};
   for (int i = 0; i < 200'000; ++i) {
     // The first rests for long, and the last counts down.
@@ -46,6 +47,23 @@ TEST(NumberSet, CountersWithGapsNeverMeetAUsedNumber) {
   }
 }
 
+TEST(NumberSet, HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll) {
+  constexpr size_t kRuns = 16'384;  // As in a VM of 8 MiB.
+  constexpr size_t kMost = 131'072;
+  for (const int bits : {63, 40}) {
+    std::mt19937_64 random(bits);
+    NumberSet set(kRuns * kBytesOfARun, kMost);
+    std::vector<uint64_t> added;
+    for (uint64_t number = random() >> (64 - bits); set.has(number) == no; number = random() >> (64 - bits)) {
+      set.add(added.emplace_back(number));
+      ASSERT_LE(added.size(), kRuns + kMost);
+    }
+    EXPECT_EQ(added.size(), kRuns + kMost);
+    for (const uint64_t number : added) ASSERT_EQ(set.has(number), yes) << number;
+    for (const uint64_t number : added) ASSERT_NE(set.has(number - 1), no) << number;
+  }
+}
+
 struct Counter {
   uint64_t next = 0;
   int64_t step = 1;
@@ -55,7 +73,7 @@ struct Counter {
 void run_counters(std::vector<Counter> counters, uint64_t skips_one_in = UINT64_MAX) {
   constexpr size_t kRuns = 65'536;  // As in a VM of 32 MiB.
   std::mt19937_64 random(counters.size());
-  NumberSet set(kRuns * kBytesOfARun);
+  NumberSet set(kRuns * kBytesOfARun, kScattered);
   std::vector<uint64_t> added, skipped;
   while (added.size() < 8 * kRuns) {
     const size_t which = std::max(random() % counters.size(), random() % counters.size());
@@ -88,7 +106,7 @@ TEST(NumberSet, CountersMayHaveDifferentSteps) {
 
 TEST(NumberSet, IsNeverWrongOfRunsThatWereFilledBeforeTheStrideGrew) {
   std::mt19937_64 random(1);
-  NumberSet set(2000 * kBytesOfARun);
+  NumberSet set(2000 * kBytesOfARun, kScattered);
   std::vector<bool> added(300'000);
   for (uint64_t number = 0; number < added.size(); ++number) {
     added[number] = number < 20'000 ? random() % 2 == 0 : number % 30 == 0;

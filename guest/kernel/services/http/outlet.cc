@@ -30,23 +30,35 @@ Clients clients;
 std::deque<SwapBook> books;  // In the order of the program's outlets.
 std::map<std::string, SwapBook*> books_by_path;
 
-void respond(Client& client, std::string response, bool in_step = true) {
-  HttpConnection<true>& connection = *client.connection;
-  const HttpMessage& request = connection.reader.message();
-  client.closing = !in_step || !request.keep_alive();
-  if (client.closing || request.version_1_0) {
-    response.insert(response.find('\n') + 1,
-                    client.closing ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
-  }
-  constexpr std::string_view kEndOfHead = "\r\n\r\n";
-  if (request.method == "HEAD") response.resize(response.find(kEndOfHead) + kEndOfHead.size());
-  connection.send(response);
+void next_request(Client& client, bool closing) {
+  client.closing = closing;
   client.told_to_continue = false;
-  connection.reader.next_message();
-  connection.reaction.soon();
+  client.connection->next_message();
   client.form.reset();
   client.waiting.reset();
   client.swap.reset();
+}
+
+void respond(Client& client, std::string response, bool in_step = true) {
+  const HttpMessage& request = client.connection->reader.message();
+  const bool closing = !in_step || !request.keep_alive();
+  if (closing || request.version_1_0)
+    response.insert(response.find('\n') + 1,
+                    closing ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
+  constexpr std::string_view kEndOfHead = "\r\n\r\n";
+  if (request.method == "HEAD") response.resize(response.find(kEndOfHead) + kEndOfHead.size());
+  client.connection->queue(response);
+  next_request(client, closing);
+}
+
+// A form that has been written cannot be refused, since its caller may not wait to hear that.
+void hold_callers_while_full() { listener->hold_connections(std::ranges::any_of(books, &SwapBook::full)); }
+
+// The swap goes on, and so do any behind it on the connection.
+void go_on_without_caller(Client& client) {
+  if (!client.swap) client.book->send_when_able(*client.form);
+  hold_callers_while_full();
+  next_request(client, !client.connection->reader.message().keep_alive());
 }
 
 // A client may name the whole URL, as it would to a proxy.
@@ -77,9 +89,11 @@ bool advance(Clients::iterator client) {
   if (!client->form) {
     const Progress progress = connection.receive();
     if (progress == Progress::waiting && connection.reader.has_head() &&
-        connection.reader.message().lists("Expect", "100-continue") &&
-        !std::exchange(client->told_to_continue, true))
-      connection.send("HTTP/1.1 100 Continue\r\n\r\n");
+        connection.reader.message().lists("Expect", "100-continue") && !client->told_to_continue) {
+      connection.queue("HTTP/1.1 100 Continue\r\n\r\n");
+      client->told_to_continue = true;
+      connection.send();
+    }
     if (progress == Progress::broken) {
       if (!connection.reader.began()) return false;
       respond(*client, response_text(http::status::bad_request, "this is not a whole HTTP request\n"), false);
@@ -97,16 +111,15 @@ bool advance(Clients::iterator client) {
   client->waiting.emplace(client->swap ? client->swap->decided : client->book->room,
                           [&connection] { connection.reaction.soon(); });
   // A program that keeps timing out while the service is down must not fill the VM with connections.
-  if (!connection.socket->peer_closed()) return true;
-  if (!client->swap) client->book->send_later(std::move(*client->form));
-  return false;
+  if (connection.socket->peer_closed()) go_on_without_caller(*client);
+  return true;
 }
 
 void accept_clients() {
-  while (SocketPointer socket = listener->accept()) {
+  while (!listener->idle()) {
     take_events_for_http();
     const auto client = clients.emplace(clients.end());
-    client->connection.emplace(std::move(socket), kMostFormBytes, false, [client] {
+    client->connection.emplace(listener->accept(), kMostFormBytes, false, [client] {
       if (!advance(client)) clients.erase(client);
     });
   }
@@ -124,6 +137,21 @@ void open_outlet() {
   on_connection.emplace(listener->changed, accept_clients);
 }
 
-void on_outcome(const keel_event& event) { books.at(SwapId::unpack(event.number).outlet).on_outcome(event); }
+void take_last_swaps() {
+  accept_clients();
+  for (Client& client : clients) {
+    while (!client.closing && client.connection->receive() == Progress::complete) {
+      if (!client.form) take_request(client);
+      if (client.form) go_on_without_caller(client);
+    }
+  }
+}
+
+bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }
+
+void on_outcome(const keel_event& event) {
+  books.at(SwapId::unpack(event.number).outlet).on_outcome(event);
+  hold_callers_while_full();
+}
 
 }  // namespace keel::kernel

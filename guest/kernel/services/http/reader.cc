@@ -95,11 +95,13 @@ Progress HttpReader<Requests>::read() {
       const bool ends_fields = part_ == Part::fields || (part_ == Part::trailers && size > 0);
       if (Requests || !line.empty() || !ends_fields) return Progress::broken;
     }
-    if (part_ != Part::chunk_size && part_ != Part::chunk_end) head_bytes_ += size;
-    unparsed_.drop(size);
+    const bool of_head = part_ != Part::chunk_size && part_ != Part::chunk_end;
+    const bool was_first = part_ == Part::first_line;
     // Some clients would begin a new field there.
     std::ranges::replace(line, '\r', ' ');
     if (const Progress progress = take_line(line); progress != Progress::waiting) return progress;
+    unparsed_.drop(size);
+    if (of_head && (was_first || part_ != Part::first_line)) head_bytes_ += size;  // Unless a 1xx has ended.
   }
   return Progress::complete;
 }
@@ -110,9 +112,9 @@ Progress HttpReader<Requests>::take_line(std::string_view line) {
   switch (part_) {
     case Part::first_line:
       if (line.empty()) return Progress::waiting;
+      if (!(Requests ? read_request_line : read_status_line)(line, message_)) return Progress::broken;
       part_ = Part::fields;
-      return (Requests ? read_request_line : read_status_line)(line, message_) ? Progress::waiting
-                                                                               : Progress::broken;
+      return Progress::waiting;
     case Part::fields:
       return line.empty() ? end_head() : take_field(line);
     case Part::chunk_size: {
@@ -173,6 +175,7 @@ Progress HttpReader<Requests>::end_head() {
 template <bool Requests>
 Progress HttpReader<Requests>::expect_bytes(uint64_t count, Part part) {
   if (count > body_limit_ - message_.body.size()) return Progress::too_large;
+  if (part == Part::sized_body) message_.body.reserve(count);
   bytes_left_ = count;
   part_ = part;
   return Progress::waiting;

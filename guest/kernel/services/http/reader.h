@@ -47,6 +47,7 @@ class HttpReader {
   void add(std::string_view bytes) { unparsed_.push(bytes); }
   void end() { ended_ = true; }
   // Parses what was added, up to the end of one message. It passes over responses that are not final.
+  // After std::bad_alloc it can be called again.
   Progress read();
   const HttpMessage& message() const { return message_; }
   bool began() const { return part_ != Part::first_line || !unparsed_.empty(); }

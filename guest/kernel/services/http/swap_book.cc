@@ -14,6 +14,9 @@ constexpr size_t kUnsentShare = 16;
 // A lookup or a merge passes over all of them, which the limit keeps short.
 size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / share, 4 * MiB); }
 
+// They take about ten bytes each, and so up to a sixth of the memory.
+size_t most_scattered() { return keel_memory_size() / 64; }
+
 size_t cost_of(const Swap& swap) {
   constexpr size_t kBookkeeping = 200;
   return kBookkeeping + swap.response.size();
@@ -57,7 +60,7 @@ std::string taken_text() {
 SwapBook::SwapBook(unsigned outlet)
     : outlet_(outlet),
       most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
-      old_numbers_(bytes_for(kNumberShare)) {
+      old_numbers_(bytes_for(kNumberShare), most_scattered()) {
   forward(SYS_getrandom, &seed_, sizeof seed_);
 }
 
@@ -80,66 +83,82 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
   if (const auto known = recent_.find(number); known != recent_.end())
     return known->second->hash == hash ? known->second : answered(taken_text());
   if (old_numbers_.has(number) != NumberSet::Has::no) return answered(response_for_old(number, hash));
-  const int64_t sent = send(form);
+  SwapPointer swap = undecided(number, hash);
+  Swaps fresh{{number, swap}};
+  const int64_t sent = send(form, swap);
   if (sent == -EAGAIN) return nullptr;
   if (sent < 0) return answered(too_large_text());
-  return recent_[number] = open_[sent] = undecided(number, hash);
+  recent_.merge(fresh);
+  return swap;
 }
 
-int64_t SwapBook::send(const SwapForm& form) const {
+int64_t SwapBook::send(const SwapForm& form, const SwapPointer& swap) {
   const auto& [number, key, expected, value] = form;
-  return keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
-                      expected ? expected->size() : 0, value.data(), value.size());
+  auto entry = Swaps{{0, swap}}.extract(0);  // Nothing may fail once the swap is made.
+  const int64_t sent = keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
+                                    expected ? expected->size() : 0, value.data(), value.size());
+  if (sent < 0) return sent;
+  entry.key() = sent;
+  open_.insert(std::move(entry));
+  return sent;
 }
 
-void SwapBook::send_later(SwapForm form) {
-  if (unsent_bytes_ + cost_of(form) > keel_memory_size() / kUnsentShare) {
-    return note("swap " + std::to_string(form.number) +
-                " was not made: its caller left, and unsent swaps fill a sixteenth of the VM's memory");
-  }
-  unsent_bytes_ += cost_of(form);
-  recent_[form.number] = undecided(form.number, form.hash(seed_));
-  unsent_.push_back(std::move(form));
+void SwapBook::send_when_able(const SwapForm& form) {
+  if (ask(form)) return;
+  Swaps fresh{{form.number, undecided(form.number, form.hash(seed_))}};
+  unsent_bytes_ += cost_of(unsent_.emplace_back(form));
+  recent_.merge(fresh);
 }
+
+bool SwapBook::full() const { return has_unsent() && unsent_bytes_ > keel_memory_size() / kUnsentShare; }
 
 void SwapBook::send_unsent() {
-  for (int64_t sent = 0; !unsent_.empty() && (sent = send(unsent_.front())) != -EAGAIN; unsent_.pop_front()) {
-    unsent_bytes_ -= cost_of(unsent_.front());
+  for (; !unsent_.empty(); unsent_.pop_front()) {
     const auto swap = recent_.find(unsent_.front().number);
-    if (sent >= 0) {
-      open_[sent] = swap->second;
-    } else {
+    const int64_t sent = send(unsent_.front(), swap->second);
+    if (sent == -EAGAIN) return;
+    if (sent < 0) {
       swap->second->response = too_large_text();
       swap->second->decided.wake();
       recent_.erase(swap);
     }
+    unsent_bytes_ -= cost_of(unsent_.front());
   }
 }
 
 void SwapBook::on_outcome(const keel_event& event) {
   send_unsent();
   room.wake();
-  const auto entry = open_.extract(event.number);
-  if (!entry) return;  // An earlier program sent it.
-  Swap& swap = *entry.mapped();
-  swap.response = event.swapped != 0            ? made_text()
-                  : keel_too_large(&event) != 0 ? refused_text("too-large")
-                  : event.found != 0            ? refused_text("value", {event.data, event.size})
-                                                : refused_text("nothing");
+  const auto entry = open_.find(event.number);
+  if (entry == open_.end()) return;  // An earlier program sent it.
+  std::string response = event.swapped != 0            ? made_text()
+                         : keel_too_large(&event) != 0 ? refused_text("too-large")
+                         : event.found != 0            ? refused_text("value", {event.data, event.size})
+                                                       : refused_text("nothing");
+  Swap& swap = *entry->second;
+  decided_.push_back(swap.number);
+  swap.response = std::move(response);
   swap.made = event.swapped != 0;
   swap.decided.wake();
-  remember(swap);
+  decided_bytes_ += cost_of(swap);
+  open_.erase(entry);
+  while (decided_bytes_ > kRecentBytes) forget_oldest();
 }
 
-void SwapBook::remember(const Swap& swap) {
-  decided_.push_back(swap.number);
-  for (decided_bytes_ += cost_of(swap); decided_bytes_ > kRecentBytes; decided_.pop_front()) {
-    const SwapPointer oldest = recent_.extract(decided_.front()).mapped();
-    decided_bytes_ -= cost_of(*oldest);
-    old_numbers_.add(oldest->number);
-    verdicts_.push_back({oldest->number, oldest->made ? 1U : 0U, oldest->hash});
-    if (verdicts_.size() > most_verdicts_) verdicts_.pop_front();
+void SwapBook::forget_oldest() {
+  const auto oldest = recent_.find(decided_.front());
+  const Swap& swap = *oldest->second;
+  const bool had_scattered = old_numbers_.has_scattered();
+  old_numbers_.add(swap.number);
+  if (!had_scattered && old_numbers_.has_scattered()) {
+    note("swap numbers are scattered, and each now takes memory: new ones get 416 after about " +
+         std::to_string(most_scattered()) + " more; take them from a counter");
   }
+  verdicts_.push_back({swap.number, swap.made ? 1U : 0U, swap.hash});
+  if (verdicts_.size() > most_verdicts_) verdicts_.pop_front();
+  decided_bytes_ -= cost_of(swap);
+  recent_.erase(oldest);
+  decided_.pop_front();
 }
 
 }  // namespace keel::kernel

@@ -26,19 +26,23 @@ struct Swap {
 };
 using SwapPointer = std::shared_ptr<Swap>;
 
+// A method that throws std::bad_alloc can be called again, and makes no second swap.
 class SwapBook {
  public:
   explicit SwapBook(unsigned outlet);
 
   // Sends the swap if its number is new. Null if too many are open: wait for `room`.
   SwapPointer ask(const SwapForm& form);
-  // For a form that `ask` has just had no room for, and whose caller has left.
-  void send_later(SwapForm form);
+  // For a form whose caller has left. It is kept until there is room, even if the book is `full`.
+  void send_when_able(const SwapForm& form);
   void on_outcome(const keel_event& event);
+  bool has_unsent() const { return !unsent_.empty(); }
+  bool full() const;
 
   WaitQueue room;
 
  private:
+  using Swaps = std::map<uint64_t, SwapPointer>;
   struct Verdict {
     uint64_t number : 63;
     uint64_t made : 1;
@@ -46,15 +50,15 @@ class SwapBook {
   };
 
   std::string response_for_old(uint64_t number, uint64_t hash) const;
-  int64_t send(const SwapForm& form) const;
+  int64_t send(const SwapForm& form, const SwapPointer& swap);
   void send_unsent();
-  void remember(const Swap& swap);
+  void forget_oldest();
 
   unsigned outlet_;
   uint64_t seed_ = 0;
-  std::map<uint64_t, SwapPointer> recent_;  // The unsent and open ones, and those in `decided_`.
-  std::map<uint64_t, SwapPointer> open_;    // By the numbers of the VM's stream.
-  std::deque<uint64_t> decided_;            // The oldest first.
+  Swaps recent_;                  // The unsent and open ones, and those in `decided_`.
+  Swaps open_;                    // By the numbers of the VM's stream.
+  std::deque<uint64_t> decided_;  // The oldest first.
   size_t decided_bytes_ = 0;
   std::list<SwapForm> unsent_;
   size_t unsent_bytes_ = 0;

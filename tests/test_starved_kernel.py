@@ -1,0 +1,18 @@
+"""A service's kernel waits for memory, and loses nothing meanwhile."""
+
+from harness import BUILD
+from test_languages import SOURCES, output
+from test_services import Service
+
+KERNEL_BASE = 0x3e000120000
+
+
+def test_no_failed_allocation_loses_or_repeats_a_swap(shared_cluster, tmp_path):
+    output("cc", "-O2", "-static", "-o", tmp_path / "starved", SOURCES / "starved.c")
+    symbols = output("nm", BUILD / "guest/keel-service-kernel").split()
+    faults = KERNEL_BASE + int(symbols[symbols.index("keel_heap_faults") - 2], 16)
+    service = Service(shared_cluster, tmp_path / "starved", "--", faults)
+    replies = [service.ask() for _ in range(300)]
+    assert [(reply.status, int(reply.body[:4])) for reply in replies] == [(200, n) for n in range(300)]
+    assert service.swaps_issued() == 300
+    assert (replies[0].body[4:], replies[-1].body[4:]) == (b"1", b"0"), "the faults must pass over every step"

@@ -1,0 +1,45 @@
+"""A service that release 0.2.0 loaded keeps that release's kernel on this one's hosts."""
+
+import pytest
+
+from harness import BUILD, wait_for
+from open_bugs import open_bug
+from test_services import Service, program  # noqa: F401
+from upgrade.servers import Site, erase_data, released_build, write_folders
+
+OPTIONS = ("--env", "LISTEN=:8080", "--timeout", 120)
+
+
+@pytest.fixture
+def old(tmp_path, program):  # noqa: F811
+    directory, released = tmp_path / "prod", released_build("0.2.0")
+    write_folders(released / "bin/keel", directory)
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+            service = Service(site.cluster, program, *OPTIONS)
+            assert service.swap(number=0, key="alice", value="100")[0] == 200
+        with Site.open(directory, BUILD) as site:
+            site.cluster.numbers = service.cluster.numbers
+            service.cluster = site.cluster
+            site.start_all()
+            yield service
+    finally:
+        erase_data(directory)
+
+
+def test_large_replies_wait_for_the_level_and_a_new_kernel(old):
+    def error(service, size):
+        return service.ask(path=f"/receipt?bytes={size}").headers["Keel-Error"]
+    new = Service(old.cluster, old.program, *OPTIONS)
+    for service in (old, new):
+        assert (error(service, 16000), error(service, 20000)) == (None, "too-large")
+    old.cluster.keel("host", "raise-level")
+    wait_for(lambda: error(new, 20000) is None, "the level to reach the primary")
+    assert (error(old, 16000), error(old, 20000)) == (None, "too-large")
+
+
+@open_bug("an old kernel answers 200 to other fields under a number that it has used")
+def test_an_old_kernel_does_not_vouch_for_a_swap_that_was_not_made(old):
+    assert old.json(path="/many?count=5000&at_once=64").keys() == {"200", "409"}
+    assert old.swap(number=0, key="bob", value="100")[0] != 200
