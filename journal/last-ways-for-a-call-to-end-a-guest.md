@@ -1,6 +1,6 @@
 # Calls that ended a guest, or half happened, at its limits
 
-Found by reading, by the model that fixed `a-write-aborts-the-guest-when-memory-is-short`, `growing-a-mapped-file-kills-the-guest` and `madvise-zeroes-a-mapped-file`.
+Found by reading, by the model that fixed `a-write-aborts-the-guest-when-memory-is-short`, `growing-a-mapped-file-kills-the-guest` and `madvise-zeroes-a-mapped-file`. The tester `programs`, a model, showed the last in `unmapping-a-grown-file-kills-the-guest`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -48,3 +48,9 @@ def test_no_swap_is_dropped_for_want_of_room_or_at_the_end(cluster, program, pat
         wait_for(lambda: service.swaps_issued() == 1024, "the outlet to fill")
         time.sleep(1)  # In which it would drop the rest.
     expect_swaps(service, int(path.split("/")[2]))
+
+
+def test_swaps_go_on_although_the_program_has_used_up_the_memory(cluster, program):
+    service = Service(cluster, program)
+    assert service.ask(path="/full/6000").body == b"done"
+    expect_swaps(service, 6000)

@@ -281,8 +281,8 @@ def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(cluster, progra
     service = Service(cluster, program, "--env", "LISTEN=:8080")
     cluster.bank("behave", reply_ms=[100, 110])
     with crowd_of(service) as crowd:
-        sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), f"?path=/swap?kib={4096 * (n > 64)}")
-                for n in range(1, 97)]
+        sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),
+                           f"?path=/swap?idle_ms=50%26kib={4096 * (n > 64)}") for n in range(1, 97)]
         assert all(map(body_of, sent))
 
 

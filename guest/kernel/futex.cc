@@ -93,8 +93,7 @@ const Calls kCalls{{SYS_futex, handler<sys_futex>},
 }  // namespace
 
 // As in Linux, the walk ends at an entry that cannot be read. The lowest bit of a link is a flag.
-void abandon_robust_futexes() try {
-  const Thread& thread = current_thread();
+void abandon_robust_futexes(const Thread& thread) try {
   if (thread.robust_list == 0) return;
   const auto [first, offset, pending] = User<std::array<uint64_t, 3>>{thread.robust_list}.read();
   const auto abandon = [&thread, offset = offset](uint64_t link) {
@@ -109,6 +108,10 @@ void abandon_robust_futexes() try {
     abandon(std::exchange(link, User<uint64_t>{link & ~uint64_t{1}}.read()));
   if (pending != 0) abandon(pending);
 } catch (const Failure&) {  // NOLINT(bugprone-empty-catch)
+}
+
+void abandon_all_robust_futexes() {
+  for (const auto& [id, thread] : all_threads()) abandon_robust_futexes(*thread);
 }
 
 // Like Linux, this wakes one even if asked for none.

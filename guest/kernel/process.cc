@@ -5,6 +5,7 @@
 
 #include "kernel/calls.h"
 #include "kernel/file.h"
+#include "kernel/futex.h"
 #include "kernel/threads.h"
 
 namespace keel::kernel {
@@ -106,6 +107,11 @@ std::optional<std::string> Launch::variable(std::string_view name) const {
     if (entry.starts_with(name) && entry[name.size()] == '=') return entry.substr(name.size() + 1);
   }
   return std::nullopt;
+}
+
+void prepare_to_end(bool clean) {
+  abandon_all_robust_futexes();
+  if (at_end != nullptr) at_end(clean);
 }
 
 const Launch& launch() { return launched; }

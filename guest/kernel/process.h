@@ -30,6 +30,10 @@ struct AtStart {
   static std::vector<void (*)()>& all();
 };
 
+// For an exit or a fatal signal. It is `clean` for an exit with code 0.
+void prepare_to_end(bool clean);
+inline void (*at_end)(bool clean) = nullptr;  // Part of that, if it is set.
+
 // The guest's exit codes when its program cannot start, as a shell has them.
 inline constexpr int kCannotRun = 126;
 inline constexpr int kNotFound = 127;

@@ -76,7 +76,7 @@ void wake_a_taker(int signal) {
 
 [[noreturn]] void end_with(Thread& thread, int signal, bool fault) {
   if (!fault) thread.turn.address = 0;
-  if (before_fatal_signal != nullptr) before_fatal_signal();
+  prepare_to_end(false);
   call_runner(vm::KernelCall::crash, &thread.turn, signal);
   std::abort();
 }

@@ -38,9 +38,6 @@ bool send_signal(const siginfo_t& info, Thread* thread = nullptr);
 // Makes the fault that stopped the thread its next signal.
 void raise_fault(Thread& thread);
 
-// If it is set, it is called when a signal is about to end the guest.
-inline void (*before_fatal_signal)() = nullptr;
-
 // Gives the current call a mask of its own, unless `mask` is null.
 void use_mask(User<SignalSet> mask, size_t size);
 void restore_mask(Thread& thread);

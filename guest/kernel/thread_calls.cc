@@ -8,6 +8,7 @@
 
 #include "kernel/calls.h"
 #include "kernel/futex.h"
+#include "kernel/process.h"
 #include "kernel/threads.h"
 
 namespace keel::kernel {
@@ -46,14 +47,19 @@ int64_t sys_clone3(uint64_t address, size_t size) {
                    given.tls);
 }
 
+int64_t sys_exit_group(int code) {
+  prepare_to_end(code == 0);
+  return forward(SYS_exit_group, code);
+}
+
 int64_t sys_exit(int code) {
   Thread& thread = current_thread();
   static int first_threads_code = 0;
   if (thread.id == kProcessId) first_threads_code = code;
-  if (all_threads().size() == 1) return dispatch({SYS_exit_group, {as_word(first_threads_code)}});
+  if (all_threads().size() == 1) return sys_exit_group(first_threads_code);
   thread.state = Thread::State::exited;
   pass_on_signals();
-  abandon_robust_futexes();
+  abandon_robust_futexes(thread);
   if (thread.clear_tid != 0) {
     User<int>{thread.clear_tid}.write(0);
     wake_futex(thread.clear_tid);
@@ -118,6 +124,7 @@ const Calls kCalls{
     {SYS_clone, handler<sys_clone>},
     {SYS_clone3, handler<sys_clone3>},
     {SYS_exit, handler<sys_exit>},
+    {SYS_exit_group, handler<sys_exit_group>},
     {SYS_set_tid_address, handler<sys_set_tid_address>},
     {SYS_gettid, handler<sys_gettid>},
     {SYS_sched_yield, handler<sys_sched_yield>},

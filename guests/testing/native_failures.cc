@@ -18,9 +18,11 @@
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
+#include <future>
 #include <set>
 #include <sstream>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "native.h"
@@ -278,7 +280,42 @@ void nothing_between_calls(uint64_t address_of_faults) {
   while (rang == 0) usleep(1000);
 }
 
-const Scenarios kScenarios{{"larger-than-memory", larger_than_memory},
+// The second file takes some of the first one's blocks before they are made zeros.
+void deleted_file(uint64_t) {
+  const auto fill = [](const char* path, char byte, size_t size) {
+    const int file = creat(path, 0600);
+    write(file, std::string(size, byte).data(), size);
+    close(file);
+  };
+  fill("/spool", 's', 4 << 20);
+  unlink("/spool");
+  fill("/kept", 'k', 1 << 20);
+  for (;; usleep(50'000)) keel_reply(0, "", 0);  // It ends the epoch.
+}
+
+// A second thread holds a robust mutex in a file as the program exits or crashes.
+void left_locked(uint64_t crashes) {
+  const int file = open("/lock", O_CREAT | O_RDWR, 0600);
+  ftruncate(file, sizeof(pthread_mutex_t));
+  auto* const mutex = reinterpret_cast<pthread_mutex_t*>(map(nullptr, kPage, kReadWrite, MAP_SHARED, file));
+  pthread_mutexattr_t robust;
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
+  pthread_mutex_init(mutex, &robust);
+  std::promise<void> locked;
+  std::thread([&] {
+    pthread_mutex_lock(mutex);
+    locked.set_value();
+    pause();
+  }).detach();
+  locked.get_future().wait();
+  crashes != 0 ? std::abort() : _exit(0);
+}
+
+const Scenarios kScenarios{{"left-locked", left_locked},
+                           {"deleted-file", deleted_file},
+                           {"larger-than-memory", larger_than_memory},
                            {"full-table", full_table},
                            {"nothing-between-calls", nothing_between_calls},
                            {"short-of-memory", short_of_memory},

@@ -335,6 +335,29 @@ void random_connections(uint64_t seed) {
   }
 }
 
+// One thread is both the server and its clients.
+void event_loop(uint64_t) {
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}};
+  socklen_t size = sizeof address;
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  SHOW(bind(listener, generic(address), size) + getsockname(listener, generic(address), &size));
+  SHOW(listen(listener, 1));
+  constexpr int kClients = 4;
+  for (int client = 0; client < kClients; ++client)
+    SHOW(connect(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), generic(address), size));
+  for (int client = 0; client < kClients; ++client) SHOW(accept(listener, nullptr, nullptr) > 0);
+
+  std::array<int, 2> ends{};
+  SHOW(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()));
+  std::string bytes(1 << 20, 'x');
+  while (write(ends[0], bytes.data(), bytes.size()) > 0) continue;
+  const int epoll = epoll_create1(0);
+  epoll_event event{EPOLLOUT, {}};
+  SHOW(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &event) + epoll_wait(epoll, &event, 1, 0));
+  while (read(ends[1], bytes.data(), bytes.size()) > 0) continue;
+  SHOW(epoll_wait(epoll, &event, 1, 0));
+}
+
 // Only for a VM.
 void outside(uint64_t) {
   sockaddr_in address{AF_INET, htons(443), {inet_addr("192.0.2.1")}, {}};
@@ -344,6 +367,7 @@ void outside(uint64_t) {
 const Scenarios kScenarios{{"tcp", tcp},
                            {"socket-pair", pair},
                            {"udp", udp},
+                           {"event-loop", event_loop},
                            {"socket-files", socket_files},
                            {"random-sockets", random_sockets},
                            {"random-connections", random_connections},

@@ -55,7 +55,9 @@ uint32_t Volume::find_free_block(uint64_t goal) { return first_free(block_bitmap
 void Volume::mark_block(uint32_t block, bool used) {
   mark(block_bitmap(), block, used);
   // Cutting a file rewrites each block of its extents before freeing it, which would add up.
-  if (!used) changed_.erase(block);
+  if (used) return;
+  changed_.erase(block);
+  disk_.note_freed(block);
 }
 
 bool Volume::is_free_on_disk(uint32_t block) const {
@@ -63,6 +65,16 @@ bool Volume::is_free_on_disk(uint32_t block) const {
   Block bits;
   disk_.read(bitmap.block_of(fs_, block / bitmap.per_group), bits);
   return ext2fs_test_bit(block % bitmap.per_group, bits.data()) == 0;
+}
+
+void Volume::each_free_block(uint32_t first, uint32_t end, const std::function<void(uint32_t)>& visit) const {
+  const Bitmap bitmap = block_bitmap();
+  Block bits;
+  for (uint32_t block = first; block < std::min(end, bitmap.bits); ++block) {
+    if (block == first || block % bitmap.per_group == 0)
+      disk_.read(bitmap.block_of(fs_, block / bitmap.per_group), bits);
+    if (ext2fs_test_bit(block % bitmap.per_group, bits.data()) == 0) visit(block);
+  }
 }
 
 Inode Volume::take_inode(Inode folder) {

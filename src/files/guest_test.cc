@@ -132,6 +132,28 @@ TEST_P(Files, WorkBetweenCallsWaitsForMemory) {
   EXPECT_EQ(follow_failures("nothing-between-calls", address_of_heap_faults()), 0);
 }
 
+TEST_P(Files, ADeletedFilesBlocksBecomeZeros) {
+  start_native({.guest = "native", .arguments = {"deleted-file", "0"}});
+  const auto blocks_of = [&](char byte) {
+    const std::string filled(kPageSize, byte);
+    uint32_t count = 0;
+    for (uint32_t number = 0; number < blocks; ++number) count += vm->disk.read(number) == filled ? 1 : 0;
+    return count;
+  };
+  ASSERT_TRUE(vm->run_until([&] { return blocks_of('k') > 0 && blocks_of('s') == 0; }));
+  SparseDisk disk = stored_disk();
+  EXPECT_TRUE(contents(disk, "/kept") == std::string(MiB, 'k'));
+  expect_sound(disk);
+}
+
+TEST_P(Files, TheNextProgramLearnsThatAMutexsOwnerHasDied) {
+  for (const int crashes : {0, 1}) {
+    EXPECT_EQ(run_in_vm("left-locked", crashes).exit, (GuestExit{0, crashes * SIGABRT}));
+    SparseDisk disk = stored_disk();
+    EXPECT_EQ(contents(disk, "/lock").substr(0, 4), std::string("\0\0\0\x40", 4)) << "FUTEX_OWNER_DIED";
+  }
+}
+
 TEST_P(Files, AFullPageTableStopsNeitherAWriteNorATouch) { EXPECT_EQ(follow_failures("full-table"), 0); }
 
 TEST_P(Files, AMappedFileMayBeLargerThanTheMemory) {

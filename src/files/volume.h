@@ -33,6 +33,8 @@ class Blocks {
   virtual uint32_t count() const = 0;
   virtual void read(uint32_t block, Block& out) const = 0;
   virtual void write_together(const BlockMap& blocks) = 0;
+  // By a transaction that may yet be taken back. It must not throw.
+  virtual void note_freed(uint32_t /*block*/) {}
 };
 
 using Inode = uint32_t;
@@ -99,6 +101,8 @@ class Volume {
     uint64_t blocks, free_blocks, inodes, free_inodes;
   };
   Usage usage() const;
+  // Outside a transaction.
+  void each_free_block(uint32_t first, uint32_t end, const std::function<void(uint32_t)>& visit) const;
 
   // Makes a file, a folder, a socket's name, or a symbolic link to `target`.
   Inode make(const Place& place, mode_t mode, const std::string& target = "");

@@ -58,6 +58,8 @@ enum class KernelCall : uint32_t {
   is_backed,
   // (size). Returns 0 if to touch so many more bytes would end the guest.
   can_back,
+  // (block). Makes it zeros. A program on trial gets -EAGAIN, since its runner holds all that it writes.
+  discard_block,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

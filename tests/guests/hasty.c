@@ -2,13 +2,14 @@
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
 // aborts.
+// /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 #include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-static void post_swaps(int first, int count, int value_size) {
+static int post_swaps(int first, int count, int value_size) {
   const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
   const int outlet = socket(AF_INET, SOCK_STREAM, 0);
   if (connect(outlet, (const struct sockaddr*)&address, sizeof address) != 0) abort();
@@ -18,7 +19,7 @@ static void post_swaps(int first, int count, int value_size) {
         snprintf(form, sizeof form, "number=%d&key=k%d&value=%0*d", number, number, value_size, 0);
     dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
   }
-  close(outlet);
+  return outlet;
 }
 
 int main(void) {
@@ -36,9 +37,17 @@ int main(void) {
     char kind[8] = "";
     sscanf(request, "POST /%7[a-z]/%d", kind, &count);
     if (strcmp(kind, "large") == 0) {
-      for (int post = 0; post < count; post += 2) post_swaps(post, 2, 4000);
+      for (int post = 0; post < count; post += 2) close(post_swaps(post, 2, 4000));
+    } else if (strcmp(kind, "full") == 0) {
+      for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
+      for (int post = 0; post < count; post += 50) {
+        for (int ahead = 0; ahead < 49; ++ahead) close(post_swaps(post + ahead, 1, 1));
+        const int outlet = post_swaps(post + 49, 1, 1);
+        if (read(outlet, request, sizeof request) <= 0) abort();
+        close(outlet);
+      }
     } else {
-      for (int post = 0; post < 2 * count; ++post) post_swaps(post % count, 1, 1);
+      for (int post = 0; post < 2 * count; ++post) close(post_swaps(post % count, 1, 1));
     }
     if (strcmp(kind, "last") == 0) return 0;
     if (strcmp(kind, "fatal") == 0) abort();

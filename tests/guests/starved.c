@@ -37,7 +37,8 @@ int main(int argc, char** argv) {
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
   if (argc != 2 || bind(listener, (const struct sockaddr*)&address, sizeof address) || listen(listener, 8))
     return 1;
-  volatile uint64_t* const faults = (uint64_t*)strtoull(argv[1], NULL, 10);  // NOLINT(performance-no-int-to-ptr)
+  volatile uint64_t* const faults =
+      (uint64_t*)strtoull(argv[1], NULL, 10);  // NOLINT(performance-no-int-to-ptr)
   for (int number = 0;; ++number) {
     faults[0] = number / 2;
     faults[1] = number % 2 == 0 ? 1 : 4;

@@ -169,7 +169,9 @@ int64_t Socket::connect(const Address& address) {
   if (found == nullptr || !found->listening()) return -ECONNREFUSED;
   Socket& listener = *found;
   if (listener.read_shut_) return -ECONNREFUSED;
-  if (listener.held_ || listener.waiting_.size() >= listener.backlog_) return -EAGAIN;
+  // Linux would go on trying in the background. To wait could stop the very thread that is to accept.
+  const bool passes_backlog = is_tcp() && (flags & O_NONBLOCK) != 0;
+  if (listener.held_ || (!passes_backlog && listener.waiting_.size() >= listener.backlog_)) return -EAGAIN;
 
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
   other->local = listener.local;
@@ -250,8 +252,9 @@ int64_t Socket::take(std::span<char> out, size_t skipped) {
   const size_t count = received_.view().substr(skipped).copy(out.data(), out.size());
   peeked_ = peeking ? skipped + count : 0;
   if (peeking) return static_cast<int64_t>(count);
-  if (received_.size() == kCapacity && peer_ != nullptr) peer_->changed.wake(POLLOUT);
+  const bool was_full = received_.size() == kCapacity;
   received_.drop(count);
+  if (was_full && peer_ != nullptr) peer_->changed.wake(POLLOUT);  // An epoll looks at once.
   return static_cast<int64_t>(count);
 }
 

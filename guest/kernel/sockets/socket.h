@@ -39,7 +39,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // These return 0 or -errno.
   int64_t bind(Address address);
   virtual int64_t listen(int backlog);
-  // -EAGAIN while the listener's queue is full.
+  // -EAGAIN while the listener is held, or its queue is full. TCP that does not block may overfill that.
   virtual int64_t connect(const Address& address);
   int64_t shutdown(int how);
   virtual void join(Socket& other);
@@ -48,7 +48,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // Null if no connection is waiting.
   SocketPointer accept();
 
-  // While it is held, a listener acts as if its queue were full.
+  // While it is held, a listener takes no connection.
   void hold_connections(bool held);
 
   std::string_view unread() const { return received_.view(); }

@@ -16,6 +16,10 @@ TEST_P(Sockets, ConnectionsBehaveAsOnLinux) {
   EXPECT_EQ(expect_as_on_linux("socket-pair"), 0);
 }
 
+TEST_P(Sockets, AnEventLoopOutlastsAFullBacklogAndAFullSocket) {
+  EXPECT_EQ(expect_as_on_linux("event-loop"), 0);
+}
+
 TEST_P(Sockets, DatagramsBehaveAsOnLinux) { EXPECT_EQ(expect_as_on_linux("udp"), 0); }
 
 TEST_P(Sockets, RandomCallsGiveLinuxsResults) {

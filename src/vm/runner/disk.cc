@@ -35,6 +35,12 @@ void Disk::write(PageRun blocks, const char* content) {
   }
 }
 
+bool Disk::discard(uint32_t block) {
+  static constexpr Content kZeros{};
+  if (!trial_) write({block, block + 1}, kZeros.data());
+  return !trial_;
+}
+
 void Disk::send_changes(DaemonLink& link, Packer& packer) {
   for (const uint32_t number : dirty_) {
     Block& block = overlay_.at(number);

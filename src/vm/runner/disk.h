@@ -17,6 +17,7 @@ class Disk {
 
   void read(PageRun blocks, char* out) const;
   void write(PageRun blocks, const char* content);
+  bool discard(uint32_t block);  // False on trial.
 
   size_t dirty_blocks() const { return dirty_.size(); }
   size_t unapplied_blocks() const { return overlay_.size(); }

@@ -6,6 +6,7 @@
 #include "kernel/clocks.h"
 #include "kernel/services/files/block_cache.h"
 #include "kernel/services/files/spare_memory.h"
+#include "kernel/services/files/trim.h"
 
 namespace keel::kernel {
 namespace {
@@ -28,6 +29,8 @@ class VmDisk final : public files::Blocks {
     if (cache == nullptr) return;
     for (const auto& [number, content] : blocks) cache->note_written(number, content);
   }
+
+  void note_freed(uint32_t block) override { trim_later(block); }
 
   BlockCache* cache = nullptr;
 };

@@ -6,7 +6,6 @@
 // not accepted costs the VM no memory, and outlives a crash.
 #include <list>
 
-#include "kernel/calls.h"
 #include "kernel/clocks.h"
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
@@ -175,12 +174,12 @@ void send_last_swaps() try {
 
 // An exit closes the program's connections, which is how some responses end. After a failure, such a response
 // may be cut short, so its request is abandoned.
-void send_last_replies(int code) {
+void send_last_replies(bool clean) {
   for (Running& request : running) {
     HttpConnection<false>& connection = *request.connection;
     try {
       Progress progress = connection.receive();
-      if (progress == Progress::waiting && code == 0) {
+      if (progress == Progress::waiting && clean) {
         connection.reader.end();
         progress = connection.reader.read();
       }
@@ -189,12 +188,6 @@ void send_last_replies(int code) {
       reply(request.ticket, no_memory_reply);
     }
   }
-}
-
-int64_t sys_exit_group(int code) {
-  send_last_replies(code);
-  send_last_swaps();
-  return forward(SYS_exit_group, code);
 }
 
 void start_http() {
@@ -210,8 +203,10 @@ void start_http() {
   no_memory_reply = error_reply(http::status::bad_gateway, "no-response",
                                 "the VM had no memory for the response; the request may have run");
   open_outlet();
-  before_fatal_signal = send_last_swaps;
-  replace_calls({{SYS_exit_group, handler<sys_exit_group>}});
+  at_end = [](bool clean) {
+    send_last_replies(clean);
+    send_last_swaps();
+  };
 }
 
 const AtStart kAtStart(start_http);

@@ -46,13 +46,14 @@ void NumberSet::join(Predicate fills) {
   runs_.erase(std::next(kept), runs_.end());
 }
 
-void NumberSet::add(uint64_t number) {
+void NumberSet::add(uint64_t number, bool may_grow) {
   if (has(number) != Has::no) return;
   batch_.insert(number);
   highest_ = std::max(highest_, number);
   if (batch_.size() < kBatch) return;
+  if (!may_grow) return keep_batch_in_runs(std::min(std::max(runs_.size(), 4 * kBatch), most_runs_));
   if (runs_.size() + kBatch <= most_runs_ || scattered_ >= most_scattered_ || !batch_is_scattered())
-    return keep_batch_in_runs();
+    return keep_batch_in_runs(most_runs_);
   for (; !batch_.empty(); batch_.erase(batch_.begin())) keep_scattered(*batch_.begin());
 }
 
@@ -81,7 +82,7 @@ void NumberSet::keep_scattered(uint64_t number) {
   leaf = std::move(lower);
 }
 
-void NumberSet::keep_batch_in_runs() {
+void NumberSet::keep_batch_in_runs(size_t most_runs) {
   const auto old_size = std::ssize(runs_);
   runs_.resize(runs_.size() + batch_.size());
   std::ranges::transform(batch_, runs_.begin() + old_size,
@@ -90,8 +91,8 @@ void NumberSet::keep_batch_in_runs() {
   std::ranges::sort(runs_.begin() + old_size, runs_.end(), {}, &Run::first);
   std::ranges::inplace_merge(runs_, runs_.begin() + old_size, {}, &Run::first);
   join([](uint64_t gap) { return gap == 0; });
-  while (runs_.size() > most_runs_) {
-    if (!lengthen_stride()) fill_narrowest(runs_.size() - most_runs_);
+  while (runs_.size() > most_runs) {
+    if (!lengthen_stride()) fill_narrowest(runs_.size() - most_runs);
   }
 }
 

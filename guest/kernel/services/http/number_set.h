@@ -24,7 +24,8 @@ class NumberSet {
   NumberSet(size_t bytes_of_runs, size_t most_scattered)
       : most_runs_(bytes_of_runs / sizeof(Run)), most_scattered_(most_scattered) {}
 
-  void add(uint64_t number);  // After std::bad_alloc, call it again.
+  // Unless it `may_grow`, its present size is its limit. After std::bad_alloc, call it again.
+  void add(uint64_t number, bool may_grow = true);
   Has has(uint64_t number) const;
   bool has_scattered() const { return scattered_ > 0; }
 
@@ -57,7 +58,7 @@ class NumberSet {
   void fill_narrowest(size_t gaps);
 
   bool batch_is_scattered() const;
-  void keep_batch_in_runs();
+  void keep_batch_in_runs(size_t most_runs);
   void keep_scattered(uint64_t number);
 
   size_t most_runs_;

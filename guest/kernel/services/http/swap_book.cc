@@ -6,6 +6,10 @@ namespace keel::kernel {
 namespace {
 
 constexpr size_t kRecentBytes = MiB;
+// With less free than the first, the book makes do with the other two, or with what it has.
+constexpr size_t kSpareMemory = 256 * KiB;
+constexpr size_t kLeastRecentBytes = 128 * KiB;
+constexpr size_t kLeastVerdicts = 8192;
 // Parts of the VM's memory. A counter with no gaps uses next to none of the second.
 constexpr size_t kVerdictShare = 64;
 constexpr size_t kNumberShare = 32;
@@ -142,20 +146,22 @@ void SwapBook::on_outcome(const keel_event& event) {
   swap.decided.wake();
   decided_bytes_ += cost_of(swap);
   open_.erase(entry);
-  while (decided_bytes_ > kRecentBytes) forget_oldest();
+  // The VM's last memory is for system calls, and for the next swap.
+  const bool may_grow = call_runner(vm::KernelCall::can_back, kSpareMemory) != 0;
+  while (decided_bytes_ > (may_grow ? kRecentBytes : kLeastRecentBytes)) forget_oldest(may_grow);
 }
 
-void SwapBook::forget_oldest() {
+void SwapBook::forget_oldest(bool may_grow) {
   const auto oldest = recent_.find(decided_.front());
   const Swap& swap = *oldest->second;
   const bool had_scattered = old_numbers_.has_scattered();
-  old_numbers_.add(swap.number);
+  old_numbers_.add(swap.number, may_grow);
   if (!had_scattered && old_numbers_.has_scattered()) {
     note("swap numbers are scattered, and each now takes memory: new ones get 416 after about " +
          std::to_string(most_scattered()) + " more; take them from a counter");
   }
   verdicts_.push_back({swap.number, swap.made ? 1U : 0U, swap.hash});
-  if (verdicts_.size() > most_verdicts_) verdicts_.pop_front();
+  if (verdicts_.size() > (may_grow ? most_verdicts_ : kLeastVerdicts)) verdicts_.pop_front();
   decided_bytes_ -= cost_of(swap);
   recent_.erase(oldest);
   decided_.pop_front();

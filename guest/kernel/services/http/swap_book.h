@@ -52,7 +52,7 @@ class SwapBook {
   std::string response_for_old(uint64_t number, uint64_t hash) const;
   int64_t send(const SwapForm& form, const SwapPointer& swap);
   void send_unsent();
-  void forget_oldest();
+  void forget_oldest(bool may_grow);
 
   unsigned outlet_;
   uint64_t seed_ = 0;
