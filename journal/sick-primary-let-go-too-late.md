@@ -12,5 +12,3 @@ The first try did not ask. `Burst.ATakeoverOutlastsDisksThatAreAllSlow` showed t
 **Cost.** A few more pings while the bank is slow.
 
 **Tests.** `Sickness.APrimaryCutFromTheBankLetsGoInTime`, `APrimaryWithAHungDiskAndOneBackupInReachLetsGoInTime`, and for the opposite `ABankThatIsDownForAllMovesNothing`.
-
-**Still open.** `primary-with-a-bad-link`, `mtu-black-hole`, `primary-with-a-slow-disk` and `known-frozen-runner-keeps-its-vm`. A holder has no measure yet that tells these from load.

@@ -55,7 +55,6 @@ def test_a_primary_that_cannot_reach_the_bank_lets_go(start):
     assert pays(cluster, "h2", "h3")
 
 
-@open_bug("primary-with-a-bad-link, mtu-black-hole, primary-with-a-slow-disk")
 def test_a_primary_behind_a_slow_link_lets_go(start):
     cluster = start()
     cluster.dev("slow-net", "h1", delay_ms=400)
@@ -140,7 +139,6 @@ def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_ha
     assert pays(cluster, timeout=5)
 
 
-@open_bug("distant-backup-stalls-a-light-guest, slow-former-primary-holds-its-vm-back")
 def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
     cluster = start(hosts=3)
     cluster.create_vm("writer", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)

@@ -1,5 +1,5 @@
 keel_library(keel_protocol
-  SOURCES checkpoint.cc directory.cc flow/path.cc life_record.cc guarded_store.cc quorum.cc record.cc salvage.cc status.cc
+  SOURCES checkpoint.cc directory.cc flow/path.cc life_record.cc link.cc guarded_store.cc quorum.cc record.cc salvage.cc status.cc
           stored_json.cc version.cc wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc

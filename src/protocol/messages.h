@@ -72,6 +72,12 @@ struct Heartbeat {
   std::vector<HostId> check_hosts;
 };
 
+// How long a host's answers to soundings take.
+struct HostDelay {
+  HostId host;
+  Duration delay{};
+};
+
 struct HeartbeatAnswer {
   Time sent_at;
   std::vector<Renewal> granted;
@@ -84,11 +90,19 @@ struct HeartbeatAnswer {
   std::string beat_key;
   bool disk_stalled = false;
   std::vector<HostId> heard_hosts;  // Of those that it was asked to check.
+  std::vector<HostDelay> delays;    // Likewise, if they have just answered one.
 };
 
 // Shows that the data path works. Its echo returns on the control path.
 struct DataProbe {};
 struct DataEcho {};
+
+// Times the data path in both directions, from the sixth level on. The ballast fills a jumbo frame.
+struct Sounding {
+  Time sent_at;
+  bool echo = false;
+  Bytes ballast;
+};
 
 // Takeover.
 
@@ -144,7 +158,7 @@ struct Fetch {
 // A holder asks its heir to get ready, while the guest still runs.
 struct Prepare {
   Route route;
-  std::optional<VmRecord> claim;  // For the heir to swap in, as the lease store does not answer the holder.
+  std::optional<VmRecord> claim;  // For any backup to swap in, as the lease store does not answer the holder.
 };
 
 struct Prepared {
@@ -333,6 +347,6 @@ using Message =
     std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
                  Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
                  CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
-                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound>;
+                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound, Sounding>;
 
 }  // namespace keel

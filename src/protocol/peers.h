@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/link.h"
 #include "protocol/messages.h"
 #include "protocol/timing.h"
 
@@ -39,14 +40,16 @@ struct Peer {
   std::optional<Time> probed_since;                      // Data sent to it has gone unanswered since then.
   std::pair<Life, Time> latest_heartbeat{{}, kLongAgo};  // Its sender's life, and when it was sent.
   Time answered = kLongAgo;  // When the latest heartbeat that it answered was sent.
-  bool able = false;         // This and the next four are from that answer.
+  bool able = false;         // This and the next five are from that answer.
   std::vector<std::string> reachable_outlets;
   bool lease_store_reachable = false;
   bool disk_stalled = false;
   std::vector<HostId> heard_hosts;
+  std::vector<HostDelay> delays;
   Life life;          // The newest that this host knows of.
   bool lost = false;  // That one is an operator's declaration.
   PulseStatus pulse;
+  Link link;
 };
 
 using Peers = std::map<HostId, Peer>;

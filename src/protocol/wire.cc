@@ -16,6 +16,9 @@ Flow flow_of(const Message& message) {
                         [](const DataProbe&) {
                           return Flow{Lane::data, kProbes};
                         },
+                        [](const Sounding&) {
+                          return Flow{Lane::data, kProbes};
+                        },
                         [](const Submit&) {
                           return Flow{Lane::data, kInbox};
                         },

@@ -43,6 +43,7 @@ KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
 KEEL_FIELDS(Terms, (1, length), (2, term));
 KEEL_FIELDS(Seat, (1, host), (2, replica));
 KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers));
+KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag));
 using SubmitAnswer = decltype(Submitted::answer);
@@ -77,7 +78,8 @@ KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, c
             (7, beat_key), (70, check_hosts));
 KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), (5, able),
             (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
-            (71, heard_hosts));
+            (71, heard_hosts), (130, delays));
+KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
 KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
 KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
@@ -119,6 +121,6 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
-             (86, PagesFound));
+             (86, PagesFound), (122, Sounding));
 
 }  // namespace keel

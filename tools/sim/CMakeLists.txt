@@ -1,5 +1,5 @@
 keel_library(keel_sim
-  SOURCES clients.cc counters.cc describe.cc fleet_run.cc nemesis.cc nemesis_losses.cc operator.cc simulation.cc sweep.cc trial.cc
+  SOURCES ailment.cc clients.cc counters.cc describe.cc fleet_run.cc nemesis.cc nemesis_losses.cc operator.cc simulation.cc sweep.cc trial.cc
           check/audit.cc check/audited_store.cc check/replica_audit.cc check/vm_audit.cc
           world/fake_bank.cc world/fake_disk.cc world/fake_lease_store.cc world/fake_machine.cc
           world/fake_network.cc world/guest.cc world/host.cc world/queued_store.cc world/world.cc

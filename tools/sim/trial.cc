@@ -1,5 +1,6 @@
 #include "sim/trial.h"
 
+#include "sim/ailment.h"
 #include "sim/describe.h"
 #include "sim/nemesis.h"
 #include "sim/spares.h"
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kPromisedOutage = 3s;
 constexpr Duration kUnstalled = 500ms;  // For a VM whose primary and one backup are well.
 constexpr Duration kRecoveryLimit = 40s;
+constexpr uint64_t kAilingEvery = 8;
+constexpr Duration kAilsFor = 10s;
 
 // Each of these takes its victim's guests away, if it lasts.
 constexpr std::array kDeadly{Fault::crash,   Fault::power_loss, Fault::freeze,     Fault::kill_runner,
@@ -83,7 +86,8 @@ Setup draw_setup(uint64_t seed, Random& random, bool storm, const std::vector<Fa
 class Trial {
  public:
   Trial(uint64_t seed, Random plan, Tracer tracer)
-      : storm_(plan.chance(0.85)),
+      : ailing_(seed % kAilingEvery == 0),
+        storm_(plan.chance(0.85) && !ailing_),
         faults_(draw_faults(plan)),
         world_(draw_setup(seed, plan, storm_, faults_, std::move(tracer))),
         sim_(world_.sim),
@@ -95,7 +99,7 @@ class Trial {
 
   Verdict run() {
     open_for_business();
-    storm_ ? weather_storm() : time_single_faults();
+    ailing_ ? time_ailment() : storm_ ? weather_storm() : time_single_faults();
     come_to_rest();
     return {sim_.failure(), sim_.counters};
   }
@@ -229,6 +233,30 @@ class Trial {
     }
   }
 
+  // One host is sick and stays so. Each request to a host that is well must be answered in time.
+  void time_ailment() {
+    clients_.patience = 300ms;
+    if (!await_protection()) return;
+    sim_.run_for(random_.between(1100ms, 2s));
+    Host& victim =
+        random_.chance(0.5) ? world_.host(operator_.find(vms_.front())->record().holder) : choose_victim();
+    std::vector<Host*> others;
+    for (Host& host : world_.hosts) {
+      if (&host != &victim) others.push_back(&host);
+    }
+    const std::string when = fmt::format("while {} had {}", victim.name, afflict(world_, victim));
+    sim_.trace("FAULT {}", when);
+    ++sim_.counters[Sight::ailments_left_in_force];
+    std::vector<const Request*> probes;
+    for (const Duration end = sim_.now() + kAilsFor; sim_.now() < end;
+         sim_.run_for(random_.between(0ms, 1s))) {
+      for (const std::string& vm : vms_)
+        probes.push_back(&clients_.send(vm, {.kind = Order::Kind::settle, .pages = 1}, others));
+    }
+    for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, when);
+    nemesis_.relent();
+  }
+
   // An undisturbed move takes one claim, and ends where it was asked to.
   void time_move() {
     const VmAudit& vm = *operator_.find(vms_.front());
@@ -315,6 +343,7 @@ class Trial {
     return {};
   }
 
+  bool ailing_;
   bool storm_;
   std::vector<Fault> faults_;
   World world_;

@@ -60,6 +60,11 @@ void Path::tick(Time now) {
   give_turns(now);
 }
 
+void Path::note_round_trip(Duration least) {
+  if (least <= distance_ || bytes_ <= kBytesBesideDistance)
+    distance_ = least > kMostDelay ? std::min(least, timing::kSilence) : Duration{};
+}
+
 Duration Path::delay(Time now) const {
   return flights_.empty() ? latest_ : std::max(latest_, now - flights_.front().sent_at);
 }
@@ -67,13 +72,14 @@ Duration Path::delay(Time now) const {
 // An overdue answer shows that the window is too large, long before it comes and says by how much.
 bool Path::has_room(Time now) const {
   return bytes_ < kQuietBytes ||
-         (bytes_ < window(now) && now - flights_.front().sent_at <= window_.patience(bytes_));
+         (bytes_ < window(now) && now - flights_.front().sent_at <= distance_ + window_.patience(bytes_));
 }
 
 void Path::observe(const Flight& flight, Time now) {
   latest_ = now - flight.sent_at;
-  if (flight.load >= kQuietBytes) each_byte_ = std::chrono::duration<double>(latest_) / flight.load;
-  window_.observe(flight.load, latest_, now);
+  if (flight.load >= kQuietBytes)
+    each_byte_ = std::chrono::duration<double>(std::max(latest_ - distance_, Duration{})) / flight.load;
+  window_.observe(flight.load, latest_, now, distance_);
 }
 
 Path::Flights::iterator Path::erase(Flights::iterator flight) {

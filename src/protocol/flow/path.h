@@ -49,8 +49,10 @@ class Path {
   };
 
   void tick(Time now);
+  void note_round_trip(Duration least);  // Of a message that waits for no disk.
 
   uint64_t window(Time now) const { return window_.bytes(now); }
+  Duration distance() const { return distance_; }  // 0 for a host that is near.
   // How long the latest answer took, or the oldest message has waited for one if that is longer.
   Duration delay(Time now) const;
   // How long these bytes would take, at the speed of the latest answer that showed one.
@@ -77,6 +79,7 @@ class Path {
   Flights flights_;  // Oldest first.
   uint64_t bytes_ = 0;
   Duration latest_{};
+  Duration distance_{};
   std::chrono::duration<double> each_byte_{};
   std::optional<Time> owed_since_;
   Sender::Line line_;       // By `served_`.

@@ -17,14 +17,16 @@ class Window {
   }
 
   // Something was confirmed `took` after it was sent. With all that was ahead of it, it was `load` bytes.
-  void observe(uint64_t load, Duration took, Time now) {
-    took = std::max<Duration>(took, 1us);
+  // `distance` is the part of that time which even an empty message takes.
+  void observe(uint64_t load, Duration took, Time now, Duration distance = {}) {
+    took = std::max<Duration>(took - distance, 1us);
     const double faded = std::min(to_ms(now - observed_at_) / to_ms(kQuickestFades), 1.0);
     quickest_ = std::min(took, std::chrono::ceil<Duration>(quickest_ * (1 + faded)));
     observed_at_ = now;
     if (load < kQuietBytes) return;  // Its time says nothing about how many bytes fit.
     const auto within = [&](Duration delay) {
-      return static_cast<uint64_t>(static_cast<double>(load) * to_ms(delay) / to_ms(took));
+      return static_cast<uint64_t>(static_cast<double>(load) * to_ms(distance + delay) /
+                                   to_ms(distance + took));
     };
     const uint64_t fits = std::max(within(aim()), std::min(within(kBearable), kModestWindow));
     const uint64_t before = bytes(now);

@@ -5,6 +5,7 @@ namespace {
 
 // The log waits this long for a silent replica, so that a short pause costs no copy.
 constexpr Duration kKeepForSilent = 3s;
+constexpr int kMuchFaster = 8;
 
 }  // namespace
 
@@ -288,7 +289,8 @@ ReplicaState Group::state_of(const HostId& host) const {
   }
   const Feeder& feeder = *found->second.feeder;
   // With nothing to write it would pass for current.
-  if (context_.peers[host].disk_stalled) return ReplicaState::behind;
+  if (const Peer& peer = context_.peers[host]; peer.disk_stalled || peer.link.lasting(now) > flow::kStalled)
+    return ReplicaState::behind;
   if (feeder.copying()) return ReplicaState::copying;
   const Member* member = record_.member_on(host);
   const bool out = member != nullptr && member->out && follower(*member) != nullptr;
@@ -297,12 +299,24 @@ ReplicaState Group::state_of(const HostId& host) const {
 }
 
 Fitness Group::fitness(const HostId& host) const {
-  if (state_of(host) == ReplicaState::unreachable || context_.peers[host].disk_stalled)
+  const Peer& peer = context_.peers[host];
+  if (state_of(host) == ReplicaState::unreachable || peer.disk_stalled ||
+      peer.link.lasting(context_.now()) > flow::kStalled)
     return Fitness::stalled;
   const Feeder& feeder = *followers_.at(host).feeder;
   if (feeder.state() == Feeder::State::stalled) return Fitness::stalled;
   if (!feeder.vote()) return Fitness::filling;
   return feeder.slow() ? Fitness::slow : Fitness::well;
+}
+
+bool Group::is_much_slower(const HostId& host) const {
+  const auto time = [&](const HostId& to) {
+    const flow::Path& path = context_.paths[to];
+    return path.distance() + path.time_for(1 * MiB);
+  };
+  return std::ranges::all_of(record_.members, [&](const Member& member) {
+    return member.host == host || kMuchFaster * time(member.host) < time(host);
+  });
 }
 
 bool Group::fully_protected() const {

@@ -89,6 +89,9 @@ class Group {
   bool is_member(const HostId& host) const;
   ReplicaState state_of(const HostId& host) const;
   Fitness fitness(const HostId& host) const;
+  // The other members take data many times as fast. A guest that keeps to the slowest of three slow hosts
+  // leaves the other two well, so their fitness does not show that.
+  bool is_much_slower(const HostId& host) const;
   bool fully_protected() const;
   std::vector<FollowerStatus> describe() const;
 

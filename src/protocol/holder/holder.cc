@@ -1,6 +1,12 @@
 #include "protocol/holder/holder.h"
 
 namespace keel {
+namespace {
+
+// The backups are asked how well they reach each other, long before the answer can matter.
+constexpr Duration kLinkInDoubt = 70ms;
+
+}  // namespace
 
 Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
                Duration patience, Hooks hooks)
@@ -77,17 +83,23 @@ void Holder::on_record(const VmRecord& record) {
   }
 }
 
-void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const {
+void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   group_.add_renewals(heartbeats);
   if (const auto& spare = recruiter_.candidate()) heartbeats.try_emplace(spare->host);
-  if (!primary_) return;
-  if (const auto missed = backup_missed_while_stuck()) {
-    for (const auto& [host, follower] : group_.followers()) {
-      std::vector<HostId>& hosts = heartbeats[host].check_hosts;
-      if (host != context_.self() && host != *missed && std::ranges::count(hosts, *missed) == 0)
-        hosts.push_back(*missed);
+  const Time now = context_.now();
+  const auto delay = [&](const Link& link) { return std::max(link.delay(now), link.usual()); };
+  if (least_link_delay(delay) > kLinkInDoubt) links_doubted_at_ = now;
+  if (now - links_doubted_at_ < timing::kLongestLease || (primary_ && backup_missed_while_stuck())) {
+    for (const Member& asked : group_.record().members) {
+      for (const Member& other : group_.record().members) {
+        if (asked.host == other.host || asked.host == context_.self() || other.host == context_.self())
+          continue;
+        std::vector<HostId>& hosts = heartbeats[asked.host].check_hosts;
+        if (std::ranges::count(hosts, other.host) == 0) hosts.push_back(other.host);
+      }
     }
   }
+  if (!primary_) return;
   const Streams& streams = primary_->streams();
   if (std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams))) return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;

@@ -31,10 +31,14 @@ class Holder {
   void on(const HostId& from, const Prepared& prepared);
   // The later claim will not be followed up, so this host should claim again at once.
   void on_claim_given_up() { outbid_since_ = kLongAgo; }
-  void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) const;
+  void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats);
 
-  // The backup that should claim the VM, if this host can neither commit nor hand over.
-  std::optional<HostId> rescuer() const;
+  // A backup that should claim the VM, as this host can neither serve it nor hand it over.
+  struct Rescue {
+    HostId heir;
+    std::string why;
+  };
+  std::optional<Rescue> rescue();
 
   Group& group() { return group_; }
   Primary* primary() { return primary_.get(); }
@@ -61,6 +65,10 @@ class Holder {
   std::optional<HostId> next_backup() const;
   std::optional<HostId> backup_with_faster_disk();
   std::optional<HostId> backup_missed_while_stuck() const;
+  Duration least_link_delay(const std::function<Duration(const Link&)>& measure) const;
+  std::optional<HostId> backup_with_better_links();
+  bool output_late() const;
+  bool could_claim(const Member& member) const;
   void consider_leaving();
   void check_lease_store();
   void keep_heir_close();
@@ -87,6 +95,9 @@ class Holder {
   std::optional<Time> outbid_since_;  // The record has a later generation, whose holder has fenced nothing.
   std::optional<Time> no_outlet_since_;  // A backup reaches the external service, and this host does not.
   std::optional<Time> slow_since_;
+  std::optional<Time> links_slow_since_;
+  Time links_doubted_at_ = kLongAgo;
+  Time output_late_at_ = kLongAgo;
   bool paused_ = false;
   bool protected_ = false;
   Lifetime life_;

@@ -14,18 +14,24 @@ constexpr Duration kSpacing = 5ms;
 constexpr Duration kHeirSilence = 3 * timing::kHeartbeat;
 constexpr Duration kLastCheckpoint = 500ms;
 constexpr Duration kOwnDiskLag = 500ms;
-constexpr Duration kSlowDisk = 2s;
+constexpr Duration kSlowDisk = 1s;
 constexpr Duration kNoOutlet = 1500ms;
-// The heir is asked to make a claim that has been unanswered for this long.
+// The backups are asked to make a claim that has been unanswered for this long.
 constexpr Duration kClaimOverdue = 250ms;
 constexpr Duration kOwnDiskStuck = 1500ms;
+// Links that have stopped reach kSlowLink after 0.5 s, so the holder bears with them for a second in all.
+constexpr Duration kSlowLink = 250ms;
+constexpr Duration kSlowLinkFor = 500ms;
+// A link that is narrow, or loses packets, can be this quick on average and still hold output up.
+constexpr Duration kUnevenLink = 70ms;
+constexpr int kMuchNearer = 4;
 constexpr auto kAny = [](const HostId&) { return true; };
 
 }  // namespace
 
 std::optional<HostId> Holder::best_backup(const std::function<bool(const HostId&)>& suits) const {
   const VmRecord& record = group_.record();
-  std::optional<std::pair<std::pair<bool, uint64_t>, HostId>> best;
+  std::optional<std::pair<std::tuple<bool, bool, uint64_t>, HostId>> best;
   for (const Member& member : record.members) {
     const HostId& host = member.host;
     if (host == context_.self() || group_.follower(member) == nullptr || !context_.peers[host].able ||
@@ -33,8 +39,8 @@ std::optional<HostId> Holder::best_backup(const std::function<bool(const HostId&
       continue;
     }
     // The hash spreads a host's VMs over its peers.
-    const std::pair rank{std::ranges::count(record.goal.hosts, host) > 0,
-                         hash64(host.value, record.id.value)};
+    const std::tuple rank{std::ranges::count(record.goal.hosts, host) > 0,
+                          context_.peers[host].lease_store_reachable, hash64(host.value, record.id.value)};
     best = std::max(best, std::optional(std::pair(rank, host)));
   }
   return best ? std::optional(best->second) : std::nullopt;
@@ -45,10 +51,15 @@ std::optional<HostId> Holder::best_backup(const std::function<bool(const HostId&
 std::optional<HostId> Holder::backup_with_faster_disk() {
   const Time now = context_.now();
   const auto delay = [&](const HostId& host) { return group_.followers().at(host).feeder->delay(now); };
+  // Flow control keeps the queue of a slow disk short, by holding the guest back.
+  // And a quiet VM has no queue at all.
+  const bool plainly_slower =
+      context_.disk_stalled() || (group_.followers().at(context_.self()).feeder->held_guest_lately() &&
+                                  group_.is_much_slower(context_.self()));
   const auto ahead = [&](const Member& member) {
     return member.host == context_.self() ||
            (group_.state_of(member.host) == ReplicaState::current && delay(member.host) < flow::kLate &&
-            delay(context_.self()) - delay(member.host) > kOwnDiskLag);
+            (plainly_slower || delay(context_.self()) - delay(member.host) > kOwnDiskLag));
   };
   const bool slow = group_.state_of(context_.self()) != ReplicaState::current &&
                     std::ranges::all_of(group_.record().members, ahead);
@@ -67,15 +78,70 @@ std::optional<HostId> Holder::backup_missed_while_stuck() const {
   return std::nullopt;
 }
 
-// It must reach the other backup, or it would wait for this host's disk as well.
-std::optional<HostId> Holder::rescuer() const {
+// That of the backup which is easiest to reach.
+Duration Holder::least_link_delay(const std::function<Duration(const Link&)>& measure) const {
+  std::optional<Duration> least;
+  for (const Member& member : group_.record().members) {
+    if (member.host != context_.self())
+      least = std::min(least.value_or(Duration::max()), measure(context_.peers[member.host].link));
+  }
+  return least.value_or(Duration{});
+}
+
+// Its answers may be late, so its grants and its place in the log are no guide.
+bool Holder::could_claim(const Member& member) const {
+  const Peer& peer = context_.peers[member.host];
+  const Follower* follower = group_.follower(member);
+  return member.host != context_.self() && !member.out && follower != nullptr &&
+         (!follower->feeder || follower->feeder->vote()) && !peer.silent(context_.now()) && peer.able &&
+         peer.lease_store_reachable;
+}
+
+bool Holder::output_late() const {
+  if (!primary_) return false;
+  const Log& log = group_.log();
+  const Streams& streams = primary_->streams();
+  return (group_.committed() < log.last().number &&
+          context_.now() - log.pushed_at(group_.committed() + 1) > flow::kLate) ||
+         std::ranges::any_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams));
+}
+
+// The same sounding is timed on each link, so a network that is slow for all shows no backup as better.
+std::optional<HostId> Holder::backup_with_better_links() {
+  const Time now = context_.now();
+  if (output_late()) output_late_at_ = now;
+  const Duration bar = now - output_late_at_ < flow::kRemembered ? kUnevenLink : kSlowLink;
+  const Duration usual = least_link_delay(&Link::usual);
+  links_slow_since_ = usual > bar ? std::optional(links_slow_since_.value_or(now)) : std::nullopt;
+  if (!links_slow_since_ || now - *links_slow_since_ < kSlowLinkFor ||
+      least_link_delay([&](const Link& link) { return link.delay(now); }) < bar / 2)
+    return std::nullopt;
+  const VmRecord& record = group_.record();
+  const auto much_nearer = [&](const HostDelay& other) {
+    return record.member_on(other.host) != nullptr && other.host != context_.self() &&
+           kMuchNearer * other.delay < usual;
+  };
+  std::optional<std::pair<uint64_t, HostId>> best;
+  for (const Member& member : record.members) {
+    if (could_claim(member) && std::ranges::any_of(context_.peers[member.host].delays, much_nearer))
+      best =
+          std::max(best, std::optional(std::pair(hash64(member.host.value, record.id.value), member.host)));
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+// A hand-over takes a commit and several answers, which are just what this host cannot get.
+std::optional<Holder::Rescue> Holder::rescue() {
+  if (const auto heir = backup_with_better_links())
+    return Rescue{*heir, "its backups reach each other much sooner than it reaches them"};
   const auto missed = primary_ && !leaving_ ? backup_missed_while_stuck() : std::nullopt;
   if (!missed || local_.backlog(context_.now()) < kOwnDiskStuck) return std::nullopt;
+  // It must reach the other backup, or it would wait for this host's disk as well.
   for (const Member& member : group_.record().members) {
-    const Peer& peer = context_.peers[member.host];
-    if (!member.out && group_.votes(member) && peer.able && peer.lease_store_reachable &&
-        std::ranges::count(peer.heard_hosts, *missed) > 0)
-      return member.host;
+    if (could_claim(member) && group_.votes(member) &&
+        std::ranges::count(context_.peers[member.host].heard_hosts, *missed) > 0)
+      return Rescue{member.host,
+                    fmt::format("its disk has stalled, and of the backups it reaches only {}", member.host)};
   }
   return std::nullopt;
 }
@@ -197,14 +263,16 @@ void Holder::keep_heir_close() {
   send_claim();
 }
 
-// This host may be cut from the lease store. The guest runs on until either host's swap is known to be
-// decided.
+// This host may be cut from the lease store, and so may its heir. The guest runs on until some host's swap
+// is known to be decided.
 void Holder::press_claim() {
   const Time now = context_.now();
-  const auto heir = group_.followers().find(leaving_->heir);
-  if (now - leaving_->asked_at >= kClaimOverdue && heir != group_.followers().end() && heir->second.promise) {
+  if (now - leaving_->asked_at >= kClaimOverdue) {
     leaving_->asked_at = now;
-    context_.send(heir->first, Prepare{heir->second.promise->route, leaving_->claim});
+    for (const auto& [host, follower] : group_.followers()) {
+      if (host != context_.self() && follower.promise)
+        context_.send(host, Prepare{follower.promise->route, leaving_->claim});
+    }
   }
   if (now >= leave_after_) send_claim();
 }

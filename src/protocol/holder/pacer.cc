@@ -27,7 +27,11 @@ Room Pacer::room() const {
   const auto well = [&](const Member& member) { return group_.fitness(member.host) == Fitness::well; };
   const auto members_well = static_cast<size_t>(std::ranges::count_if(record.members, well));
   const auto needed = [&](const HostId& host) {
-    if (!record.goal.stand_in || group_.is_member(host)) return true;
+    if (!record.goal.stand_in) return true;
+    // A member that is both far behind and slow could not take over in time however long the guest waited.
+    if (group_.is_member(host))
+      return host != record.goal.stand_in->seat || group_.fitness(host) != Fitness::filling ||
+             members_well + 1 < record.members.size() || !group_.is_much_slower(host);
     // A backup that has lost its seat for being slow must not hold back a guest that has just lost a member.
     return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
                                               : members_well < record.members.size();

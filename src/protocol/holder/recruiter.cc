@@ -3,7 +3,6 @@
 namespace keel {
 namespace {
 
-constexpr int kMuchFaster = 8;
 // A speed is that of a single answer, which may have waited behind a burst.
 constexpr Duration kSlowerFor = 500ms;
 
@@ -13,13 +12,13 @@ void Recruiter::advance() {
   const Time now = context_.now();
   if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare)
     candidate_since_ = now;
-  if (!candidate_ || !is_much_slower(candidate_->seat)) kept_up_at_ = now;
+  if (!candidate_ || !group_.is_much_slower(candidate_->seat)) kept_up_at_ = now;
   const std::optional<Spare>& stand_in = group_.record().goal.stand_in;
   const bool idle = stand_in && is_idle(*stand_in);
   idle_since_ = idle ? std::optional(idle_since_.value_or(now)) : std::nullopt;
   if (now < next_try_) return;
   if (candidate_ && (!stand_in || idle) && may_call(*candidate_)) {
-    if (group_.fitness(candidate_->seat) == Fitness::slow) context_.copies.note_recruit(now);
+    if (group_.fitness(candidate_->seat) != Fitness::stalled) context_.copies.note_recruit(now);
     record(candidate_);
   } else if (idle && now - *idle_since_ > flow::kDismissAfter) {
     record(std::nullopt);
@@ -37,9 +36,9 @@ std::optional<Spare> Recruiter::spare_for_laggard() const {
     if (std::ranges::count(record.goal.hosts, member.host) == 0) return std::nullopt;
     const Fitness fitness = group_.fitness(member.host);
     if (fitness == Fitness::well) continue;
-    // One that is being filled will be whole no later than a stand-in.
-    if (found || fitness == Fitness::filling || member.host == context_.self() ||
-        spare == record.goal.spares.end())
+    if (found || member.host == context_.self() || spare == record.goal.spares.end()) return std::nullopt;
+    // One that is being filled will be whole no later than a stand-in, unless it is slow too.
+    if (fitness == Fitness::filling && !group_.followers().at(member.host).feeder->held_guest_lately())
       return std::nullopt;
     found = *spare;
   }
@@ -52,16 +51,10 @@ bool Recruiter::may_call(const Spare& spare) const {
   if (!peer.able || now - peer.answered > flow::kAbsent) return false;
   if (group_.fitness(spare.seat) == Fitness::stalled)
     return now - candidate_since_ > flow::kRecruitForStalled;
-  return now - candidate_since_ > flow::kRecruitForSlow && context_.copies.may_recruit(now) &&
-         now - kept_up_at_ > kSlowerFor;
-}
-
-// A guest that keeps to the slowest of three slow hosts leaves the other two well.
-bool Recruiter::is_much_slower(const HostId& seat) const {
-  const auto time = [&](const HostId& host) { return context_.paths[host].time_for(1 * MiB); };
-  return std::ranges::all_of(group_.record().members, [&](const Member& member) {
-    return member.host == seat || kMuchFaster * time(member.host) < time(seat);
-  });
+  // One that is being filled is far behind already.
+  const bool lasts =
+      group_.fitness(spare.seat) == Fitness::filling || now - candidate_since_ > flow::kRecruitForSlow;
+  return lasts && context_.copies.may_recruit(now) && now - kept_up_at_ > kSlowerFor;
 }
 
 // The host that it stands in for has its seat, and does not need it.

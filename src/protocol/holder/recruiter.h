@@ -19,7 +19,6 @@ class Recruiter {
  private:
   std::optional<Spare> spare_for_laggard() const;
   bool may_call(const Spare& spare) const;
-  bool is_much_slower(const HostId& seat) const;
   bool is_idle(const Spare& stand_in) const;
   void record(std::optional<Spare> stand_in);
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kPing = 300ms;
 constexpr Duration kPromptDisk = 250ms;
+constexpr size_t kBallast = 9 * KiB;
+constexpr Duration kHeldUp = 350ms;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ bool Heartbeats::tick() {
     if (vm->holder() != nullptr) extend_lease(*vm->holder());
   }
   if (now - sent_at_ < timing::kHeartbeat - timing::kTick / 2) return false;
-  sent_at_ = now;
+  const bool stalled = now - std::exchange(sent_at_, now) > timing::kHeartbeat + timing::kStall;
   for (const std::string& outlet : context_.ports.outlets.names()) {
     const Pings& pings = pings_[outlet];
     if (now - pings.sent_at >= (pings.unanswered_since ? kPing : timing::kProbe)) ping(outlet, false);
@@ -35,8 +37,10 @@ bool Heartbeats::tick() {
   std::map<HostId, Heartbeat> heartbeats;
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
+    if (vm->holder() == nullptr) check_siblings(vm->replica());
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
+  time_links(heartbeats, stalled);
   for (auto& [host, heartbeat] : heartbeats) {
     heartbeat.sent_at = now;
     heartbeat.mine = context_.life;
@@ -48,6 +52,60 @@ bool Heartbeats::tick() {
     if (peer.probed_since && !peer.silent(now)) context_.send(host, DataProbe{});
   }
   return true;
+}
+
+// A holder on a bad link may get only one question through, so the answer must be ready.
+void Heartbeats::check_siblings(const Replica& replica) {
+  const Duration unheard = context_.now() - replica.grants().renewed_at();
+  if (unheard < 2 * timing::kHeartbeat || unheard > timing::kLongestLease) return;
+  const VmRecord* record = context_.directory.find(replica.meta().name);
+  if (record == nullptr) return;
+  for (const Member& member : record->members) {
+    if (member.host != record->holder) checked_at_[member.host] = context_.now();
+  }
+}
+
+// Its sender can use little of such a grant, which would still keep the others waiting for its whole length.
+bool Heartbeats::held_up(const HostId& from, const Heartbeat& heartbeat) {
+  const Time now = context_.now();
+  const Duration ahead = now - heartbeat.sent_at;
+  Offset& offset = offsets_[from];
+  // It rises faster than clocks drift apart, so a lasting delay comes to be taken as usual.
+  const Duration least = offset.life == heartbeat.mine ? offset.least + (now - offset.noted_at) / 8 : ahead;
+  offset = {heartbeat.mine, std::min(least, ahead), now};
+  return ahead - offset.least > kHeldUp;
+}
+
+void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled) {
+  const Time now = context_.now();
+  std::erase_if(checked_at_, [&](const auto& its) { return now - its.second > timing::kLongestLease; });
+  for (auto& [host, peer] : context_.peers) {
+    const bool beats = heartbeats.contains(host);
+    const bool checked = checked_at_.contains(host);
+    if (host == context_.self()) continue;
+    if (!beats && !checked) {
+      peer.link = {};
+      continue;
+    }
+    if (stalled) peer.link.excuse();
+    if (!beats) peer.link.end_heartbeats();
+    peer.link.sample(now);
+    if (beats) peer.link.heartbeat_sent(now);
+    if (checked || !peer.silent(now)) sound(host, checked);
+    if (beats) context_.paths[host].note_round_trip(peer.link.round_trip());
+  }
+}
+
+void Heartbeats::sound(const HostId& host, bool eagerly) {
+  static const Bytes ballast(std::string(kBallast, '\0'));
+  const Time now = context_.now();
+  if (context_.level() >= kSixthLevel && context_.peers[host].link.sounds(now, eagerly))
+    context_.send(host, Sounding{now, false, ballast});
+}
+
+void Heartbeats::on(const HostId& from, Sounding sounding) {
+  if (!std::exchange(sounding.echo, true)) return context_.send(from, std::move(sounding));
+  if (sounding.sent_at <= context_.now()) context_.peers[from].link.echoed(sounding.sent_at, context_.now());
 }
 
 void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
@@ -70,10 +128,17 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
   for (const HostId& host : heartbeat.check_hosts) {
     context_.send(host, DataProbe{});
     if (context_.now() - context_.peers[host].heard_at < flow::kAbsent) answer.heard_hosts.push_back(host);
+    const Link& link = context_.peers[host].link;
+    if (checked_at_.insert_or_assign(host, context_.now()).second) {
+      sound(host, true);
+    } else if (context_.now() - link.echoed_at() < flow::kAbsent) {
+      answer.delays.push_back({host, std::max(link.delay(context_.now()), link.usual())});
+    }
   }
+  const bool timely = newest && !held_up(from, heartbeat);
   for (const Renewal& renewal : heartbeat.renewals) {
     Vm* vm = find(renewal.vm);
-    if (!newest || vm == nullptr || !vm->replica().renew(from, heartbeat.mine, renewal, answer.terms))
+    if (!timely || vm == nullptr || !vm->replica().renew(from, heartbeat.mine, renewal, answer.terms))
       continue;
     answer.granted.push_back(renewal);
     // A claim that fenced nothing leaves the record ahead of the holder, which alone can put that right.
@@ -98,6 +163,8 @@ void Heartbeats::on(const HostId& from, const HeartbeatAnswer& answer) {
     peer.lease_store_reachable = answer.lease_store_reachable;
     peer.disk_stalled = answer.disk_stalled;
     peer.heard_hosts = answer.heard_hosts;
+    peer.delays = answer.delays;
+    peer.link.heartbeat_answered(answer.sent_at, context_.now());
   }
   for (const Renewal& renewal : answer.granted) {
     Vm* vm = find(renewal.vm);

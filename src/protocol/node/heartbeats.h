@@ -15,6 +15,7 @@ class Heartbeats {
   bool tick();  // Whether it was time to send them.
   void on(const HostId& from, const Heartbeat& heartbeat);
   void on(const HostId& from, const HeartbeatAnswer& answer);
+  void on(const HostId& from, Sounding sounding);
   std::vector<OutletReach> outlets() const;
 
  private:
@@ -25,9 +26,20 @@ class Heartbeats {
     Time sent_at = kLongAgo;
   };
 
+  // The least by which this host's clock was ahead of a heartbeat's time as it came.
+  struct Offset {
+    Life life;
+    Duration least{};
+    Time noted_at;
+  };
+
   // Whether the message is from the newest life of its sender's host.
   bool compare_lives(const HostId& from, Life theirs, Life mine);
   static void extend_lease(Holder& holder);
+  void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
+  void check_siblings(const Replica& replica);
+  bool held_up(const HostId& from, const Heartbeat& heartbeat);
+  void sound(const HostId& host, bool eagerly);
   void ping(const std::string& outlet, bool asked);
   bool reaches(const std::string& outlet);
   Vm* find(VmId id) const;
@@ -38,6 +50,8 @@ class Heartbeats {
   Time sent_at_ = kLongAgo;
   bool disk_prompt_ = true;
   std::map<std::string, Pings> pings_;  // By outlet.
+  std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
+  std::map<HostId, Offset> offsets_;
   Lifetime life_;
 };
 

@@ -190,7 +190,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
     if (Vm* vm = find(id)) use(*vm);
   };
   std::visit(Overloaded{
-                 [&](OneOf<Heartbeat, HeartbeatAnswer> auto& m) { heartbeats.on(from, m); },
+                 [&](OneOf<Heartbeat, HeartbeatAnswer, Sounding> auto& m) { heartbeats.on(from, m); },
                  [](Beat&) {},  // Only the pulse takes one, from a datagram.
                  [&](DataProbe&) { context.send(from, DataEcho{}); },
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },

@@ -228,11 +228,12 @@ void Vm::tend_holder() {
     if (outbid || (!context_.leases.reachable() && context_.peers[out->host].lease_store_reachable))
       return depose(fmt::format("it needs {}, and cannot change the record that has it out", out->host));
   }
-  if (const auto heir = holder_->rescuer()) {
-    const VmRecord held = group.record();
-    depose(fmt::format("its disk has stalled, and of the backups it reaches only {}", *heir));
-    watchdog_.hold_off(context_.now() + timing::kLease);
-    return context_.send(*heir, Handover{held, released_});
+  // If the invitation is lost too, the lease runs out, and an ordinary failover follows.
+  if (const auto rescue = holder_->rescue()) {
+    const VmRecord latest = outbid ? *record() : group.record();
+    depose(rescue->why);
+    watchdog_.hold_off(context_.now() + 2 * timing::kLongestLease);
+    return context_.send(rescue->heir, Handover{latest, released_});
   }
   // If only a question from suspects has fenced its stream, no later generation has run, and the next one
   // may.
@@ -288,11 +289,10 @@ void Vm::tend_offer() {
 
 void Vm::on(const HostId& from, const Prepare& prepare) {
   if (holder_ || !replica_.votes()) return;
-  warmup_.on(from, prepare);
+  if (!prepare.claim || prepare.claim->holder == context_.self()) warmup_.on(from, prepare);
   // It is the holder's own swap, so it is as harmless from here. The route shows that it is meant for this
   // life.
-  if (!prepare.claim || prepare.route != replica_.route() || prepare.claim->holder != context_.self() ||
-      prepare.claim->holder_life != context_.life || std::exchange(swapping_for_holder_, true))
+  if (!prepare.claim || prepare.route != replica_.route() || std::exchange(swapping_for_holder_, true))
     return;
   context_.directory.swap(*prepare.claim, life_.guard([this, from](const Result<VmRecord>& now) {
     swapping_for_holder_ = false;

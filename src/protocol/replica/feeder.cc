@@ -130,6 +130,8 @@ void Feeder::tick() {
   if (copier_) tick_copier();
   if (!takes_log()) return;
   if (state() == State::stalled) slack_.forgive(feed_.log.bytes_after(taken()));
+  if (const auto left = credit(); left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes))
+    held_guest_at_ = now;
   const bool slow = vote_ && now - moved_at_ > flow::kStalled && !feed_.context.peers[to_].silent(now);
   if (!std::exchange(reported_slow_, slow || (reported_slow_ && lag(now) > flow::kLate)) && slow)
     feed_.local.note(EventKind::replica_slow, route_.generation, to_.value);
@@ -171,7 +173,9 @@ void Feeder::note_taken() {
     const Sent& sent = unapplied_.front();
     unapplied_bytes_ -= sent.bytes;
     // One that is being filled cannot take over however close it is, and need only stay on the log.
-    const Duration lag = copying() ? Duration{} : std::max(now - sent.pushed_at, ahead);
+    // Nor would a slower guest bring a distant one any closer.
+    const Duration lag =
+        copying() ? Duration{} : std::max(now - sent.pushed_at - sender_.path().distance(), ahead);
     slack_.taken(sent.bytes, sent.bytes + feed_.log.bytes_after(sent.number), lag, now);
     moved_at_ = now;
   }

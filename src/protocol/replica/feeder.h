@@ -39,6 +39,7 @@ class Feeder {
   bool copying() const { return copier_ && copier_->stage() != Copier::Stage::finished; }
   State state() const;
   bool slow() const;  // It lags, or has lately held the guest back.
+  bool held_guest_lately() const { return feed_.context.now() - held_guest_at_ < flow::kStalled; }
   bool waits_for_turn() const { return sender_.waiting(); }
   std::optional<Credit> credit() const;  // Nothing if the guest does not wait for it.
   // It will need the checkpoints after this one.
@@ -93,7 +94,8 @@ class Feeder {
   std::optional<CheckpointNumber> vote_;
   CheckpointNumber durable_ = 0;
   CheckpointNumber applied_ = 0;
-  Time moved_at_;  // When it last took something, or had nothing that it could take.
+  Time moved_at_;                  // When it last took something, or had nothing that it could take.
+  Time held_guest_at_ = kLongAgo;  // When the guest last had next to no credit.
   bool reported_slow_ = false;
 };
 

@@ -25,6 +25,18 @@ TEST_F(Sickness, APrimaryCutFromTheBankAndTheLeaseStoreLetsGoInTime) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Sickness, NorDoesItWaitForAnHeirThatIsCutFromTheLeaseStoreToo) {
+  for (int round = 0; round < 4; ++round) {
+    Host& sick = holder();
+    Host& backup = world.hosts[(sick.index + 1 + round % 2) % kReplicas];
+    world.bank.cut_off = {sick.name};
+    world.leases.cut_off = {sick.name, backup.name};
+    EXPECT_TRUE(answered(settle({&backup}), kPromised)) << round;
+    ASSERT_EQ(recover(), "");
+    wait(3s);
+  }
+}
+
 TEST_F(Sickness, APrimaryCutFromTheLeaseStoreCanBeMoved) {
   world.leases.cut_off = {A.name};
   B.node().change_goal(
@@ -75,12 +87,67 @@ TEST_F(Sickness, AQuietVmIsNotProtectedByAHungDisk) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Sickness, AQuietVmLeavesAHungDisk) {
+  hang_disk(A);
+  EXPECT_TRUE(within(6s, [&] { return running_on() == &B || running_on() == &C; }));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Sickness, DisksThatAreAllSlowAreNotStalled) {
   choose_spares(world, "vm");
   for (Host& host : world.hosts) host.disk.set_latency(300ms);
   for (int i = 0; i < 20; ++i) {
     EXPECT_TRUE(answered(settle(), 20s));
     for (Host& host : world.hosts) EXPECT_FALSE(host.node().report().disk_stalled);
+  }
+  EXPECT_EQ(generation(), 1);
+}
+
+class BadLink : public Sickness, public testing::WithParamInterface<Impairment> {
+ protected:
+  // It fills a packet, as most real requests' checkpoints do.
+  const Request& pay() { return settle({&B, &C}, 4); }
+};
+INSTANTIATE_TEST_SUITE_P(Each, BadLink,
+                         testing::Values(Impairment{.delay = 400ms}, Impairment{.delay = 700ms},
+                                         Impairment{.loss = 0.35}, Impairment{.largest = 1500}));
+
+TEST_P(BadLink, ThePrimaryLetsGoInTimeAndOnce) {
+  world.network.impair(A.index, GetParam());
+  for (int i = 0; i < 10; ++i, wait(1s)) ASSERT_TRUE(answered(pay(), kPromised)) << i;
+  EXPECT_NE(running_on(), &A);
+  EXPECT_EQ(count(EventKind::resumed), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_P(BadLink, ABackupMovesNothing) {
+  world.network.impair(C.index, GetParam());
+  for (int i = 0; i < 10; ++i, wait(1s)) ASSERT_TRUE(answered(settle({&B}, 4), kPromptly)) << i;
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, AQuietPrimaryWhoseLargePacketsVanishLetsGo) {
+  world.network.impair(A.index, {.largest = 1500});
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == &B || running_on() == &C; }));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, LinksThatAreAllSlowMoveNothing) {
+  for (Duration delay = 20ms; delay < 320ms; delay += 10ms, wait(500ms)) {
+    world.network.weather.delay = delay;
+    settle();
+  }
+  wait(5s);
+  EXPECT_EQ(generation(), 1);
+}
+
+TEST_F(Sickness, DataThatStopsForAllMovesNothing) {
+  for (Duration outage = 100ms; outage < 700ms; outage += 100ms, wait(1s)) {
+    const auto stopped = hold(on_data_lane());
+    settle();
+    wait(outage);
+    lift(stopped);
   }
   EXPECT_EQ(generation(), 1);
 }

@@ -86,6 +86,27 @@ TEST_F(StandIn, ASlowBackupHoldsTheGuestBackOnlyUntilItsStandInIsWhole) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(StandIn, APrimaryOnASlowDiskHandsOverAndHoldsNothingBack) {
+  limit_disk(A, 1 * MiB);
+  EXPECT_TRUE(within(2500ms, [&] { return running_on() == &B || running_on() == &C; }));
+  EXPECT_TRUE(within(2s, [&] { return count(EventKind::stand_in_recruited) == 1; }));
+  EXPECT_TRUE(within(kPromised, [&] { return counts(D); }));
+  EXPECT_EQ(generation(), 2);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(StandIn, ADistantBackupDoesNotSlowTheGuest) {
+  D.node().leave();
+  world.habits.pages = 8;
+  wait(1s);
+  const CheckpointNumber usual = cut_in(3s);
+  world.network.impair(C.index, {.delay = 300ms});
+  wait(4s);
+  EXPECT_GT(cut_in(3s), usual / 2);
+  EXPECT_EQ(count(EventKind::copy_started), 0);
+  EXPECT_LT(tip(A).number - tip(C).number, usual / 3);
+}
+
 TEST_F(StandIn, OneThatIsBeingFilledVotesInATakeoverButCommitsNothing) {
   const auto no_pages = drop(a<CopyPages>());
   C.lose_power();

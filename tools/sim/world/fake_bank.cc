@@ -50,10 +50,14 @@ void BankOutlet::call(std::function<void(Callback<T>)> serve, Callback<T> done) 
   Simulation& sim = bank_.sim_;
   const bool reached = !bank_.down && !bank_.cut_off.contains(process_.host());
   if (reached && !sim.random.chance(bank_.flakiness)) {
-    const auto answer = [&sim, &process = process_, done = std::move(done)](Result<T> result) {
-      process.post(sim.random.spread(200us, 20ms), [done, result = std::move(result)] { done(result); });
+    const Duration there = bank_.hold_up(process_.host());
+    const Duration back = bank_.hold_up(process_.host());
+    const auto answer = [&sim, &process = process_, back, done = std::move(done)](Result<T> result) {
+      process.post(back + sim.random.spread(200us, 20ms),
+                   [done, result = std::move(result)] { done(result); });
     };
-    return sim.after(sim.random.spread(100us, 3ms), [serve = std::move(serve), answer] { serve(answer); });
+    return sim.after(there + sim.random.spread(100us, 3ms),
+                     [serve = std::move(serve), answer] { serve(answer); });
   }
   const Duration patience = sim.random.spread(1ms, 1s);
   process_.post(patience,

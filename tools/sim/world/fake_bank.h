@@ -25,6 +25,7 @@ class FakeBank {
 
   bool down = false;
   std::set<HostId> cut_off;
+  std::function<Duration(const HostId&)> hold_up;  // What a host's link adds to each way.
   double flakiness = 0;  // The share of calls that fail. They may arrive at once, late or never.
 
  private:

@@ -91,14 +91,15 @@ void LeaseClient::attempt(Call<T> call) {
   const Fate fate = call.write && store_.rule ? store_.rule(process_.host(), *call.write) : Fate::pass;
   const bool reached = !store_.down && !store_.cut_off.contains(process_.host());
   if (fate == Fate::pass && reached && !sim.random.chance(store_.flakiness)) {
-    const Duration there = sim.random.between(store_.latency / 25, store_.latency);
+    const Duration there =
+        sim.random.between(store_.latency / 25, store_.latency) + store_.hold_up(process_.host());
     const Duration back = sim.random.between(store_.latency / 25, store_.latency);
     return store_.backlog_.add(
         sim, there,
         [this, &store = store_, &process = process_, restores = store_.restores_, back,
          call = std::move(call)] {
           const auto answer = [&](const Action& arrive) {
-            store.backlog_.add(store.sim_, std::min(back, store.latency),
+            store.backlog_.add(store.sim_, std::min(back, store.latency) + store.hold_up(process.host()),
                                [&process, arrive] { process.run(arrive); });
           };
           if (store.restores_ != restores) return answer([this, call] { attempt(call); });

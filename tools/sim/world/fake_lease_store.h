@@ -39,6 +39,7 @@ class FakeLeaseStore {
   bool down = false;
   std::optional<Entry> stale;  // The next read of its key gives this.
   std::set<HostId> cut_off;
+  std::function<Duration(const HostId&)> hold_up;  // What a host's link adds to each way.
   double flakiness = 0;  // The share of attempts that get no answer. They may land at once, late or never.
   // Judges each attempt to write. One that is dropped or held gets no answer.
   std::function<Fate(const HostId& from, const Entry& proposed)> rule;

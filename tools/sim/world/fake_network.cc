@@ -1,7 +1,14 @@
 #include "sim/world/fake_network.h"
 
+#include <cmath>
+
 namespace keel::sim {
 namespace {
+
+constexpr Duration kRetransmission = 200ms;
+constexpr Duration kRedial = 100ms;
+constexpr int kHandshakePackets = 5;
+constexpr Duration kConnectionDropped = 3s;
 
 std::string flatten(const Message& message) {
   std::string bytes;
@@ -10,6 +17,38 @@ std::string flatten(const Message& message) {
 }
 
 }  // namespace
+
+Duration Impairment::hold_up(Random& random) const {
+  Duration took = delay;
+  for (Duration wait = kRetransmission; loss > 0 && took < kConnectionDropped && random.chance(loss);
+       wait *= 2) {
+    // From the second time on, a new connection is tried beside the old one.
+    if (wait > kRetransmission && random.chance(std::pow(1 - loss, kHandshakePackets))) return took + kRedial;
+    took += wait;
+  }
+  return took;
+}
+
+Duration FakeNetwork::hold_up(size_t host) {
+  const auto found = impaired_.find(host);
+  return found == impaired_.end() ? 0ns : found->second.hold_up(sim_.random);
+}
+
+// What an impairment adds to the packet's way, or nothing if it never arrives.
+std::optional<Duration> FakeNetwork::cross(const Packet& packet, Lane lane) {
+  const auto found = impaired_.find(impaired_.contains(packet.from) ? packet.from : packet.to);
+  if (found == impaired_.end()) return 0ns;
+  const Impairment& impairment = found->second;
+  if (packet.as<Beat>() != nullptr)
+    return sim_.random.chance(impairment.loss) ? std::nullopt : std::optional(impairment.delay);
+  Stoppage& stoppage = stoppages_[{packet.from, packet.to, lane}];
+  if (stoppage.until <= sim_.now()) {
+    stoppage.fatal = impairment.largest != SIZE_MAX && flatten(packet.message).size() > impairment.largest;
+    stoppage.until = sim_.now() + (stoppage.fatal ? kConnectionDropped
+                                                  : impairment.hold_up(sim_.random) - impairment.delay);
+  }
+  return stoppage.fatal ? std::nullopt : std::optional(stoppage.until - sim_.now() + impairment.delay);
+}
 
 void FakeNetwork::send(Packet packet) {
   ++sim_.counters.messages[packet.message.index()];
@@ -34,7 +73,11 @@ void FakeNetwork::route(Packet packet) {
     deliver_after(random.spread(weather.delay, weather.lateness), packet);
 
   const Flow flow = flow_of(packet.message);
-  const Duration flight = weather.delay + random.between(0ns, weather.jitter);
+  const auto added = cross(packet, flow.lane);
+  if (!added) return;
+  const Duration flight = weather.delay + random.between(0ns, weather.jitter) + *added;
+  // A datagram does not wait behind a connection that is held up.
+  if (!impaired_.empty() && packet.as<Beat>() != nullptr) return deliver_after(flight, std::move(packet));
   const Duration queueing = flow.lane == Lane::data ? transmit(packet, flow) : 0ns;
   if (random.chance(weather.straggle)) {
     return deliver_after(queueing + random.spread(weather.delay, weather.lateness), std::move(packet));
@@ -88,6 +131,8 @@ void FakeNetwork::cap(size_t host, uint64_t bytes_per_s, std::optional<size_t> o
 void FakeNetwork::heal() {
   weather = {.delay = weather.delay, .jitter = weather.jitter};
   capped_.clear();
+  impaired_.clear();
+  stoppages_.clear();
   while (!obstacles_.empty()) remove_rule(obstacles_.begin()->first);
 }
 

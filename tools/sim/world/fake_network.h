@@ -32,6 +32,15 @@ struct Weather {
   Duration lateness = 1s;
 };
 
+// What is wrong with all of one host's links, in both directions.
+struct Impairment {
+  Duration delay{};
+  double loss = 0;            // Of packets. A connection sends them again, and a datagram is gone.
+  size_t largest = SIZE_MAX;  // A larger message holds up its connection until that is dropped.
+
+  Duration hold_up(Random& random) const;  // What this adds to one message's way over a connection.
+};
+
 class FakeNetwork {
  public:
   using Rule = std::function<Fate(const Packet&)>;
@@ -47,6 +56,8 @@ class FakeNetwork {
   void remove_rule(RuleId id);
   // Caps what a host sends on the data lane, shared fairly among its flows. 0 lifts the cap.
   void cap(size_t host, uint64_t bytes_per_s, std::optional<size_t> only_to = {});
+  void impair(size_t host, Impairment impairment) { impaired_[host] = impairment; }
+  Duration hold_up(size_t host);  // For a message between it and a service.
   void heal();
 
   Weather weather;
@@ -64,7 +75,13 @@ class FakeNetwork {
     std::map<std::pair<size_t, uint64_t>, Duration> last_arrival;
   };
 
+  struct Stoppage {
+    Duration until{};
+    bool fatal = false;
+  };
+
   void route(Packet packet);
+  std::optional<Duration> cross(const Packet& packet, Lane lane);
   Duration transmit(const Packet& packet, const Flow& flow);
   void deliver_after(Duration delay, Packet packet);
 
@@ -74,7 +91,9 @@ class FakeNetwork {
   RuleId last_rule_ = 0;
   std::map<RuleId, Obstacle> obstacles_;
   std::map<size_t, Uplink> capped_;
-  std::unordered_map<uint64_t, Duration> last_arrival_;  // By sender, receiver and lane.
+  std::map<size_t, Impairment> impaired_;
+  std::map<std::tuple<size_t, size_t, Lane>, Stoppage> stoppages_;  // By sender and receiver.
+  std::unordered_map<uint64_t, Duration> last_arrival_;             // By sender, receiver and lane.
 };
 
 }  // namespace keel::sim

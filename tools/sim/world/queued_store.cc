@@ -24,12 +24,22 @@ Store::Done QueuedStore::enqueue(uint64_t bytes, Duration allowance, Waiting& wa
     if (waiting.empty() && due <= sim_.now()) return done();
     const Duration at = std::max({due, sim_.now(), waiting.empty() ? due : waiting.back().first});
     waiting.emplace_back(at, done);
-    process_.post(at - sim_.now(), [&waiting] {
-      const Done next = std::move(waiting.front().second);
-      waiting.pop_front();
-      next();
-    });
+    if (waiting.size() == 1) confirm_in_turn(waiting);
   };
+}
+
+// It looks again now and then, because a disk that has healed owes nothing for its queue.
+void QueuedStore::confirm_in_turn(Waiting& waiting) {
+  const Duration longest = queue_ ? 100ms : 100us;
+  process_.post(std::clamp<Duration>(waiting.front().first - sim_.now(), 0ns, longest), [this, &waiting] {
+    // A write to the images is confirmed no later than a synced one that follows it.
+    const bool healed = !queue_ && (&waiting == &buffered_ || buffered_.empty());
+    if (!healed && waiting.front().first > sim_.now()) return confirm_in_turn(waiting);
+    const Done next = std::move(waiting.front().second);
+    waiting.pop_front();
+    if (!waiting.empty()) confirm_in_turn(waiting);
+    next();
+  });
 }
 
 }  // namespace keel::sim

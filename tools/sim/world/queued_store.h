@@ -54,6 +54,7 @@ class QueuedStore final : public Store {
   Done synced(uint64_t bytes, Done done) { return enqueue(bytes, 0s, synced_, std::move(done)); }
   Done buffered(uint64_t bytes, Done done) { return enqueue(bytes, 2s, buffered_, std::move(done)); }
   Done enqueue(uint64_t bytes, Duration allowance, Waiting& waiting, Done done);
+  void confirm_in_turn(Waiting& waiting);
 
   Simulation& sim_;
   Process& process_;

@@ -20,6 +20,11 @@ World::World(Setup chosen)
     by_name_[name.value] = &hosts.emplace_back(*this, i, name, fmt::format("r{}", i % setup.racks));
     names_.push_back(name);
   }
+  leases.hold_up = [this](const HostId& machine) {
+    const auto found = by_name_.find(machine.value);
+    return found == by_name_.end() ? 0ns : network.hold_up(found->second->index);
+  };
+  for (FakeBank& each : banks) each.hold_up = leases.hold_up;
   for (Host& each : hosts) each.start();
 }
 
