@@ -6,6 +6,7 @@ Found by the testers `record` and `core`, both models. Cases: `no-stand-in-for-a
 if some host could take that one's place, and then chooses new spares. The cost is that the first host no longer gets its seat back.
 
 **A controller that could not hear a primary** never repaired its VMs, since it acts on the holder's report. It now resigns after 10 s, if a backup still hears that holder.
-If every host has such a link, the role keeps moving, and creates may wait for it.
+The tester `witness`, a model, found that one primary on a slow link then made every controller resign, each before its 30 s for any repair had passed
+(`one-slow-primary-stops-all-repair`). A controller now resigns only if that VM lacks a host, and no VM that it can see does. While both hold for every candidate, the role keeps moving.
 
-**Tests.** `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `AControllerCutFromAPrimaryMakesWay`, `test_a_spare_stands_in_for_a_second_lost_backup`.
+**Tests.** `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `AControllerCutFromAPrimaryMakesWay`, `APrimaryThatNoControllerHearsHoldsUpNoOtherRepair`, `test_a_spare_stands_in_for_a_second_lost_backup`.

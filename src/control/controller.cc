@@ -17,16 +17,24 @@ constexpr int kIdlePeriods = 4;
 constexpr Duration kIsolation = 10s;
 constexpr size_t kMaxOrders = 8192;
 
-// Its backups hear a holder that the controller does not, so another host could repair that VM.
+// Its backups hear a holder that the controller does not, so another host might repair that VM. But none may
+// hear it, and a successor times every absence anew, so the repairs that this one can make come first.
 bool misses_a_holder(const Fleet& fleet) {
-  return std::ranges::any_of(fleet.vms, [&](const auto& vm) {
+  const auto is_up = [&](const HostId& name) {
+    return fleet.host(name) != nullptr && fleet.host(name)->up();
+  };
+  bool missed = false;
+  for (const auto& vm : fleet.vms) {
     const FleetHost* holder = fleet.host(vm->holder);
-    if (vm->goal.deleted || holder == nullptr || holder->report) return false;
-    return std::ranges::any_of(vm->members, [&](const Member& member) {
-      const ReplicaStatus* replica = fleet.replica(*vm, member);
-      return replica != nullptr && replica->waiting.empty();
-    });
-  });
+    const auto serves = [&](const HostId& name) { return name == vm->holder || is_up(name); };
+    if (vm->goal.deleted || holder == nullptr || std::ranges::all_of(vm->goal.hosts, serves)) continue;
+    if (holder->report) return false;
+    missed = missed || std::ranges::any_of(vm->members, [&](const Member& member) {
+               const ReplicaStatus* replica = fleet.replica(*vm, member);
+               return replica != nullptr && replica->waiting.empty();
+             });
+  }
+  return missed;
 }
 
 // Only the controller can tell, since each host's metrics count just the VMs that it has.
