@@ -8,7 +8,7 @@ constexpr Duration kSoundAgain = 2 * timing::kHeartbeat;  // After one that may 
 constexpr Duration kPrompt = 50ms;
 constexpr Duration kInterruption = 3 * timing::kHeartbeat;
 constexpr int kSamplesInMean = 5;
-constexpr size_t kRoundTrips = 10;
+constexpr size_t kRoundTrips = 5;
 constexpr size_t kMostUnanswered = 32;
 
 void expect(std::vector<Time>& unanswered, Time now) {
@@ -41,7 +41,7 @@ void Link::heartbeat_answered(Time sent_at, Time now) {
   if (round_trips_.size() == kRoundTrips) round_trips_.erase(round_trips_.begin());
   round_trips_.push_back(now - sent_at);
   // If that was an outage which has ended, the soundings that it caught say nothing of the present.
-  if (now - sent_at < kInterruption) return;
+  if (now - sent_at - round_trip() < kInterruption) return;
   soundings_.clear();
   latest_echo_ = {};
   sounded_at_ = kLongAgo;

@@ -61,8 +61,11 @@ void Path::tick(Time now) {
 }
 
 void Path::note_round_trip(Duration least) {
-  if (least <= distance_ || bytes_ <= kBytesBesideDistance)
-    distance_ = least > kMostDelay ? std::min(least, timing::kSilence) : Duration{};
+  if (least > distance_ && bytes_ > kBytesBesideDistance) return;
+  const Duration distance = least > kMostDelay ? std::min(least, timing::kSilence) : Duration{};
+  // The window has taken the distance for a queue.
+  if (distance - distance_ > kMostDelay) window_ = {};
+  distance_ = distance;
 }
 
 Duration Path::delay(Time now) const {

@@ -9,6 +9,8 @@ constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
 
+uint64_t most_ahead(const Feed& feed) { return feed.context.config.retained_bytes / 8 * 3; }
+
 }  // namespace
 
 Feeder::Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape, bool suspect)
@@ -17,7 +19,7 @@ Feeder::Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape, 
       route_(route),
       whole_at_(suspect ? feed.log.last().number : feed.adopted),
       sender_(feed.context.paths[to_], [this] { pump(); }),
-      slack_(feed.context.config.retained_bytes / 8 * 3),
+      slack_(most_ahead(feed)),
       moved_at_(feed.context.now()) {
   follow_from(shape);
 }
@@ -197,8 +199,11 @@ bool Feeder::slow() const {
 
 std::optional<Feeder::Credit> Feeder::credit() const {
   if (state() != State::following) return std::nullopt;
-  return Credit{static_cast<int64_t>(slack_.bytes()) - static_cast<int64_t>(feed_.log.bytes_after(taken())),
-                std::min(slack_.bytes() / flow::kEpochsInFlight, sender_.path().window(feed_.context.now()))};
+  // One that is too distant ever to be in time need only stay on the log.
+  const uint64_t least = sender_.path().distance() > flow::kLate ? most_ahead(feed_) : 0;
+  const uint64_t ahead = std::max(slack_.bytes(), least);
+  return Credit{static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken())),
+                std::min(ahead / flow::kEpochsInFlight, sender_.path().window(feed_.context.now()))};
 }
 
 void Feeder::on(const Rejected& rejected) {

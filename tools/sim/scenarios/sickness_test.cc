@@ -198,10 +198,23 @@ TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
 
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
-  if (&controller == &A) operate.move("vm", B.name);
-  wait(2s);
-  drop((from(holder()) & to(controller)) | (from(controller) & to(holder())));
+  ASSERT_TRUE(is_member(controller));
+  launch("other", {D.name, E.name, (&controller == &A ? B : A).name});
+  drop((from(D) & to(controller)) | (from(controller) & to(D)));
+  E.lose_power();
   EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
+}
+
+TEST_F(SicknessUnderControl, APrimaryThatNoControllerHearsHoldsUpNoOtherRepair) {
+  Host& slow = A.control().leading() ? B : A;
+  operate.move("vm", slow.name);
+  launch("other", {C.name, E.name, D.name});
+  wait(2s);
+  drop(from(slow) & a<Surveyed>());
+  D.lose_power();
+  const auto replaced = [&] { return std::ranges::count(vm("other").record().goal.hosts, D.name) == 0; };
+  EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 15s));
+  EXPECT_EQ(running_on(), &slow);
 }
 
 }  // namespace
