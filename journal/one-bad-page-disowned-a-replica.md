@@ -11,7 +11,7 @@ holder, and a stale or damaged replica can answer. The replica ignores `CopyBegi
 
 **Cost.** Two new messages, which older hosts ignore. Where mending fails, the copy begins a second later and reads the replica a second time.
 
-**What is left.** A page cannot be mended if its leaf of the index is the damaged block, or if every other host has already applied a later change to it. A copy then repairs it, as before, and for that
+**What is left.** A page cannot be mended if every other host has changed it beyond the end of this replica's log. [A damaged leaf](a-damaged-index-could-not-be-mended.md) was the same at first. A copy then repairs it, as before, and for that
 time the replica's last commits may be on the holder alone.
 
 **Tests.** `Damage.TwoReplicasWithDifferentBadPagesMendEachOther` and `Damage.TheOnlyOtherLogIsNotGivenUpForOneBadPage`. Four older scenarios reported damage that was not there, or that is now mended, to provoke a copy or a

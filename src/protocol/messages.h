@@ -268,13 +268,19 @@ struct PagesWanted {
   VmId vm;
   Space space = Space::memory;
   std::vector<uint32_t> pages;  // In order.
-  std::vector<uint64_t> sums;   // One for each.
+  std::vector<uint64_t> sums;   // One for each. It is kLostSum if the index is damaged.
+  Position applied;             // What the asker's images hold.
+  LogShape log;
 };
 
 // Those that the sender can read, each as near to its sum as the sender's log brings it.
 struct PagesFound {
   VmId vm;
   Bytes changes;
+  // The others, each as it was at some committed checkpoint from `first` to `last`.
+  Bytes dated;
+  Position first;
+  Position last;
 };
 
 // Finding a VM, and reaching it through another host.

@@ -46,6 +46,41 @@ Candidates bring_forward(const Bytes& changes, Space space, const std::map<uint3
   return pages;
 }
 
+// The pages of `changes` that are known to be as they were at some checkpoint from `first` to `last`. They
+// were read once `applied` was, and after a copy any of them may be of a later checkpoint in the log.
+Candidates date(const Bytes& changes, Space space, const Log& log, CheckpointNumber applied,
+                CheckpointNumber first, CheckpointNumber last) {
+  Candidates pages;
+  std::map<uint32_t, uint64_t> read_sums;
+  for (std::string_view rest = changes.view(); const auto patch = take_patch(rest);) {
+    Candidate page{patch->header.sum};
+    apply_patch(*patch, page.content.data());
+    if (!page.right()) continue;
+    pages[patch->header.page] = page;
+    read_sums[patch->header.page] = page.wanted_sum;
+  }
+  for (CheckpointNumber number = std::min(applied, last) + 1; number <= log.last().number; ++number) {
+    if (number > first && number <= last) continue;
+    for (const Bytes& part : log.at(number).changes()) {
+      for (std::string_view rest = part.view(); const auto patch = take_patch(rest);) {
+        const PatchHeader& header = patch->header;
+        if (header.space != space) continue;
+        if (header.kind == PatchKind::clear) return {};
+        const auto page = pages.find(header.page);
+        if (page == pages.end()) continue;
+        if (number <= first) {
+          apply_patch(*patch, page->second.content.data());
+          page->second.wanted_sum = header.sum;
+        } else if (header.sum == read_sums.at(header.page)) {
+          pages.erase(page);
+        }
+      }
+    }
+  }
+  std::erase_if(pages, [](const auto& page) { return !page.second.right(); });
+  return pages;
+}
+
 Bytes as_changes(Space space, const Candidates& pages) {
   std::string changes(pages.size() * kMaxPatchSize, '\0');
   char* out = changes.data();
@@ -101,7 +136,8 @@ void Mender::ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>&
   asked_at_ = context_.now();
   const VmRecord* record = context_.directory.find(meta_.name);
   if (record == nullptr) return;
-  PagesWanted wanted{meta_.vm, range().space};
+  PagesWanted wanted{
+      .vm = meta_.vm, .space = range().space, .applied = applied_, .log = {.run_ends = log_.run_ends()}};
   for (const auto& [page, sum] : wanted_) {
     wanted.pages.push_back(page);
     wanted.sums.push_back(sum);
@@ -112,10 +148,20 @@ void Mender::ask(const std::vector<uint64_t>& read, const std::vector<uint64_t>&
 }
 
 void Mender::on(const PagesFound& found) {
-  if (!valid_changes(found.changes.view(), meta_.sizes, Author::daemon)) return;
+  for (const Bytes& changes : {found.changes, found.dated}) {
+    if (!valid_changes(changes.view(), meta_.sizes, Author::daemon)) return;
+  }
   const Space space = range().space;
   Candidates pages = bring_forward(found.changes, space, wanted_, log_);
   std::erase_if(pages, [](const auto& page) { return !page.second.right(); });
+  // As after a copy, the log will be applied over a page that is newer than the images.
+  const bool in_log = found.first == applied_ && log_.contains(found.last);
+  for (std::string_view rest = in_log ? found.dated.view() : ""; const auto patch = take_patch(rest);) {
+    Candidate page{patch->header.sum};
+    if (patch->header.space != space || patch->header.kind == PatchKind::clear) continue;
+    apply_patch(*patch, page.content.data());
+    if (page.right() && wanted_.contains(patch->header.page)) pages.emplace(patch->header.page, page);
+  }
   if (pages.empty()) return;
   for (const auto& [number, page] : pages) wanted_.erase(number);
   life_.renew();  // A check that is under way has not seen these.
@@ -128,25 +174,39 @@ void Mender::on(const PagesFound& found) {
   }));
 }
 
-void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, const Lifetime& life,
-                const HostId& asker, const PagesWanted& wanted) {
+void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, CheckpointNumber applied,
+                const Lifetime& life, const HostId& asker, const PagesWanted& wanted) {
   const std::vector<uint32_t>& pages = wanted.pages;
   if (pages.empty() || pages.size() > kAskedPages || pages.size() != wanted.sums.size() ||
       !std::ranges::is_sorted(pages) || pages.back() - pages.front() >= kCheckedPages ||
       pages.back() >= meta.sizes.pages(wanted.space))
     return;
+  const bool half_copied = meta.copying_over && !meta.mendable;
   // One bad page would fail the reading of all, so those are left out first.
-  const auto read_sound = [&context, &log, &life, asker, wanted](const std::vector<uint64_t>& own) {
+  const auto read_sound = [&context, &meta, &log, &life, applied, half_copied, asker,
+                           wanted](const std::vector<uint64_t>& own) {
     std::vector<uint32_t> sound;
     std::map<uint32_t, uint64_t> sums;
     for (size_t at = 0; const uint32_t page : wanted.pages) {
       sums[page] = wanted.sums[at++];
       if (own[page - wanted.pages.front()] != kLostSum) sound.push_back(page);
     }
-    const auto answer = [&context, &log, asker, sums, vm = wanted.vm,
-                         space = wanted.space](const Result<Bytes>& read) {
-      if (read)
-        context.send(asker, PagesFound{vm, as_changes(space, bring_forward(*read, space, sums, log))});
+    const auto answer = [&context, &meta, &log, applied, half_copied, asker, sums,
+                         wanted](const Result<Bytes>& read) {
+      if (!read) return;
+      const Candidates pages = bring_forward(*read, wanted.space, sums, log);
+      PagesFound found{wanted.vm, as_changes(wanted.space, pages)};
+      // The pages of half a copy are of no known age.
+      const auto shared =
+          !half_copied && (!meta.copying_over || meta.mendable) ? log.match(wanted.log) : std::nullopt;
+      if (shared && *shared >= wanted.applied.number && log.base().number <= applied) {
+        Candidates dated = date(*read, wanted.space, log, applied, wanted.applied.number, *shared);
+        std::erase_if(dated, [&](const auto& page) { return pages.at(page.first).right(); });
+        found.dated = as_changes(wanted.space, dated);
+        found.first = wanted.applied;
+        found.last = log.position(*shared);
+      }
+      context.send(asker, std::move(found));
     };
     if (!sound.empty())
       context.ports.store.read_pages(wanted.vm, wanted.space, std::move(sound), life.guard(answer));

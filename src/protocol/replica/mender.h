@@ -1,6 +1,7 @@
 // Mends a damaged replica in place, so that neither its log nor its sound pages are given up. It reads every
 // page again, and asks the VM's other hosts for each that still fails its sum. The sum names the content, so
-// any host may supply it: one that is behind, half copied or damaged elsewhere too.
+// any host may supply it: one that is behind, half copied or damaged elsewhere too. A page whose sum is
+// lost, or that has since changed, is named by its place in the log that the two hosts share.
 #pragma once
 
 #include "base/lifetime.h"
@@ -17,8 +18,8 @@ class Mender {
     std::function<void()> mended;  // Every page has passed. It may destroy the mender.
   };
 
-  Mender(Context& context, const ReplicaMeta& meta, const Log& log, Hooks hooks)
-      : context_(context), meta_(meta), log_(log), hooks_(std::move(hooks)) {}
+  Mender(Context& context, const ReplicaMeta& meta, const Log& log, Position applied, Hooks hooks)
+      : context_(context), meta_(meta), log_(log), applied_(applied), hooks_(std::move(hooks)) {}
 
   void tick();
   void on(const PagesFound& found);
@@ -36,6 +37,7 @@ class Mender {
   Context& context_;
   const ReplicaMeta& meta_;
   const Log& log_;
+  const Position applied_;
   Hooks hooks_;
   const Time began_ = context_.now();
   size_t space_ = 0;  // With `page_`, the first that has not passed.
@@ -48,7 +50,7 @@ class Mender {
 };
 
 // Answers another host's mender from the images and the log. `life` covers both.
-void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, const Lifetime& life,
-                const HostId& asker, const PagesWanted& wanted);
+void find_pages(Context& context, const ReplicaMeta& meta, const Log& log, CheckpointNumber applied,
+                const Lifetime& life, const HostId& asker, const PagesWanted& wanted);
 
 }  // namespace keel

@@ -26,7 +26,8 @@ void Replica::keep_mending() {
     when_durable(std::move(done));
   };
   if (!mender_)
-    mender_ = std::make_unique<Mender>(context_, meta_, log_, Mender::Hooks{write, [this] { on_mended(); }});
+    mender_ = std::make_unique<Mender>(context_, meta_, log_, log_.position(applying_),
+                                       Mender::Hooks{write, [this] { on_mended(); }});
   mender_->tick();
 }
 
@@ -55,7 +56,7 @@ void Replica::on_mended() {
 }
 
 void Replica::on(const HostId& from, const PagesWanted& wanted) {
-  find_pages(context_, meta_, log_, life_, from, wanted);
+  find_pages(context_, meta_, log_, applying_, life_, from, wanted);
 }
 
 void Replica::on(const HostId& /*from*/, const PagesFound& found) {

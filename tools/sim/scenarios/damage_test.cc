@@ -1,6 +1,7 @@
 // Pages that rot or cannot be read, on more hosts than a copy could make up for.
 #include "sim/scenarios/rot.h"
 #include "sim/scenarios/scenario.h"
+#include "storage/segments/survey.h"
 
 namespace keel::sim {
 namespace {
@@ -56,6 +57,44 @@ TEST_F(Damage, TwoReplicasWithDifferentBadPagesMendEachOther) {
   expect_resumes_with(confirmed);
   EXPECT_EQ(count(EventKind::cleared, &A) + count(EventKind::cleared, &B), 2);
 }
+
+// Whether the hosts also restart, which leaves their images at different checkpoints.
+class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {};
+
+TEST_P(DamagedLeaves, OfTwoReplicasAreMendedFromEachOther) {
+  using namespace storage;
+  const VmId id = vm().record().id;
+  const auto leaves_of = [&](Host& host) {
+    return segments::survey(*host.disk.files, 0)->replays.at(id).leaves->places;
+  };
+  for (int tries = 0; leaves_of(A).size() < 2 || leaves_of(B).size() < 2; ++tries) {
+    ASSERT_LT(tries, 500);
+    ASSERT_TRUE(answered(settle({&A}, 250), kPromptly));
+    wait(kPromptly);
+  }
+  C.lose_power();
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  const auto unmended = drop(a<PagesFound>());
+  for (Host* host : {&A, &B}) {
+    const auto places = leaves_of(*host);
+    const uint64_t address = (host == &A ? *places.begin() : *places.rbegin()).second.extents.at(0).address;
+    const auto data = host->disk.files->open(segments::kDataName, Access::write).value();
+    ASSERT_TRUE(data->write_durably(address, "rot"));
+    host->node().replica_damaged(id, "rot");
+  }
+  wait(kPromptly);
+  lift(unmended);
+  for (Host* host : {&A, &B}) {
+    if (!GetParam()) break;
+    host->crash();
+    host->start();
+  }
+  expect_resumes_with(confirmed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Damage, DamagedLeaves, testing::Bool());
 
 TEST_F(Damage, TheOnlyOtherLogIsNotGivenUpForOneBadPage) {
   drop(touching(C) | touching(D) | touching(E));
