@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness import wait_for
 from harness.load import VMS, Load
 from open_bugs import open_bug
 
@@ -107,3 +108,19 @@ def test_two_old_disks_and_a_laggard_do_not_undo_a_reply(start_cluster):
     cluster.dev("heal")
     with contextlib.suppress(TimeoutError):  # To stay paused is right too.
         assert cluster.send("vm", "count", timeout=WATCH_S) != confirmed
+
+
+def test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
+    cluster.dev("kill", "h3")
+    snapshots = {host: cluster.dev("snapshot", host)["snapshot"] for host in ("h1", "h2")}
+    cluster.send("vm", "count")
+    time.sleep(13)  # The lease store hears of a position within 10 s.
+    for host, snapshot in snapshots.items():
+        cluster.dev("kill", host, restore=snapshot)
+    cluster.dev("heal")
+    with pytest.raises(TimeoutError):
+        cluster.send("vm", "count", patience=WATCH_S)
+    for host in snapshots:
+        wait_for(lambda: cluster.events(kind="disk_renewed", host=host)[1:], f"{host} to notice")

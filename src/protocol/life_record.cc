@@ -31,7 +31,8 @@ LifeRecord parse_life(json in) {
                     .follows = take(in, "follows"),
                     .address = take(in, "address"),
                     .lost = take(in, "lost"),
-                    .version = take_or(in, "version", kUnstatedVersion)};
+                    .version = take_or(in, "version", kUnstatedVersion),
+                    .reached = take_or(in, "reached", uint64_t{0})};
   if (in.contains("stopped_at")) {
     record.left = Evidence{record.life, disk, take(in, "stopped_at")};
     for (const json& vm : take(in, "suspects")) record.left->suspects.push_back({from_hex(vm)});
@@ -63,6 +64,7 @@ std::string encode_life(const LifeRecord& record) {
            {"address", record.address},
            {"lost", record.lost},
            {"version", record.version}};
+  if (record.reached > 0) out["reached"] = record.reached;
   if (record.left) {
     out["stopped_at"] = record.left->position;
     out["suspects"] = json::array();

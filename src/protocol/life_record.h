@@ -29,6 +29,7 @@ struct LifeRecord {
   Revision revision = 0;               // The store's revision of this value; not itself stored.
   Version version = kUnstatedVersion;  // The newest that this life's daemon has.
   std::string unknown;                 // The fields of later versions (stored_json.h).
+  uint64_t reached = 0;  // A position that the disk's store has had. Only an old copy opens at a lower one.
 
   // It counts as a new life, so a daemon that is in fact running has no vote, and exits.
   LifeRecord declared_lost() const;

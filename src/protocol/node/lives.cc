@@ -4,6 +4,7 @@ namespace keel {
 namespace {
 
 constexpr Duration kBetweenNews = 500ms;
+constexpr Duration kBetweenPositions = 5s;
 constexpr const char* kStarting = "waiting for the lease store, to begin this host's new life";
 
 }  // namespace
@@ -147,7 +148,7 @@ std::string Lives::sign_of_loss(const LifeRecord& before) const {
   if (before.disk != identity_.id) return {};
   const std::optional<Evidence> evidence = evidence_of(before);
   const bool behind =
-      identity_.boots < before.follows ||
+      identity_.boots < before.follows || (!context_.life && position_at_start_ < before.reached) ||
       (evidence && (identity_.boots < evidence->life.value || position_at_start_ < evidence->position));
   return behind ? "the disk is an old copy" : "";
 }
@@ -171,13 +172,15 @@ void Lives::register_after(const LifeRecord& before) {
                 .address = context_.config.address,
                 .revision = before.revision,
                 .version = own_versions().newest,
-                .unknown = before.unknown};
+                .unknown = before.unknown,
+                .reached = before.disk == identity_.id ? before.reached : 0};
   write();
 }
 
 void Lives::tick() {
   context_.leases.tick();
   probe_disk();
+  note_position();
   if (context_.now() < next_write_) return;
   const bool leaving = stage_ == Stage::stopping && !hooks_.writing();
   const bool due = news_ && context_.now() >= next_news_;
@@ -185,9 +188,24 @@ void Lives::tick() {
     news_ = false;
     unwritten_ = record_;
     ++unwritten_->serial;
+    // An older release would keep it for another disk.
+    if (context_.level() >= kSixthLevel) unwritten_->reached = std::max(record_.reached, positions_.front());
     if (leaving) unwritten_->left = context_.evidence();
   }
   if (unwritten_) write();
+}
+
+// While a member is out, commits are on two disks alone, and only the lease store could show that both were
+// put back. It is told a position of some seconds ago, since a disk that is known to be old loses its votes.
+void Lives::note_position() {
+  if (stage_ != Stage::living || context_.now() < next_position_) return;
+  next_position_ = context_.now() + kBetweenPositions;
+  positions_ = {positions_.back(), context_.ports.store.position()};
+  if (context_.level() < kSixthLevel || positions_.front() <= record_.reached) return;
+  news_ = news_ || std::ranges::any_of(context_.directory.all(), [this](const VmRecord& record) {
+            return !record.goal.deleted && record.member_on(context_.self()) != nullptr &&
+                   std::ranges::any_of(record.members, &Member::out);
+          });
 }
 
 // Saving the identity again changes nothing, and takes the way that every checkpoint takes.

@@ -51,6 +51,7 @@ class Lives {
   std::optional<Evidence> evidence_of(const LifeRecord& before) const;
   std::string sign_of_loss(const LifeRecord& before) const;
   void probe_disk();
+  void note_position();
   void write();
   void on_written(const LifeRecord& now);
   void begin();
@@ -76,6 +77,8 @@ class Lives {
   Time next_news_ = kLongAgo;
   Time next_probe_ = kLongAgo;
   uint64_t position_seen_ = 0;
+  Time next_position_ = kLongAgo;
+  std::array<uint64_t, 2> positions_{};  // The store's, at the last two looks.
   std::string reason_to_exit_;
   Lifetime stage_lifetime_;
   Lifetime lifetime_;
