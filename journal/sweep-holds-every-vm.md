@@ -1,4 +1,4 @@
-# A sweep that is behind silences every VM of its host
+# A sweep that was behind silenced every VM of its host
 
 Found by the tester `upkeep`, a model. Case: `a-sweep-holds-every-vm-of-its-host`.
 
@@ -7,10 +7,13 @@ One guest changed 900 bytes in each of many pages of 896 MiB, on disks of 40 to 
 grew to four times its pages.
 
 ## Cause
-By reading: `has_room` in segments/sweeper.cc refuses every VM while the sweep is behind, until the whole sweep ends.
+`has_room` refused every VM while the sweep was behind, until the whole sweep ended. On a volume of the advised size, a sweep also planned to clean into all the room that was left.
 
 ## Fix
-None yet. To try: hold back only the replicas whose patches the sweep is behind on.
+A replica within its share of the limits goes on. A sweep leaves half of the small replicas' room to the log, and each may use its share of that.
+
+## Cost, and what is left
+The indexes may take half as much memory again. The store still swells while the log is up to 2 GiB ahead of a sweep, if the volume has the room.
 
 ## Test
-Expected to fail: tests/test_sweeps.py.
+`StoreTest.ASweepThatIsBehindHoldsUpOnlyTheReplicaThatOutranIt`.

@@ -39,6 +39,13 @@ class StoreTest : public testing::Test, public TestHost {
     ASSERT_TRUE(completes([&](auto done) { store->begin_copy(kVm, {}, done); }));
   }
 
+  // It may leave pages of any logged checkpoint in the images.
+  void end_a_repair() {
+    ReplicaMeta meta = test_meta();
+    meta.copying_over = 1;
+    ASSERT_TRUE(save(meta) && save(test_meta()));
+  }
+
   void damage_page(uint32_t page) { flip_bit(segments::kDataName, address_of_page(page)); }
 
   std::vector<VmId> corrupt;
@@ -503,9 +510,62 @@ TEST_F(StoreTest, ADamagedPageIsNeverServed) {
   EXPECT_EQ(result.error().code, Errc::corrupt);
 }
 
+TEST_F(StoreTest, ASweepThatIsBehindHoldsUpOnlyTheReplicaThatOutranIt) {
+  constexpr VmId kHeavy{8};
+  constexpr ImageSizes kLarge{4000, 8};
+  ASSERT_TRUE(save(test_meta(kHeavy, kLarge)));
+  std::mt19937_64 random(1);
+  const Checkpoint scattered = ModelImages().mutate(random, {Generation{1}, 1}, 4000, kLarge);
+  ASSERT_TRUE(append(scattered, kHeavy));
+  store->apply(kHeavy, scattered, [] {});
+  store->save(test_meta(), [] {});
+  while (store->stats().index_bytes <= options.settings.memory) ASSERT_TRUE(step());
+  std::map<VmId, uint64_t> index_when_durable;
+  for (const auto& [vm, number] : {std::pair(kHeavy, 2), {kVm, 1}}) {
+    store->append(vm, filling(number, 0, 1, 'a'),
+                  [&, own = vm] { index_when_durable[own] = store->stats().index_bytes; });
+  }
+  settle();
+  EXPECT_GT(index_when_durable.at(kVm), options.settings.memory);
+  EXPECT_LT(index_when_durable.at(kHeavy), options.settings.memory);
+}
+
+TEST_F(StoreTest, ACopyThatSharesItsBlocksStopsNeitherASmallReplicaNorARemoval) {
+  constexpr VmId kLarge{8};
+  constexpr uint32_t kPages = 600;
+  ASSERT_TRUE(save(test_meta(kLarge, {kPages, 8})));
+  CheckpointNumber last = 0;
+  const auto overwrite = [&] {
+    ++last;
+    return commit(filling(last, last * 4 % kPages, 4, 'a'), kLarge);
+  };
+  while (last < kPages) ASSERT_TRUE(overwrite());
+  files->share_blocks(segments::kDataName, store->stats().held_bytes / 3);
+  while (overwrite()) ASSERT_LT(last, 2 * kPages);
+  for (CheckpointNumber number = 1; number <= 3; ++number) ASSERT_TRUE(commit(filling(number, 0, 1, 'b')));
+  EXPECT_TRUE(completes([&](auto done) { store->remove(kLarge, done); }));
+}
+
+TEST_F(StoreTest, ARestartRefusesAnExportOnlyIfARepairHasLeftTheImagesMixed) {
+  constexpr VmId kOther{8};
+  ASSERT_TRUE(save(test_meta(kOther)));
+  ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
+  ASSERT_TRUE(append(filling(2, 1, 1, 'b')));
+  CheckpointNumber others = 0;
+  for (const bool repaired : {false, true}) {
+    if (repaired) end_a_repair();
+    for (const int churn : {0, 40}) {  // The second makes a root take the log's place.
+      for (int count = 0; count < churn; ++count) ASSERT_TRUE(append(filling(++others, 0, 4, 'c'), kOther));
+      reopen_after_power_loss();
+      EXPECT_EQ(digest().has_value(), !repaired) << churn;
+    }
+  }
+}
+
 TEST_F(StoreTest, AfterACrashOnlyPagesThatTheLogWillPatchAreExcused) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   ASSERT_TRUE(append(filling(2, 1, 1, 'b')));
+  end_a_repair();
   reopen_after_crash();
   damage_page(1);
   damage_page(0);
@@ -525,6 +585,7 @@ TEST_F(StoreTest, APatchExcusesNoDamageThatItWouldLeave) {
   changes.resize(write_range_patch(changes.data(), Space::memory, 0, content.data(), 100, 50) -
                  changes.data());
   ASSERT_TRUE(append(Checkpoint::seal({Generation{1}, 2}, Bytes(changes), {})));
+  end_a_repair();
   reopen_after_crash();
   const uint64_t start =
       address_of_page(0) / kBlockSize * kBlockSize + sizeof(segments::FrameHead) + sizeof(PatchHeader);

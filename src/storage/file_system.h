@@ -54,6 +54,11 @@ class File {
   // The first offset from here on that may not be in a hole.
   virtual Result<std::optional<uint64_t>> next_data(uint64_t offset) = 0;
 
+  // The parts of a range whose blocks another file has too, as after `cp` on XFS. Overwriting them takes
+  // room. Each is given as its start and its end.
+  using Ranges = std::vector<std::pair<uint64_t, uint64_t>>;
+  virtual Ranges shared(uint64_t /*offset*/, uint64_t /*size*/) { return {}; }
+
   // Sends a range to the device and waits, so that `sync` finds little left to do. Promises nothing.
   virtual Result<> write_back(uint64_t offset, uint64_t size) = 0;
   virtual Result<> sync() = 0;

@@ -1,7 +1,10 @@
 #include "storage/posix_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -155,6 +158,25 @@ class PosixFile final : public File {
     if (found >= 0) return found;
     if (errno == ENXIO) return std::nullopt;
     return os_error(Errc::io, "seek in", path_);
+  }
+
+  // A file system that cannot say shares nothing.
+  Ranges shared(uint64_t offset, uint64_t size) override {
+    constexpr uint32_t kExtents = 64;
+    alignas(fiemap) std::array<char, sizeof(fiemap) + kExtents * sizeof(fiemap_extent)> buffer{};
+    fiemap& map = *reinterpret_cast<fiemap*>(buffer.data());
+    Ranges ranges;
+    for (const uint64_t end = offset + size; offset < end;) {
+      map.fm_start = offset;
+      map.fm_length = end - offset;
+      map.fm_extent_count = kExtents;
+      if (ioctl(fd_.get(), FS_IOC_FIEMAP, &map) != 0 || map.fm_mapped_extents == 0) break;
+      for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
+        offset = extent.fe_logical + extent.fe_length;
+        if ((extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0) ranges.emplace_back(extent.fe_logical, offset);
+      }
+    }
+    return ranges;
   }
 
   Result<> write_back(uint64_t offset, uint64_t size) override {

@@ -173,6 +173,41 @@ TEST_F(Unreadable, ADiskThatReadsNothingForAWhileLosesNothing) {
   EXPECT_EQ(read_files(*store), models[kVm]);
 }
 
+using Rot = Unreadable;
+
+TEST_F(Rot, ThatHasBeenFoundDoesNotCostTheNextStartItsLog) {
+  ASSERT_TRUE(write(kVm, 0, 2) && write(kVm, 2, 1));
+  flip_bit(kDataName, address_of_page(1));
+  ReplicaMeta damaged = test_meta();
+  damaged.copying_over = last[kVm];
+  damaged.mendable = true;
+  ASSERT_TRUE(save(damaged));
+  const Bytes right = filling(0, 1, 1, models[kVm].page(Space::memory, 1)[0]).guest;
+  ASSERT_TRUE(completes([&](auto done) { store->write_pages(kVm, right, done); }) && save(test_meta()));
+  reopen_after_power_loss();
+  ASSERT_EQ(recovered.replicas.at(0).damage, "");
+  for (const Checkpoint& logged : recovered.replicas[0].log) ASSERT_TRUE(apply(logged));
+  EXPECT_EQ(read_files(*store), models[kVm]);
+}
+
+TEST_F(Rot, InWhatOnlyAStartReadsIsPutOutOfItsWay) {
+  options.scrub_bytes_per_s = KiB;
+  reopen_after_crash();
+  ASSERT_TRUE(write(kVm, 0, 20));
+  churn();
+  ASSERT_TRUE(write(kVm, 21, 1));
+  const uint64_t overwritten = address_of_page(21);
+  ASSERT_TRUE(write(kVm, 21, 1) && write(kVm, 22, 1));
+  flip_bit(kDataName, overwritten);
+  const stored::Root root = read_root(*files).value().value().root;
+  for (const stored::Root::Segment& segment : root.segments()) flip_bit(kDataName, segment.last_address());
+  bool late = false;
+  after(11min, [&] { late = true; });
+  while (!late) run_timers(1);
+  reopen_after_power_loss();
+  EXPECT_EQ(recovered.damage + recovered.replicas.at(0).damage, "");
+}
+
 TEST_F(Unreadable, ReadErrorsThatComeAndGoCostAStartNothing) {
   ASSERT_TRUE(write(kVm, 0, 3));
   churn();

@@ -63,6 +63,7 @@ class WatchedFile final : public File {
   }
 
   Result<std::optional<uint64_t>> next_data(uint64_t offset) override { return file_->next_data(offset); }
+  Ranges shared(uint64_t offset, uint64_t size) override { return file_->shared(offset, size); }
   Result<> write_back(uint64_t offset, uint64_t size) override {
     return noting_failure(file_->write_back(offset, size));
   }

@@ -26,6 +26,7 @@ struct FakeFileSystem::Inode {
   std::map<uint64_t, Version> really;  // For each block whose sync failed, what the disk holds instead.
   bool direct = false;                 // Then it is the device's own cache that shows such blocks.
   std::set<uint64_t> unreadable;
+  std::set<uint64_t> shared;
 
   Version at(uint64_t index) const {
     const auto found = blocks.find(index);
@@ -42,6 +43,7 @@ struct FakeFileSystem::Inode {
 
   void set(uint64_t index, Version version) {
     unreadable.erase(index);
+    shared.erase(index);
     if (const auto held = really.extract(index)) earlier[index].push_back(held.mapped());
     earlier[index].push_back(at(index));
     show(index, std::move(version));
@@ -123,7 +125,7 @@ class FakeFileSystem::OpenFile final : public File {
     if (auto allowed = disk_.begin_change(); !allowed) return allowed;
     for (uint64_t index = offset / kBlockSize; index * kBlockSize < offset + size; ++index) {
       if (inode_->at(index)) continue;
-      if (disk_.full_) return fail(Errc::busy, "reserve: No space left on device");
+      if (!disk_.take_block()) return fail(Errc::busy, "reserve: No space left on device");
       inode_->set(index, kZeros);
     }
     inode_->size = std::max(inode_->size, offset + size);
@@ -132,8 +134,21 @@ class FakeFileSystem::OpenFile final : public File {
 
   Result<> discard(uint64_t offset, uint64_t size) override {
     return disk_.begin_change().map([&] {
-      for (uint64_t at = offset; at < offset + size; at += kBlockSize) inode_->set(at / kBlockSize, nullptr);
+      for (uint64_t at = offset; at < offset + size; at += kBlockSize) {
+        const uint64_t index = at / kBlockSize;
+        if (disk_.free_blocks_ && inode_->at(index) && !inode_->shared.contains(index)) ++*disk_.free_blocks_;
+        inode_->set(index, nullptr);
+      }
     });
+  }
+
+  Ranges shared(uint64_t offset, uint64_t size) override {
+    Ranges ranges;
+    for (const uint64_t index : inode_->shared) {
+      if (index * kBlockSize - offset < size)
+        ranges.emplace_back(index * kBlockSize, (index + 1) * kBlockSize);
+    }
+    return ranges;
   }
 
   Result<std::optional<uint64_t>> next_data(uint64_t offset) override {
@@ -166,7 +181,8 @@ class FakeFileSystem::OpenFile final : public File {
       const size_t within = offset % kBlockSize;
       const size_t count = std::min(bytes.size(), kBlockSize - within);
       const Version before = inode_->at(offset / kBlockSize);
-      if (!before && disk_.full_) return fail(Errc::busy, "write: No space left on device");
+      if ((!before || inode_->shared.contains(offset / kBlockSize)) && !disk_.take_block())
+        return fail(Errc::busy, "write: No space left on device");
       if (count < kBlockSize && inode_->unreadable.contains(offset / kBlockSize))
         return fail(Errc::io, "write: Input/output error");
       auto block = before ? std::make_shared<Block>(*before) : std::make_shared<Block>();
@@ -183,6 +199,18 @@ class FakeFileSystem::OpenFile final : public File {
   std::shared_ptr<Inode> inode_;
   Access access_;
 };
+
+void FakeFileSystem::share_blocks(const std::string& name, uint64_t room) {
+  Inode& inode = *files_.at(name);
+  for (const auto& [index, version] : inode.blocks) inode.shared.insert(index);
+  free_blocks_ = room / kBlockSize;
+}
+
+bool FakeFileSystem::take_block() {
+  if (free_bytes() == 0) return false;
+  if (free_blocks_) --*free_blocks_;
+  return true;
+}
 
 Result<> FakeFileSystem::begin_change() {
   if (operations_left_ && (*operations_left_)-- == 0) {

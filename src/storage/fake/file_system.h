@@ -26,7 +26,7 @@ class FakeFileSystem final : public FileSystem {
   Result<> remove(const std::string& name) override;
   Result<std::vector<std::string>> list() override;
   Result<> sync() override;
-  uint64_t free_bytes() override { return full_ ? 0 : uint64_t{1} << 40; }
+  uint64_t free_bytes() override { return full_ ? 0 : free_blocks_.value_or(uint64_t{1} << 28) * kBlockSize; }
   void pause(Duration /*time*/) override {}
 
   // Stops the host in the middle of a task: after this many more writes, syncs and the like, one is cut
@@ -44,6 +44,8 @@ class FakeFileSystem final : public FileSystem {
   void fail_next_sync() { fail_sync_ = true; }
   // While it is full, writes that need a new block or a new file fail.
   void set_full(bool full) { full_ = full; }
+  // As a copy of the file on XFS does. From then on the disk has only so much room.
+  void share_blocks(const std::string& name, uint64_t room);
   // Flips one bit of a file whose name starts with `prefix`, and returns that name, or "" if none has data.
   // Rot takes time, so everything is written back first.
   std::string rot(std::string_view prefix = {});
@@ -63,6 +65,7 @@ class FakeFileSystem final : public FileSystem {
   class OpenFile;
 
   Result<> begin_change();
+  bool take_block();
   std::pair<std::string, uint64_t> settled_block(std::string_view prefix);  // A file's name, and an index.
   bool coin() { return (random_() & 1) != 0; }
   void lose_unsynced(Inode& inode);
@@ -72,6 +75,7 @@ class FakeFileSystem final : public FileSystem {
   Directory files_;
   Directory durable_files_;
   std::optional<uint64_t> operations_left_;
+  std::optional<uint64_t> free_blocks_;
   uint64_t bytes_read_ = 0;
   bool stopped_ = false;
   bool fail_sync_ = false;

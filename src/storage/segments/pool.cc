@@ -7,6 +7,7 @@ namespace keel::storage::segments {
 namespace {
 
 constexpr Duration kAskReadersAgain = 10ms;
+constexpr Duration kFindSharedAgain = 2s;
 constexpr uint64_t kWrittenAhead = 2;
 // The store leaves this share of what it could have, up to this much, to its roots and to other programs.
 constexpr uint64_t kLeftShare = 32;
@@ -90,12 +91,14 @@ void Pool::shrink_to(uint64_t count) {
 
 void Pool::adjust() {
   if (adjusting_) return;
+  if (!shared_and_free_.empty()) return give_back(std::exchange(shared_and_free_, {}));
   if (free() < wanted_free_ && to_be_had() > 0) return grow();
   borrowing_ = borrowing_ && free() == 0 && retired_ == 0;
   if (borrowing_ && held() < limit_ && disk_free_ >= segment_size()) return grow();
   refused_ = false;
   if (const auto number = tainted_and_free()) return begin_filling(*number);
-  if (free() > 2 * wanted_free_ && held() > most_held_) return give_back();
+  if (free() > 2 * wanted_free_ && held() > most_held_)
+    return give_back({unwritten_.empty() ? *open_.free.rbegin() : *unwritten_.rbegin()});
   if (keeping_written_ && free() - unwritten_.size() < kWrittenAhead && free() >= wanted_free_ &&
       !unwritten_.empty()) {
     begin_filling(*unwritten_.begin());
@@ -173,13 +176,47 @@ void Pool::fill_with_zeros(uint64_t done) {
       });
 }
 
-void Pool::give_back() {
-  const uint64_t number = unwritten_.empty() ? *open_.free.rbegin() : *unwritten_.rbegin();
-  open_.free.erase(number);
-  unwritten_.erase(number);
+void Pool::add_free(uint64_t number) { (is_shared(number) ? shared_and_free_ : open_.free).insert(number); }
+
+// Again and again, until the copy is gone.
+void Pool::find_shared() {
+  if (std::exchange(finding_shared_, true)) return;
+  const auto find = [this, held = held()]() -> Result<std::set<uint64_t>> {
+    std::set<uint64_t> numbers;
+    if (disk_.files().free_bytes() > held * segment_size()) return numbers;
+    for (const auto& [start, end] : open_.data->shared(0, open_.data->size().value_or(0))) {
+      for (uint64_t number = start / segment_size(); number * segment_size() < end; ++number)
+        numbers.insert(number);
+    }
+    return numbers;
+  };
+  disk_.run(Crew::images, find, [this](std::set<uint64_t> numbers) {
+    shared_ = std::move(numbers);
+    for (const uint64_t number : std::exchange(open_.free, {})) add_free(number);
+    std::erase_if(unwritten_, [this](uint64_t number) { return is_shared(number); });
+    disk_free_ = disk_.files().free_bytes();
+    adjust();
+    on_room_();
+    disk_.after(kFindSharedAgain, [this] {
+      finding_shared_ = false;
+      if (!shared_.empty()) find_shared();
+    });
+  });
+}
+
+void Pool::give_back(std::set<uint64_t> numbers) {
+  for (const uint64_t number : numbers) {
+    open_.free.erase(number);
+    unwritten_.erase(number);
+    shared_.erase(number);
+    tainted_.erase(number);
+  }
   adjusting_ = true;
-  const auto discard = [this, number] {
-    return health().and_then([&] { return open_.data->discard(number * segment_size(), segment_size()); });
+  const auto discard = [this, numbers = std::move(numbers)] {
+    Result<> done = health();
+    for (auto number = numbers.begin(); done && number != numbers.end(); ++number)
+      done = open_.data->discard(*number * segment_size(), segment_size());
+    return done;
   };
   disk_.run(Crew::log, discard, [this] {
     disk_free_ = disk_.files().free_bytes();
@@ -197,7 +234,7 @@ void Pool::retire(const std::vector<uint64_t>& numbers, std::weak_ptr<const void
 
 void Pool::free_retired() {
   for (; !retiring_.empty() && retiring_.front().era.expired(); retiring_.pop_front()) {
-    open_.free.insert(retiring_.front().numbers.begin(), retiring_.front().numbers.end());
+    for (const uint64_t number : retiring_.front().numbers) add_free(number);
     retired_ -= retiring_.front().numbers.size();
   }
   if (retiring_.empty()) return;
@@ -219,6 +256,7 @@ void Pool::write(uint64_t address, std::function<void(std::string&)> make,
   auto task = [this, address, make = std::move(make), after = std::move(after_sync)]() -> Result<Written> {
     KEEL_TRY(health());
     thread_local std::string bytes;  // A new one would cost a fault for each page.
+    const bool shared = address % segment_size() == 0 && !open_.data->shared(address, segment_size()).empty();
     make(bytes);
     auto result = open_.data->write_durably(address, bytes);
     if (result && after) result = after();
@@ -226,9 +264,12 @@ void Pool::write(uint64_t address, std::function<void(std::string&)> make,
       const std::lock_guard lock(mutex_);
       health_ = result;
     }
-    return result.map([&] { return Written{address, witness(bytes)}; });
+    return result.map([&] { return Written{address, witness(bytes), shared}; });
   };
-  disk_.run(Crew::log, std::move(task), std::move(then));
+  disk_.run(Crew::log, std::move(task), [this, then = std::move(then)](Written written) {
+    if (written.was_shared) find_shared();
+    then(written);
+  });
 }
 
 }  // namespace keel::storage::segments

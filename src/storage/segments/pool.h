@@ -72,6 +72,10 @@ class Pool {
   bool purged() const { return format() == kFormatVersion && tainted_.empty(); }
   std::optional<uint64_t> tainted_and_free() const;
 
+  // A copy of the file has its blocks too, and the disk has too little room for both. It is not worth
+  // cleaning, and once free it becomes a hole, which frees nothing.
+  bool is_shared(uint64_t number) const { return shared_.contains(number); }
+
   // Each counts segments.
   uint64_t free() const { return open_.free.size(); }
   uint64_t held() const { return open_.used.size() + retired_ + free() + (filling_ ? 1 : 0); }
@@ -100,6 +104,7 @@ class Pool {
   struct Written {
     uint64_t address = 0;
     uint64_t sum = 0;
+    bool was_shared = false;  // Known only of a segment's first write.
   };
   void write(uint64_t address, std::function<void(std::string&)> make, std::function<Result<>()> after_sync,
              std::function<void(Written)> then);
@@ -121,7 +126,9 @@ class Pool {
   void begin_filling(uint64_t number);
   void fill_with_zeros(uint64_t done);
   Result<> health();
-  void give_back();
+  void give_back(std::set<uint64_t> numbers);
+  void find_shared();
+  void add_free(uint64_t number);
   void free_retired();
 
   Disk& disk_;
@@ -133,6 +140,9 @@ class Pool {
   std::set<uint64_t> unwritten_;     // Those of the free segments that are new to the file.
   std::optional<uint64_t> filling_;  // Being filled with zeros, and free again after that.
   std::set<uint64_t> tainted_;
+  std::set<uint64_t> shared_;
+  std::set<uint64_t> shared_and_free_;  // About to become holes.
+  bool finding_shared_ = false;
   bool keeping_written_ = false;
   std::deque<Retired> retiring_;
   uint64_t retired_ = 0;

@@ -42,7 +42,10 @@ void Replica::log(const std::shared_ptr<Life>& life, Record record, Done done) {
     // A copy compares every page, and most of the log that it drops is likely to be right.
     const auto* reset = std::get_if<ResetRecord>(&record);
     while (reset != nullptr && !reset->images_synced && !durable().log.empty()) apply_next();
+    const bool was_mendable = parts_.contents.replicas.contains(vm_) && durable().meta.mendable;
     KEEL_ASSERT(parts_.contents.add(record, body));
+    // The bad bytes may still be in the log since the last root, and a start would drop all of that for them.
+    if (was_mendable && !durable().meta.mendable) parts_.sweeper.sweep_soon();
     held().unswept += size;
     if (held().index && std::holds_alternative<MetaRecord>(record)) held().index->grow(durable().meta.sizes);
     if (held().index) return;
@@ -98,7 +101,7 @@ void Replica::remove(Done done) {
   life->overtaken = parts_.writer.abandon(vm_);
   const auto enter = [this](const Extents&) {
     KEEL_ASSERT(parts_.contents.add(RemoveRecord{vm_}, {}));
-    parts_.sweeper.replica_removed();
+    parts_.sweeper.sweep_soon();
   };
   const auto removed = [life] {
     while (!life->overtaken.empty()) {  // Each may add more.
@@ -233,8 +236,7 @@ void Replica::mend_key() {
 void Replica::take_instant(Callback<Instant> done) {
   order_.add(Kind::at_once, [this, life = life_, done = std::move(done)] {
     if (life->doomed) return done(was_removed());
-    if (durable().mixed())
-      return done(fail(Errc::busy, "the replica is catching up after a copy or a restart"));
+    if (durable().mixed()) return done(fail(Errc::busy, "the replica is catching up after a copy"));
     done(Instant{held().index->whole_view(), durable().applied, held().index});
   });
 }

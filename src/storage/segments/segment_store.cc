@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kCheckEvery = 500ms;
 constexpr Duration kCheckRootEvery = 1min;
+constexpr Duration kSweepEvery = 10min;
+constexpr size_t kCheckedSegments = 8;   // At a time.
 constexpr uint64_t kScrubbedPages = 64;  // At a time.
 static_assert(kLeafPages % kScrubbedPages == 0);
 
@@ -43,6 +45,8 @@ class SegmentStore final : public DiskStore {
       start_scrubbing();
       keep_mending_keys({});
       keep_mending_root();
+      keep_checking_witnesses(0);
+      keep_log_short();
     }
   }
 
@@ -199,6 +203,54 @@ class SegmentStore final : public DiskStore {
     disk_.after(kCheckRootEvery, [this] {
       sweeper_.mend_root();
       keep_mending_root();
+    });
+  }
+
+  // The scrub reads only pages, and a start needs every byte of the checkpoints since the last root.
+  void keep_log_short() {
+    disk_.after(kSweepEvery, [this] {
+      if (std::ranges::any_of(contents_.replicas, [](const auto& held) { return held.second.unswept > 0; })) {
+        sweeper_.sweep_soon();
+        sweeper_.go_on();
+      }
+      keep_log_short();
+    });
+  }
+
+  // A start would take a segment whose witness has rotted for one of another age. Now the file is known to be
+  // the store's own, so the next root notes what is there.
+  void keep_checking_witnesses(uint64_t from) {
+    disk_.after(kCheckEvery, [this, from] {
+      auto next = pool_.used().lower_bound(from);
+      for (size_t count = 0; count < kCheckedSegments && next != pool_.used().end(); ++count, ++next) {
+        if (next->second.written) check_witnesses(next->first, next->second);
+      }
+      keep_checking_witnesses(next == pool_.used().end() ? 0 : next->first);
+    });
+  }
+
+  void check_witnesses(uint64_t number, const Segment& known) {
+    const auto read = [this, number, known]() -> Result<Segment> {
+      Segment found = known;
+      for (const auto& [address, sum] : {std::pair(number * pool_.segment_size(), &found.first_sum),
+                                         {known.last_address, &found.last_sum}}) {
+        std::array<char, kWitnessSize> bytes;
+        if (pool_.data()->read(address, bytes)) *sum = witness({bytes.data(), bytes.size()});
+      }
+      return found;
+    };
+    disk_.run(Crew::images, read, [this, number, known](const Segment& found) {
+      const auto witnesses = [](const Segment& of) {
+        return std::tie(of.first_sum, of.last_address, of.last_sum);
+      };
+      const auto now = pool_.used().find(number);
+      if (now == pool_.used().end() || witnesses(now->second) != witnesses(known) ||
+          witnesses(found) == witnesses(known))
+        return;
+      now->second.first_sum = found.first_sum;
+      now->second.last_sum = found.last_sum;
+      sweeper_.sweep_soon();
+      sweeper_.go_on();
     });
   }
 

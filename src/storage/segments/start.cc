@@ -111,7 +111,6 @@ class Starter {
       KEEL_TRY(checkpoint);
       replica.log[at].checkpoint = std::move(*checkpoint);
     }
-    replica.mixed_until = replica.last();  // A copy may have ended just before.
     return {};
   }
 

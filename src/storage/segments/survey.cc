@@ -132,6 +132,10 @@ class Surveyor {
         damaged("the root contradicts itself");
       }
     }
+    for (auto& [vm, replica] : survey_.contents.catalog.replicas) {
+      const auto mix = std::ranges::find(root_.mixes(), vm.value, &stored::Root::Mix::vm);
+      replica.mixed_until = mix != root_.mixes().end() ? mix->until() : replica.last();
+    }
     survey_.contents.catalog.position = root_.position();
     survey_.contents.catalog.damage = root_.damage();
     survey_.end = {root_.sequence(), root_.address(), root_.run()};

@@ -88,11 +88,12 @@ void Sweeper::take_stock() {
     yielded = std::max(yielded, yielded_by(held));
   }
   owed_bytes_ = owed;
+  yielded_ = yielded / size;
   owed_ = owed / sure_to_hold() + 1;
   soon_owed_ = unapplied / sure_to_hold();
   // Enough for one sweep that gains nothing, and then for one that cleans.
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
-  const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded / size);
+  const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded_);
   // On a small volume the least size would keep the room of deleted VMs for ever.
   const uint64_t least = std::min(settings_.least / size, usable / 2);
   target_ = std::min(usable, std::max(2 * pages_ * kPageSize / size, least));
@@ -106,13 +107,37 @@ bool Sweeper::behind() const {
   return writer_.logged() - swept_at_ > kMostBehind * settings_.replay || memory_ > settings_.memory;
 }
 
+// All such replicas together make up no more than half of either limit.
+bool Sweeper::is_light(const Held& held) const {
+  const uint64_t shares = 2 * contents_.replicas.size();
+  return held.unswept <= kMostBehind * settings_.replay / shares &&
+         held.index->memory() <= settings_.memory / shares;
+}
+
+// Half of the room that the smaller replicas could take now. A sweep would otherwise plan to clean into all
+// of it.
+uint64_t Sweeper::to_spare() const {
+  return std::min(minus(pool_.room(), kept_ + soon_owed_ + 1), yielded_) / 2;
+}
+
+// Whether it stays within its share of what the sweep under way has left to the log.
+bool Sweeper::is_spared(VmId vm, const Held& held, uint64_t bytes) const {
+  if (!round_) return false;
+  const auto at_start = round_->unswept.find(vm);
+  const uint64_t logged = minus(held.unswept, at_start == round_->unswept.end() ? 0 : at_start->second);
+  return logged + bytes <= round_->spared * pool_.segment_size() / contents_.replicas.size();
+}
+
 bool Sweeper::has_room(VmId vm, uint64_t bytes) const {
-  if (behind()) return false;
+  const auto found = contents_.replicas.find(vm);
+  const Held* held = found == contents_.replicas.end() ? nullptr : &found->second;
+  if (behind() && (held == nullptr || !is_light(*held))) return false;
   const uint64_t promised = round_ ? minus(round_->planned, round_->taken) : 0;
   // One more segment is left to records without a body, so that a full store still votes and deletes.
   const uint64_t room = minus(pool_.room(), kept_ + soon_owed_ + promised + 1) * pool_.segment_size();
-  const auto held = contents_.replicas.find(vm);
-  return room >= bytes + (held == contents_.replicas.end() ? 0 : yielded_by(held->second));
+  if (held == nullptr) return room >= bytes;
+  const uint64_t yielded = yielded_by(*held);
+  return room >= bytes + yielded || is_spared(vm, *held, bytes + yielded);
 }
 
 uint64_t Sweeper::spare_segments() const { return minus(pool_.free(), kept_ + kAhead); }
@@ -195,13 +220,14 @@ Sweeper::Cleaning Sweeper::choose_cleaning(const std::set<uint64_t>& candidates)
   const bool tight = this->tight();
   std::vector<std::pair<double, uint64_t>> in_order;
   for (const uint64_t number : candidates) {
+    if (pool_.is_shared(number)) continue;
     const Segment& segment = pool_.used().at(number);
     in_order.emplace_back(gain_from_waiting(segment.live, size, tight ? 1 : segment.age), number);
   }
   std::ranges::sort(in_order);
 
   Cleaning cleaning = choose_purging();
-  const uint64_t allowed = minus(pool_.room(), owed_) * sure_to_hold();
+  const uint64_t allowed = minus(pool_.room(), owed_ + to_spare()) * sure_to_hold();
   uint64_t wanted = minus(pool_.used().size() + 2 * period_ + (tight ? owed_ + 1 : 0), target_) * size;
   if (full()) wanted = UINT64_MAX;
   for (const auto& [gain, number] : in_order) {
@@ -246,6 +272,7 @@ void Sweeper::start() {
   round.pinned = pinned();
 
   Cleaning cleaning = choose_cleaning(round.may_free);
+  round.spared = to_spare();
   round.planned = cleaning.moved / size;
   round.most = (cleaning.moved + cleaning.fold_budget + owed_bytes_) / sure_to_hold() + 1;
   Sweep::Plan plan{
@@ -254,6 +281,10 @@ void Sweeper::start() {
   plan.heaviest_chain = std::min(kPageSize, minus(target_ * size / std::max<uint64_t>(pages_, 1), kPageSize));
   for (const auto& [vm, held] : contents_.replicas) {
     round.replicas.emplace_back(vm, Held{held.index, {}, held.unswept});
+    round.unswept[vm] = held.unswept;
+    stored::Root::Mix& mix = *round.root.add_mixes();
+    mix.set_vm(vm.value);
+    mix.set_until(contents_.catalog.replicas.at(vm).mixed_until);
     plan.views.emplace_back(held.index->whole_view()).vault =
         held.index->vault().with_sure_reads(disk_.files());
   }

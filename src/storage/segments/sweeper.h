@@ -23,12 +23,14 @@ class Sweeper {
   const std::shared_ptr<const void>& era() const { return era_; }
 
   // A body may be logged while the room left is more than an eighth of its replica. So as the store fills,
-  // the largest replica waits first, and the smaller ones go on.
+  // the largest replica waits first, and the smaller ones go on. Nor does a sweep hold up a replica that has
+  // given it little to do.
   bool has_room(VmId vm, uint64_t bytes) const;
   // Votes may use all but what one sweep needs. That sweep frees the segments that they have left behind.
   bool may_take_segment() const { return pool_.free() > 0 && pool_.room() > std::max(owed_, still_needed()); }
 
-  void replica_removed() { counts_are_old_ = true; }
+  // At the next `go_on`, or once the sweep under way has ended.
+  void sweep_soon() { counts_are_old_ = true; }
   void go_on();
 
   uint64_t written_bytes() const { return written_bytes_; }
@@ -47,6 +49,9 @@ class Sweeper {
     uint64_t planned = 0;  // The segments that it means to fill with what it moves.
     uint64_t most = 0;     // That it can fill in all.
     uint64_t taken = 0;
+    uint64_t spared = 0;  // The segments that it leaves to the log.
+    std::map<VmId, uint64_t>
+        unswept;  // At its start. The core may read this while a worker frees `replicas`.
     bool needs_segment = false;
     bool writing = false;
     std::optional<Sweep::Step> next;  // Made while the step before was being written.
@@ -62,6 +67,9 @@ class Sweeper {
   uint64_t sure_to_hold() const;
   uint64_t still_needed() const;  // The most segments that the sweep under way will yet take.
   bool behind() const;
+  bool is_light(const Held& held) const;
+  uint64_t to_spare() const;
+  bool is_spared(VmId vm, const Held& held, uint64_t bytes) const;
   void take_stock();
   void start();
   bool tight() const;
@@ -102,6 +110,7 @@ class Sweeper {
   uint64_t soon_owed_ = 0;  // What applying the logged checkpoints may add to that.
   uint64_t kept_ = 0;       // Kept free for sweeps.
   uint64_t target_ = 0;     // The size to stay within.
+  uint64_t yielded_ = 0;    // What the largest replica leaves to the others.
   uint64_t period_ = 0;     // The log between two sweeps.
 };
 
