@@ -161,7 +161,6 @@ def test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file(start):
     assert pays(cluster, "h3", "h4")
 
 
-@open_bug("two-emptied-backups-never-refilled")
 def test_a_primary_that_has_run_on_refills_two_emptied_backups(start):
     cluster = start(hosts=3)
     cluster.dev("heal", cluster.dev("kill", "h2", "h3", wipe=True)["fault"])
@@ -207,7 +206,6 @@ def test_a_vm_resumes_when_one_host_dies_as_another_reboots(start):
     assert pays(cluster, "h3", timeout=5)
 
 
-@open_bug("paused-vm-is-not-exported-after-a-restart")
 def test_a_paused_vm_is_exported_from_a_host_that_has_restarted(start, tmp_path):
     cluster = start(hosts=3)
     cluster.dev("kill", *MEMBERS)

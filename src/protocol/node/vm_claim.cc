@@ -16,6 +16,18 @@ OutletNames outlets_used(const DeviceState& state) {
   return used;
 }
 
+// The hosts of both other members answer, with new replicas.
+bool is_sole_survivor(const Group& group, const HostId& self) {
+  const std::vector<Member>& members = group.record().members;
+  return members.size() == kReplicas && std::ranges::all_of(members, [&](const Member& member) {
+           if (member.host == self) return group.follower(member) != nullptr;
+           // One that has applied nothing for want of commits counts as behind.
+           const ReplicaState state = group.state_of(member.host);
+           return group.standing(member) == Standing::gone &&
+                  (state == ReplicaState::current || state == ReplicaState::behind);
+         });
+}
+
 }  // namespace
 
 void Vm::create(VmRecord record, Bytes image, Callback<VmRecord> done) {
@@ -223,6 +235,13 @@ void Vm::tend_holder() {
   const bool outbid = record() != nullptr && record()->generation > group.generation();
   if (outbid && holder_->primary() != nullptr && !holder_->has_lease())
     return depose("it has no lease, and a later generation has been claimed");
+  // Two members cannot be replaced one at a time. But a primary that has run on has every commit, so it loses
+  // nothing by going on alone. The swap fails if any later generation has been claimed.
+  if (holder_->primary() != nullptr && holder_silent() && is_sole_survivor(group, context_.self()) &&
+      !swapping_ && replica_.votes() && replica_.whole() && !replica_.writing() &&
+      replica_.log().last() == group.log().last() && context_.leases.reachable() &&
+      context_.leases.in_service())
+    return force(VmRecord(group.record()), [](const Result<VmRecord>&) {});
   // A takeover can unmark the member, where this holder cannot.
   if (const Member* out = group.waits_for_unmarking()) {
     if (outbid || (!context_.leases.reachable() && context_.peers[out->host].lease_store_reachable))
