@@ -6,6 +6,6 @@ Found by the tester `store`, a model, with `an-export-meets-a-bad-page-and-nothi
 
 **Cause.** An export only passed the error on, a digest checked no sums, and a rehearsal's snapshot only lapsed.
 
-**Fix.** All three report the damage. The export that meets it still fails, and the next succeeds. A digest now hashes each page twice.
+**Fix.** All three report the damage. `vm export` then waits for the mending and begins again, up to twice. A digest now hashes each page twice.
 
-**Test.** `StoreTest.AnExportOrADigestThatMeetsRotReportsIt`.
+**Tests.** `StoreTest.AnExportOrADigestThatMeetsRotReportsIt` and `test_an_export_that_meets_rot_waits_for_the_mending_and_succeeds`.

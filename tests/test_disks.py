@@ -1,6 +1,8 @@
 """Real disks that rot, cannot read or fill up."""
 
+import os
 import shutil
+import signal
 import struct
 import subprocess
 import time
@@ -49,6 +51,36 @@ def test_the_scrub_finds_rot_and_a_peer_repairs_it(start_cluster, host, space):
     cluster.keel("vm", "move", "vm", to=host)
     assert cluster.send("vm", "read 0 100 100") == "0"
     assert [int(cluster.send("vm", f"digest {first} 100")) for first in (0, 100)] == [digest, digest]
+
+
+def test_an_export_that_meets_rot_waits_for_the_mending_and_succeeds(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=64, hosts=MEMBERS)
+    cluster.send("vm", "scribble 0 100 1 4096 1")
+    for block in range(0, 10_000, 100):  # So many that the scrub is unlikely to be first.
+        cluster.send("vm", f"write {block} 0 100")
+    data = Path(cluster.servers["h1"]["data"]) / "data"
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    before = data.read_bytes()
+    cluster.send("vm", "write 10000 0 100")
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    with data.open("r+b") as file:
+        written = changed_blocks(before, data.read_bytes())
+        file.seek(written[len(written) // 2] + 2000)
+        file.write(b"rot")
+    cluster.keel("vm", "export", "vm", tmp_path / "export", host="h1")
+    assert cluster.events(kind="replica_damaged", host="h1")
+
+
+def test_a_host_whose_disk_has_stalled_still_stops(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.dev("slow-disk", "h2", mib_per_s=0)
+    cluster.send("vm", "count")
+    os.kill(cluster.server("h2")["pid"], signal.SIGTERM)
+    wait_for(lambda: cluster.server("h2")["state"] == "exited", "h2 to stop", timeout=30)
+    cluster.dev("heal")
+    cluster.dev("restart", "h2")
 
 
 def spoil(cluster, host, file, offset):

@@ -150,8 +150,10 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   Result<HttpResponse> response = api.call_host(host, "/replicas/" + url_escape(options.vm) + "/export",
                                                 {.timeout = 3600s, .on_body = take});
   if (!response && patches.pages() > 0) {
-    return fail(Errc::unavailable, "the export broke off, and the log of {} may say why: {}", host,
-                response.error().message);
+    // It is too late for a status, but a host that still answers has most likely met a bad page.
+    const bool answers = written && api.get_from(host, "/report");
+    return fail(answers ? Errc::corrupt : Errc::unavailable,
+                "the export broke off, and the log of {} may say why: {}", host, response.error().message);
   }
   if (!response) return pass_on(response);
   if (written = written.and_then([&] { return patches.finish(); }); !written) return pass_on(written);
@@ -173,7 +175,7 @@ Result<Json> describe_for_export(ApiClient& api, const std::string& name) {
   return check_not_replaced(api, *vm).map([&] { return *vm; });
 }
 
-Result<Manifest> save(ApiClient& api, const Options& options) {
+Result<Manifest> save_once(ApiClient& api, const Options& options) {
   Result<Json> vm = describe_for_export(api, options.vm);
   if (!vm && vm.error().code == Errc::unavailable) {
     api.change_host();
@@ -186,6 +188,22 @@ Result<Manifest> save(ApiClient& api, const Options& options) {
   Result<Manifest> manifest = download(api, options, *vm);
   // It was made just above, and half an export looks like a whole one.
   if (!manifest) fs::remove_all(options.folder);
+  return manifest;
+}
+
+// A host that meets a bad page ends the export, and mends its replica.
+Result<Manifest> save(ApiClient& api, const Options& options) {
+  constexpr int kMostTries = 3;
+  Result<Manifest> manifest = save_once(api, options);
+  for (int tries = 1; tries < kMostTries && !manifest && manifest.error().code == Errc::corrupt; ++tries) {
+    fmt::print(stderr, "keel: {}; trying again\n", manifest.error().message);
+    const Result<> mended = wait_for({}, [&]() -> Pending {
+      manifest = save_once(api, options);
+      if (manifest || manifest.error().code != Errc::busy) return kDone;
+      return manifest.error().message;
+    });
+    if (!mended) break;
+  }
   return manifest;
 }
 
