@@ -176,6 +176,10 @@ TEST_F(Unreadable, ADiskThatReadsNothingForAWhileLosesNothing) {
 using Rot = Unreadable;
 
 TEST_F(Rot, ThatHasBeenFoundDoesNotCostTheNextStartItsLog) {
+  close();
+  files->restore({});
+  options.settings.least = options.settings.replay = GiB;  // So that no sweep is due.
+  SetUp();
   ASSERT_TRUE(write(kVm, 0, 2) && write(kVm, 2, 1));
   flip_bit(kDataName, address_of_page(1));
   ReplicaMeta damaged = test_meta();
