@@ -22,6 +22,7 @@ struct Traces {
   std::vector<VmRecord> records;   // The store's, and those that hosts remember.
   std::optional<VmRecord> record;  // The latest of them.
   std::vector<Found> replicas;
+  std::vector<Found> witnesses;  // Those, and the VM's replicas that hold no data yet.
 };
 
 // Of records that do not know of each other, the one with the higher generation was made after a rebuild,
@@ -39,6 +40,7 @@ std::optional<VmRecord> latest_of(const std::vector<VmRecord>& records) {
 void keep_latest_vm(Traces& traces) {
   const std::optional<VmRecord>& record = traces.record;
   std::vector<Found>& replicas = traces.replicas;
+  traces.witnesses = replicas;
   std::erase_if(replicas, [&](const Found& each) {
     return !each.replica->stamp || (record && record->shows_deleted(each.replica->vm));
   });
@@ -50,38 +52,46 @@ void keep_latest_vm(Traces& traces) {
       record && !record->goal.deleted && record->generation >= freshest.stamp &&
       std::ranges::any_of(replicas, [&](const Found& each) { return each.replica->vm == record->id; });
   const VmId latest = recorded ? record->id : freshest.vm;
-  std::erase_if(replicas, [&](const Found& each) { return each.replica->vm != latest; });
+  for (std::vector<Found>* some : {&replicas, &traces.witnesses})
+    std::erase_if(*some, [&](const Found& each) { return each.replica->vm != latest; });
 }
 
-// Two members that followed the same holder under the same roster were a majority, so they have every commit.
-// One that has since lost its seat knows an earlier roster, or that it has none. An older host reports
-// neither.
-bool were_a_majority(const ReplicaStatus& one, const ReplicaStatus& other) {
-  return one.stamp == other.stamp && !one.unseated && !other.unseated &&
-         (one.roster == other.roster || one.roster == 0 || other.roster == 0);
-}
-
-// If a swap that they know only as a proposal has landed, the new members may have gone on without them.
-bool may_be_passed(const Found& one, const Found& other, const std::vector<Found>& all) {
-  const std::vector<Seat>& seats = std::max(one.replica->proposed, other.replica->proposed);
-  const auto spares_them = [&](const Seat& seat) {
-    if (!seat.replica) return seat.host != one.host && seat.host != other.host;
-    return std::ranges::any_of(all, [&](const Found& each) { return each.replica->id == seat.replica; });
-  };
-  return !seats.empty() && std::ranges::none_of(seats, spares_them);
-}
-
-// Whether the first of these, the freshest, is shown to have every commit.
-bool include_a_majority(const std::vector<Found>& replicas) {
-  for (auto one = replicas.begin(); one != replicas.end(); ++one) {
-    const auto completes = [&](const Found& other) {
-      return were_a_majority(*one->replica, *other.replica) && !may_be_passed(*one, other, replicas);
+// Whether the freshest replica is shown to have every commit: if a majority of the latest members are there,
+// nothing can have been committed or changed without one of them. Nothing if the hosts are too old to say.
+std::optional<bool> include_a_majority(const std::vector<Found>& all) {
+  const auto has_most = [&](const std::vector<Seat>& seats) {
+    const auto found = [&](const Seat& seat) {
+      return std::ranges::any_of(all, [&](const Found& each) { return each.replica->id == seat.replica; });
     };
-    if (one->replica->stamp == replicas.front().replica->stamp &&
-        std::any_of(one + 1, replicas.end(), completes))
-      return true;
-  }
-  return false;
+    return 2 * std::ranges::count_if(seats, found) > std::ssize(seats);
+  };
+  const ReplicaStatus& latest = *std::ranges::max(all, {}, [](const Found& each) {
+                                   return std::pair(each.replica->roster, each.replica->members.size());
+                                 }).replica;
+  if (latest.members.empty()) return std::nullopt;
+  // A swap that they know only as a proposal may have landed.
+  const auto leaves_them_most = [&](const Found& each) {
+    if (each.replica->roster < latest.roster) return true;
+    const std::vector<Seat>& proposed = each.replica->proposed;
+    std::vector<Seat> next = latest.members;
+    std::erase_if(next, [&](const Seat& seat) {
+      return std::ranges::count(proposed, Seat{seat.host, {}}) > 0;
+    });
+    std::ranges::copy_if(proposed, std::back_inserter(next),
+                         [](const Seat& seat) { return bool(seat.replica); });
+    return has_most(next);
+  };
+  return has_most(latest.members) && std::ranges::all_of(all, leaves_them_most);
+}
+
+// The nearest to that for older hosts: another followed the same holder under the same roster, if it has one.
+bool include_a_pair(const std::vector<Found>& replicas) {
+  const ReplicaStatus& freshest = *replicas.front().replica;
+  return std::any_of(replicas.begin() + 1, replicas.end(), [&](const Found& each) {
+    const ReplicaStatus& other = *each.replica;
+    return freshest.stamp == other.stamp &&
+           (freshest.roster == other.roster || freshest.roster == 0 || other.roster == 0);
+  });
 }
 
 bool lacks_majority(const VmRecord& record) {
@@ -151,7 +161,9 @@ struct Planner {
       record.goal.hosts.push_back(host);
     };
     // Disks that are gone on two racks can have been a majority, and then only another one is evidence.
-    const bool complete = racks_without_data(traces.replicas) < 2 || include_a_majority(traces.replicas);
+    const bool complete =
+        include_a_majority(traces.witnesses)
+            .value_or(racks_without_data(traces.replicas) < 2 || include_a_pair(traces.replicas));
     // Repair parts two of one rack later.
     for (const bool on_any_rack : {false, true}) {
       for (const auto& [host, replica] : traces.replicas) {
@@ -226,7 +238,8 @@ bool has_better_replicas(const VmRecord& record, const std::map<HostId, HostRepo
   const auto voter = std::ranges::find_if(
       traces.replicas, [&](const Found& each) { return record.has_member(each.host, each.replica->id); });
   if (voter != traces.replicas.end() && voter->replica->freshness() < freshest.freshness()) return true;
-  return include_a_majority(traces.replicas);
+  return traces.replicas.size() > 1 &&
+         include_a_majority(traces.witnesses).value_or(include_a_pair(traces.replicas));
 }
 
 }  // namespace keel

@@ -71,12 +71,20 @@ TEST_F(StaleReplicasTest, OneThatHadLostItsSeatMakesNoMajority) {
 
 TEST_F(StaleReplicasTest, AMemberAndTheHostThatItStandsInForMakeNoMajority) {
   reports_[{"b"}].replicas[0].roster = 4;
-  reports_[{"b"}].replicas[0].unseated = true;
+  reports_[{"a"}].replicas[0].members = {{{"a"}, {2}}, {{"d"}, {8}}, {{"e"}, {9}}};
   EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::ElementsAre("vm"));
 }
 
+TEST_F(StaleReplicasTest, MembersAreMissedOnHostsThatHaveOtherVmsByNow) {
+  reports_[{"d"}] = reports_[{"e"}] = reports_[{"c"}];
+  reports_[{"a"}].replicas[0].members = {{{"a"}, {2}}, {{"d"}, {8}}, {{"e"}, {9}}};
+  EXPECT_THAT(plan({}).outcome.no_majority, testing::ElementsAre("vm"));
+  reports_[{"a"}].replicas[0].members.back() = {{"b"}, {3}};
+  EXPECT_THAT(plan({}).outcome.no_majority, testing::IsEmpty());
+}
+
 TEST_F(StaleReplicasTest, TwoMembersMakeNoMajorityIfOneMayHaveBeenReplaced) {
-  reports_[{"b"}].replicas[0].roster = 4;
+  reports_[{"a"}].replicas[0].members = {{{"a"}, {2}}, {{"b"}, {3}}, {{"d"}, {8}}};
   reports_[{"a"}].replicas[0].proposed = {{{"e"}, {9}}, {{"b"}, {}}};
   EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::ElementsAre("vm"));
   reports_[{"a"}].replicas[0].proposed.back().host = {"d"};

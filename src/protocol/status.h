@@ -149,7 +149,7 @@ struct ReplicaStatus {
   uint64_t roster = 0;           // The latest that a holder has told it of.
   RunChange run_change;
   HostId promised_to;
-  bool unseated = false;       // It is no member under that roster.
+  std::vector<Seat> members;   // Under that roster. An older host does not say.
   std::vector<Seat> proposed;  // A change of members whose outcome it has not heard.
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }

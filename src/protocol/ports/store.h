@@ -45,8 +45,8 @@ struct ReplicaMeta {
   // With `copying_over`: only pages are in doubt, and no copy has begun. So the replica is whole again once
   // every page passes its sum, which half a copy would do too. `begin_copy` clears it.
   bool mendable = false;
-  RunChange run_change;   // The latest.
-  bool unseated = false;  // It is no member under the roster of `seating`.
+  RunChange run_change;       // The latest.
+  std::vector<Seat> members;  // Under the roster of `seating`. Empty if an older release stored that.
 
   bool operator==(const ReplicaMeta&) const = default;
 };

@@ -80,12 +80,13 @@ void Replica::on(const HostId& from, const Fence& fence) {
   if (generation == meta_.promised && !meta_.promised_to.value.empty() &&
       meta_.promised_to != fence.record.holder)
     return context_.directory.note_two_holders(meta_.name);
-  const bool unseated = !fence.record.has_member(context_.self(), id());
+  std::vector<Seat> members;
+  for (const Member& member : fence.record.members) members.push_back({member.host, member.replica});
   const bool reseated =
-      generation >= meta_.promised && (fence.seating > meta_.seating || unseated != meta_.unseated);
+      generation >= meta_.promised && (fence.seating > meta_.seating || members != meta_.members);
   if (reseated) {
     meta_.seating = std::max(meta_.seating, fence.seating);
-    meta_.unseated = unseated;
+    meta_.members = std::move(members);
   }
   if (generation > meta_.promised) {
     promise(fence);
@@ -168,7 +169,7 @@ LogShape Replica::shape() const {
 ReplicaStatus Replica::status() const {
   ReplicaStatus status{meta_.name, meta_.vm, id(), meta_.promised,   meta_.stamp, log_.last(),
                        applied_,   !whole(), {},   freshness().last, meta_.sizes, suspect()};
-  status.unseated = meta_.unseated;
+  status.members = meta_.members;
   status.proposed = meta_.seating.newcomers;
   return status;
 }

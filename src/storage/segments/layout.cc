@@ -54,21 +54,27 @@ void set(stored::Record& to, const DiskIdentity& identity) {
   to.mutable_identity()->set_boots(boots);
 }
 
-void set(stored::Record::Seating& to, const Seating& seating) {
-  const auto& [roster, generation, edition, newcomers] = seating;
-  to.set_roster(roster);
-  to.set_generation(generation.value);
-  to.set_edition(edition);
-  for (const auto& [host, replica] : newcomers) {
-    stored::Record::Seating::Seat& seat = *to.add_newcomers();
+using StoredSeats = google::protobuf::RepeatedPtrField<stored::Record::Seating::Seat>;
+
+void set(StoredSeats& to, const std::vector<Seat>& seats) {
+  for (const auto& [host, replica] : seats) {
+    stored::Record::Seating::Seat& seat = *to.Add();
     seat.set_host(host.value);
     seat.set_replica(replica.value);
   }
 }
 
+void set(stored::Record::Seating& to, const Seating& seating) {
+  const auto& [roster, generation, edition, newcomers] = seating;
+  to.set_roster(roster);
+  to.set_generation(generation.value);
+  to.set_edition(edition);
+  set(*to.mutable_newcomers(), newcomers);
+}
+
 void set(stored::Record& to, const MetaRecord& record) {
   const auto& [vm, name, sizes, salt, promised, stamp, copying_over, seating, promised_to, log_lost, mendable,
-               run_change, unseated] = record.meta;
+               run_change, members] = record.meta;
   to.set_vm(vm.value);
   stored::Record::Meta& meta = *to.mutable_meta();
   meta.set_key(record.images);
@@ -85,7 +91,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_run_change_generation(run_change.generation.value);
   meta.set_run_change_revision(run_change.revision);
   meta.set_stopped(run_change.stopped);
-  meta.set_unseated(unseated);
+  set(*meta.mutable_members(), members);
   if (seating != Seating{}) set(*meta.mutable_seating(), seating);
 }
 
@@ -115,10 +121,14 @@ void set(stored::Record& to, const RemoveRecord& record) {
   to.mutable_remove();
 }
 
+std::vector<Seat> seats_of(const StoredSeats& stored) {
+  std::vector<Seat> seats;
+  for (const auto& seat : stored) seats.push_back({{seat.host()}, {seat.replica()}});
+  return seats;
+}
+
 Seating seating_of(const stored::Record::Seating& stored) {
-  Seating seating{stored.roster(), {stored.generation()}, stored.edition()};
-  for (const auto& seat : stored.newcomers()) seating.newcomers.push_back({{seat.host()}, {seat.replica()}});
-  return seating;
+  return {stored.roster(), {stored.generation()}, stored.edition(), seats_of(stored.newcomers())};
 }
 
 MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
@@ -134,7 +144,7 @@ MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
            meta.log_lost(),
            meta.mendable(),
            {{meta.run_change_generation()}, meta.run_change_revision(), meta.stopped()},
-           meta.unseated()},
+           seats_of(meta.members())},
           meta.key()};
 }
 

@@ -448,6 +448,15 @@ TEST_F(Restored, AStopThatOnlyTheReturningReplicasKnowOfIsKept) {
   EXPECT_FALSE(vm().record().goal.run);
 }
 
+TEST_F(Restored, AWriteThatWaitsForRoomRefusesARebuildBeforeItPausesAnything) {
+  C.disk.files->set_full(true);
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(answered(settle({&A}, 16), kPromised));
+  world.restore_lease_store({}, false);
+  wait(5s);
+  EXPECT_NE(rebuild().error().message.find("cannot finish its writes"), std::string::npos);
+  EXPECT_TRUE(answered(settle({&A}), kPromptly));
+}
+
 TEST_F(Restored, OtherHostsNoticeThatACreationIsForgottenWhileItsOwnAreAway) {
   wait(2s);
   const auto snapshot = world.leases.snapshot();
