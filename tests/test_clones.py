@@ -1,6 +1,8 @@
 """Two daemons under one host's name never both count."""
 
+import re
 import time
+from pathlib import Path
 
 import pytest
 
@@ -69,6 +71,16 @@ def test_a_frozen_host_that_a_clone_has_replaced_exits_when_it_wakes(cluster, ho
         assert wait_until_one_yields(cluster, host, clone["name"]) == host
         load.wait_for_progress(20)
         cluster.dev("heal")
+
+
+def test_a_host_whose_address_is_given_another_name_does_not_find_itself(start_cluster):
+    cluster = start_cluster(hosts=3, stand_ins=True)
+    config = Path(cluster.servers["h3"]["data"]).parent / "keeld.toml"
+    cluster.dev("kill", "h3")
+    # The resolver reads this as the same address.
+    config.write_text(re.sub(r'peer_address = "127\.', 'peer_address = "0x7f.', config.read_text()))
+    cluster.dev("restart", "h3")
+    assert cluster.get("/readyz", via=["h3"], patience=10)
 
 
 def test_a_host_is_no_witness_for_what_its_clone_committed(cluster):

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kStagger = 40ms;  // Before another host joins the race to be chosen.
 constexpr Duration kProbe = 3s;
+constexpr Duration kLookUp = 10s;       // More for a first probe, as two name servers may be down.
 constexpr Duration kSuspicion = 250ms;  // A call with no answer for this long has its host probed.
 constexpr Duration kFrozen = 600ms;     // With no answer to that probe either, other hosts are.
 // In place of both, for an inbox request. That is safe to repeat, so it can follow as fast as its VM.
@@ -159,7 +160,7 @@ class ApiClient::Session {
     HttpClient::CallId id;
   };
 
-  static HttpCall probe() { return {.target = "/healthz", .timeout = kProbe}; }
+  static HttpCall probe(Duration timeout = kProbe) { return {.target = "/healthz", .timeout = timeout}; }
 
   template <class Condition>
   bool wait(Duration most, Condition done) {
@@ -172,6 +173,7 @@ class ApiClient::Session {
   // Probes the hosts from `first` on, in a staggered race, and moves the winner to the front. It gives up
   // when `rival`, a call to the present front, ends.
   Result<> choose(size_t first, const Pending* rival = nullptr) {
+    const Duration look_up = first == 0 ? kLookUp : Duration{};
     std::deque<Pending> probes;
     const auto winner = [&] { return std::ranges::find_if(probes, &Pending::answered); };
     const auto decided = [&] { return winner() != probes.end() || (rival != nullptr && rival->result); };
@@ -179,10 +181,10 @@ class ApiClient::Session {
       return std::ranges::all_of(probes, [](const Pending& p) { return p.result.has_value(); });
     };
     for (size_t next = first; next < order_.size() && !decided(); ++next) {
-      probes.emplace_back(*this, order_[next], probe());
+      probes.emplace_back(*this, order_[next], probe(look_up + kProbe));
       wait(kStagger, [&] { return decided() || probes.back().result; });
     }
-    wait(2 * kProbe, [&] { return decided() || all_failed(); });
+    wait(look_up + 2 * kProbe, [&] { return decided() || all_failed(); });
     if (winner() == probes.end()) {
       if (!probes.empty() && probes.front().result) return pass_on(*probes.front().result);
       return fail(Errc::unavailable, "no other host answered");

@@ -5,6 +5,7 @@
 #include <sstream>
 #include <utility>
 
+#include "net/names.h"
 #include "net/tls_dial.h"
 
 namespace keel::host {
@@ -149,7 +150,11 @@ bool AddressBook::learn(const HostRecord& record) {
   const bool moved = known.peer_address != record.peer_address || known.api_address != record.api_address;
   if (record.name == self_ && moved) return false;  // An earlier life's.
   known = record;
-  if (moved) peers_.set_peer(record.name, *address);
+  if (moved) {
+    peers_.set_peer(record.name, *address);
+    NameLookup::prepare(address->host);
+    if (const Result<Address> api = parse_address(record.api_address)) NameLookup::prepare(api->host);
+  }
   if (auto sought = sought_.extract(record.name)) {
     for (Message& message : sought.mapped().waiting) peers_.send(record.name, std::move(message));
   }

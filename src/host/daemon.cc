@@ -245,7 +245,11 @@ class Daemon : Observer {
     const Result<Address> parsed = parse_address(address);
     if (!parsed) return;
     rival_ = std::make_unique<TlsDial>(
-        core_.executor(), tls_, *parsed, config_.peer_address.host, TlsClient{}, [this, answer](auto stream) {
+        core_.executor(), tls_, *parsed, config_.peer_address.host, TlsClient{},
+        [this, answer, port = parsed->port](auto stream) {
+          // The last address may be another name for this one.
+          if (stream && port == config_.peer_address.port && stays_at_its_source((*stream)->socket()))
+            return answer(false);
           const auto peer = stream.and_then([](const auto& open) { return open->peer(); });
           answer(peer && peer->role == Role::host && peer->name == config_.name.value);
         });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include "net/names.h"
 
 namespace keel {
 namespace {
@@ -37,7 +38,10 @@ void describe(EtcdMember& member, const Result<std::string>& answer) {
 EtcdClient::EtcdClient(const Executor& executor, const Tls& tls, const EtcdOptions& options)
     : executor_(executor) {
   KEEL_ASSERT(!options.members.empty());
-  for (const Address& member : options.members) channels_.emplace_back(executor, tls, member, options.source);
+  for (const Address& member : options.members) {
+    channels_.emplace_back(executor, tls, member, options.source);
+    NameLookup::prepare(member.host);
+  }
   preferred_ = std::random_device()() % channels_.size();  // Spreads a fleet over the members.
 }
 

@@ -40,6 +40,10 @@ struct NameLookup::Name {
     last.insert(last.end(), demoted.begin(), demoted.end());
   }
 
+  void begin_renewal(const std::string& text) {
+    if (!std::exchange(asking, true)) std::thread(&Name::renew, this, text).detach();
+  }
+
   void renew(const std::string& text) {
     const Result<Addresses> found = ask(text);
     const std::scoped_lock lock(mutex);
@@ -67,7 +71,16 @@ NameLookup::NameLookup(const Executor& executor, const std::string& name, Callba
   } else {
     tell(name_.last);
   }
-  if (!std::exchange(name_.asking, true)) std::thread(&Name::renew, &name_, name).detach();
+  name_.begin_renewal(name);
+}
+
+void NameLookup::prepare(const std::string& name) {
+  boost::system::error_code not_literal;
+  boost::asio::ip::make_address(name, not_literal);
+  if (!not_literal) return;
+  Name& known = Name::of(name);
+  const std::scoped_lock lock(known.mutex);
+  known.begin_renewal(name);
 }
 
 bool NameLookup::demote(const std::string& name, const boost::asio::ip::address& address) {

@@ -23,6 +23,8 @@ class NameLookup {
   NameLookup(const NameLookup&) = delete;
   ~NameLookup();
 
+  // Looks it up now, so that the first dial, which may be in a failover, needs no name server.
+  static void prepare(const std::string& name);
   // The address took a connection and then did not serve, so it now comes after the name's others.
   // False if `name` was never looked up, as when it is itself an address.
   static bool demote(const std::string& name, const boost::asio::ip::address& address);

@@ -8,8 +8,10 @@
 
 #include "net/http_client.h"
 #include "net/http_server.h"
+#include "net/names.h"
 #include "net/tcp.h"
 #include "net/test_support.h"
+#include "net/tls_dial.h"
 
 namespace {
 
@@ -72,6 +74,14 @@ TEST_F(Names, AnAnswerThatCameTooLateForOneDialServesTheNext) {
   EXPECT_TRUE(connects());
 }
 
+TEST_F(Names, OneThatWasPreparedNeedsNoServerWhenItIsFirstDialled) {
+  NameLookup::prepare("slow-peer.test");
+  test::run_for(context, 1s);
+  servers_answer() = false;
+  start("slow-peer.test");
+  EXPECT_TRUE(connects());
+}
+
 TEST_F(Names, ANameWithNoAnswerHoldsUpNoOther) {
   servers_answer() = false;
   start("slow-dead.test");
@@ -107,12 +117,25 @@ class TwoAddresses : public Names {
 
   const uint16_t port = listener->address().port;
   const test::Authority authority;
-  const Tls tls = authority.tls({"h1", Role::host}, {"two-closes.test", "two-unserved.test"});
+  const Tls tls =
+      authority.tls({"h1", Role::host}, {"two-closes.test", "two-unserved.test", "slow-command.test"});
   const std::unique_ptr<HttpServer> good = serve("127.0.0.2", 200);
 };
 
 TEST_F(TwoAddresses, OneThatAcceptsAndClosesIsPassedOver) {
   EXPECT_TRUE(served_by_second_call("two-closes.test"));
+}
+
+TEST_F(TwoAddresses, ALookUpDoesNotUseUpTheTimeOfADial) {
+  listener.reset();
+  const auto server = serve("127.0.0.1", 200);
+  servers_answer() = false;
+  HttpClient client(context.get_executor(), tls, {});
+  EXPECT_TRUE(test::await<HttpResponse>(context, [&](auto done) {
+    client.send({"slow-command.test", port}, {.timeout = 30s}, done);
+    test::run_for(context, TlsDial::kDeadline + 200ms);
+    servers_answer() = true;
+  }));
 }
 
 TEST_F(TwoAddresses, OneThatCannotServeIsPassedOver) {

@@ -38,6 +38,13 @@ std::unique_ptr<Socket> adopt(const Executor& executor, int descriptor) {
   return socket;
 }
 
+boost::asio::ip::address address_of(const Socket& socket, decltype(::getpeername) ask) {
+  tcp::endpoint end;
+  socklen_t size = end.capacity();
+  ask(socket.descriptor(), end.data(), &size);
+  return end.address();
+}
+
 class RacingDial final : public Dial {
  public:
   RacingDial(const Executor& executor, const Address& to, const std::string& source,
@@ -191,10 +198,11 @@ std::unique_ptr<Dial> Dial::start(const Executor& executor, const Address& to, c
 }
 
 bool demote_peer(const Address& to, const Socket& socket) {
-  tcp::endpoint peer;
-  socklen_t size = peer.capacity();
-  ::getpeername(socket.descriptor(), peer.data(), &size);
-  return NameLookup::demote(to.host, peer.address());
+  return NameLookup::demote(to.host, address_of(socket, ::getpeername));
+}
+
+bool stays_at_its_source(const Socket& socket) {
+  return address_of(socket, ::getpeername) == address_of(socket, ::getsockname);
 }
 
 Result<std::unique_ptr<Listener>> Listener::start(const Executor& executor, const Address& address,

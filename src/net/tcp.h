@@ -22,6 +22,8 @@ class Dial {
 // The same for a connection that is open. False unless `to` is a name.
 bool demote_peer(const Address& to, const Socket& socket);
 
+bool stays_at_its_source(const Socket& socket);  // Both ends have one IP address.
+
 class Listener {
  public:
   // Resolves the address on the calling thread.

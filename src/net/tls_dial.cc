@@ -12,7 +12,11 @@ TlsDial::TlsDial(const Executor& executor, const Tls& tls, const Address& to, co
   const auto set_deadline = [this, give_up] {
     deadline_.after(kDeadline, [give_up] { give_up("it does not answer"); });
   };
-  set_deadline();
+  // Its time begins with its first socket, since a look-up waits 5 s for each name server that is down.
+  auto opening = [set_deadline, may_open = std::move(may_open), begun = false]() mutable {
+    if (!std::exchange(begun, true)) set_deadline();
+    return !may_open || may_open();
+  };
   dial_ = Dial::start(
       executor, to, source,
       [this, tls, client = std::move(client), give_up, set_deadline](auto socket) {
@@ -23,7 +27,7 @@ TlsDial::TlsDial(const Executor& executor, const Tls& tls, const Address& to, co
           greeted ? finish(std::move(stream_)) : give_up(greeted.error().message);
         });
       },
-      std::move(may_open));
+      std::move(opening));
 }
 
 void TlsDial::finish(Result<std::unique_ptr<TlsStream>> result) {
