@@ -14,13 +14,17 @@ from harness.cluster import run
 
 ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
+# These test what guests and clients see. The rest script what each of a VM's three hosts has.
+WITH_STAND_INS = {f"test_{name}" for name in """audit bank callers clients etcd_outlet files growth import
+    import_repeats ledger named_outlets python_client restart_releases revocation rollouts root_releases
+    services signals trace waiting_work""".split()}
 
 
 def pytest_addoption(parser):
     parser.addoption("--fault-seconds", type=float, default=0, help="lengthens tests/independent to this")
     parser.addoption("--fault-seed", type=int, default=1, help="chooses its faults and its requests")
     parser.addoption("--fault", action="append", default=[], help="limits it to the faults of these names")
-    parser.addoption("--stand-ins", action="store_true", help="leaves stand-ins on in its cluster")
+    parser.addoption("--stand-ins", action="store_true", help="leaves stand-ins on in every test")
     parser.addoption("--rollouts", type=int, default=2, help="how many good and bad ones Java goes through")
 
 
@@ -48,9 +52,7 @@ def pytest_runtest_setup(item):
 
 @contextmanager
 def running_cluster(directory, stand_ins=False, **options):
-    """Its logs stay in the directory, and its data does not.
-
-    Most tests script what each of a VM's three hosts has, so a fourth stands in only if they ask for it."""
+    """Its logs stay in the directory, and its data does not."""
     with network.fresh_network() if ISOLATED else nullcontext():
         try:
             with Cluster.start(directory, no_stand_ins=not stand_ins, **options) as cluster:
@@ -64,18 +66,19 @@ def running_cluster(directory, stand_ins=False, **options):
 
 
 @pytest.fixture
-def start_cluster(tmp_path):
+def start_cluster(tmp_path, request):
     """start_cluster(hosts=6, racks=3) takes the options of `keel dev up`. Only the latest can be reached."""
     numbers = itertools.count(1)
+    usual = {"stand_ins": request.config.getoption("stand_ins") or request.path.stem in WITH_STAND_INS}
     with ExitStack() as clusters:
         yield lambda **options: clusters.enter_context(
-            running_cluster(tmp_path / f"cluster{next(numbers)}", **options))
+            running_cluster(tmp_path / f"cluster{next(numbers)}", **usual | options))
 
 
 @pytest.fixture
-def cluster(start_cluster, pytestconfig):
+def cluster(start_cluster):
     """Four hosts on four racks, with three lease store members and the bank."""
-    return start_cluster(stand_ins=pytestconfig.getoption("stand_ins"))
+    return start_cluster()
 
 
 @pytest.fixture(scope="module")

@@ -150,6 +150,7 @@ def test_an_emptied_lease_store_keeps_the_level_that_its_hosts_knew(cluster):
 def test_a_rebuild_that_one_host_cannot_join_pauses_nothing(start_cluster):
     cluster = start_cluster(stand_ins=True)
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    wait_for(lambda: "h4" in cluster.get("/v1/hosts/h1/peers")["peers"], "h1 to hear of h4")
     cluster.dev("partition", "h4", from_=["lease-store"])
     cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
     time.sleep(5)

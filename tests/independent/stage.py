@@ -77,12 +77,15 @@ class Stage:
     def stalled_since(self, time_ns: int) -> bool:
         """Whether each failover came as a busy machine held the primary's daemon up."""
         stalls = self.cluster.events(kind="host_stalled", host=self.primary)
-        claims = [int(one["time_ns"]) for one in self.cluster.events(kind="claimed", vm=self.vm)]
+        claims = [one for one in self.cluster.events(kind="claimed", vm=self.vm)
+                  if int(one["time_ns"]) > time_ns]
         spans = [(int(one["time_ns"]) - int(one["detail"].split()[1]) * 10**6, int(one["time_ns"]))
                  for one in stalls]
         # A claim follows within a second of the silence that caused it.
-        return all(any(began < claim < ended + 10**9 for began, ended in spans)
-                   for claim in claims if claim > time_ns)
+        return bool(claims) and all(
+            claim["detail"] == "failover"
+            and any(began < int(claim["time_ns"]) < ended + 10**9 for began, ended in spans)
+            for claim in claims)
 
     def await_protection(self) -> None:
         for host in self.cluster.hosts:

@@ -250,10 +250,10 @@ TEST_F(Lives, ADaemonsEvidenceIsVoidOnceACloneHasLived) {
 TEST_F(Lives, ACloneThatInheritsACleanStopWaitsOutTheOriginalsLastGrant) {
   drop(touching(A) & touching(C));
   world.leases.cut_off = {A.name, clone_of(B.name)};
-  wait(3s);
-  // Any earlier, and the copy would be known as old for lacking B's tests of its disk.
   Host& clone = world.start_clone(B, B.disk.files->copy(), {C.index}, false);
   drop(touching(A) & touching(clone));
+  B.disk.files->set_full(true);  // So that B does not test its disk, which would show the copy to be old.
+  wait(3s);
   stop_cleanly(B);
   world.leases.cut_off = {A.name};
   ASSERT_EQ(await(EventKind::host_ready), &clone);
