@@ -37,3 +37,6 @@ retransmission, now begins only once the caller's kernel has acknowledged a TLS 
 a change a round trip and a delayed acknowledgement. A fixed wait was tried first, and failed when the close was lost once more. In
 `an-export-cannot-be-restored-twice-under-its-name`, the tombstone refused a second import, whose `request` names its export, so imports are exempt.
 Each has a test in tests/test_calls.py.
+
+That test then failed now and then, and was right to. The quiet was taken from the kernel's time of the last data sent, which a retransmission renews, and a dead link
+makes the host retransmit its last answer too. It is now counted from when that answer was first written.

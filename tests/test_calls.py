@@ -281,6 +281,36 @@ def test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store(start_
     c.dev("heal")
 
 
+def make_again(c, hosts):
+    keel("--profile", profile_of(c, *hosts), "vm", "delete", "teller")
+    target = f"/v1/vms/teller?memory_mib=16&hosts={','.join(hosts)}"
+    assert c.call("PUT", target, SETTLE, via=hosts[:1], patience=30).status == 201
+    return c.wait_until_protected("teller", via=hosts[:1])
+
+
+def test_a_host_without_the_lease_store_gives_the_id_of_the_present_vm(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    assert once(c, "h4", "PUT", "/v1/vms/teller/inbox/branch/1", b"count")[0] == 200
+    present = make_again(c, ["h1", "h2", "h3"])
+    c.dev("pause", "lease-store")
+    assert c.get("/v1/vms/teller/id", via=["h4"], patience=10)["id"] == present["id"]
+    c.dev("heal")
+
+
+@pytest.mark.network_faults
+def test_a_request_whose_caller_has_left_does_not_run_in_the_next_vm_of_its_name(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    assert once(c, "h4", "PUT", "/v1/vms/teller/inbox/branch/1", b"count")[0] == 200
+    with closing(connect(c, "h4")) as link:
+        c.dev("partition", "h4", from_=["h1", "h2", "h3", "lease-store"])
+        link.request("PUT", "/v1/vms/teller/inbox/branch/2", b"settle invoice paid")
+        time.sleep(0.05)
+    make_again(c, ["h1", "h2", "h3"])
+    c.dev("heal")
+    time.sleep(3)  # In which it would arrive.
+    assert not c.get("/v1/vms/teller/inbox")["clients"]
+
+
 def test_commands_that_read_the_same_time_are_different_requests(shared_cluster, tmp_path):
     c = shared_cluster
     c.create_vm("clocked", guest="starter")
@@ -363,6 +393,28 @@ def test_a_stopped_vm_shows_the_swaps_that_it_owes_and_is_not_deleted_with_them(
     c.dev("restart", "bank")
     c.wait_for_vm("teller", lambda vm: vm["swaps_answered"] == 1)
     c.keel("vm", "delete", "teller")
+
+
+def test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.send("teller", "settle first paid")
+    c.dev("pause", "bank")
+    with pytest.raises(TimeoutError):
+        c.call("PUT", "/v1/vms/teller/inbox/branch/1", b"settle second paid", patience=0.3, timeout=0)
+    c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 2)
+    c.keel("vm", "stop", "teller")
+    assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
+    c.dev("heal")
+
+
+@pytest.mark.network_faults
+def test_a_bank_that_is_over_a_second_away_is_paid(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.send("teller", "settle first paid")
+    c.dev("slow-net", "bank", delay_ms=550)
+    time.sleep(3)  # For each host's ping to be late.
+    assert c.send("teller", "settle second paid", timeout=15).startswith("settled")
+    c.dev("heal")
 
 
 def test_a_waiting_requests_body_crosses_the_network_once(shared_cluster):

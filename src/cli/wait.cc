@@ -50,9 +50,9 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
   const auto owed = [](const Json& now) {
     uint64_t count = 0;
     for (const Json& stream : now.value("streams", Json::array())) {
-      // A stopped copy has swaps that it must not send, and so no trouble with them.
-      if (now.at("state") == "exited" ||
-          (now.at("state") == "stopped" && !stream.value("trouble", "").empty()))
+      // A copy that has never started has swaps that it must not send, and needs no check of their stream.
+      const bool unstarted = now.value("stream_checked", false) && !stream.value("checked", true);
+      if (now.at("state") == "exited" || (now.at("state") == "stopped" && !unstarted))
         count += stream.at("swaps_issued").get<uint64_t>() - stream.at("swaps_answered").get<uint64_t>();
     }
     return count;

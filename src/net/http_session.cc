@@ -18,6 +18,7 @@ namespace {
 
 // Steps that one connection may take before the others get their turn.
 constexpr int kStepsPerTurn = 16;
+constexpr Duration kLeastRetransmission = 200ms;
 // Up to this, a request is read whole before it is admitted, so that its connection outlasts a refusal.
 constexpr size_t kSmallBody = 64 * KiB;
 // Holds a program's 64 KiB of arguments, even if each byte is escaped for JSON and then for the URL.
@@ -201,11 +202,10 @@ std::optional<HttpSession::Refusal> HttpSession::admit(uint64_t large_body) {
 void HttpSession::handle() {
   if (const auto refusal = admit(0)) return refuse(*refusal, true);
   request_.body = std::move(reader_.message().body);
-  const Arrival arrival = last_arrival(stream_.socket().descriptor());
   request_.place = place_.value_or(nullptr);
-  request_.unread_for = arrival.age;
+  request_.unread_for = since_last_arrival(stream_.socket().descriptor());
   const Role role = request_.caller.role;
-  if (arrival.may_be_retransmitted && request_.method != "GET" &&
+  if (steady_now() - answered_at_ >= kLeastRetransmission && request_.method != "GET" &&
       (role == Role::operator_ || role == Role::host)) {
     stream_.ping();
     request_.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
@@ -232,6 +232,7 @@ void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
 
 void HttpSession::answer(HttpResponse response) {
   line_->watch(Watch::loosely);
+  answered_at_ = steady_now();
   const std::string head = head_of(response, chunked_, keep_alive_);
   if (!head_only_) source_ = std::move(response.stream);
   const bool bare = head_only_ || source_ || response.status == 204;

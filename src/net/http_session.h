@@ -52,6 +52,7 @@ class HttpSession {
   Phase phase_ = Phase::greeting;
   bool read_pending_ = false;
   Time active_at_;
+  Time answered_at_ = active_at_;  // Or opened. The next request was first sent after that.
   uint64_t written_ = 0;
 
   HttpRequest request_;

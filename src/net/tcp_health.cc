@@ -11,8 +11,6 @@ namespace {
 // Longer than the first retransmission timeout, which on a lossy link repairs an ordinary loss.
 constexpr uint32_t kSilenceMs = 250;
 
-constexpr uint32_t kLeastRetransmissionMs = 200;
-
 constexpr uint64_t kLeastWindow = 512 * 1024;
 // The measured round trip includes the queue. This is slower than a receiver drains it, so the queue shrinks.
 constexpr uint64_t kBytesPerMicrosecond = 250;
@@ -43,10 +41,7 @@ void narrow_receive_window(int descriptor) {
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_WINDOW_CLAMP, &window, sizeof window);
 }
 
-Arrival last_arrival(int descriptor) {
-  const tcp_info info = info_of(descriptor);
-  return {info.tcpi_last_data_recv * 1ms, info.tcpi_last_data_sent >= kLeastRetransmissionMs};
-}
+Duration since_last_arrival(int descriptor) { return info_of(descriptor).tcpi_last_data_recv * 1ms; }
 
 TcpHealth tcp_health(int descriptor) {
   const tcp_info info = info_of(descriptor);

@@ -17,13 +17,8 @@ struct TcpHealth {
 
 TcpHealth tcp_health(int descriptor);
 
-// What the kernel knows of the data that has come last, whether or not the process was running.
-struct Arrival {
-  Duration age;
-  bool may_be_retransmitted;
-};
-
-Arrival last_arrival(int descriptor);
+// The time since data last came, whether or not the process was running.
+Duration since_last_arrival(int descriptor);
 
 // The kernel ends an idle connection whose peer has vanished: within about a minute, or within kCloseWatch.
 enum class Watch : uint8_t { loosely, closely };

@@ -132,15 +132,19 @@ void forward(const Services& services, const Exchange& exchange, const HostId& h
   }));
 }
 
+void read_record(const Services& services, const std::string& vm, Callback<VmRecord> done) {
+  services.node.read_record(
+      vm, with_deadline<VmRecord>(services.core, kRecordWait, kStoreIsLate, std::move(done)));
+}
+
 void find_record(const Services& services, const std::string& vm, Callback<VmRecord> done) {
-  const auto answered = [&services, vm, done = std::move(done)](Result<VmRecord> record) {
+  read_record(services, vm, [&services, vm, done = std::move(done)](Result<VmRecord> record) {
     if (!record && record.error().code != Errc::not_found) {
       const VmRecord* known = services.node.known_record(vm);
       if (known != nullptr && !known->goal.deleted) record = *known;
     }
     done(std::move(record));
-  };
-  services.node.read_record(vm, with_deadline<VmRecord>(services.core, kRecordWait, kStoreIsLate, answered));
+  });
 }
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {

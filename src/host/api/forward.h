@@ -24,8 +24,9 @@ inline bool is_forwarded(const Exchange& exchange) { return is_forwarded(exchang
 // must use only the exchange that it is given. `work` is how long the holder may take, beyond a commit.
 using Serve = std::function<void(const Exchange&)>;
 void on_holder(const Services& services, const Exchange& exchange, Serve serve, Duration work = {});
-// The record of a VM that has not been deleted, or the newest that this host knows if the lease store
-// does not answer promptly.
+// The record of a VM that has not been deleted, if the lease store answers promptly.
+void read_record(const Services& services, const std::string& vm, Callback<VmRecord> done);
+// The same, or else the newest that this host knows, which may be that of an earlier VM of the name.
 void find_record(const Services& services, const std::string& vm, Callback<VmRecord> done);
 
 // For a call to the Node on a VM's holder, which never answers if the host loses the VM meanwhile.

@@ -48,7 +48,7 @@ void submit(const Services& services, const Exchange& exchange) {
                         exchange.request().caller.holder()};
   if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
     return exchange.refuse(read.error());
-  services.node.submit(std::move(submission), [&services, exchange, began](Result<Answer> answer) {
+  const auto reply = [&services, exchange, began](Result<Answer> answer) {
     if (!answer) {
       services.metrics.inbox_failed(answer.error().code);
       return exchange.refuse(answer.error());
@@ -60,7 +60,8 @@ void submit(const Services& services, const Exchange& exchange) {
     }
     exchange.respond(std::move(response));
     services.metrics.inbox_answered(steady_now() - began);
-  });
+  };
+  services.node.submit(std::move(submission), reply, exchange.request().caller_has_left);
 }
 
 void identify(const Services& services, const Exchange& exchange) {
@@ -75,7 +76,7 @@ void identify(const Services& services, const Exchange& exchange) {
     find_record(services, there.names().vm,
                 there.then([=](const VmRecord& record) { reply(there, record.id); }));
   };
-  find_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
+  read_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
     if (record) return reply(exchange, record->id);
     const Result<> held = Shares::hold(exchange.request().place, Shares::Use::look_up, 1);
     held ? on_holder(services, exchange, on_its_holder) : exchange.refuse(held.error());

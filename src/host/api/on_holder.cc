@@ -32,15 +32,17 @@ void search_for_holder(const Services& services, const std::string& vm, const Er
                        });
 }
 
-void find_holder(const Services& services, const std::string& vm, const Callback<Holding>& done) {
+void find_holder(const Services& services, const std::string& vm, bool from_memory,
+                 const Callback<Holding>& done) {
   if (const HostReport report = services.node.report(vm); !report.vms.empty())
     return done(Holding{services.config.name, report.vms.front().generation});
-  find_record(services, vm, [&services, vm, done](const Result<VmRecord>& record) {
-    if (!record && record.error().code == Errc::not_found) return done(pass_on(record));
-    if (!record) return search_for_holder(services, vm, record.error(), done);
-    if (record->holder != services.config.name) return done(Holding{record->holder, record->generation});
-    done(fail(Errc::unavailable, "{} has no primary at present", vm));
-  });
+  (from_memory ? find_record : read_record)(
+      services, vm, [&services, vm, done](const Result<VmRecord>& record) {
+        if (!record && record.error().code == Errc::not_found) return done(pass_on(record));
+        if (!record) return search_for_holder(services, vm, record.error(), done);
+        if (record->holder != services.config.name) return done(Holding{record->holder, record->generation});
+        done(fail(Errc::unavailable, "{} has no primary at present", vm));
+      });
 }
 
 // Makes one attempt for each holder, and another whenever a holder says that it did nothing or an attempt
@@ -55,7 +57,8 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
         patience_(is_forwarded(exchange_) ? Duration{} : kPatience) {}
 
   void look() {
-    find_holder(services_, exchange_.names().vm,
+    // What this host remembers may be what has led an attempt astray.
+    find_holder(services_, exchange_.names().vm, awaited_ || attempts_ == 0,
                 [self = shared_from_this(), turn = turn_](const Result<Holding>& holding) {
                   if (turn == self->turn_) self->on_found(holding);
                 });
