@@ -81,7 +81,11 @@ TEST_F(StandIn, ASlowBackupHoldsTheGuestBackOnlyUntilItsStandInIsWhole) {
   for (const Host* host : {&A, &B}) world.network.cap(host->index, 2 * MiB, C.index);
   ASSERT_TRUE(within(5s, [&] { return counts(D); }));
   wait(1500ms);
-  EXPECT_GT(cut_in(3s), 3 * usual * 9 / 10);
+  // The guest stirs at random, so its epochs vary by a tenth from second to second even when nothing holds
+  // it.
+  const uint64_t held = world.sim.counters[Sight::guest_held_by_pace];
+  EXPECT_GT(cut_in(3s), 3 * usual * 2 / 3);
+  EXPECT_EQ(world.sim.counters[Sight::guest_held_by_pace], held);
   EXPECT_LT(outage_after_losing_a(), timing::kLease + kBeyondTheLease);
   EXPECT_EQ(recover(), "");
 }
