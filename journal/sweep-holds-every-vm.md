@@ -16,4 +16,4 @@ A replica within its share of the limits goes on. A sweep leaves half of the sma
 The indexes may take half as much memory again. The store still swells while the log is up to 2 GiB ahead of a sweep, if the volume has the room.
 
 ## Test
-`StoreTest.ASweepThatIsBehindHoldsUpOnlyTheReplicaThatOutranIt`.
+`StoreTest.ASweepThatIsBehindHoldsUpOnlyTheReplicaThatOutranIt`, and tests/test_sweeps.py.

@@ -4,14 +4,12 @@ import time
 from contextlib import suppress
 
 import pytest
-from open_bugs import open_bug
 
 from harness import Teller
 
 MEMBERS = ["h1", "h2", "h3"]
 
 
-@open_bug("a-sweep-holds-every-vm-of-its-host")
 @pytest.mark.alone
 def test_one_guests_small_changes_do_not_silence_its_neighbour(start_cluster):
     cluster = start_cluster(hosts=3, stand_ins=True)
