@@ -56,16 +56,20 @@ void Volume::touch(Inode inode) {
 }
 
 std::optional<uint64_t> Volume::stamp(Inode inode) {
+  return (load(inode).i_flags & kFromRoot) != 0 ? std::optional(began_as(inode)) : std::nullopt;
+}
+
+uint64_t Volume::began_as(Inode inode) {
   const ext2_inode_large fields = load(inode);
-  if ((fields.i_flags & kFromRoot) == 0) return std::nullopt;
   return uint64_t{fields.i_generation} << 32 | fields.osd1.linux1.l_i_version;
 }
 
 void Volume::set_stamp(Inode inode, std::optional<uint64_t> stamp) {
   update(inode, [&](ext2_inode_large& fields) {
     fields.i_flags = stamp ? fields.i_flags | kFromRoot : fields.i_flags & ~kFromRoot;
-    fields.i_generation = stamp.value_or(0) >> 32;
-    fields.osd1.linux1.l_i_version = stamp.value_or(0);
+    if (!stamp) return;
+    fields.i_generation = *stamp >> 32;
+    fields.osd1.linux1.l_i_version = *stamp;
   });
 }
 

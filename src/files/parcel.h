@@ -46,6 +46,9 @@ enum class Rest : uint8_t {
 };
 
 inline constexpr uint32_t kParcelFormat = 1;
+// Among Parcel::overwrite, it limits that to contents which are new to the guest. It is no path, so earlier
+// kernels pass over it.
+inline constexpr std::string_view kOnlyWithNewContent = "only with new content";
 
 struct Parcel {
   uint32_t format = kParcelFormat;

@@ -14,8 +14,7 @@ constexpr uint64_t kSlotFolders = 64;  // Finding a name reads a folder from its
 constexpr size_t kAtOnce = 64 * KiB;
 constexpr size_t kReserve = 256 * KiB;
 constexpr std::string_view kListingPrefix = "listing-";
-
-uint64_t slot_of(const Item& item) { return hash64(item.path, item.hash); }
+constexpr std::string_view kShippedPrefix = "shipped-";
 
 std::string hex(uint64_t number, size_t digits) {
   std::string text(digits, '0');
@@ -78,6 +77,8 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 }
 
 }  // namespace
+
+uint64_t key_of(const Item& item) { return hash64(item.path, item.hash); }
 
 bool is_named_as_cache(std::string_view path) { return path.ends_with(".pyc") || path.ends_with(".jsa"); }
 
@@ -162,6 +163,25 @@ std::optional<Listing> ReleaseStore::listing(const std::string& name) {
 }
 
 void ReleaseStore::write_listing(const std::string& name, const Listing& listing) {
+  write_items(std::string(kListingPrefix) + name, listing);
+}
+
+void ReleaseStore::write_shipped(const std::string& name, const Listing& shipped) {
+  const std::string file_name = std::string(kShippedPrefix) + name;
+  if (!shipped.empty()) return write_items(file_name, shipped);
+  if (own(file_name).inode != 0) change([&] { volume_.remove(own(file_name)); });
+}
+
+bool ReleaseStore::restore_shipped(const std::string& name, Listing& listing) {
+  const Inode file = own(std::string(kShippedPrefix) + name).inode;
+  each_pair(file, 0, [&](const Item* item, const Item*) {
+    listing.erase(item->path);
+    if (item->mode != 0) listing[item->path] = *item;
+  });
+  return file != 0;
+}
+
+void ReleaseStore::write_items(const std::string& file_name, const Listing& listing) {
   Inode file = 0;
   change([&] { volume_.resize(file = make_own("draft", S_IFREG), 0); });
   for (auto next = listing.begin(); next != listing.end();) {
@@ -171,7 +191,7 @@ void ReleaseStore::write_listing(const std::string& name, const Listing& listing
       part.push_back(next->second);
     change([&] { volume_.write(file, volume_.status(file).st_size, encode(encode(part))); });
   }
-  change([&] { volume_.rename(own("draft"), own(std::string(kListingPrefix) + name)); });
+  change([&] { volume_.rename(own("draft"), own(file_name)); });
 }
 
 void ReleaseStore::record_first(const std::string& name, const Listing& listing) {
@@ -203,21 +223,40 @@ void ReleaseStore::borrow(const std::string& path) {
   change([&] { write_state(); });
 }
 
-void ReleaseStore::each_spent(const std::function<void(const Item&)>& visit) {
-  if (folder_ == 0) return;
+std::set<uint64_t> ReleaseStore::spent() {
+  if (folder_ == 0) return {};
+  std::vector<uint64_t> keys;
+  if (const Inode file = own("spent").inode; file != 0) {
+    keys.resize(volume_.status(file).st_size / sizeof(uint64_t));
+    volume_.read(file, 0, {reinterpret_cast<char*>(keys.data()), keys.size() * sizeof(uint64_t)});
+  }
+  // An earlier Keel's switch records none, and a file may be removed after its release has left.
   for (const Place& other : places_in(volume_, folder_)) {
     if (!other.name.starts_with(kListingPrefix)) continue;
     each_pair(listing_file(state_.shown), other.inode, [&](const Item* shown, const Item* item) {
       if (item == nullptr || item->is_folder() || (shown != nullptr && shown->hash == item->hash)) return;
-      if (in_slot(*item) == 0) visit(*item);
+      // After an overwrite, whichever release has the loan, it may be the later file that was removed.
+      if (is_gone(*item) && !is_lent(item->path, std::nullopt)) keys.push_back(key_of(*item));
     });
   }
+  return {keys.begin(), keys.end()};
+}
+
+void ReleaseStore::write_spent(const std::set<uint64_t>& keys) {
+  std::string bytes;
+  for (const uint64_t key : keys) bytes += encode(key);
+  Inode file = 0;
+  change([&] { volume_.resize(file = make_own("draft", S_IFREG), 0); });
+  for (size_t at = 0; at < bytes.size(); at += kAtOnce)
+    change([&] { volume_.write(file, at, std::string_view(bytes).substr(at, kAtOnce)); });
+  change([&] { volume_.rename(own("draft"), own("spent")); });
 }
 
 void ReleaseStore::begin_release(const std::string& name, const Listing& listing, const Names& keep) {
   state_.unfinished = keep;
   std::erase_if(state_.loans, [&](const Loan& loan) { return std::ranges::count(keep, loan.release) == 0; });
   change([&] { write_state(); });
+  write_shipped(name, {});
   write_listing(name, listing);
   Names with_new = keep;
   with_new.push_back(name);
@@ -237,14 +276,15 @@ void ReleaseStore::collect(const Names& keep) {
     // What the shown release has in common with another is in its place, and needs no slot.
     each_pair(shown, listing_file(name), [&](const Item* in_place, const Item* item) {
       if (item != nullptr && (in_place == nullptr || in_place->hash != item->hash))
-        needed.push_back(slot_of(*item));
+        needed.push_back(key_of(*item));
     });
   }
   std::ranges::sort(needed);
   for (const Place& place : places_in(volume_, folder_)) {
-    const bool is_dropped = place.name.starts_with(kListingPrefix) &&
-                            std::ranges::count(keep, place.name.substr(kListingPrefix.size())) == 0;
-    if (is_dropped || place.name == "draft") change([&] { volume_.remove(place); });
+    const auto is_dropped = [&](std::string_view prefix) {
+      return place.name.starts_with(prefix) && std::ranges::count(keep, place.name.substr(prefix.size())) == 0;
+    };
+    if (is_dropped(kListingPrefix) || is_dropped(kShippedPrefix) || place.name == "draft") change([&] { volume_.remove(place); });
   }
   for (uint64_t number = 0; number < kSlotFolders; ++number) {
     const Inode folder = own(slot_folder(number)).inode;
@@ -258,7 +298,7 @@ void ReleaseStore::collect(const Names& keep) {
 }
 
 std::optional<Place> ReleaseStore::find_slot(const Item& item) {
-  const uint64_t slot = slot_of(item);
+  const uint64_t slot = key_of(item);
   const Inode folder = own(slot_folder(slot)).inode;
   const Inode inode = folder != 0 ? volume_.find(folder, hex(slot, 16)) : 0;
   return inode != 0 ? std::optional(Place{folder, hex(slot, 16), inode}) : std::nullopt;
@@ -269,7 +309,7 @@ Inode ReleaseStore::in_slot(const Item& item) { return find_slot(item).value_or(
 Place ReleaseStore::free_slot(const Item& item) {
   if (const auto slot = find_slot(item)) volume_.remove(*slot);
   volume_.free_orphans([](Inode) { return false; });
-  return {make_own(slot_folder(slot_of(item)), S_IFDIR), hex(slot_of(item), 16)};
+  return {make_own(slot_folder(key_of(item)), S_IFDIR), hex(key_of(item), 16)};
 }
 
 // An earlier Keel's kernel does not note that a file is opened for writing, but a journal beside it shows it.

@@ -2,6 +2,8 @@
 //
 //   state          which release the program sees, and what was under way
 //   listing-NAME   a release's items, in order of path
+//   shipped-NAME   what its root had, at the paths where that listing has been changed for an overwrite
+//   spent          the keys of the files that the guest has removed, from any release that it ever had
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
 //   reserve        blocks for going back on a disk that the guest has filled
 //
@@ -9,6 +11,7 @@
 // whatever was left half done. All of this is for when no program is running, and throws Refusal.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "files/listing.h"
@@ -23,6 +26,9 @@ bool is_cache(Volume& volume, std::string_view path, Inode file);
 // In hexadecimal. Times, owners and hard links are accidents of how a folder was copied, and are left out.
 std::string id_of(const Listing& listing);
 
+// Stands for the item's path and content.
+uint64_t key_of(const Item& item);
+
 // A database's file is nothing without these, which have its name and one of the endings.
 inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
 // Nothing if the path is not a journal's.
@@ -31,7 +37,7 @@ std::optional<std::string> database_of(const std::string& path);
 class ReleaseStore {
  public:
   using Names = std::vector<std::string>;
-  // Hears of a path at which the guest's data stays, in place of what the release has there.
+  // Hears of a path that stays as the guest left it, in place of what the release has there.
   using Kept = std::function<void(const std::string& path)>;
   // Is called before each step that leaves the disk between two releases.
   using Switching = std::function<void()>;
@@ -58,8 +64,15 @@ class ReleaseStore {
   std::optional<Listing> listing(const std::string& name);
   void write_listing(const std::string& name, const Listing& listing);
 
-  // Visits the files that the guest removed or made its own while another release was shown.
-  void each_spent(const std::function<void(const Item&)>& visit);
+  // To be written before a listing is changed for an overwrite. An item with no mode was not in the root.
+  void write_shipped(const std::string& name, const Listing& shipped);
+  // Undoes those changes in `listing`. False if there were none.
+  bool restore_shipped(const std::string& name, Listing& listing);
+
+  // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
+  // it leaves.
+  std::set<uint64_t> spent();
+  void write_spent(const std::set<uint64_t>& keys);
 
   // Frees all that neither `listing` nor the releases in `keep` need. Slots can then be filled. If no
   // `finish_release` follows, the next `show` frees them again.
@@ -94,6 +107,7 @@ class ReleaseStore {
   Inode make_own(const std::string& name, mode_t type);
   void write_state();
   Inode listing_file(const std::string& name);
+  void write_items(const std::string& file_name, const Listing& listing);
   void each_pair(Inode from, Inode to, const VisitPair& visit);
   void collect(const Names& keep);
 
@@ -101,9 +115,11 @@ class ReleaseStore {
   void make_room_for_loans(const std::string& name, const Kept& kept);
   void end_loans();
   void switch_to(const std::string& name, const Kept& kept);
+  bool is_lent(const std::string& path, const std::optional<std::string>& release) const;
+  bool is_gone(const Item& item);
   void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
   void change_with_reserve(const std::function<void()>& steps);
-  void take_away(const Item& item, const Item* next, const Kept& kept);
+  void take_away(const Item& item, const std::string& release, const Item* next, const Kept& kept);
   void take_folder_away(const Item& item);
   void put_in_place(const Item& item, const Kept& kept);
   void set_attributes(const Item& item);

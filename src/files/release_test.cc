@@ -363,6 +363,128 @@ TEST(Release, WhatAWithdrawnReleaseHasConsumedDoesNotComeAgain) {
   EXPECT_EQ(vm.files()["/unpaid"], "batch");
 }
 
+// One path, as docs/files.md and docs/apply.md describe it. A release is the content that it has there.
+class PathModel {
+ public:
+  std::optional<std::string> content() const { return file_ ? std::optional(file_->content) : std::nullopt; }
+
+  void edit(const std::string& content) { file_ = {content, file_ ? file_->began_as : "", true}; }
+
+  void remove() { file_.reset(); }
+
+  // With a standing overwrite, or none. False if it is refused.
+  bool ship(const std::string& content, bool overwrites) {
+    const bool is_guests = file_ && file_->is_guests;
+    const bool is_new = content != current_ && !spent_.contains(content) &&
+                        !(is_guests && file_->began_as == content);
+    if (is_new && is_guests && !overwrites) return false;
+    if (content != current_ && !file_) spent_.insert(current_);
+    before_ = std::exchange(current_, content);
+    aside_.reset();
+    if (is_new || (!is_guests && before_ != content)) aside_ = std::exchange(file_, std::nullopt);
+    if (is_new) file_ = {content, content};
+    return true;
+  }
+
+  // Only once after each `ship`.
+  void go_back() {
+    if (before_ == current_) return;
+    if (!file_) spent_.insert(current_);
+    current_ = before_;
+    if (aside_ && aside_->is_guests) aside_->began_as = "";
+    if (!file_ || !file_->is_guests || (aside_ && aside_->is_guests)) file_ = aside_;
+  }
+
+  // The manual does not say which release's file the guest has removed, if it had another's under this one.
+  bool removal_is_clear() const { return file_ && file_->began_as == current_; }
+
+ private:
+  struct File {
+    std::string content;
+    std::string began_as;
+    bool is_guests = false;
+  };
+
+  std::string current_ = "0";
+  std::string before_;
+  std::optional<File> file_ = File{"0", "0"};
+  std::optional<File> aside_;
+  std::set<std::string> spent_;
+};
+
+TEST(Release, AnyHistoryOfAPathFollowsTheManual) {
+  for (unsigned seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    Vm vm({{"batch", "0"}}, Vm::Maker::now, 2 * MiB);
+    PathModel model;
+    std::string history;
+    bool can_go_back = false;
+    for (int step = 0; step < 16 && !HasFailure(); ++step) {
+      if (const unsigned deed = random() % 8; deed < 2 && model.content()) {
+        model.edit(fmt::format("data {}", step));
+        vm.write("/batch", *model.content());
+        history += " edit";
+      } else if (deed == 2 && model.removal_is_clear()) {
+        model.remove();
+        vm.remove("/batch");
+        history += " remove";
+      } else if (deed < 5 && std::exchange(can_go_back, false)) {
+        model.go_back();
+        vm.go_back();
+        history += " back";
+      } else {
+        const std::string content = std::to_string(random() % 4);
+        RootOptions options{.whole = random() % 2 == 0, .whole_if_known = true, .overwrites_only_changes = true};
+        if (random() % 3 != 0) options.overwrite = {"/batch"};
+        history += (options.overwrite.empty() ? " ship " : " overwrite ") + content;
+        can_go_back = vm.give({{"batch", content}, {"code", std::to_string(random() % 2)}}, options).empty();
+        ASSERT_EQ(can_go_back, model.ship(content, !options.overwrite.empty())) << history;
+      }
+      Files files = vm.files();
+      ASSERT_EQ(files.contains("/batch") ? std::optional(files["/batch"]) : std::nullopt, model.content())
+          << history;
+    }
+  }
+}
+
+TEST(Release, AnOverwriteThatIsTakenBackLeavesNoTraceWhereverACrashComes) {
+  Vm vm{{"rates", "1"}, {"batch", "1"}};
+  vm.write("/rates", "confirmed");
+  vm.remove("/batch");
+  const Files before = vm.files();
+  const std::string first = vm.current;
+  vm.disk.watch = [&](const SparseDisk& crashed) {
+    Vm later({}, Vm::Maker::now);
+    later.disk.disk = crashed;
+    later.current = first;
+    ASSERT_EQ(later.give({{"rates", "1"}, {"batch", "1"}}), "");
+    ASSERT_EQ(later.files(), before);
+  };
+  vm.give({{"rates", "2"}, {"batch", "1"}}, {.overwrite = {"/rates", "/batch"}});
+  EXPECT_EQ(vm.files()["/rates"] + vm.files()["/batch"], "21");
+  vm.go_back();
+}
+
+TEST(Release, ABatchThatWasBroughtBackIsNoLongerSpent) {
+  Vm vm{{"batch", "1"}};
+  vm.remove("/batch");
+  for (const char* content : {"2", "3", "4", "1"}) vm.give({{"batch", content}});
+  EXPECT_FALSE(vm.files().contains("/batch"));
+  EXPECT_THAT(vm.kept, ElementsAre("/batch"));
+  vm.give({{"batch", "1"}}, {.overwrite = {"/batch"}});
+  for (const char* content : {"2", "1"}) vm.give({{"batch", content}});
+  EXPECT_EQ(vm.files()["/batch"], "1");
+}
+
+TEST(Release, AStandingOverwriteIgnoresAChangeOfMode) {
+  Vm vm{{"rates", "1"}};
+  vm.write("/rates", "confirmed");
+  TarEntry rates{"rates", "1"};
+  rates.permissions = 0600;
+  ASSERT_EQ(vm.give({rates}, {.overwrite = {"/rates"}, .overwrites_only_changes = true}), "");
+  EXPECT_EQ(vm.files()["/rates"], "confirmed");
+}
+
 TEST(Release, TheCurrentRootAsAWholeOneOnlyRemovesWhatItLacks) {
   Vm vm{{"left over", ""}};
   const std::vector<TarEntry> root{{"job", "run"}, {"rates", "1"}};

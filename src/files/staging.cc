@@ -22,12 +22,11 @@ class Staging {
     if (parcel.base && *parcel.base != errand.current) throw Rejection{kChangedMeanwhile};
     show_release(store_, errand.current, [](const std::string&) {});
     observe();
+    write_base();
     list_next();
     claim_what_gives_way();
-    // In this order, a stamp always has its item.
-    if (base_changed_) store_.write_listing(errand.current, base_);
-    for (const auto& [inode, hash] : claimed_)
-      volume_.change([this, inode = inode, hash = hash] { volume_.set_stamp(inode, hash); });
+    store_.write_shipped(errand.current, shipped_);
+    write_base();
   }
 
   Inventory inventory() const {
@@ -65,11 +64,13 @@ class Staging {
     if (const auto paths = conflicts(); !paths.empty()) throw Rejection{conflict_message(paths)};
     ReleaseStore::Names keep{errand_.current};
     if (errand_.previous) keep.push_back(*errand_.previous);
+    store_.write_spent(spent_);
     store_.begin_release(name, next_, keep);
     const uint64_t room = volume_.usage().free_blocks;
     for (const Content& content : parcel_.contents) contents_[content.hash] = &content;
     for (const auto& [path, item] : next_) {
       if (needs_slot(item)) fill_slot(item);
+      if (given_.contains(path) && has_new_content(item) && was_used(item)) kept_.insert(path);
     }
     // If this release fails, the old one must find room for its data.
     if (volume_.usage().free_blocks < room / 16) throw Refusal{ENOSPC};
@@ -79,6 +80,19 @@ class Staging {
 
  private:
   Place at(const std::string& path) { return place_of(volume_, path); }
+
+  // In this order, a stamp always has its item.
+  void write_base() {
+    if (std::exchange(base_changed_, false)) store_.write_listing(errand_.current, base_);
+    for (const auto& [inode, hash] : std::exchange(claimed_, {}))
+      volume_.change([this, inode = inode, hash = hash] { volume_.set_stamp(inode, hash); });
+  }
+
+  // Before the current release's item is changed only for the time that another release is shown.
+  void note_shipped(const std::string& path) {
+    const auto item = base_.find(path);
+    shipped_.try_emplace(path, item != base_.end() ? item->second : Item{.path = path});
+  }
 
   // Makes the file as it is now a part of the current release, so that going back returns it.
   void claim(const std::string& path, Inode inode) {
@@ -91,6 +105,7 @@ class Staging {
 
   void borrow(const std::string& path, Inode inode) {
     if (!volume_.stamp(inode)) store_.borrow(path);
+    note_shipped(path);
     claim(path, inode);
     kept_.erase(path);
   }
@@ -102,6 +117,7 @@ class Staging {
     base_changed_ = !stored;
     const bool unlisted = !stored;
     if (stored) base_ = std::move(*stored);
+    if (store_.restore_shipped(errand_.current, base_)) base_changed_ = true;
     std::set<std::string> present;
     walk(volume_, [&](const std::string& path, Inode inode, mode_t type) {
       const std::optional<uint64_t> stamp = S_ISDIR(type) ? std::nullopt : volume_.stamp(inode);
@@ -118,9 +134,7 @@ class Staging {
       const Inode inode = item.is_folder() && !present.contains(path) ? at(path).inode : 0;
       return inode != 0 && !volume_.is_folder(inode);
     };
-    store_.each_spent([this](const Item& item) {
-      if (!is_named_as_cache(item.path)) spent_[item.path].insert(item.hash);
-    });
+    spent_ = store_.spent();
     if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
   }
 
@@ -129,9 +143,10 @@ class Staging {
                          root_of(*errand_.previous) == parcel_.root &&
                          root_of(errand_.current) != parcel_.root;
     if (parcel_.rest != Rest::goes) next_ = base_;
+    std::optional<Listing> before = returns ? store_.listing(*errand_.previous) : std::nullopt;
+    if (before) store_.restore_shipped(*errand_.previous, *before);
     // After a partial root, it would undo whatever other roots have brought since.
-    if (auto before = returns ? store_.listing(*errand_.previous) : std::nullopt;
-        before && (*errand_.previous == parcel_.root || id_of(*before) == parcel_.root))
+    if (before && (*errand_.previous == parcel_.root || id_of(*before) == parcel_.root))
       next_ = std::move(*before);
     const std::set<uint64_t> removed(parcel_.removed.begin(), parcel_.removed.end());
     std::erase_if(next_, [&](const auto& entry) { return removed.contains(entry.second.fingerprint()); });
@@ -182,16 +197,23 @@ class Staging {
       const Inode inode = at(path).inode;
       return inode != 0 && !volume_.is_folder(inode) ? inode : 0;
     };
+    const bool only_new = std::ranges::count(parcel_.overwrite, kOnlyWithNewContent) > 0;
     for (const auto& [path, given] : given_) {
+      const Item& item = next_.contains(path) ? next_[path] : given->item;
       const Inode file = file_at(path);
       // A folder that is there already must outlast going back.
       if (file == 0 && given->item.is_folder() && !base_.contains(path) && at(path).inode != 0) {
         base_[path] = describe(volume_, path, at(path).inode);
         base_changed_ = true;
       }
-      const bool overwrites = std::ranges::count(parcel_.overwrite, given->item.path) > 0;
-      if (overwrites) spent_.erase(path);
-      if (overwrites && at(path).inode == 0 && base_.erase(path) > 0) base_changed_ = true;
+      const bool overwrites = std::ranges::count(parcel_.overwrite, given->item.path) > 0 &&
+                              (!only_new || (has_new_content(item) && !was_used(item)));
+      if (overwrites) spent_.erase(key_of(item));
+      if (overwrites && at(path).inode == 0 && !has_new_content(item)) {
+        note_shipped(path);
+        base_.erase(path);
+        base_changed_ = true;
+      }
       if (file == 0) continue;
       if (!overwrites) {
         if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
@@ -212,11 +234,21 @@ class Staging {
     return last == base_.end() || last->second.hash != item.hash;
   }
 
+  // The guest has had this very file from another release, and has removed it or keeps data in it. It may be
+  // a batch that has been paid.
+  bool was_used(const Item& item) {
+    if (item.is_folder()) return false;
+    if (spent_.contains(key_of(item))) return true;
+    const Inode file = at(item.path).inode;
+    return file != 0 && !volume_.stamp(file) && volume_.began_as(file) == item.hash &&
+           !is_cache(volume_, item.path, file);
+  }
+
   std::vector<std::string> conflicts() {
     std::vector<std::string> paths;
     for (const auto& [path, item] : next_) {
       const Place place = has_new_content(item) ? at(path) : Place{};
-      if (place.inode == 0 || is_in_no_way(item, place)) continue;
+      if (place.inode == 0 || was_used(item) || is_in_no_way(item, place)) continue;
       // Nothing tells whether the root that such a disk began with had the same file.
       if (store_.began_unlisted() && !base_.contains(path) && !item.is_folder()) {
         kept_.insert(path);
@@ -262,11 +294,7 @@ class Staging {
   }
 
   bool needs_slot(const Item& item) {
-    if (!given_.contains(item.path) || !has_new_content(item)) return false;
-    // A release that was taken back may have paid this very batch.
-    if (const auto spent = spent_.find(item.path);
-        spent != spent_.end() && spent->second.contains(item.hash) && at(item.path).inode == 0)
-      return false;
+    if (!given_.contains(item.path) || !has_new_content(item) || was_used(item)) return false;
     const Inode slot = store_.in_slot(item);
     return slot == 0 || (!item.is_folder() && volume_.stamp(slot) != item.hash);
   }
@@ -331,7 +359,8 @@ class Staging {
   bool base_changed_ = false;
   std::map<Inode, uint64_t> claimed_;                // Their stamps, yet to be set.
   std::map<uint64_t, std::string> by_hash_;          // A path at which the current release has each content.
-  std::map<std::string, std::set<uint64_t>> spent_;  // Contents, by path. See ReleaseStore::each_spent.
+  Listing shipped_;  // See ReleaseStore::write_shipped.
+  std::set<uint64_t> spent_;
   Listing next_;
   std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.
   std::map<uint64_t, const Content*> contents_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "files/release_store.h"
 
@@ -60,8 +61,8 @@ void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept
   if (lent.empty()) return;
   std::set<std::string> returning;
   each_pair(listing_file(name), 0, [&](const Item* item, const Item*) {
-    const auto is_lent = [&](const std::string& path) { return lent.contains(path); };
-    if (item->is_folder() || std::ranges::none_of(with_journals(item->path), is_lent) || in_slot(*item) == 0)
+    const auto has_loan = [&](const std::string& path) { return lent.contains(path); };
+    if (item->is_folder() || std::ranges::none_of(with_journals(item->path), has_loan) || in_slot(*item) == 0)
       return;
     // A journal goes with its database, or stays with it.
     const std::optional<std::string> database = database_of(item->path);
@@ -118,7 +119,7 @@ void ReleaseStore::exchange_files(const std::string& from, const std::string& to
   each_pair(listing_file(from), listing_file(to), [&](const Item* item, const Item* next) {
     if (item == nullptr || (next != nullptr && next->hash == item->hash)) return;
     if (item->is_folder()) return folders.push_back(item->path);
-    change_with_reserve([&] { take_away(*item, next, kept); });
+    change_with_reserve([&] { take_away(*item, from, next, kept); });
   });
   for (; !folders.empty(); folders.pop_back())
     change_with_reserve([&] { take_folder_away({.path = folders.back(), .mode = S_IFDIR}); });
@@ -151,8 +152,23 @@ void ReleaseStore::move(const Place& from, const Place& to) {
   volume_.set_stamp(from.inode, stamp);
 }
 
-void ReleaseStore::take_away(const Item& item, const Item* next, const Kept& kept) {
+// By that release, or by any.
+bool ReleaseStore::is_lent(const std::string& path, const std::optional<std::string>& release) const {
+  return std::ranges::any_of(state_.loans, [&](const Loan& loan) {
+    return (!release || loan.release == release) && (loan.path == path || loan.path == database_of(path));
+  });
+}
+
+bool ReleaseStore::is_gone(const Item& item) {
+  return !is_named_as_cache(item.path) && place_of(volume_, item.path).inode == 0 && in_slot(item) == 0;
+}
+
+void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next, const Kept& kept) {
   const Place place = place_of(volume_, item.path);
+  if (place.inode == 0 && is_gone(item) && !is_lent(item.path, release)) {
+    const Inode spent = make_own("spent", S_IFREG);
+    volume_.write(spent, volume_.status(spent).st_size, encode(key_of(item)));
+  }
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
   if (!is_untouched(place, item.hash)) {

@@ -16,6 +16,7 @@ struct TarEntry {
   std::string name;
   std::string content;    // Or what it links to.
   mode_t type = S_IFREG;  // 0 for a hard link.
+  mode_t permissions = 0755;
 };
 
 inline std::string make_tar(const std::vector<TarEntry>& entries) {
@@ -25,10 +26,10 @@ inline std::string make_tar(const std::vector<TarEntry>& entries) {
   archive* sink = archive_write_new();
   archive_write_set_format_pax(sink);
   archive_write_open_memory(sink, tar.data(), tar.size(), &used);
-  for (const auto& [name, content, type] : entries) {
+  for (const auto& [name, content, type, permissions] : entries) {
     archive_entry* entry = archive_entry_new();
     archive_entry_set_pathname(entry, name.c_str());
-    archive_entry_set_mode(entry, (type == 0 ? S_IFREG : type) | 0755);
+    archive_entry_set_mode(entry, (type == 0 ? S_IFREG : type) | permissions);
     if (type == S_IFREG) archive_entry_set_size(entry, std::ssize(content));
     if (type == S_IFLNK) archive_entry_set_symlink(entry, content.c_str());
     if (type == 0) archive_entry_set_hardlink(entry, content.c_str());

@@ -125,6 +125,8 @@ class Volume {
   static constexpr uint64_t kNoHash = 0;
   std::optional<uint64_t> stamp(Inode inode);
   void set_stamp(Inode inode, std::optional<uint64_t> stamp);
+  // The last stamp that the file had. kNoHash if it had none, or an earlier Keel took it off.
+  uint64_t began_as(Inode inode);
   // The folder that is Keel's own, or 0 if there is none yet. No path leads to it, and no listing shows it.
   Inode hidden_folder();
   Inode make_hidden_folder();

@@ -13,8 +13,10 @@ constexpr int kMostNotes = 50;
 
 void note_kept(const std::string& path) {
   static int count = 0;
-  if (++count <= kMostNotes)
-    note("kept " + path + ", which the guest has written, in place of the release's");
+  if (++count > kMostNotes) return;
+  note(files::place_of(volume(), path).inode != 0
+           ? "kept " + path + ", which the guest has written, in place of the release's"
+           : "left out " + path + ", which the guest has had before, and removed");
 }
 
 void note_switching() { call_runner(vm::KernelCall::switching); }
