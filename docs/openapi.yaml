@@ -239,6 +239,8 @@ paths:
         - $ref: "#/components/parameters/argv"
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
+        - {name: once, in: query, description: Do not run a job again that a kept release has finished, schema: {type: boolean, default: false}}
+        - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: spare_requests, in: query, description: Answer 429 instead of abandoning a request, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
@@ -870,6 +872,7 @@ components:
             previous: {type: [integer, "null"]}
             kept: {type: boolean}
             root: {type: [string, "null"]}
+        restart_failure: {type: [string, "null"]}
         restarting: {type: [string, "null"]}
         primary: {type: [string, "null"]}
         generation: {type: integer}

@@ -1,14 +1,26 @@
-# An apply passes a bad release that no request has reached
+# An apply passed a bad release that no request had reached
 
-Still open. Listed from reading by the tester `journal`, and shown by the tester `services`, both models, with the case `k33-apply-passes-an-idle-bad-release`: exit 0, and then 500 from all three VMs.
+Partly open. Listed from reading by the tester `journal`, and shown by the tester `services`, both models, with the case `k33-apply-passes-an-idle-bad-release`: exit 0, and then 500 from all three VMs.
 
-Until a payment comes, that release and a good one look the same: both listen, and neither has a health path.
+## Cause
+Until a request comes, that release and a good one look the same: both listen, and neither has a health path.
+
+## Fix
+After a watch with no request, `apply` has the holder rehearse the release again and send that copy `GET /`. A copy has no effects, so nothing need be
+known to be harmless. If it gets 500 or Keel's 502, or ends, and a copy of the old release does not, the rollout goes back at its first VM.
+If no request, health path or probe has shown that a release serves, the command prunes nothing.
+
+## Cost
+One more rehearsal for each quiet group. A good release that newly answers `GET /` with 500 needs a health path.
+
+## What is left
+A fault that only a real payment meets still passes.
 
 | Idea | Why not |
 |---|---|
-| Send a request of Keel's own, or replay a client's | Keel cannot know what is harmless. A replay on a copy has no bank to answer it |
-| Wait for a client's request, or exit with 5 without one | No good release could be applied to a quiet service either, which the manual allows |
+| Replay a client's request on the copy | No request's body is kept, and the VM may never have had one |
+| Exit with 5 without a client's request | No good release could be applied to a quiet service either, which the manual allows |
 
-What was done narrows it. A group's trial is now a VM that has had requests, if there is one, every new program stays under watch until the command exits, and the command names the services that no request has tried.
-
-**Test.** `test_a_bad_release_that_no_request_has_reached_does_not_pass` in `tests/test_rollouts.py`, which is expected to fail.
+## Test
+In tests/test_rollouts.py: `test_a_bad_release_that_no_request_has_reached_does_not_pass` and the four after it, of which
+`test_a_release_that_fails_only_payments_does_not_pass_without_one` is expected to fail.

@@ -217,6 +217,31 @@ def test_going_back_to_a_finished_job_returns_its_files_and_runs_nothing(c, tmp_
     assert exported_file(c, "vm", "/version", tmp_path / "export") == "1"
 
 
+@pytest.mark.parametrize("has_root", [False, True])
+def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_path, has_root):
+    (root := tmp_path / "root").mkdir()
+    shutil.copy(BUILD / "guests/starter", root / "app")
+
+    def file(payee, other):
+        (root / "payee").write_text(payee)
+        files = {"root": "root", "program": "/app", "disk": 32, "memory": 64}
+        where = files if has_root else {"program": "starter"}
+        job = declare(name="job", args=[f"swap={payee}", "exit=0"], **where).read_text()
+        path = declare(name="other", program="starter", args=[other])
+        path.write_text(job + path.read_text())
+        return path
+
+    c.keel("apply", file("alice", "say=1"), watch=0)
+    for _ in range(2):
+        assert refusal(c, "apply", file("bob", "abort"), yes=True, watch=0)[0] == REFUSED
+    c.keel("apply", file("bob", "say=2"), yes=True, watch=0)
+    vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
+    assert (vm["program"]["args"][0], vm["swaps_issued"]) == ("swap=bob", 2)
+    assert not has_root or exported_file(c, "job", "/payee", tmp_path / "export") == "bob"
+    c.keel("apply", file("carol", "say=2"), yes=True, watch=0)
+    c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
+
+
 def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, declare):
     c.keel("apply", file := declare(program="starter", restart="always"), watch=0)
     c.call("PUT", "/v1/vms/teller/inbox/a/1", b"do abort")

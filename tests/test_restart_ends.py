@@ -8,10 +8,12 @@ from pathlib import Path
 import pytest
 
 from conftest import running_cluster
+from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
 from test_restart_releases import releases
 from test_services import exported_journal, parsed, start_example
 from test_waiting_work import stalled_bank
+from upgrade.test_rolling import exported_file
 
 CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
 
@@ -53,6 +55,32 @@ def test_a_restart_leaves_a_program_that_waits_for_the_bank(c):
             refused = start(c, "restart", "teller", program=SETTLE)
             assert refused.returncode != 0 and "waits for the outcome" in refused.stderr
         assert paid.result().body.startswith(b"settled")
+
+
+@pytest.fixture
+def slow_bank(c):
+    c.bank("behave", reply_ms=[50, 150])
+    yield
+    c.bank("behave", reply_ms=[0, 0])
+
+
+@pytest.mark.parametrize("manner", ["", "graceful", "stubborn"])
+def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
+    vm = f"busy{manner}"
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
+    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{manner}").status == 200
+    c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", vm, "--grace", 2 if manner == "stubborn" else 30, program="/payer")
+    assert len(exported_file(c, vm, "/ledger", tmp_path / "export").split()) == c.vm(vm)["swaps_issued"]
+    assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")
+
+
+def test_a_program_with_the_devices_that_always_has_a_swap_open_is_restarted(c, slow_bank):
+    started(c, "create", "swapper")
+    c.send("swapper", "then keep-swapping")
+    c.wait_for_vm("swapper", lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", "swapper")
 
 
 def test_the_grace_does_not_run_out_while_the_bank_is_silent(c):
@@ -111,8 +139,58 @@ def test_a_stopped_vm_goes_back_if_its_new_program_fails_once_started(c):
     c.keel("vm", "stop", "late")
     started(c, "restart", "late", "--env", "V=2", "--", "abort-on-block=1")
     c.keel("vm", "move", "late")
-    keel(c, "vm", "start", "late")
+    failed = keel(c, "vm", "start", "late")
+    assert failed.returncode == REFUSED and "signal 6" in failed.stderr
     assert c.send("late", "variable V") == "1"
+    c.keel("vm", "stop", "late")
+    c.keel("vm", "start", "late")
+
+
+def test_the_monotonic_clock_goes_on_through_restarts(c):
+    started(c, "create", "clock", "--restart", "on-failure", "--disk", 1, "--", "save-on-term")
+    time.sleep(2)
+    readings = [int(c.send("clock", "clock"))]
+    c.send("clock", "then abort")
+    c.wait_for_vm("clock", lambda vm: vm["program"]["restarts"] == 1)
+    readings.append(int(c.send("clock", "clock")))
+    # It passes its rehearsal, and fails on the disk that the old program leaves.
+    assert "started afresh" in start(c, "restart", "clock", "--", "abort-on-block=1").stderr
+    readings.append(int(c.send("clock", "clock")))
+    # Another host starts it, with no memory of the old program.
+    c.keel("vm", "stop", "clock")
+    started(c, "restart", "clock", "--", f"abort-before={readings[0]}")
+    c.keel("vm", "move", "clock")
+    c.keel("vm", "start", "clock")
+    readings.append(int(c.send("clock", "clock")))
+    assert readings == sorted(readings)
+
+
+def test_time_for_which_its_hosts_hold_a_program_back_does_not_make_it_up(start_cluster):
+    cluster = start_cluster(stand_ins=True)
+    for host in cluster.hosts:
+        cluster.dev("slow-disk", host, mib_per_s=8)
+    failed = start(cluster, "create", "held", "--up-after", 2, "--timeout", 100, "--", "fill=48", "abort")
+    assert failed.returncode == REFUSED and "signal 6" in failed.stderr
+
+
+def test_a_rehearsal_that_the_old_programs_writes_outrun_does_not_pass(start_cluster):
+    cluster = start_cluster(stand_ins=True)
+    started(cluster, "create", "writer", "--disk", 272)
+    with ThreadPoolExecutor() as pool:
+        restart = pool.submit(start, cluster, "restart", "writer", "--http", 8080, "--start-within", 8,
+                              "--", "sleep=60000")
+        cluster.wait_for_vm("writer", lambda vm: vm["restarting"])
+        assert put(cluster, "writer", 1, "do write=0").status == 200
+        assert restart.result().returncode == REFUSED
+    assert cluster.send("writer", "count") == "2"
+
+
+def test_a_job_that_ignores_sigterm_and_finishes_in_its_grace_does_not_run_again(c):
+    started(c, "create", "job", "--up-after", 0.1, "--", "ignore-term", "swap=bonus", "sleep=3000", "exit=0")
+    started(c, "restart", "job", "--")
+    c.keel("vm", "restart", "job", back=True)
+    vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
+    assert vm["swaps_issued"] == 1
 
 
 def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):

@@ -16,6 +16,7 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
+from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_services import parsed
@@ -260,7 +261,8 @@ def test_a_vm_that_crashes_after_its_own_watch_stops_the_pruning(c, declare, fir
     c.create_vm("old")
     if first == "restarted":
         c.keel("apply", declare(count=1), watch=0)
-    with running_apply(c, declare("exits", count=2), "--prune", "name=old", "--watch", "2") as command:
+    file = declare("exits", count=2, health="/health")  # With that, no probe finds the flaw first.
+    with running_apply(c, file, "--prune", "name=old", "--watch", "2") as command:
         wait_for(lambda: c.call("GET", "/v1/vms/shop-2").status == 200, "the second VM")
         command.send_signal(signal.SIGSTOP)
         c.call("PUT", "/v1/vms/shop-1/inbox/a/1")
@@ -318,8 +320,42 @@ def test_a_stopped_vm_is_no_trial_of_a_release(c, declare):
         assert [vm["name"] for vm in c.keel("vm", "list", "keel.rollout=*")["vms"]] == ["shop-2"]
 
 
-@pytest.mark.xfail(strict=True, reason="k33-apply-passes-an-idle-bad-release: nothing but a request shows it")
-def test_a_bad_release_that_no_request_has_reached_does_not_pass(c, declare):
+@pytest.mark.parametrize("flaw", ["panics", "exits"])
+def test_a_bad_release_that_no_request_has_reached_does_not_pass(c, declare, flaw):
+    c.keel("apply", declare(), watch=0)
+    before = settings(c)
+    code, message = refusal(c, "apply", declare(flaw), yes=True, watch=0.2)
+    assert code == REFUSED and "failed at shop-1: in a rehearsal" in message
+    assert settings(c) == before
+
+
+@open_bug("k33-apply-passes-an-idle-bad-release, with a fault that `GET /` does not meet")
+def test_a_release_that_fails_only_payments_does_not_pass_without_one(c, declare):
     c.keel("apply", declare(count=1), watch=0)
-    with running_apply(c, declare("panics", count=1), "--watch", "0.2") as command:
+    with running_apply(c, declare("cannot pay", count=1), "--watch", "0.2") as command:
         assert command.wait(60) != 0
+
+
+def test_a_probe_has_no_effect_and_blames_no_error_that_the_old_release_gives_too(c, declare):
+    c.keel("apply", declare("exits", count=1), watch=0)
+    c.keel("apply", declare(env={"FLAW": "exits", "KEY": "1"}, count=1), yes=True, watch=0.2)
+    vm = c.vm("shop-1")
+    assert (vm["state"], vm["program"]["release"], vm["restart_failure"]) == ("running", 2, None)
+
+
+def test_a_stopped_service_is_not_probed(c, declare):
+    c.keel("apply", declare(count=1), watch=0)
+    c.keel("vm", "stop", "shop-1")
+    c.keel("apply", declare("harmless", count=1), yes=True, watch=0.2)
+    assert c.vm("shop-1")["program"]["env"] == {"FLAW": "harmless"}
+
+
+def test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried(c, declare):
+    c.keel("apply", declare(count=1), watch=0)
+    c.create_vm("old")
+    options = {"yes": True, "watch": 0.2, "prune": "name=old"}
+    assert refusal(c, "apply", declare("panics", count=1, up_after_s=0), **options)[0] == UNKNOWN
+    assert c.vm("old")["state"] == "running"
+    c.keel("vm", "restart", "shop-1", back=True)
+    c.keel("apply", declare("harmless", count=1), **options)
+    assert c.call("GET", "/v1/vms/old").status == 404

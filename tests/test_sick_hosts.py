@@ -125,7 +125,6 @@ def test_a_rebuild_that_a_hung_disk_would_hold_up_pauses_nothing(start):
     assert pays(cluster, "h1", "h2")
 
 
-@open_bug("known-retired-outlet-keeps-vm-down, rebuild-stops-vms-while-an-outlet-is-down")
 def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_has(start, tmp_path):
     cluster = start(hosts=3)
     london = London(cluster, tmp_path / "london")  # It never starts.
@@ -137,6 +136,23 @@ def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_ha
     cluster.dev("kill", *cluster.hosts)
     cluster.dev("restart", *cluster.hosts)
     assert pays(cluster, timeout=5)
+
+
+def test_after_a_rebuild_a_vm_that_was_running_waits_for_no_outlet(start, tmp_path):
+    cluster = start(hosts=3)
+    london = London(cluster, tmp_path / "london")
+    for host in cluster.hosts:
+        london.tell(host)
+        cluster.wait_until_protected("teller")
+    cluster.keel("vm", "restart", "teller", "--outlet", "default", "--outlet", "london",
+                 program=BUILD / "guests/settle")
+    cluster.dev("heal", cluster.dev("kill", "lease-store", wipe=True)["fault"])
+
+    def rebuilds():
+        with suppress(CommandFailed):
+            return cluster.keel("lease-store", "rebuild")
+    wait_for(rebuilds, "a rebuild")
+    assert pays(cluster, timeout=30)
 
 
 def test_a_distant_backup_does_not_hold_up_a_light_writer(start):

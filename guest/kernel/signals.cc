@@ -36,6 +36,7 @@ struct Found {
   siginfo_t take() const {
     const siginfo_t taken = *info;
     list->erase(info);
+    if (taken.si_signo == SIGTERM) call_runner(vm::KernelCall::takes_term);
     return taken;
   }
 };
@@ -58,7 +59,7 @@ Found next_to_take(Thread& thread) {
   for (;;) {
     const Found found = find_pending(thread, ~thread.signals.blocked);
     if (!found || !ignored(found.info->si_signo)) return found;
-    found.take();
+    found.list->erase(found.info);
   }
 }
 

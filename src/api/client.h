@@ -36,6 +36,8 @@ struct RestartOptions {
   bool spare_requests = false;  // Errc::busy, in place of abandoning any that are open after that.
   Duration timeout{};
   std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
+  bool once = false;              // A job that has finished does not run again. It needs level 6.
+  bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
 };
 
 struct Reply {

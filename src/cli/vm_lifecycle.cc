@@ -29,6 +29,7 @@ struct Options {
   std::optional<Duration> finish_within;
   std::optional<Duration> grace;
   bool back = false;
+  bool judges_restart = false;
   bool accept_loss = false;
   std::optional<uint64_t> release;
   WaitOptions wait;
@@ -108,6 +109,9 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [&](const Json& now) -> Pending {
     const std::string state = now.at("state");
     if (state == "halted") return fail(Errc::conflict, "{}", describe_state(now));
+    if (const Json why = now.value("restart_failure", Json()); options.judges_restart && !why.is_null())
+      return fail(Errc::conflict, "{} was started, but its restart failed: {}", options.spec.name,
+                  printable(why.get<std::string>()));
     if (state == "exited" && (!loaded || now.at("exit") != Json{{"code", 0}, {"signal", 0}}) &&
         wanted == "running") {
       return guest_has_ended(api, now);
@@ -368,8 +372,13 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
     CLI::App& command = *cli.api_command(
         vm, verb, run ? "Resume a stopped guest" : "Suspend a guest, keeping its state",
         [&cli, options, verb, run](ApiClient& api) {
-          const Result<Json> recorded = api.json("POST", vm_target(options->spec.name) + "/" + verb);
-          return settle(cli, api, recorded, *options, run ? "running" : "stopped");
+          const std::string target = vm_target(options->spec.name);
+          // A restart that came while it was stopped may be judged only now.
+          const Json before = run ? api.get(target).value_or(Json::object()) : Json::object();
+          options->judges_restart =
+              before.value("state", "") == "stopped" && before.value("restart_failure", Json("")).is_null();
+          return settle(cli, api, api.json("POST", target + "/" + verb), *options,
+                        run ? "running" : "stopped");
         });
     command.add_option("VM", spec.name)->required();
     options->wait.add_to(command);

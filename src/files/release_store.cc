@@ -282,9 +282,11 @@ void ReleaseStore::collect(const Names& keep) {
   std::ranges::sort(needed);
   for (const Place& place : places_in(volume_, folder_)) {
     const auto is_dropped = [&](std::string_view prefix) {
-      return place.name.starts_with(prefix) && std::ranges::count(keep, place.name.substr(prefix.size())) == 0;
+      return place.name.starts_with(prefix) &&
+             std::ranges::count(keep, place.name.substr(prefix.size())) == 0;
     };
-    if (is_dropped(kListingPrefix) || is_dropped(kShippedPrefix) || place.name == "draft") change([&] { volume_.remove(place); });
+    if (is_dropped(kListingPrefix) || is_dropped(kShippedPrefix) || place.name == "draft")
+      change([&] { volume_.remove(place); });
   }
   for (uint64_t number = 0; number < kSlotFolders; ++number) {
     const Inode folder = own(slot_folder(number)).inode;

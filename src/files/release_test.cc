@@ -375,8 +375,8 @@ class PathModel {
   // With a standing overwrite, or none. False if it is refused.
   bool ship(const std::string& content, bool overwrites) {
     const bool is_guests = file_ && file_->is_guests;
-    const bool is_new = content != current_ && !spent_.contains(content) &&
-                        !(is_guests && file_->began_as == content);
+    const bool is_new =
+        content != current_ && !spent_.contains(content) && !(is_guests && file_->began_as == content);
     if (is_new && is_guests && !overwrites) return false;
     if (content != current_ && !file_) spent_.insert(current_);
     before_ = std::exchange(current_, content);
@@ -434,7 +434,8 @@ TEST(Release, AnyHistoryOfAPathFollowsTheManual) {
         history += " back";
       } else {
         const std::string content = std::to_string(random() % 4);
-        RootOptions options{.whole = random() % 2 == 0, .whole_if_known = true, .overwrites_only_changes = true};
+        RootOptions options{
+            .whole = random() % 2 == 0, .whole_if_known = true, .overwrites_only_changes = true};
         if (random() % 3 != 0) options.overwrite = {"/batch"};
         history += (options.overwrite.empty() ? " ship " : " overwrite ") + content;
         can_go_back = vm.give({{"batch", content}, {"code", std::to_string(random() % 2)}}, options).empty();

@@ -357,9 +357,9 @@ class Staging {
   const Parcel& parcel_;
   Listing base_;  // The current release.
   bool base_changed_ = false;
-  std::map<Inode, uint64_t> claimed_;                // Their stamps, yet to be set.
-  std::map<uint64_t, std::string> by_hash_;          // A path at which the current release has each content.
-  Listing shipped_;  // See ReleaseStore::write_shipped.
+  std::map<Inode, uint64_t> claimed_;        // Their stamps, yet to be set.
+  std::map<uint64_t, std::string> by_hash_;  // A path at which the current release has each content.
+  Listing shipped_;                          // See ReleaseStore::write_shipped.
   std::set<uint64_t> spent_;
   Listing next_;
   std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.

@@ -163,7 +163,8 @@ bool ReleaseStore::is_gone(const Item& item) {
   return !is_named_as_cache(item.path) && place_of(volume_, item.path).inode == 0 && in_slot(item) == 0;
 }
 
-void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next, const Kept& kept) {
+void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next,
+                             const Kept& kept) {
   const Place place = place_of(volume_, item.path);
   if (place.inode == 0 && is_gone(item) && !is_lent(item.path, release)) {
     const Inode spent = make_own("spent", S_IFREG);

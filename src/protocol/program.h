@@ -63,6 +63,9 @@ struct RestartRequest {
   Duration grace = kDefaultGrace;            // From SIGTERM until the old program is killed. 0 sends none.
   std::optional<uint64_t> back;              // A kept release to start, in place of `with`.
   bool spares_swaps = false;                 // It ends no program that waits for a swap's outcome.
+  bool once = false;  // If a kept release is the same job, and has finished, the program is not run.
+  std::optional<uint64_t> same_as;  // The release before, if it differs only in how its root was laid.
+  bool probes = false;              // It only rehearses `back`, and sends that a request.
 };
 
 inline std::string to_string(const GuestExit& exit) {
@@ -72,6 +75,8 @@ inline std::string to_string(const GuestExit& exit) {
 
 // How the error begins when the VM has its old release: untouched, or started afresh.
 inline constexpr std::string_view kKeepsOldProgram = "the VM keeps its old program: ";
+// How it begins when a probe's request gets an error. After any other failure, a probe has shown nothing.
+inline constexpr std::string_view kFailsProbe = "in a rehearsal, `GET /` ";
 inline constexpr std::string_view kAlreadyRestarting = "the VM is already restarting";
 
 }  // namespace keel

@@ -118,6 +118,7 @@ struct VmStatus {
   uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
   uint64_t stuck_requests = 0;     // and those older than a client's wait.
   std::optional<bool> old_kernel;  // Nothing until the guest has run on this holder.
+  std::string restart_failure;     // Why the latest restart failed, unless another is under way.
 };
 
 // How much a replica's log is worth in a takeover.

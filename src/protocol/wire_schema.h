@@ -62,7 +62,8 @@ KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms),
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
-            (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel));
+            (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
+            (110, restart_failure));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),

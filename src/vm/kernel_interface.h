@@ -60,6 +60,8 @@ enum class KernelCall : uint32_t {
   can_back,
   // (block). Makes it zeros. A program on trial gets -EAGAIN, since its runner holds all that it writes.
   discard_block,
+  // (). The program takes a SIGTERM, so an exit may be its answer to that.
+  takes_term = 0x198,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

@@ -69,6 +69,7 @@ class RunnerMachine final : public Machine {
     if (!link_) return;
     link_->number_swaps(start_.outlets);
     link_->report_up(start_.report_up);
+    link_->set_clock(start_.clock);
     if (start_.terminate) link_->terminate(*start_.terminate);
     // A prepared runner has rung already.
     if (std::exchange(started_, false)) asio::post(shared_.core, lifetime_.guard([this] { note_start(); }));
@@ -87,7 +88,7 @@ class RunnerMachine final : public Machine {
     if (link_) link_->abandon(ticket);
   }
 
-  std::optional<Vitals> vitals() const override { return link_ ? link_->vitals() : std::nullopt; }
+  std::optional<Vitals> vitals() const override { return link_ ? link_->vitals() : vitals_at_exit_; }
 
   void allow_large_replies() override {
     if (link_) link_->allow_large_replies();
@@ -104,6 +105,16 @@ class RunnerMachine final : public Machine {
   }
 
   Duration cpu_time() const override { return link_ ? link_->process().cpu_time() : Duration{}; }
+
+  std::optional<Duration> own_time() const override {
+    return link_ ? cpu_time() + link_->time_asleep() : Duration{};
+  }
+
+  bool is_idle() const override { return link_ != nullptr && link_->is_idle(); }
+
+  void hold_swaps(bool hold) override {
+    if (link_) link_->hold_swaps(hold);
+  }
 
   void finish() override {
     if (!link_ || std::exchange(finishing_, true)) return;
@@ -201,6 +212,7 @@ class RunnerMachine final : public Machine {
     untaken_inputs_ -= epoch.inputs_taken;
     if (!std::exchange(fresh_input_, false) && epoch.inputs_taken == 0)
       link_->process().set_slice(kUsualSlice);
+    if (epoch.exit) vitals_at_exit_ = link_->vitals();
     if (epoch.last) stop();
     const auto callback = start_.on_epoch;  // It may destroy this machine.
     callback(std::move(epoch));
@@ -234,6 +246,7 @@ class RunnerMachine final : public Machine {
   uint64_t allowed_bytes_ = 0;
   uint64_t untaken_inputs_ = 0;
   size_t idle_rings_ = 0;
+  std::optional<Vitals> vitals_at_exit_;
   bool fresh_input_ = false;  // Since the last epoch.
   bool started_ = false;
   bool finishing_ = false;
@@ -252,12 +265,19 @@ Result<std::string> read_bytes(const ReadPages& read, Space space, uint32_t firs
   });
 }
 
+Result<GuestState> read_state(const ReadPages& read) {
+  return read_bytes(read, Space::memory, 0, sizeof(GuestState)).map([](const std::string& bytes) {
+    GuestState state;
+    bytes.copy(reinterpret_cast<char*>(&state), sizeof state);
+    return state;
+  });
+}
+
 // The copy of its file that a program with a restart policy has in its memory.
 Result<std::string> read_spare(const ReadPages& read, const ImageSizes& sizes) {
-  const Result<std::string> first = read_bytes(read, Space::memory, 0, sizeof(GuestState));
+  const Result<GuestState> first = read_state(read);
   if (!first) return pass_on(first);
-  GuestState state;
-  first->copy(reinterpret_cast<char*>(&state), sizeof state);
+  const GuestState& state = *first;
   if (state.spare_size > limits::kProgram || state.spare_address % kPageSize != 0 ||
       state.spare_address > address_of(sizes.memory_pages) ||
       state.spare_size > address_of(sizes.memory_pages) - state.spare_address) {
@@ -312,6 +332,16 @@ class RunnerMachines final : public Machines {
       Result<Bytes> image = images.and_then(
           [&](const ReadPages& read) { return load_from_images(read, sizes, program, executable); });
       asio::post(core, [done = std::move(done), image = std::move(image)] { done(image); });
+    });
+  }
+
+  void read_clock(VmId vm, Callback<GuestClock> done) override {
+    asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm),
+                                 done = std::move(done)]() mutable {
+      Result<GuestClock> clock = images.and_then(read_state).map([](const GuestState& state) {
+        return GuestClock{state.monotonic_ns, state.wall_ns};
+      });
+      asio::post(core, [done = std::move(done), clock = std::move(clock)] { done(clock); });
     });
   }
 

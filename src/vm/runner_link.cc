@@ -112,7 +112,8 @@ void RunnerLink::abandon(uint64_t ticket) {
 
 std::optional<Vitals> RunnerLink::vitals() const {
   if (control_.resumed == 0) return std::nullopt;
-  return Vitals{uint64_t{control_.free_pages} * kPageSize, control_.old_kernel != 0};
+  return Vitals{uint64_t{control_.free_pages} * kPageSize, control_.old_kernel != 0,
+                control_.took_no_term != 0};
 }
 
 void RunnerLink::deliver(const GuestInput& input) {

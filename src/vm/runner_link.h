@@ -32,6 +32,18 @@ class RunnerLink {
   void allow_large_replies() { control_.large_replies = 1; }
   bool started() const { return control_.started != 0; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }
+  void set_clock(GuestClock clock) {
+    control_.clock_ns = clock.monotonic_ns;
+    control_.clock_wall_ns = clock.wall_ns;
+  }
+  void hold_swaps(bool hold) {
+    if (control_.hold_swaps.exchange(hold ? 1 : 0) != 0 && !hold) notify(kWakeInput);
+  }
+  bool is_idle() const { return (control_.waiting_for & (kWakeInput | kWakeBySignal)) == kWakeInput; }
+  Duration time_asleep() const {
+    const Duration slept(control_.slept_ns), now = Time::clock::now().time_since_epoch();
+    return std::min(slept < Duration{} ? slept + now : slept, now);
+  }
   std::optional<Vitals> vitals() const;
   void lease_until(Time deadline);
   void pace(const Pace& pace);

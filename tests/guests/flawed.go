@@ -35,6 +35,9 @@ func main() {
 	})
 	var books sync.Mutex
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
+		if flaw == "cannot pay" {
+			panic(http.ErrAbortHandler)
+		}
 		books.Lock()
 		defer books.Unlock()
 		form := url.Values{"number": {"1"}, "key": {r.URL.RawQuery}, "value": {"paid"}}

@@ -5,6 +5,7 @@
 //   block       the first byte of its disk
 //   variable V  the number in that variable
 //   resident    its resident pages, as Linux gives them
+//   clock       its monotonic clock
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
@@ -57,6 +58,7 @@ static void start_with(char* step) {
     for (uint64_t i = 0; i < keel_disk_blocks(); ++i) keel_disk_write(i, block, 1);
   }
   if (is(step, "note=")) keel_disk_write(0, memset(block, (int)number, sizeof block), 1);
+  if (is(step, "abort-before=") && keel_now() < number) abort();
   if (is(step, "swap=")) keel_swap(step + 5, strlen(step + 5), NULL, 0, "x", 1);
   if (is(step, "say=")) puts(step + 4);
   if (is(step, "cut=")) step[3] = 0;
@@ -67,6 +69,13 @@ static void start_with(char* step) {
   if (strcmp(step, "stay-on-term") == 0) stays_on_term = 1;
   if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
   if (strcmp(step, "abort") == 0) abort();
+  if (strcmp(step, "keep-swapping") == 0) {
+    static struct keel_event outcome;
+    for (int open = 0;; open += keel_swap("busy", 4, NULL, 0, "x", 1) > 0) {
+      if (open >= 8) open -= keel_wait_for_outcome(&outcome, INT64_MAX) == KEEL_OUTCOME;
+      usleep(7000);
+    }
+  }
   if (strcmp(step, "spin") == 0) {
     for (volatile unsigned long turns = 0;; ++turns) continue;
   }
@@ -90,6 +99,7 @@ int main(int count, char** arguments) {
     unsigned long result = ++answered;
     if (strcmp(event.data, "block") == 0 && keel_disk_read(0, block, 1) == 0) result = block[0];
     if (is(event.data, "variable ")) result = getenv(event.data + 9) ? atol(getenv(event.data + 9)) : 0;
+    if (strcmp(event.data, "clock") == 0) result = keel_now();
     if (strcmp(event.data, "resident") == 0) result = resident_pages();
     if (strcmp(event.data, "arguments") == 0) {
       result = 0;

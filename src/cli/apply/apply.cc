@@ -65,12 +65,10 @@ Result<> relabel(Crew& crew, const Plan& plan) {
 }
 
 // Those that a rollout will not restart.
-Result<> grow(Crew& crew, const Plan& plan) {
+Result<> grow_idle(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) { return step.grows && step.replaces.empty(); });
-  return crew.run("growing", steps.size(), [&](ApiClient& api, size_t index) {
-    const VmSpec& spec = steps[index]->declared->spec;
-    return api.grow_vm(steps[index]->name, spec.memory_mib, spec.disk_mib).map([](const Json&) {});
-  });
+  return crew.run("growing", steps.size(),
+                  [&](ApiClient& api, size_t index) { return grow(api, *steps[index]); });
 }
 
 Result<> await_protection(Crew& crew, const std::vector<const Step*>& steps) {
@@ -138,6 +136,12 @@ Result<> check_all(const Plan& plan, Watch& watch) {
 Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
   const auto steps = plan.those(&Step::deletes);
   if (steps.empty()) return {};
+  if (const auto unproven = watch.unproven(); !unproven.empty()) {
+    return fail(Errc::unknown,
+                "nothing was deleted, because nothing has shown that the new program of {} serves. Send it a "
+                "request, or give it a health path",
+                unproven[0]->name);
+  }
   const auto delete_one = [&](ApiClient& api, size_t index) -> Result<> {
     const std::string target = vm_target(steps[index]->name);
     const Result<Json> deleted =
@@ -164,7 +168,7 @@ Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& 
   return (options.no_way_back ? Result<>() : check_way_back(plan))
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })
       .and_then([&] { return relabel(crew, plan); })
-      .and_then([&] { return grow(crew, plan); })
+      .and_then([&] { return grow_idle(crew, plan); })
       .and_then([&] { return roll_out(crew, plan, options.rollout, watch, create_and_check); })
       .and_then([&] { return prune(crew, plan, watch); });
 }

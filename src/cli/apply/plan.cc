@@ -116,6 +116,12 @@ Result<> compare(ApiClient& api, Step& step) {
   return step.obstacle.empty() ? compare_programs(api, step, program_of(*step.declared, salt)) : Result<>();
 }
 
+Result<> grow(ApiClient& api, const Step& step) {
+  if (!step.grows) return {};
+  const VmSpec& spec = step.declared->spec;
+  return api.grow_vm(step.name, spec.memory_mib, spec.disk_mib).map([](const Json&) {});
+}
+
 std::optional<RootOptions> Step::root_options() const {
   if (!declared->root) return std::nullopt;
   const Json& program = now.at("program");

@@ -37,5 +37,7 @@ struct Plan {
 Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune);
 // Looks at the step's VM, and works out what it needs now.
 Result<> compare(ApiClient& api, Step& step);
+// Gives the step's VM the declared sizes, if it needs them.
+Result<> grow(ApiClient& api, const Step& step);
 
 }  // namespace keel::cli

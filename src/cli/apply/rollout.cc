@@ -89,16 +89,15 @@ class Rollout {
   }
 
  private:
-  // A host of an earlier level would run a finished job again on going back to it.
+  // A host of an earlier level would run a finished job again on returning to it, and knows no probe.
   Result<> read_level(const Plan& plan) {
-    const auto may_be_job = [](const Step& step) {
-      const Json program = step.replaces.empty() ? Json() : step.now.at("program");
-      return !program.is_null() && program.value("http", Json()).is_null();
+    const auto is_rolled_out = [](const Step& step) {
+      return !step.replaces.empty() || (!step.creates() && Mark::on(step.now));
     };
-    if (plan.those(may_be_job).empty()) return {};
+    if (plan.those(is_rolled_out).empty()) return {};
     return crew_.run("asking the level", 1, [this](ApiClient& api, size_t) {
       return api.get("/v1/status").map([this](const Json& status) {
-        jobs_stay_finished_ = status.at("versions").at("level") >= kSixthLevel;
+        at_sixth_level_ = status.at("versions").at("level") >= kSixthLevel;
       });
     });
   }
@@ -194,7 +193,29 @@ class Rollout {
   Result<> watch() {
     Result<> watched = watch_.run();
     if (watch_.culprit() != nullptr) failure_ = watch_.complaint();
-    return watched;
+    if (!watched || !at_sixth_level_) return watched;
+    std::vector<const Step*> quiet = watch_.unproven();
+    std::erase_if(quiet, [this](const Step* step) { return !probed_.insert(step->declared).second; });
+    return for_each("probing", quiet, &Rollout::probe);
+  }
+
+  // No request is sure to be harmless, so one of Keel's own goes to a copy. Nor need a good program take it
+  // well, so an error counts only if the old release gives none.
+  Result<> probe(ApiClient& api, const Step& step) {
+    const auto ask = [&](uint64_t release) {
+      return api.restart_back(step.name, release, {.timeout = kRestartWait, .probe = true});
+    };
+    const Result<Json> answer = ask(watch_.judged_release(step).value_or(0));
+    if (answer) {
+      const std::lock_guard lock(mutex_);
+      watch_.has_passed_probe(*step.declared);
+      return {};
+    }
+    if (may_pass(answer.error())) return pass_on(answer);
+    if (!answer.error().message.starts_with(kFailsProbe)) return {};
+    const Result<Json> old = ask(mark_of(step).release);
+    if (!old) return may_pass(old.error()) ? Result<>(pass_on(old)) : Result<>();
+    return blame(step, {Errc::conflict, answer.error().message + ", but not with the old release"});
   }
 
   RestartOptions restart_options(const Step& step) const {
@@ -219,7 +240,7 @@ class Rollout {
     // Only a release that withdraw_if_failed has judged may take the marked one's place.
     const bool judged = Mark::on(step.now) && release_of(*now) == release_of(step.now);
     Mark mark = found && (found->release == release_of(*now) || !judged) ? *found : Mark::describing(*now);
-    if (!jobs_stay_finished_ && mark.release == release_of(*now) && is_finished_job(*now)) mark.down = true;
+    if (!at_sixth_level_ && mark.release == release_of(*now) && is_finished_job(*now)) mark.down = true;
     return own(api, step, mark);
   }
 
@@ -230,7 +251,7 @@ class Rollout {
     if (!step.obstacle.empty()) return blame(step, {Errc::conflict, step.obstacle});
     if (step.replaces.empty()) {
       add_to_watch(planned, step.now);
-      return {};
+      return grow(api, step);  // A job may have finished since the plan.
     }
     const Mark mark = mark_of(planned);
     if (mark.release != release_of(step.now)) return overtaken();
@@ -251,8 +272,8 @@ class Rollout {
     remove_the_rest(spec, step.now.at("program"));
     RestartOptions manner = restart_options(step);
     manner.spare_requests = !options_.finish_within_s;
-    const Result<Json> grown = step.grows ? api.grow_vm(step.name, spec.memory_mib, spec.disk_mib) : Json();
-    return grown.and_then([&](const Json&) {
+    manner.once = at_sixth_level_;
+    return grow(api, step).and_then([&] {
       const std::optional<RootOptions> root = step.root_options();
       return root ? restart_with_root(api, spec, manner, *declared.root, *root)
                   : api.restart_vm(spec, manner);
@@ -334,12 +355,13 @@ class Rollout {
   Crew& crew_;
   const RolloutOptions& options_;
   const std::string name_;  // In its marks.
-  bool jobs_stay_finished_ = false;
+  bool at_sixth_level_ = false;
   std::mutex mutex_;  // For the rest, while the crew changes them.
   Watch& watch_;
   std::map<const Step*, Mark> marked_;
-  std::set<std::string> displaced_;          // The owners whose marks it has taken over.
-  std::set<const Step*> changed_;            // By this command, or by one that it goes on from.
+  std::set<std::string> displaced_;  // The owners whose marks it has taken over.
+  std::set<const Step*> changed_;    // By this command, or by one that it goes on from.
+  std::set<const Declaration*> probed_;
   std::string failure_;                      // The first of a new program.
   std::map<const Step*, uint64_t> left_on_;  // Each VM's release after going back.
   std::vector<std::string> left_;            // VMs that could not go back, and why.

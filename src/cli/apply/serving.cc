@@ -69,6 +69,20 @@ std::vector<std::string> Watch::untried() const {
   return names;
 }
 
+std::vector<const Step*> Watch::unproven() const {
+  std::set<const Declaration*> proven = probed_;
+  for (const auto& [name, vm] : vms_) {
+    if (vm.is_new && vm.has_replied) proven.insert(vm.step->declared);
+  }
+  std::vector<const Step*> steps;
+  for (const std::string& name : untried()) {
+    const Vm& vm = vms_.at(name);
+    if (watch_ > Duration{} && !vm.health && vm.stage == Stage::serves && !proven.contains(vm.step->declared))
+      steps.push_back(vm.step);
+  }
+  return steps;
+}
+
 Result<> Watch::run() {
   if (vms_.empty()) return {};
   for (auto& [name, vm] : vms_) vm.enter(vm.stage == Stage::serves ? Stage::answering : Stage::starting);

@@ -1,6 +1,8 @@
 // Whether VMs serve. docs/apply.md says what that means.
 #pragma once
 
+#include <set>
+
 #include "cli/apply/mark.h"
 #include "cli/apply/plan.h"
 #include "cli/health.h"
@@ -34,6 +36,10 @@ class Watch {
   std::optional<uint64_t> judged_release(const Step& step) const { return vms_.at(step.name).release; }
   // New services that no client's request has tried.
   std::vector<std::string> untried() const;
+  // Those of them that are not to be relied on: they run, were to be watched, and have no health path, and
+  // their release has passed no probe.
+  std::vector<const Step*> unproven() const;
+  void has_passed_probe(const Declaration& declared) { probed_.insert(&declared); }
 
  private:
   // Each VM goes through these in order. One that stops running, as in a failover, goes back to the first.
@@ -73,6 +79,7 @@ class Watch {
   Crew& crew_;
   Duration watch_;
   std::map<std::string, Vm> vms_;  // By name.
+  std::set<const Declaration*> probed_;
   const Step* culprit_ = nullptr;
   std::string complaint_;
 };

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
+#include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
@@ -75,10 +76,18 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
   const Result<bool> spare = exchange.flag("spare_requests");
   if (!spare) return pass_on(spare);
   request.spares_requests = *spare;
+  const Result<bool> once = exchange.flag("once");
+  if (!once) return pass_on(once);
+  request.once = *once;
   request.spares_swaps = !exchange.parameter("finish_within_ms");
-  if (!exchange.parameter("back")) return request;
+  const Result<bool> probe = exchange.flag("probe");
+  if (!probe) return pass_on(probe);
+  request.probes = *probe;
+  if (!exchange.parameter("back"))
+    return *probe ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
   const auto is_about_program = [](const auto& parameter) {
-    return !std::set<std::string>{"back", "request", "finish_within_ms", "grace_ms", "spare_requests"}
+    return !std::set<std::string>{"back",     "request",        "finish_within_ms",
+                                  "grace_ms", "spare_requests", "probe"}
                 .contains(parameter.first);
   };
   if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
@@ -130,6 +139,7 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
     if (const Result<> known = check_outlets(with->program.environment, services.config); !known)
       return exchange.refuse(known.error());
     request.id = id_of(exchange, with->program);
+    if (is_same_program(previous.program, with->program)) request.same_as = previous.number;
     request.with = std::move(*with);
     services.on_core([&services, exchange, record, request] { send(services, exchange, record, request); });
   });
@@ -166,9 +176,13 @@ void add_restart_routes(Router& router, const Services& services) {
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
-              .parameters = {"args", "argv", "env", "http", "outlets", "restart", "program", "request",
-                             "finish_within_ms", "grace_ms", "up_after_ms", "start_within_ms", "back",
-                             "secrets", "spare_requests", "health", "root", "whole_root"},
+              .parameters = {"args",     "argv",        "env",
+                             "http",     "outlets",     "restart",
+                             "program",  "request",     "finish_within_ms",
+                             "grace_ms", "up_after_ms", "start_within_ms",
+                             "back",     "secrets",     "spare_requests",
+                             "health",   "root",        "whole_root",
+                             "once",     "probe"},
               .max_body = limits::kRoot});
 }
 

@@ -102,6 +102,14 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
   });
 }
 
+bool is_same_program(Program one, Program other) {
+  for (Program* program : {&one, &other}) {
+    (program->has_root() ? program->sha256 : program->name).clear();
+    name_release(*program, files::root_of(release_in(program->environment)));
+  }
+  return one == other;
+}
+
 Json root_json(const Environment& environment) {
   const std::string release = release_in(environment);
   return release.empty() ? Json() : Json(files::root_of(release));

@@ -44,6 +44,7 @@ Json guest_json(const VmStatus& status) {
           {"exit", status.exit ? Json{{"code", status.exit->code}, {"signal", status.exit->signal}} : Json()},
           {"program", status.program ? program_json(*status.program) : Json()},
           {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
+          {"restart_failure", status.restart_failure.empty() ? Json() : Json(status.restart_failure)},
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
           {"stuck_requests", status.stuck_requests},

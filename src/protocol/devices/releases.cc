@@ -15,7 +15,8 @@ KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finis
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
-            (45, spares_swaps), (46, stops_for));
+            (45, spares_swaps), (46, stops_for), (110, once), (111, was_busy));
+KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
 KEEL_FIELDS(InterimProgress, (1, vm), (2, generation), (3, restart));
 
 namespace {
@@ -23,6 +24,7 @@ namespace {
 constexpr uint32_t kReleasesKind = 3;
 constexpr uint32_t kRestartKind = 4;
 constexpr uint32_t kInterimKind = 25;
+constexpr uint32_t kClockKind = 30;
 
 bool valid(const Release& release) { return !release.executable || release.executable->valid(); }
 
@@ -37,6 +39,8 @@ bool valid(const RestartProgress& restart) {
 }
 
 bool valid(const InterimProgress& interim) { return valid(interim.restart); }
+
+bool valid(const GuestClock& clock) { return clock.monotonic_ns >= 0; }
 
 // An import can bring any state at all.
 template <class T>
@@ -94,6 +98,12 @@ std::optional<InterimProgress> interim_restart_in(const DeviceState& state) {
 device::Extension as_event(const std::optional<InterimProgress>& interim) {
   return {kInterimKind, "", interim ? protobuf::encode(*interim) : ""};
 }
+
+GuestClock clock_in(const DeviceState& state) {
+  return read<GuestClock>(state, kClockKind).value_or(GuestClock{});
+}
+
+device::Extension as_event(const GuestClock& clock) { return {kClockKind, "", protobuf::encode(clock)}; }
 
 bool is_about_releases(const DeviceEvent& event) {
   const auto* extension = std::get_if<device::Extension>(&event);

@@ -64,6 +64,8 @@ struct RestartProgress {
   std::string failure;                // From `failed` on. Empty if the files were lost with a holder.
   bool spares_swaps = false;
   std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
+  bool once = false;                  // As in RestartRequest.
+  bool was_busy = false;              // The old program's swaps had to be held, for it to have none open.
 };
 
 // For a program that has just been loaded.
@@ -86,6 +88,10 @@ struct InterimProgress {
 };
 std::optional<InterimProgress> interim_restart_in(const DeviceState& state);
 device::Extension as_event(const std::optional<InterimProgress>& interim);
+
+// Where the clock stood when the VM's memory was last emptied.
+GuestClock clock_in(const DeviceState& state);
+device::Extension as_event(const GuestClock& clock);
 
 bool is_about_releases(const DeviceEvent& event);
 

@@ -249,6 +249,8 @@ void Primary::describe(VmStatus& status) const {
   const bool awaits_first_start = in_phase(RestartPhase::starting) && !group_.record().goal.run;
   if (restart_ && !awaits_first_start)
     status.restarting = boost::describe::enum_to_string(restart_->phase, "");
+  if (!restart_ && !state.restarts.empty())
+    status.restart_failure = first_sentence(state.restarts.back().failure);
   status.usage = activity_.usage();
   const auto set = [&](VmState now, std::string reason) {
     status.state = now;
@@ -280,6 +282,8 @@ void Primary::describe(VmStatus& status) const {
   if (machine_ && started_ && failures_ < 2)
     return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
+  if (restart_ && restart_->pauses_old)
+    return set(VmState::starting, "its old program is paused for the new one's rehearsal");
   if (!replicated()) return set(VmState::starting, "making its three replicas");
   // Its replicas are no protection until some host has shown that it can run the guest.
   if (machine_ || failures_ > 0) status.fully_protected = false;

@@ -72,8 +72,16 @@ class Primary {
     bool awaits_outlet = false;  // The old program has SIGTERM, and a swap that gets no answer.
     // One that awaited either. It goes on unless this one passes its rehearsal, and no guest runs until then.
     std::unique_ptr<Restart> earlier;
-    uint64_t answered = 0;                  // Swaps, in `stopping`.
-    Duration waited_for_outlet{};           // In `finishing`.
+    bool probes = false;      // As in RestartRequest.
+    bool pauses_old = false;  // For a second rehearsal, since its writes outran the first one's disk.
+    uint64_t answered = 0;    // Swaps.
+    Duration heard_outlet{};  // By `leased_`, like the next two.
+    Duration saw_open_swap{};
+    std::optional<Duration> holds_swaps_since;  // In the present phase.
+    // For `finishing`.
+    bool outlet_was_silent = false;
+    std::optional<std::map<std::string, uint64_t>> first_swaps;  // How many each outlet had by then.
+    Duration waited_for_outlet{};
     std::optional<NewProgram> old_release;  // In `failed`, once it is loaded.
 
     // For the present phase.
@@ -98,6 +106,12 @@ class Primary {
   struct Abandonment {
     std::vector<uint64_t> tickets;
     Callback<size_t> done;
+  };
+
+  // Of the program that has ended.
+  struct ClockReading {
+    std::optional<GuestClock> clock;  // Nothing while it is being read.
+    Lifetime life;
   };
 
   struct Policy {
@@ -130,6 +144,9 @@ class Primary {
   bool has_requests_to_finish() const;
   std::pair<uint64_t, uint64_t> count_swaps() const;
   bool awaits_outcome() const;
+  bool outlet_is_silent();
+  bool holds_swaps() const;
+  bool settles_swaps();
   Result<> may_stop_program() const;
   bool replace_earlier_restart();
   bool is_overdue(Duration limit);
@@ -139,6 +156,7 @@ class Primary {
   void drive_restart(bool handing_over);
   void enter(RestartPhase phase, Bytes changes = {});
   void rehearse();
+  void begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock);
   void store_executable();
   void finish_requests();
   void stop_old_program();
@@ -159,6 +177,7 @@ class Primary {
 
   // primary_programs.cc
   Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
+  bool knows_clock();
   bool bring_to_rest();
   void kill_program(const std::string& why);
   bool policy_restarts() const;
@@ -199,6 +218,7 @@ class Primary {
   bool handing_over_ = false;
   Policy policy_;
   Lifetime program_life_;
+  std::unique_ptr<ClockReading> clock_;
   Time start_after_ = kLongAgo;
   std::string runner_trouble_;
   int failures_ = 0;  // Of runners, since the last epoch.
@@ -210,6 +230,7 @@ class Primary {
   // For the present machine.
   Duration launched_at_{};  // Both by `leased_`.
   std::optional<Duration> started_;
+  Duration own_time_at_files_{};
   bool finishing_ = false;
   Secrets secrets_;
   Time lease_ = kLongAgo;

@@ -34,8 +34,10 @@ void Primary::drive_machine(bool handing_over) {
     start_machine();
   }
   if (!run && bring_to_rest()) return;
+  machine_->hold_swaps(holds_swaps());
   if (const auto up_after = journal_.state().up_after;
-      up_after && started_ && leased_ - *started_ >= *up_after && !serves_http()) {
+      up_after && started_ && !serves_http() &&
+      has_run_for(*machine_, *up_after, leased_ - *started_, own_time_at_files_)) {
     journal_.record(device::Starting{});
     cut({});
   }
@@ -55,7 +57,7 @@ void Primary::drive_machine(bool handing_over) {
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
   return (group_.record().goal.run || runs_to_stop()) && !state.exit && state.halted.empty() &&
-         !state.import.open && replicated() && !(restart_ && restart_->earlier);
+         !state.import.open && replicated() && !(restart_ && (restart_->earlier || restart_->pauses_old));
 }
 
 // A machine starts from the image files, so they must hold everything.
@@ -73,12 +75,18 @@ bool Primary::cannot_run() const {
 
 MachineStart Primary::machine_start(const OutletNames& outlets) const {
   const ReplicaMeta& meta = local_.meta();
-  return {.vm = meta.vm, .name = meta.name, .sizes = guest_sizes(), .outlets = streams_.numbers(outlets)};
+  return {.vm = meta.vm,
+          .name = meta.name,
+          .sizes = guest_sizes(),
+          .outlets = streams_.numbers(outlets),
+          .clock = clock_in(journal_.state())};
 }
 
 void Primary::start_machine() {
   launched_at_ = leased_;
   started_.reset();
+  own_time_at_files_ = {};
+  clock_ = {};
   finishing_ = false;
   secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
@@ -150,7 +158,10 @@ void Primary::on_epoch(Epoch epoch) {
   }
   if (defers_stop(epoch)) return wake();
   // A program's time counts from when it has its files.
-  if (epoch.switching && started_ && leased_ - launched_at_ < kFilesPatience) started_ = leased_;
+  if (epoch.switching && started_ && leased_ - launched_at_ < kFilesPatience) {
+    started_ = leased_;
+    own_time_at_files_ = machine_->own_time().value_or(Duration{});
+  }
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
   const size_t open = inbox_.open_requests();
@@ -211,6 +222,12 @@ void Primary::record_epoch(Epoch& epoch) {
   if (!epoch.console.empty()) journal_.record(device::Printed{secrets_.hide(epoch.console)});
   if (journal_.state().up_after && (epoch.up || epoch.exit == GuestExit{}))
     journal_.record(device::Starting{});
+  // A job that has run to its end in its grace must not be run again if the restart is taken back.
+  if (epoch.exit == GuestExit{} && in_phase(RestartPhase::stopping) && !serves_http() &&
+      machine_->vitals().value_or(Vitals{}).took_no_term) {
+    restart_->old_exit = epoch.exit;
+    record_progress();
+  }
   if (epoch.exit) record_exit(*epoch.exit);
 }
 

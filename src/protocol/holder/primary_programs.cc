@@ -15,9 +15,28 @@ constexpr Duration kLongestBackOff = 60s;
 
 }  // namespace
 
+// The memory's reading of the clock has to outlive it. False until `install` has that at hand.
+bool Primary::knows_clock() {
+  if (!clock_ && images_ready()) {
+    clock_ = std::make_unique<ClockReading>();
+    context_.ports.machines.read_clock(local_.meta().vm,
+                                       clock_->life.guard([this](const Result<GuestClock>& read) {
+                                         if (read) {
+                                           clock_->clock = *read;
+                                           return wake();
+                                         }
+                                         clock_.reset();
+                                         if (read.error().code == Errc::corrupt)
+                                           local_.mark_damaged(read.error().message);
+                                       }));
+  }
+  return clock_ && clock_->clock;
+}
+
 // Records all that goes with the new memory, and gives the changes to cut.
 Bytes Primary::install(const Program& program, Duration up_after, const Bytes& image, std::string_view why) {
-  KEEL_ASSERT(!machine_ && journal_.state().exit);
+  KEEL_ASSERT(!machine_ && journal_.state().exit && clock_ && clock_->clock);
+  if (clock_->clock->wall_ns != 0) journal_.record(as_event(*clock_->clock));
   program_life_.renew();
   std::string changes(sizeof(PatchHeader), '\0');
   write_clear_patch(changes.data(), Space::memory);
@@ -65,7 +84,7 @@ void Primary::follow_policy() {
     policy_.wait = lasted ? kFirstBackOff : std::min(2 * policy_.wait, kLongestBackOff);
     policy_.due = now + policy_.wait;
   }
-  if (now < *policy_.due || !replicated() || !images_ready()) return;
+  if (now < *policy_.due || !replicated() || !images_ready() || !knows_clock()) return;
   policy_.due = Time::max();
   Program program = *journal_.state().program;
   restart_policy::set_count(program.environment, restart_policy::count_in(program.environment) + 1);
@@ -82,7 +101,7 @@ void Primary::restart_by_policy(const Program& program, const Result<Bytes>& ima
   if (!image) {
     policy_.trouble = ", but the last try failed: " + image.error().message;
     if (image.error().code == Errc::corrupt) local_.mark_damaged(image.error().message);
-  } else if (!holds_requests() && !handing_over_ && policy_restarts()) {
+  } else if (!holds_requests() && !handing_over_ && policy_restarts() && knows_clock()) {
     cut(install(program, kDefaultUpAfter, *image, "by its policy"));
   }
   wake();

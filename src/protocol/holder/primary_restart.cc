@@ -11,6 +11,7 @@
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
+#include "protocol/restart_policy.h"
 #include "protocol/secrets.h"
 
 namespace keel {
@@ -24,6 +25,12 @@ constexpr size_t kMaxWaiters = 16;
 constexpr Duration kAwaitRepeat = 3s;
 // An outlet that answers sooner does not prolong a grace, so a program cannot swap its way out of ending.
 constexpr Duration kSilentOutlet = 500ms;
+// For a service to note the outcomes that it has been given. The shorter will do once it sleeps: a runtime
+// may nap with work in hand.
+constexpr Duration kTimeToNote = 1s;
+constexpr Duration kLeastTimeToNote = 100ms;
+// A runtime may go on for a moment after a SIGTERM that will end it.
+constexpr Duration kTimeToDie = 500ms;
 
 // Below level 5, the exchange of two releases' files has to fit in one checkpoint.
 constexpr size_t kLargestSwitch = 64 * MiB;
@@ -36,8 +43,6 @@ Result<> result_of(const device::Restarted& restarted) {
 Result<> keeps_old_program(const std::string& why) {
   return fail(Errc::conflict, "{}{}", kKeepsOldProgram, why);
 }
-
-std::string first_sentence(const std::string& text) { return text.substr(0, text.find(". ")); }
 
 // With a root, the environment names the files. The hash is only that of an archive, if one came.
 bool is_same_release(Program old, const Program& next) {
@@ -77,6 +82,8 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   }
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
+  request.once =
+      request.once && restart_policy::of(request.with.program.environment) != restart_policy::kAlways;
   request.with.start_within = std::max(request.with.start_within, request.with.up_after);
   if (restart_ && restart_->id == request.id) {
     if (restart_->waiters.size() == kMaxWaiters) {  // Whoever made the oldest try has given it up.
@@ -89,19 +96,20 @@ void Primary::restart(RestartRequest request, Callback<> done) {
     restart_->waiters.push_back(std::move(done));
     return wake();
   }
-  if (restart_ && !restart_->awaits_start && !restart_->awaits_outlet)
+  if (restart_ && (request.probes || (!restart_->awaits_start && !restart_->awaits_outlet)))
     return done(fail(Errc::conflict, "{}", kAlreadyRestarting));
   if (!holds(local_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
   if (const auto current = releases().current;
-      keeps_releases() && current && request.back == current->number &&
+      !request.probes && keeps_releases() && current && request.back == current->number &&
       (!state.exit || is_finished_job(*current, state.exit)) && (!restart_ || in_phase(starting))) {
     journal_.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
     return commit_change({}, std::move(done));
   }
   Result<Release> next = choose_release(request);
   if (!next) return done(pass_on(next));
+  if (next->finished) request.with.up_after = {};  // Its work may be gone, so a rehearsal could fail.
 
   std::unique_ptr<Restart> earlier = std::exchange(restart_, std::make_unique<Restart>());
   static_cast<RestartProgress&>(*restart_) = {.id = request.id,
@@ -112,6 +120,8 @@ void Primary::restart(RestartRequest request, Callback<> done) {
                                               .grace = request.grace,
                                               .spares_requests = request.spares_requests,
                                               .spares_swaps = request.spares_swaps};
+  restart_->once = request.once;
+  restart_->probes = request.probes;
   restart_->earlier = std::move(earlier);
   if (!request.back) restart_->with = std::move(request.with);
   restart_->waiters.push_back(std::move(done));
@@ -136,11 +146,15 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
   if (old && old->environment != request.old_environment)
     return fail(Errc::unavailable, "another restart has just changed the VM's environment");
   const bool same = all.current && is_same_release(all.current->program, with.program);
+  const bool finished =
+      same ? is_finished_job(*all.current, journal_.state().exit)
+           : all.previous && all.previous->finished && request.same_as == all.previous->number;
   return Release{.number = same ? all.current->number : all.last_number + 1,
                  .program = with.program,
                  .up_after = with.up_after,
                  .start_within = with.start_within,
-                 .knows_root = with.files || (all.current && all.current->knows_root)};
+                 .knows_root = with.files || (all.current && all.current->knows_root),
+                 .finished = request.once && finished};
 }
 
 void Primary::resume_restart() {
@@ -156,7 +170,7 @@ void Primary::resume_restart() {
   if (!holds(local_.meta().sizes, progress->sizes) || (between_programs && !journal_.state().exit)) return;
   restart_ = std::make_unique<Restart>();
   static_cast<RestartProgress&>(*restart_) = std::move(*progress);
-  restart_->since = leased_;
+  restart_->since = restart_->heard_outlet = leased_;
   if (interim) record_progress();
 }
 
@@ -200,7 +214,9 @@ void Primary::enter(RestartPhase phase, Bytes changes) {
   KEEL_ASSERT(phase > restart_->phase);
   if (restart_->earlier && !replace_earlier_restart()) return;
   restart_->phase = phase;
-  restart_->since = leased_;
+  restart_->since = restart_->heard_outlet = leased_;
+  restart_->holds_swaps_since.reset();
+  restart_->pauses_old = false;
   restart_->drop_work();
   record_progress();
   if (journal_.changed()) cut(std::move(changes));
@@ -249,26 +265,44 @@ void Primary::rehearse() {
       restart_->with = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
     });
   }
+  if (restart_->probes &&
+      (restart_->with->up_after == Duration{} || http_guest::port_in(next.program.environment) == 0))
+    return end_restart(fail(Errc::conflict, "only a service that has a rehearsal can be probed"));
   if (restart_->with->up_after == Duration{} && !restart_->brings_files) return enter(storing);
   if (restart_->trial) {
     const auto verdict = restart_->trial->advance(leased_, group_.lease_deadline(), {});
-    if (verdict) *verdict ? enter(storing) : refuse_restart(verdict->error());
-    return;
+    if (!verdict) return;
+    if (restart_->probes) return end_restart(*verdict);
+    if (*verdict) return enter(storing);
+    if (!restart_->trial->lost_its_disk() || std::exchange(restart_->pauses_old, true))
+      return refuse_restart(verdict->error());
+    restart_->drop_work();
   }
-  if (std::exchange(restart_->asked, true)) return;
+  if ((restart_->pauses_old && machine_) || std::exchange(restart_->asked, true)) return;
   snapshot_disk(restart_->life.guard([this](const Result<std::shared_ptr<const DiskSnapshot>>& disk) {
-    if (disk) {
-      MachineStart start = machine_start(outlets_in(restart_->next.program.environment));
-      start.sizes = restart_->sizes;
-      start.disk = *disk;
-      restart_->trial = std::make_unique<ProgramTrial>(
-          context_, std::move(start), *restart_->with,
-          Secrets(journal_.state(), restart_->next.program.environment), [this] { wake(); });
-    } else {
+    if (!disk) {
       refuse_restart(disk.error());
+      return wake();
     }
-    wake();
+    // After the disk, so that no time which is noted there lies ahead.
+    context_.ports.machines.read_clock(
+        local_.meta().vm, restart_->life.guard([this, disk = *disk](const Result<GuestClock>& clock) {
+          clock ? begin_rehearsal(disk, *clock) : refuse_restart(clock.error());
+          wake();
+        }));
   }));
+}
+
+void Primary::begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock) {
+  const Environment& environment = restart_->next.program.environment;
+  MachineStart start = machine_start(outlets_in(environment));
+  start.sizes = restart_->sizes;
+  start.disk = std::move(disk);
+  if (clock.wall_ns != 0) start.clock = clock;
+  restart_->trial =
+      std::make_unique<ProgramTrial>(context_, std::move(start), *restart_->with,
+                                     Secrets(journal_.state(), environment), [this] { wake(); });
+  if (restart_->probes) restart_->trial->probe();
 }
 
 // One part at a time, so that the old program's own checkpoints never wait behind much.
@@ -320,13 +354,49 @@ std::pair<uint64_t, uint64_t> Primary::count_swaps() const {
   return {answered, issued - answered};
 }
 
-// A program with the devices may leave an outcome untaken for the next one, unless a client waits for it too.
+// A program with the devices may leave outcomes for the next one, unless a client waits for them too, or an
+// outlet has stalled.
 bool Primary::awaits_outcome() const {
   const DeviceState& state = journal_.state();
   if (state.exit) return false;
-  if (!serves_http() && state.open.empty()) return count_swaps().second > 0;
+  if (!serves_http() && state.open.empty()) {
+    const auto is_past = [&](const auto& first) { return state.stream(first.first).learned >= first.second; };
+    return count_swaps().second > 0 &&
+           !(restart_->first_swaps && std::ranges::all_of(*restart_->first_swaps, is_past));
+  }
   return std::ranges::any_of(state.outlets,
                              [&](const std::string& name) { return !state.stream(name).swaps.empty(); });
+}
+
+bool Primary::outlet_is_silent() {
+  const auto [answered, unanswered] = count_swaps();
+  if (std::exchange(restart_->answered, answered) != answered || unanswered == 0)
+    restart_->heard_outlet = leased_;
+  return leased_ - restart_->heard_outlet >= kSilentOutlet;
+}
+
+bool Primary::holds_swaps() const {
+  if (!in_phase(finishing) && !in_phase(stopping)) return false;
+  return restart_->holds_swaps_since ||
+         (in_phase(stopping) && restart_->was_busy && (!started_ || leased_ - *started_ < kTimeToDie));
+}
+
+// No later program hears of a service's swaps, and a busy one always has some open. So its new ones are held
+// back. True once it has had the outcomes of the others, and has done what it does with them.
+bool Primary::settles_swaps() {
+  Restart& restart = *restart_;
+  if (!restart.spares_swaps || !serves_http() || count_swaps() == std::pair<uint64_t, uint64_t>())
+    return true;
+  // None may be open for an instant, between its kernel's taking the outcomes and its own reading of them.
+  restart.was_busy = true;
+  if (!restart.holds_swaps_since) restart.holds_swaps_since = restart.saw_open_swap = leased_;
+  if (awaits_outcome()) {
+    restart.saw_open_swap = leased_;
+    return false;
+  }
+  if (leased_ - restart.saw_open_swap >= kLeastTimeToNote && machine_ && machine_->is_idle())
+    restart.saw_open_swap = leased_ - kTimeToNote;
+  return !should_run() || leased_ - restart.saw_open_swap >= kTimeToNote;
 }
 
 // Only Errc::conflict is final.
@@ -347,11 +417,21 @@ Result<> Primary::may_stop_program() const {
 void Primary::finish_requests() {
   Restart& restart = *restart_;
   const Duration waited = leased_ - restart.since;
-  // Requests that were held up by an outlet have their whole time from when it answers.
+  if (!restart.first_swaps) {
+    restart.first_swaps.emplace();
+    for (const std::string& outlet : journal_.state().outlets)
+      (*restart.first_swaps)[outlet] = journal_.state().stream(outlet).issued();
+  }
+  if (outlet_is_silent()) restart.outlet_was_silent = true;
   const bool at_outlet = restart.spares_swaps && awaits_outcome();
-  if (at_outlet) restart.waited_for_outlet = waited;
-  if (at_outlet ? group_.record().goal.run && waited < restart.finish_within
-                : has_requests_to_finish() && waited - restart.waited_for_outlet < restart.finish_within)
+  // Requests that were held up by an outlet have their whole time from when it answers.
+  if (at_outlet && restart.outlet_was_silent) restart.waited_for_outlet = waited;
+  const bool requests_may_finish =
+      has_requests_to_finish() && waited - restart.waited_for_outlet < restart.finish_within;
+  const bool settled = requests_may_finish || settles_swaps();
+  const Duration waited_for_swaps = leased_ - restart.holds_swaps_since.value_or(restart.since);
+  if (at_outlet ? group_.record().goal.run && waited_for_swaps < restart.finish_within
+                : requests_may_finish || !settled)
     return;
   if (const Result<> allowed = may_stop_program(); !allowed)
     return settle_restart(allowed, allowed.error().code == Errc::conflict);
@@ -385,16 +465,13 @@ void Primary::stop_old_program() {
     }
   }
   // The grace begins again when an outlet that it waits for answers.
-  const auto [answered, unanswered] = count_swaps();
-  if (std::exchange(restart.answered, answered) != answered || unanswered == 0) restart.since = leased_;
-  restart.awaits_outlet =
-      restart.spares_swaps && !journal_.state().exit && leased_ - restart.since >= kSilentOutlet;
+  restart.awaits_outlet = outlet_is_silent() && restart.spares_swaps && !journal_.state().exit;
   if (restart.awaits_outlet && started_) started_ = leased_;
   if (!journal_.state().exit) {
     if (restart.grace == Duration{}) {
       if (!bring_to_rest()) return;
       kill_program("");
-    } else if (is_overdue(restart.grace)) {
+    } else if (is_overdue(restart.grace) && settles_swaps() && bring_to_rest()) {
       kill_program(fmt::format("did not end within {:g} s of SIGTERM",
                                std::chrono::duration<double>(restart.grace).count()));
     } else {
@@ -402,13 +479,15 @@ void Primary::stop_old_program() {
     }
   }
   restart.awaits_start = restart.awaits_outlet = false;
+  if (const auto& old = restart.before.current; restart.once && old && old->number == restart.next.number)
+    restart.next.finished = is_finished_job(*old, restart.old_exit);
   enter(staging);
 }
 
-// True once the program has run for this long in the present phase, and its machine is at rest.
+// True once the program has run for this long in the present phase.
 bool Primary::is_overdue(Duration limit) {
   if (machine_ && started_ && leased_ - *started_ >= limit) restart_->overdue = true;
-  return restart_->overdue && bring_to_rest();
+  return restart_->overdue;
 }
 
 // A stopped VM makes no swap. So the epoch is dropped, and the program goes on from the one before.
@@ -416,6 +495,7 @@ bool Primary::defers_stop(const Epoch& epoch) {
   if (!in_phase(stopping) || group_.record().goal.run || epoch.swaps.empty()) return false;
   restart_->awaits_start = true;
   restart_->overdue = false;
+  restart_->holds_swaps_since.reset();
   machine_.reset();
   return true;
 }
@@ -423,6 +503,7 @@ bool Primary::defers_stop(const Epoch& epoch) {
 void Primary::stage() {
   Restart& restart = *restart_;
   KEEL_ASSERT(!machine_);
+  if (!knows_clock()) return;
   const auto start = [this, &restart](const Result<Bytes>& image) {
     if (!image) return fail_restart("the new program cannot be loaded: " + image.error().message);
     policy_ = {};
@@ -446,7 +527,7 @@ void Primary::stage() {
     enter(starting, with_switch(std::move(changes)));
   };
   // A kernel takes its files back as it starts, and this one will not be started.
-  if (restart.next.finished && restart.next.program.has_root()) {
+  if (restart.next.finished && restart.next.program.has_root() && !restart.brings_files) {
     if (!restart.with) {
       return load(restart.next, restart.sizes, [&restart, start](const Result<Bytes>& image) {
         if (!image) return start(image);
@@ -510,7 +591,8 @@ std::optional<std::string> Primary::start_verdict(const Release& release) {
   const DeviceState& state = journal_.state();
   if (state.exit) return why_not_up(release.program, *state.exit);
   if (!state.up_after || !group_.record().goal.run) return "";
-  if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within))
+  if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within) ||
+      !bring_to_rest())
     return std::nullopt;
   const std::string why = why_not_up(release.program, release.start_within);
   kill_program(why);
@@ -556,6 +638,7 @@ void Primary::load_old_release() {
   const std::optional<Release>& old = restart.before.current;
   if (!old || !old->kept())
     return lost("it was loaded before `keel host raise-level`, so the cluster has no copy of it");
+  if (!knows_clock()) return;
   if (!restart.old_release) {
     return load(*old, guest_sizes(), [this, &restart, &old, lost](const Result<Bytes>& image) {
       if (!image) return lost(image.error().message);
@@ -599,6 +682,7 @@ void Primary::await_old_release() {
 // For a restart that has not touched the old program. Only the new one's own failure is final.
 void Primary::refuse_restart(const Error& error) {
   if (error.code == Errc::corrupt) local_.mark_damaged(error.message);
+  if (restart_->probes) return end_restart(tl::unexpected(error));
   local_.note(EventKind::restart_failed, group_.generation(), first_sentence(error.message));
   settle_restart(fail(error.code, "{}{}", kKeepsOldProgram, error.message), error.code == Errc::conflict);
 }

@@ -1,11 +1,13 @@
 #include "protocol/holder/program_trial.h"
 
 #include "protocol/http_guest.h"
+#include "protocol/submission.h"
 
 namespace keel {
 namespace {
 
 constexpr Duration kRunnerPatience = 5s;
+constexpr Duration kProbePatience = 5s;
 constexpr size_t kLastWords = 1 * KiB;
 constexpr Pace kFreePace{.epochs = UINT64_MAX, .bytes = UINT64_MAX, .epoch_bytes = 1 * MiB};
 
@@ -27,6 +29,12 @@ std::string why_not_up(const Program& program, Duration waited) {
 
 std::string with_last_words(const std::string& why, std::string_view console) {
   return console.empty() ? why : fmt::format("{}. Its console ends:\n{}", why, last_words_of(console));
+}
+
+bool has_run_for(const Machine& machine, Duration time, Duration passed, Duration own_time_before) {
+  if (passed < time) return false;
+  const std::optional<Duration> own = machine.own_time();
+  return !own || *own - own_time_before >= time;
 }
 
 ProgramTrial::ProgramTrial(Context& context, MachineStart start, const NewProgram& program, Secrets secrets,
@@ -73,15 +81,20 @@ std::optional<ProgramTrial::Verdict> ProgramTrial::advance(Duration leased, Time
   if (!run_.launched_at) run_.launched_at = leased;
   const bool overdue = leased - *run_.launched_at > kFilesPatience;
   const bool at_files = run_.awaits_files || !run_.waiting_since;
-  if (!run_.waiting_since) run_.waiting_since = leased;
+  if (!run_.waiting_since) {
+    run_.waiting_since = leased;
+    run_.own_time_before = machine_->own_time().value_or(Duration{});
+  }
   const Duration waited = leased - *run_.waiting_since;
   if (!run_.started) {
     if (waited > kRunnerPatience) decide(fail(Errc::io, "the runner does not start"));
   } else if (at_files) {
     if (overdue) decide(failure("never had its files"));
+  } else if (run_.probed) {
+    if (waited >= kProbePatience) decide(failure("did not answer the probe"));
   } else if (has_port_) {
     if (waited >= program_.start_within) decide(failure(why_not_up(program_.program, program_.start_within)));
-  } else if (waited >= program_.up_after) {
+  } else if (has_run_for(*machine_, program_.up_after, waited, run_.own_time_before)) {
     decide({});
   }
   return verdict_;
@@ -92,6 +105,7 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   run_.bytes += epoch.changes.size();
   // Before it is cut short, which could leave part of a secret.
   run_.last_words = std::string(last_words_of(secrets_.hide(run_.last_words + epoch.console)));
+  if (const auto verdict = run_.probed ? judge_probe(epoch) : std::nullopt) return decide_and_wake(*verdict);
   if (epoch.exit) {
     const std::string why = run_.awaits_files ? to_string(*epoch.exit) + " before it was up"
                                               : why_not_up(program_.program, *epoch.exit);
@@ -105,11 +119,28 @@ void ProgramTrial::on_epoch(Epoch epoch) {
     run_.waiting_since.reset();
     if (commit_ || program_.up_after == Duration{}) return decide_and_wake({});
   }
-  if (!run_.awaits_files && epoch.up) return decide_and_wake({});
+  if (!run_.awaits_files && epoch.up) {
+    if (!probes_) return decide_and_wake({});
+    run_.probed = true;
+    run_.waiting_since.reset();
+    machine_->deliver(GuestRequest{1, std::string(kCommonClient), 1, http_guest::health_check("/")});
+  }
   if (commit_) return std::function{wake_}();
   for (const GuestSwap& swap : epoch.swaps) {
     if (has_port_ && swap.outlet < start_.outlets.size()) answer(swap);
   }
+}
+
+// A good program may well lack this method or path, or say that it is not ready.
+std::optional<ProgramTrial::Verdict> ProgramTrial::judge_probe(const Epoch& epoch) {
+  if (epoch.exit)
+    return fail(Errc::conflict, "{}ended the program, which {}", kFailsProbe, to_string(*epoch.exit));
+  if (epoch.replies.empty()) return std::nullopt;
+  const std::string& reply = epoch.replies.front().body;
+  const int status = http_guest::status_of(reply);
+  if (status == 500 || (status == 502 && http_guest::is_by_keel(reply)))
+    return fail(Errc::conflict, "{}got {}", kFailsProbe, status);
+  return Verdict();
 }
 
 void ProgramTrial::answer(const GuestSwap& swap) {
@@ -126,13 +157,14 @@ tl::unexpected<Error> ProgramTrial::failure(const std::string& why) const {
   return fail(Errc::conflict, "{}", with_last_words("the new program " + why + pretended, run_.last_words));
 }
 
-// A failure on a disk that was a mix of checkpoints proves nothing, so the real start must decide.
 void ProgramTrial::decide(Verdict verdict) {
   machine_.reset();
-  if (start_.disk && start_.disk->lapsed()) verdict = {};
-  if (!verdict && !run_.swaps.empty() &&
-      std::exchange(pretence_, Pretence::keys_absent) != Pretence::keys_absent)
+  if (!verdict && lost_its_disk()) {
+    verdict = fail(Errc::unavailable, "the rehearsal lost its copy of the disk");
+  } else if (!verdict && !run_.swaps.empty() &&
+             std::exchange(pretence_, Pretence::keys_absent) != Pretence::keys_absent) {
     return launch();
+  }
   verdict_ = std::move(verdict);
 }
 

@@ -16,8 +16,14 @@ inline constexpr Duration kFilesPatience = 10min;
 std::string why_not_up(const Program& program, GuestExit exit);
 // The same for one with a port that has had its time.
 std::string why_not_up(const Program& program, Duration waited);
+// Leaves out what `with_last_words` has added.
+inline std::string first_sentence(const std::string& text) { return text.substr(0, text.find(". ")); }
 // Quotes the end of a console after `why`.
 std::string with_last_words(const std::string& why, std::string_view console);
+
+// Whether a program has had this much time, of the `passed` since it began. A busy host may have given it
+// less.
+bool has_run_for(const Machine& machine, Duration time, Duration passed, Duration own_time_before);
 
 class ProgramTrial {
  public:
@@ -33,11 +39,16 @@ class ProgramTrial {
 
   // `leased` is a clock that runs only while the holder has its lease.
   std::optional<Verdict> advance(Duration leased, Time lease_deadline, const Room& room);
+  // Has a service's rehearsal go on until it has answered one request. See kFailsProbe.
+  void probe() { probes_ = true; }
+  // The old program has changed more than a snapshot holds, so a failure says nothing of the new one.
+  bool lost_its_disk() const { return start_.disk && start_.disk->lapsed(); }
 
  private:
   void launch();
   void on_epoch(Epoch epoch);
   void answer(const GuestSwap& swap);
+  static std::optional<Verdict> judge_probe(const Epoch& epoch);
   void decide(Verdict verdict);
   void decide_and_wake(Verdict verdict);
   tl::unexpected<Error> failure(const std::string& why) const;
@@ -50,8 +61,10 @@ class ProgramTrial {
   struct Run {
     bool started = false;
     bool awaits_files = false;
+    bool probed = false;
     std::optional<Duration> waiting_since;  // For the runner, then for the files, and then for the program.
     std::optional<Duration> launched_at;
+    Duration own_time_before{};  // As of `waiting_since`.
     Time lease = kLongAgo;
     Pace pace;
     uint64_t epochs = 0;
@@ -68,6 +81,7 @@ class ProgramTrial {
   std::function<void()> wake_;
   Commit commit_;
   Pretence pretence_ = Pretence::all_made;
+  bool probes_ = false;
   Run run_;
   std::optional<Verdict> verdict_;
   std::unique_ptr<Machine> machine_;

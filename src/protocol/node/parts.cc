@@ -36,7 +36,7 @@ Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
             {.began = [this](const auto& evidence) { begin_life(evidence); },
              .ended =
                  [this] {
-                   for (const auto& [id, vm] : vms) vm->stop_holding();
+                   for (const auto& [id, vm] : vms) vm->end_life();
                  },
              .writing =
                  [this] {

@@ -72,6 +72,14 @@ void Vm::begin_life(bool suspect) {
   if (!replica_.votes()) refresh_record();
 }
 
+// Only a rebuild lets the same daemon have another life. Its holder may have heard of that a little sooner.
+void Vm::end_life() {
+  constexpr Duration kJustNow = 3s;
+  const Time leased_until = holder_ ? holder_->group().lease_deadline() : replica_.granted_until();
+  ran_until_rebuild_ = !replica_.suspect() && leased_until > context_.now() - kJustNow;
+  stop_holding();
+}
+
 bool Vm::at_rest(Time now) const {
   if (source_ || offer_ || !replica_.votes()) return false;
   return holder_ ? holder_->at_rest() : watchdog_.at_ease(now);

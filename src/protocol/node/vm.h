@@ -33,6 +33,7 @@ class Vm {
   void excuse(Duration stall) { watchdog_.excuse(stall); }
   void stop_holding();
   void begin_life(bool suspect);
+  void end_life();
 
   void on(const HostId& from, const Ask& ask);
   void on(const HostId& from, const AskAnswer& answer);
@@ -135,6 +136,7 @@ class Vm {
   bool removable_ = false;
   // What the external services have said of the record's generation, for a takeover by suspects alone.
   Generation service_agrees_;
+  bool ran_until_rebuild_ = false;  // As this daemon saw for itself, so they need not be asked.
   Generation service_disagrees_;
   std::string service_trouble_;
   Time next_question_ = kLongAgo;

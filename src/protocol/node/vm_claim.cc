@@ -9,8 +9,10 @@ constexpr Duration kCreatePatience = 10s;
 constexpr Duration kHeirPatience = 400ms;
 constexpr Duration kMostPatience = 16s;
 
-// All that the VM has ever been given, since a later generation may have gone on from any point of this log.
+// Those that a later generation would have opened. It may have gone on from before a restart that has yet to
+// end, and below level 5 nothing shows whether one has.
 OutletNames outlets_used(const DeviceState& state) {
+  if (has_releases(state) && !restart_in(state)) return state.outlets_in_use();
   OutletNames used = state.outlets;
   for (const auto& [outlet, stream] : state.streams) add_missing(used, {outlet});
   return used;
@@ -101,6 +103,7 @@ void Vm::force(const VmRecord& seen, Callback<VmRecord> done) {
 
 // Hosts that have all restarted may agree with a lease store that is as old as they are.
 void Vm::fail_over(const VmRecord& record) {
+  if (ran_until_rebuild_) return claim(record, released_, Reason::failover);
   const bool unwitnessed = record.members.size() == kReplicas && watchdog_.only_suspects_answer(record);
   if (unwitnessed && service_agrees_ != record.generation) return ask_services(record);
   claim(record, released_, Reason::failover);

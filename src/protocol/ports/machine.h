@@ -54,6 +54,8 @@ struct Passing {
 struct Vitals {
   uint64_t free_bytes = 0;
   bool old_kernel = false;  // An earlier release loaded it.
+  bool took_no_term =
+      false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within
@@ -117,6 +119,12 @@ class Machine {
   virtual void finish() = 0;
   virtual Duration cpu_time() const { return {}; }             // That it has used so far.
   virtual std::optional<Vitals> vitals() const { return {}; }  // Nothing until the guest has been resumed.
+  // How long the guest has run, or slept of its own will. Nothing if the machine cannot tell that from the
+  // time for which its host has kept it waiting.
+  virtual std::optional<Duration> own_time() const { return {}; }
+  virtual bool is_idle() const { return true; }  // It sleeps, and an input would wake it.
+  // While this is set, a service's new swaps wait in its kernel, as they do when too many are open.
+  virtual void hold_swaps(bool /*hold*/) {}
 };
 
 struct SwapNumbers {
@@ -125,6 +133,12 @@ struct SwapNumbers {
   uint64_t oldest_open = 1;  // The first whose outcome it has not taken, perhaps an earlier program's.
 
   uint64_t open() const { return next - oldest_open; }
+};
+
+// A guest's monotonic clock, and the wall clock at the same moment. Zeros if no program has run.
+struct GuestClock {
+  int64_t monotonic_ns = 0;
+  int64_t wall_ns = 0;
 };
 
 struct MachineStart {
@@ -147,6 +161,7 @@ struct MachineStart {
   std::shared_ptr<const DiskSnapshot> disk;
   // The program gets SIGTERM, unless an earlier machine has already sent it for the restart with this id.
   std::optional<uint64_t> terminate;
+  GuestClock clock;  // From which a newly loaded program's goes on.
 };
 
 struct Program;
@@ -169,6 +184,9 @@ class Machines {
   // `executable`, or else must be the program in the memory, loaded with a restart policy.
   virtual void load_again(VmId vm, ImageSizes sizes, const Program& program,
                           std::optional<shelf::Place> executable, Callback<Bytes> done) = 0;
+
+  // As of the last checkpoint in the local replica's images.
+  virtual void read_clock(VmId vm, Callback<GuestClock> done) = 0;
 };
 
 }  // namespace keel

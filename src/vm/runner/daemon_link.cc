@@ -36,6 +36,7 @@ std::optional<Frame> DaemonLink::peek_input() {
 void DaemonLink::show(const Vitals& vitals) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
+  control_.took_no_term = vitals.took_no_term;
   control_.resumed = 1;
 }
 

@@ -29,6 +29,10 @@ class DaemonLink {
   Time lease() const { return Time(Duration(control_.lease_ns)); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
+  bool holds_swaps() const { return control_.hold_swaps != 0; }
+  // Around a sleep that the guest has asked for.
+  void falls_asleep(Time now) { control_.slept_ns -= now.time_since_epoch().count(); }
+  void wakes(Time now) { control_.slept_ns += now.time_since_epoch().count(); }
 
   // Read this first, then what the daemon writes, and then wait: no change can slip in between.
   uint32_t updates() const { return control_.updates; }

@@ -74,6 +74,11 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
       !memory.allows(call.value, call.value_size, PROT_READ)) {
     return -EFAULT;
   }
+  // A thread that asks for itself could not be told when to try again.
+  if (guest.link.holds_swaps() && guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0) {
+    guest.state.held_outlets |= uint64_t{1} << outlet;
+    return -EAGAIN;
+  }
   SwapNumbers& numbers = guest.outlets[outlet];
   if (numbers.next >= numbers.oldest_open + open_swaps_each(guest.outlets.size())) return -EAGAIN;
   std::optional<std::string_view> expected;

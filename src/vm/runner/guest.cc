@@ -11,6 +11,7 @@ namespace keel::vm {
 namespace {
 
 constexpr size_t kFewPages = 128;
+constexpr uint64_t kFirstToTellOfTerm = 2;  // Of the kernel's versions.
 constexpr uint32_t kReservedFrames = 16;
 constexpr uint32_t kMostReservedShare = 16;
 
@@ -43,6 +44,10 @@ void Guest::resume() {
   }
   memory.start();
   mirrors.read(memory, state.kernel.mirrors, state.kernel.mirror_count, sizes.disk_pages);
+  if (state.wall_ns == 0) {
+    state.monotonic_ns = control.clock_ns;
+    state.wall_ns = control.clock_wall_ns;
+  }
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
@@ -64,7 +69,9 @@ uint32_t Guest::largest_mapping() const {
 void Guest::show_vitals() {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
-             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion});
+             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion,
+             .took_no_term = state.took_term == 0 &&
+                             (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToTellOfTerm)});
 }
 
 void Guest::note(const char* format, ...) {

@@ -53,7 +53,7 @@ class Guest {
   GuestState& state = state_page_.state;
   Registers& registers = state.registers;
   DaemonLink link;
-  Inputs inputs{link};
+  Inputs inputs{link, state.held_outlets};
   Packer packer;
   Cpu cpu{registers};
   Memory memory;

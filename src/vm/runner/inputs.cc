@@ -1,5 +1,6 @@
 #include "vm/runner/inputs.h"
 
+#include <bit>
 #include <cstring>
 
 namespace keel::vm {
@@ -27,7 +28,20 @@ bool Inputs::has(uint32_t kinds) {
          ((kinds & kAbandonments) != 0 && !abandoned_.empty());
 }
 
+// Every release's kernel tries its swaps again after any outcome, and ignores one that is not for its own.
+std::optional<Inputs::Input> Inputs::end_of_hold() {
+  if (held_outlets_ == 0 || link_.holds_swaps()) return std::nullopt;
+  const uint32_t type = KEEL_OUTCOME;
+  const uint64_t number = SwapId{static_cast<size_t>(std::countr_zero(held_outlets_)), 0}.pack();
+  made_up_.assign(kEventHeaderSize + 1, '\0');
+  std::memcpy(&made_up_[offsetof(keel_event, type)], &type, sizeof type);
+  std::memcpy(&made_up_[offsetof(keel_event, number)], &number, sizeof number);
+  return split(made_up_);
+}
+
 std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {
+  made_up_.clear();
+  if (const auto outcome = end_of_hold()) return outcome;
   if (!outcomes_only && !passed_.empty()) return split(passed_.front());
   for (; const auto frame = link_.peek_input(); link_.pop_input()) {
     if (frame->kind == FrameKind::abandoned) {
@@ -42,6 +56,10 @@ std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {
 }
 
 void Inputs::take(bool outcomes_only) {
+  if (!made_up_.empty()) {
+    held_outlets_ &= held_outlets_ - 1;
+    return;
+  }
   if (!outcomes_only && !passed_.empty()) {
     passed_.pop_front();
     return link_.count_input(0);

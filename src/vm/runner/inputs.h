@@ -17,7 +17,7 @@ class Inputs {
     std::string_view owner;
   };
 
-  explicit Inputs(DaemonLink& link) : link_(link) {}
+  Inputs(DaemonLink& link, uint64_t& held_outlets) : link_(link), held_outlets_(held_outlets) {}
 
   // `kinds` are bits of InputKind.
   bool has(uint32_t kinds);
@@ -30,8 +30,11 @@ class Inputs {
 
  private:
   void abandon(uint64_t ticket);
+  std::optional<Input> end_of_hold();
 
   DaemonLink& link_;
+  uint64_t& held_outlets_;
+  std::string made_up_;             // The event that `peek` has just given, if it is from `end_of_hold`.
   std::deque<std::string> passed_;  // All are older than what the link holds.
   std::vector<uint64_t> abandoned_;
 };

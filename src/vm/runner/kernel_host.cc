@@ -192,6 +192,9 @@ bool KernelHost::serve_call() {
     case KernelCall::discard_block:
       result = a >= guest_.sizes.disk_pages ? -EINVAL : guest_.disk.discard(a) ? 0 : -EAGAIN;
       break;
+    case KernelCall::takes_term:
+      guest_.state.took_term = 1;
+      break;
     case KernelCall::set_mirrors:
       result = guest_.mirrors.read(guest_.memory, a, b, guest_.sizes.disk_pages) ? 0 : -EINVAL;
       if (result == 0) std::tie(state_.mirrors, state_.mirror_count) = std::pair(a, b);

@@ -116,7 +116,9 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     }
     guest_.cpu.no_interrupt_before(wake);
     if (parked) guest_.show_vitals();
+    if (parked) link.falls_asleep(now);
     link.sleep(seen, reasons, wake);
+    if (parked) link.wakes(std::min(host_now(), until));
     if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
     if (!full) continue;
     const Duration held = host_now() - now;

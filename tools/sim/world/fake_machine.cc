@@ -221,6 +221,11 @@ void FakeMachines::load_again(VmId vm, ImageSizes sizes, const Program& program,
   process_.post(sim_.random.spread(100us, 200ms), [image, done = std::move(done)] { done(image); });
 }
 
+// A simulated guest has no clock.
+void FakeMachines::read_clock(VmId /*vm*/, Callback<GuestClock> done) {
+  process_.post(100us, [done = std::move(done)] { done(GuestClock{}); });
+}
+
 bool FakeMachines::kill_one() {
   if (runners_.empty()) return false;
   sim_.random.pick(runners_)->die({Errc::io, "the runner was killed"});

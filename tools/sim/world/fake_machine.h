@@ -21,6 +21,7 @@ class FakeMachines final : public Machines {
   std::unique_ptr<Machine> start(MachineStart start) override;
   void load_again(VmId vm, ImageSizes sizes, const Program& program, std::optional<shelf::Place> executable,
                   Callback<Bytes> done) override;
+  void read_clock(VmId vm, Callback<GuestClock> done) override;
   // Kills one of the host's runners from outside, if it has any.
   bool kill_one();
 

@@ -1,0 +1,59 @@
+// Once asked, it pays without end with eight workers, and notes each payment in /ledger when it is made.
+// /pay?stubborn also has it ignore SIGTERM, and /pay?graceful end at that, after one last payment.
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/url"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+var numbers atomic.Int64
+var working sync.RWMutex
+
+func pay(ledger *os.File) {
+	number := fmt.Sprint(numbers.Add(1))
+	form := url.Values{"number": {number}, "key": {fmt.Sprint(time.Now().UnixNano(), number)}, "value": {"paid"}}
+	response, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form)
+	if err != nil {
+		log.Fatal(err)
+	}
+	io.Copy(io.Discard, response.Body)
+	response.Body.Close()
+	fmt.Fprintln(ledger, number)
+}
+
+func main() {
+	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			terms := make(chan os.Signal, 1)
+			signal.Notify(terms, syscall.SIGTERM)
+			go func() {
+				if <-terms; r.URL.RawQuery == "graceful" {
+					working.Lock()
+					pay(ledger)
+					os.Exit(0)
+				}
+			}()
+		}
+		for worker := 0; worker < 8; worker++ {
+			go func(pause time.Duration) {
+				for time.Sleep(pause); ; {
+					working.RLock()
+					pay(ledger)
+					working.RUnlock()
+				}
+			}(time.Duration(worker) * 7 * time.Millisecond)
+		}
+	})
+	log.Fatal(http.ListenAndServe(":8080", nil))
+}
