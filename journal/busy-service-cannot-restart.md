@@ -22,7 +22,7 @@ The restart of a service that has made swaps takes 0.1 s longer, and its swaps a
 A program with the devices that has both a stuck request and an open swap is still refused.
 
 ## Wrong guesses
-Holding only a service that was seen with a swap open lost eight payments from its books in one run of the test: its workers were answered together.
+A kernel sends the swaps that are still waiting when its program ends, and so at first sent the held ones too. It now leaves out those whose callers have waited since before the SIGTERM.
 Waiting only for the swaps that were open at first would end the service with later ones open, paid and missing from its books.
 
 ## Test

@@ -22,6 +22,7 @@ constexpr size_t kMostQueued = 1024;
 std::array<SignalAction, NSIG> actions;
 Pending process_pending;
 WaitQueue signal_sent;
+bool took_term = false;
 
 bool ignored(int signal) {
   const uint64_t handler = actions[signal].handler;
@@ -36,7 +37,7 @@ struct Found {
   siginfo_t take() const {
     const siginfo_t taken = *info;
     list->erase(info);
-    if (taken.si_signo == SIGTERM) call_runner(vm::KernelCall::takes_term);
+    if (taken.si_signo == SIGTERM && !std::exchange(took_term, true)) call_runner(vm::KernelCall::takes_term);
     return taken;
   }
 };
@@ -333,6 +334,8 @@ void deliver_signals(Thread& thread) {
   while (const Found next = next_to_take(thread)) run_handler(thread, next.take(), false);
   restore_mask(thread);
 }
+
+bool has_taken_term() { return took_term; }
 
 void pass_on_signals() {
   for (const siginfo_t& info : process_pending) wake_a_taker(info.si_signo);

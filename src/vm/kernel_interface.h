@@ -62,6 +62,8 @@ enum class KernelCall : uint32_t {
   discard_block,
   // (). The program takes a SIGTERM, so an exit may be its answer to that.
   takes_term = 0x198,
+  // (). Returns 1 while a restart holds back new swaps.
+  holds_swaps,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

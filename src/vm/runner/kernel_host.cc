@@ -192,6 +192,9 @@ bool KernelHost::serve_call() {
     case KernelCall::discard_block:
       result = a >= guest_.sizes.disk_pages ? -EINVAL : guest_.disk.discard(a) ? 0 : -EAGAIN;
       break;
+    case KernelCall::holds_swaps:
+      result = guest_.link.holds_swaps() ? 1 : 0;
+      break;
     case KernelCall::takes_term:
       guest_.state.took_term = 1;
       break;

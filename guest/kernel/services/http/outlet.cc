@@ -6,6 +6,7 @@
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/swap_book.h"
+#include "kernel/signals.h"
 #include "protocol/outlets.h"
 
 namespace keel::kernel {
@@ -21,6 +22,7 @@ struct Client {
   std::optional<Reaction> waiting;
   bool told_to_continue = false;
   bool closing = false;
+  bool asked_before_term = false;
 };
 using Clients = std::list<Client>;
 
@@ -76,6 +78,7 @@ void take_request(Client& client) {
   }
   client.book = book->second;
   if (request.method == "POST") client.form = read_swap_form(request.body);
+  client.asked_before_term = !has_taken_term();
   if (client.form) return;
   respond(client, response_text(http::status::bad_request,
                                 "POST a form with number, key and value, and perhaps expected\n"));
@@ -139,7 +142,12 @@ void open_outlet() {
 
 void take_last_swaps() {
   accept_clients();
+  const bool held = call_runner(vm::KernelCall::holds_swaps) == 1;
   for (Client& client : clients) {
+    // A restart has kept this caller waiting so that its swap is not made behind the program's back.
+    if (held && client.form && !client.swap && client.asked_before_term &&
+        !client.connection->socket->peer_closed())
+      continue;
     while (!client.closing && client.connection->receive() == Progress::complete) {
       if (!client.form) take_request(client);
       if (client.form) go_on_without_caller(client);
