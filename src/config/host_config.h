@@ -47,7 +47,7 @@ struct HostConfig {
   double repair_after_s = 30;
   bool stand_ins = true;
   uint64_t log_mib = storage::segments::Settings::kDefaultLeast / MiB;
-  uint64_t scrub_mib_per_s = storage::Options{}.scrub_bytes_per_s / MiB;
+  uint64_t scrub_mib_per_s = storage::Options::kDefaultScrub / MiB;
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);

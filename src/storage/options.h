@@ -12,7 +12,8 @@ namespace keel::storage {
 
 struct Options {
   segments::Settings settings;
-  uint64_t scrub_bytes_per_s = 2 * MiB;  // 0 for no scrub.
+  static constexpr uint64_t kDefaultScrub = 2 * MiB;
+  uint64_t scrub_bytes_per_s = kDefaultScrub;  // 0 for no scrub.
   // Both run on the core. A sync or a write failed: it runs once, and no later write is confirmed.
   std::function<void(const std::string& why)> on_failure;
   // The scrub or a sweep found a page that fails its checksum or cannot be read.

@@ -63,6 +63,7 @@ void Replies::load_owners(const ClientTable::Owners& owners) {
 
 void Replies::share_anew() {
   shares_.clear();
+  borrowers_.clear();
   aside_.clear();
   for (const auto& [serial, record] : records_) add_to_share(serial, record);
   for (const auto& [owner, share] : shares_) {
@@ -85,6 +86,7 @@ void Replies::add_to_share(Serial serial, const Record& record) {
   Share& share = shares_[clients_.at(record.slot).owner];
   share.serials.insert(share.serials.end(), serial);
   share.bytes += record.reply.size();
+  if (share.bytes > limits::kRememberedReplyBytes) borrowers_.insert(clients_.at(record.slot).owner);
 }
 
 void Replies::remember(Record record) {
@@ -115,10 +117,9 @@ void Replies::add(const RequestKey& key, Reply reply) {
       forget(*aside_.begin());
       continue;
     }
-    const auto borrower =
-        std::ranges::max_element(shares_, {}, [](const auto& each) { return each.second.bytes; });
-    const bool borrows = borrower->second.bytes > limits::kRememberedReplyBytes;
-    forget(borrows ? *borrower->second.serials.begin() : records_.begin()->first);
+    const auto bytes_of = [this](const auto& owner) { return shares_.at(owner).bytes; };
+    forget(borrowers_.empty() ? records_.begin()->first
+                              : *shares_.at(std::ranges::max(borrowers_, {}, bytes_of)).serials.begin());
   }
 }
 
@@ -137,6 +138,7 @@ void Replies::remove_from_share(Serial serial, const Record& record) {
   const auto share = shares_.find(clients_.at(record.slot).owner);
   if (share == shares_.end() || share->second.serials.erase(serial) == 0) return;
   share->second.bytes -= record.reply.size();
+  if (share->second.bytes <= limits::kRememberedReplyBytes) borrowers_.erase(share->first);
   if (share->second.serials.empty()) shares_.erase(share);
 }
 

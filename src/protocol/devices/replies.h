@@ -76,7 +76,8 @@ class Replies {
   std::map<Serial, Record> records_;
   boost::unordered_flat_map<std::pair<ClientTable::Slot, uint64_t>, Serial> index_;  // By slot and number.
   std::map<std::string, Share> shares_;
-  std::set<Serial> aside_;  // Kept beyond their owners' shares, and so the first to go.
+  std::set<std::string> borrowers_;  // The owners of those that are over their bytes.
+  std::set<Serial> aside_;           // Kept beyond their owners' shares, and so the first to go.
   Serial last_serial_ = 0;
   size_t bytes_ = 0;
 };
