@@ -9,4 +9,6 @@ if some host could take that one's place, and then chooses new spares. The cost 
 The tester `witness`, a model, found that one primary on a slow link then made every controller resign, each before its 30 s for any repair had passed
 (`one-slow-primary-stops-all-repair`). A controller now resigns only if that VM lacks a host, and no VM that it can see does. While both hold for every candidate, the role keeps moving.
 
-**Tests.** `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `AControllerCutFromAPrimaryMakesWay`, `APrimaryThatNoControllerHearsHoldsUpNoOtherRepair`, `test_a_spare_stands_in_for_a_second_lost_backup`.
+**A destination that the primary cannot reach** was never given up. That was often the controller that had just resigned. After 5 s the repair now goes to another host.
+
+**Tests.** `SicknessUnderControl.ARepairGivesUpAHostThatThePrimaryCannotReach`, `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `AControllerCutFromAPrimaryMakesWay`, `APrimaryThatNoControllerHearsHoldsUpNoOtherRepair`, `test_a_spare_stands_in_for_a_second_lost_backup`.

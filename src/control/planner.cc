@@ -7,6 +7,7 @@ namespace {
 
 // A replica whose host is up is given this many grace periods to keep up, as a copy adds to the load.
 constexpr int kLaggingGraces = 10;
+constexpr Duration kOutOfReach = 5s;
 
 using Vm = std::shared_ptr<const VmRecord>;
 
@@ -105,8 +106,27 @@ class Planner::Look {
     if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
       count_copy(vm->holder, *joining);
     }
+    if (replace_destination_out_of_reach(vm, *status)) return;
     if (hand_over_if_draining(vm) || make_way_for_another_stand_in(vm, *status)) return;
     if (at_rest(*vm) && !note_need(vm, *status) && !vm->goal.stand_in) choose_spares(vm);
+  }
+
+  // A repair's destination may answer the controller, and not the holder that is to fill it.
+  bool replace_destination_out_of_reach(const Vm& vm, const VmStatus& status) {
+    const HostId* joining = joining_host(*vm);
+    const auto lost = [&](const Member& member) {
+      return std::ranges::count(vm->goal.hosts, member.host) == 0 && away(member.host);
+    };
+    if (joining == nullptr || vm->goal.primary || std::ranges::none_of(vm->members, lost)) return false;
+    const auto replica = std::ranges::find(status.replicas, *joining, &FollowerStatus::host);
+    if (replica == status.replicas.end() || replica->state != ReplicaState::unreachable ||
+        memory_.lagging_.note({vm->id, *joining}) < kOutOfReach)
+      return false;
+    const auto other = placer_.replacement(layout_of(*vm, vm->goal), *joining);
+    if (!other) return false;
+    change(vm, with_replica_moved(vm->goal, *joining, *other),
+           fmt::format("using {}: {} cannot reach {}", *other, vm->holder, *joining));
+    return true;
   }
 
   // A VM has one stand-in at a time. Once that is kept, the next round chooses spares for the second loss.

@@ -198,11 +198,21 @@ TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
 
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
-  ASSERT_TRUE(is_member(controller));
-  launch("other", {D.name, E.name, (&controller == &A ? B : A).name});
-  drop((from(D) & to(controller)) | (from(controller) & to(D)));
-  E.lose_power();
+  // The controller has no part in the VM, and the lost host none in any other.
+  const bool apart = !is_member(controller);
+  if (!apart) launch("other", {D.name, E.name, (&controller == &A ? B : A).name});
+  Host& primary = apart ? A : D;
+  drop((from(primary) & to(controller)) | (from(controller) & to(primary)));
+  (apart ? C : E).lose_power();
   EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
+}
+
+TEST_F(SicknessUnderControl, ARepairGivesUpAHostThatThePrimaryCannotReach) {
+  drop((from(A) & to(D)) | (from(D) & to(A)));
+  C.lose_power();
+  operate.set_hosts("vm", {A.name, B.name, D.name});
+  EXPECT_TRUE(protected_within(15s, C));
+  EXPECT_TRUE(is_member(E));
 }
 
 TEST_F(SicknessUnderControl, APrimaryThatNoControllerHearsHoldsUpNoOtherRepair) {
