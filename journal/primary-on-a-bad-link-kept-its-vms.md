@@ -12,7 +12,7 @@ stops its guest and invites a backup to claim. An ordinary hand-over was no use,
 
 The simulator now leaves such a fault in force in every eighth seed. Those seeds showed three more holes, all under heavy loss:
 - Heartbeats came in bursts, so a backup had no time to measure between two questions. It now starts by itself when its holder is late.
-- A heartbeat that had been held up for a second still bought a whole lease. It now renews nothing.
+- A heartbeat or a repeated fence that had been held up for a second still bought a whole lease. It now renews nothing.
 - The two links were seldom very slow together, but a request met their stalls one after another. The bar is lower while output is late.
 
 **Disks.** Flow control keeps a slow disk's queue short, so the test for a long queue fired after 7 s. A disk that holds the guest back at an eighth of the backups' speed now counts too,

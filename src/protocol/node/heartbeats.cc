@@ -66,13 +66,13 @@ void Heartbeats::check_siblings(const Replica& replica) {
 }
 
 // Its sender can use little of such a grant, which would still keep the others waiting for its whole length.
-bool Heartbeats::held_up(const HostId& from, const Heartbeat& heartbeat) {
+bool Heartbeats::held_up(const HostId& from, Life life, Time sent_at) {
   const Time now = context_.now();
-  const Duration ahead = now - heartbeat.sent_at;
+  const Duration ahead = now - sent_at;
   Offset& offset = offsets_[from];
   // It rises faster than clocks drift apart, so a lasting delay comes to be taken as usual.
-  const Duration least = offset.life == heartbeat.mine ? offset.least + (now - offset.noted_at) / 8 : ahead;
-  offset = {heartbeat.mine, std::min(least, ahead), now};
+  const Duration least = offset.life == life ? offset.least + (now - offset.noted_at) / 8 : ahead;
+  offset = {life, std::min(least, ahead), now};
   return ahead - offset.least > kHeldUp;
 }
 
@@ -135,7 +135,7 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
       answer.delays.push_back({host, std::max(link.delay(context_.now()), link.usual())});
     }
   }
-  const bool timely = newest && !held_up(from, heartbeat);
+  const bool timely = newest && !held_up(from, heartbeat.mine, heartbeat.sent_at);
   for (const Renewal& renewal : heartbeat.renewals) {
     Vm* vm = find(renewal.vm);
     if (!timely || vm == nullptr || !vm->replica().renew(from, heartbeat.mine, renewal, answer.terms))

@@ -16,6 +16,8 @@ class Heartbeats {
   void on(const HostId& from, const Heartbeat& heartbeat);
   void on(const HostId& from, const HeartbeatAnswer& answer);
   void on(const HostId& from, Sounding sounding);
+  // Whether a request for a lease has taken much longer to come than those before it.
+  bool held_up(const HostId& from, Life life, Time sent_at);
   std::vector<OutletReach> outlets() const;
 
  private:
@@ -38,7 +40,6 @@ class Heartbeats {
   static void extend_lease(Holder& holder);
   void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
   void check_siblings(const Replica& replica);
-  bool held_up(const HostId& from, const Heartbeat& heartbeat);
   void sound(const HostId& host, bool eagerly);
   void ping(const std::string& outlet, bool asked);
   bool reaches(const std::string& outlet);

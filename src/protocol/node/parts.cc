@@ -179,6 +179,10 @@ void Node::Parts::on_fence(const HostId& from, const Fence& fence) {
     vm = &add_vm(fence.record);
     lives.note_news();
   }
+  // A repeated fence renews the lease as a heartbeat does, and is sent again.
+  if (vm->replica().meta().promised == fence.record.generation &&
+      heartbeats.held_up(from, fence.record.holder_life, fence.sent_at))
+    return;
   vm->on(from, fence);
 }
 
