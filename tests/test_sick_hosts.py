@@ -192,7 +192,6 @@ def test_the_primary_is_the_survivor_beside_two_emptied_backups(start):
     assert pays(cluster, "h3") if plan.status == 409 else json.loads(plan.body)["survivor"] == "h3"
 
 
-@open_bug("known-two-good-replicas-pause-without-etcd")
 def test_a_vm_with_two_good_replicas_goes_on_without_the_lease_store(start):
     cluster = start(hosts=3)
     with Teller(cluster, "teller", via=["h1"]):

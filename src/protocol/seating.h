@@ -22,6 +22,7 @@ struct Seating {
   Generation generation;
   uint64_t edition = 0;
   std::vector<Seat> newcomers;  // A swap that makes these changes may land.
+  bool mark_is_void = false;    // The member that the record has out may be counted in commits.
 
   auto operator<=>(const Seating&) const = default;
 };

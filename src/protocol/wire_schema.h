@@ -42,7 +42,7 @@ KEEL_FIELDS(Freshness, (1, stamp), (2, last), (3, whole));
 KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
 KEEL_FIELDS(Terms, (1, length), (2, term));
 KEEL_FIELDS(Seat, (1, host), (2, replica));
-KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers));
+KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers), (5, mark_is_void));
 KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag));

@@ -56,7 +56,9 @@ void Group::read_lives() {
 void Group::update(const VmRecord& record) {
   record_ = record;
   std::erase_if(followers_, [&](const auto& follower) { return !record_.involves(follower.first); });
+  if (std::ranges::none_of(record_.members, &Member::out)) mark_is_void_ = pair_knows_void_ = false;
   if (record_.roster > seating_.roster) reseat({});
+  if (seating_.mark_is_void && !mark_is_void_) reseat(seating_.newcomers);
   for (const HostId& host : record_.hosts()) enlist(host);
 }
 
@@ -72,7 +74,7 @@ void Group::fence(const HostId& host, Follower& follower) {
 
 void Group::tick() {
   const Time now = context_.now();
-  const auto counted = [&](const Member& member) { return !member.out && votes(member); };
+  const auto counted = [&](const Member& member) { return counts(member) && votes(member); };
   feed_.urgent = 2 * std::ranges::count_if(record_.members, counted) <= std::ssize(record_.members);
   if (const Feeder* own = followers_.at(context_.self()).feeder.get()) feed_.own_vote = own->vote();
   read_lives();
@@ -103,6 +105,7 @@ void Group::on(const HostId& from, const Promise& promise) {
   on_seating(promise.seating);
   if (follower.promise && follower.promise->route == promise.route) {
     follower.promise->seating = std::max(follower.promise->seating, promise.seating);
+    note_void(from, follower.promise->seating);
     if (!adopted_ && promise.freshness.whole && !follower.promise->freshness.whole)
       std::tie(follower.promise->freshness, follower.promise->log) = std::tie(promise.freshness, promise.log);
     return take_lease(follower, promise);
@@ -112,6 +115,7 @@ void Group::on(const HostId& from, const Promise& promise) {
     return;
   }
   follower.promise = promise;
+  note_void(from, promise.seating);
   begin_lease(follower, promise);
   if (adopted_) start_feeding(from, follower);
 }
@@ -261,7 +265,7 @@ bool Group::votes(const Member& member) const {
 
 const Member* Group::waits_for_unmarking() const {
   const auto out = std::ranges::find_if(record_.members, &Member::out);
-  const bool needed = out != record_.members.end() && votes(*out) &&
+  const bool needed = out != record_.members.end() && !counts(*out) && votes(*out) &&
                       std::ranges::count_if(record_.members, std::bind_front(&Group::votes, this)) == 2;
   return needed ? &*out : nullptr;
 }
@@ -293,7 +297,7 @@ ReplicaState Group::state_of(const HostId& host) const {
     return ReplicaState::behind;
   if (feeder.copying()) return ReplicaState::copying;
   const Member* member = record_.member_on(host);
-  const bool out = member != nullptr && member->out && follower(*member) != nullptr;
+  const bool out = member != nullptr && !counts(*member) && follower(*member) != nullptr;
   return !out && feeder.vote() && feeder.lag(now) < flow::kCurrentLag ? ReplicaState::current
                                                                       : ReplicaState::behind;
 }

@@ -68,6 +68,10 @@ class Group {
   // A takeover must hear from these too, to know that an earlier holder's proposal came to nothing.
   std::vector<HostId> awaited_witnesses() const;
 
+  // For when the lease store cannot unmark a member. It counts again once both others have stored this.
+  void void_mark();
+  bool mark_is_void() const { return mark_is_void_; }  // By this holder's word, or an earlier one's.
+
   bool settled() const { return quorum_vote().has_value(); }
   bool waits_for_copy() const { return feed_.urgent; }  // No majority of members can take a checkpoint.
   // The member that is out, if a majority could take one only with it.
@@ -100,13 +104,15 @@ class Group {
   void enlist(const HostId& host);
   void reseat(std::vector<Seat> newcomers);
   void on_seating(const Seating& stored);
+  void note_void(const HostId& from, const Seating& stored);
+  bool counts(const Member& member) const { return !member.out || pair_knows_void_; }
   void pump();
   void release(const Feeder* spare = nullptr);  // Sends what was held back, to all but that one.
   const Feeder* spare_backup();
   void start_feeding(const HostId& host, Follower& follower);
 
-  // The greatest value that a majority of `members` have reached. One that is out, or has no promise, counts
-  // as `none`.
+  // The greatest value that a majority of `members` have reached. One that does not count, or has no promise,
+  // has `none`.
   template <class Value, class Read>
   Value majority(const std::vector<Member>& members, Value none, Read read) const;
   std::optional<CheckpointNumber> majority_vote(const std::vector<Member>& members) const;
@@ -124,6 +130,8 @@ class Group {
   VmRecord record_;
   std::vector<Member> next_;
   Seating seating_;
+  bool mark_is_void_ = false;  // Until the record has no mark.
+  bool pair_knows_void_ = false;
   Generation released_;
   bool adopted_ = false;
   Log log_;
@@ -146,7 +154,7 @@ Value Group::majority(const std::vector<Member>& members, Value none, Read read)
   boost::container::small_vector<Value, kReplicas> values;
   for (const Member& member : members) {
     const Follower* promised = follower(member);
-    values.push_back(promised && !member.out ? read(*promised) : none);
+    values.push_back(promised && counts(member) ? read(*promised) : none);
   }
   std::sort(values.begin(), values.end());
   return values.empty() ? none : values[(values.size() - 1) / 2];

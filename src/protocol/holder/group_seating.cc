@@ -10,7 +10,7 @@ void Group::propose(std::vector<Seat> newcomers) {
 }
 
 void Group::reseat(std::vector<Seat> newcomers) {
-  seating_ = {record_.roster, generation(), seating_.edition + 1, std::move(newcomers)};
+  seating_ = {record_.roster, generation(), seating_.edition + 1, std::move(newcomers), mark_is_void_};
   for (auto& [host, follower] : followers_) {
     if (follower.promise && context_.peers[host].deserves_renewal(context_.now())) fence(host, follower);
   }
@@ -24,6 +24,26 @@ bool Group::proposal_is_durable() const {
   };
   return seating_.newcomers.empty() ||
          2 * std::ranges::count_if(record_.members, has_it) > std::ssize(record_.members);
+}
+
+void Group::void_mark() {
+  if (seating_.mark_is_void || context_.level() < kSixthLevel) return;
+  mark_is_void_ = true;
+  reseat(seating_.newcomers);
+}
+
+// A takeover that relies on the mark hears from a sound one of the pair, so only their word matters.
+void Group::note_void(const HostId& from, const Seating& stored) {
+  const Member* member = record_.member_on(from);
+  if (!stored.mark_is_void || member == nullptr || member->out ||
+      std::ranges::none_of(record_.members, &Member::out))
+    return;
+  if (stored.generation < generation()) mark_is_void_ = true;
+  pair_knows_void_ =
+      pair_knows_void_ ||
+      (seating_.mark_is_void && std::ranges::all_of(record_.members, [this](const Member& each) {
+         return each.out || (follower(each) != nullptr && follower(each)->promise->seating == seating_);
+       }));
 }
 
 // An earlier holder may have left a proposal behind.

@@ -18,12 +18,19 @@ std::vector<Seat> changed_seats(const std::vector<Member>& before, const std::ve
   return seats;
 }
 
+bool unmarks(const std::vector<Member>& before, const std::vector<Member>& after) {
+  return same_replicas(before, after) && std::ranges::none_of(after, &Member::out);
+}
+
 }  // namespace
 
 void Membership::advance(bool taking_over) {
   const Time now = context_.now();
   // The swap names a revision, so any later record decides it.
   if (change_ && group_.record().revision != change_->before.revision) end_change();
+  if (change_ && change_->sent && now - change_->began > kPatience &&
+      unmarks(change_->before.members, change_->members))
+    group_.void_mark();
   if (now < next_try_) return;
   if (!change_) {
     std::vector<Member> members = propose(taking_over);
@@ -48,7 +55,7 @@ void Membership::advance(bool taking_over) {
 std::vector<Member> Membership::propose(bool taking_over) {
   std::vector<Member> members = group_.record().members;
   const auto out = std::ranges::find_if(members, &Member::out);
-  if (out != members.end() && group_.votes(*out)) {
+  if (out != members.end() && (group_.votes(*out) || group_.mark_is_void())) {
     out->out = false;
     return members;
   }

@@ -30,6 +30,7 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Warmup& warmu
 
 Result<std::optional<Journal>> Takeover::advance() {
   if (!context_.trouble.empty()) return fail(Errc::io, "{}", context_.trouble);
+  for (Member& member : members_) member.out = member.out && !group_.mark_is_void();
   leases_end_ = std::min(leases_end_, group_.earlier_leases_end(members_));
   if (step_ == Step::fence) choose_log();
   if (step_ == Step::fetch && source_lost()) {

@@ -38,7 +38,7 @@ class Takeover {
   Step step_ = Step::fence;
   uint64_t progress_ = 0;
   Time began_;
-  const std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
+  std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
   Time leases_end_ = Time::max();
   Time progress_at_;
   HostId source_;

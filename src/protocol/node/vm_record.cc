@@ -25,6 +25,13 @@ void Vm::refresh_record() {
 void Vm::on_read(const Result<VmRecord>& read) {
   const ReplicaMeta& meta = replica_.meta();
   if (read && read->id == meta.vm) replica_.catch_up_with(*read);
+  // The name would be freed on the word of too few, if they relied on a mark that is void.
+  if (read && read->id == meta.vm && read->goal.deleted && meta.seating.mark_is_void &&
+      std::ranges::any_of(read->members, &Member::out)) {
+    VmRecord tombstone = *read;
+    for (Member& member : tombstone.members) member.out = false;
+    return bury(std::move(tombstone));
+  }
   if (read && read->shows_deleted(meta.vm)) return void(removable_ = true);
   if (read && unwanted_by(*read) && unwanted()) {
     removable_ = !meta.stamp;  // Then it has never been part of a commit.

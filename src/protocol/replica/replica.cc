@@ -81,6 +81,7 @@ void Replica::on(const HostId& from, const Fence& fence) {
       meta_.promised_to != fence.record.holder)
     return context_.directory.note_two_holders(meta_.name);
   std::vector<Seat> members;
+  members.reserve(kReplicas);
   for (const Member& member : fence.record.members) members.push_back({member.host, member.replica});
   const bool reseated =
       generation >= meta_.promised && (fence.seating > meta_.seating || members != meta_.members);

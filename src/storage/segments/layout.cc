@@ -65,7 +65,8 @@ void set(StoredSeats& to, const std::vector<Seat>& seats) {
 }
 
 void set(stored::Record::Seating& to, const Seating& seating) {
-  const auto& [roster, generation, edition, newcomers] = seating;
+  const auto& [roster, generation, edition, newcomers, mark_is_void] = seating;
+  to.set_mark_is_void(mark_is_void);
   to.set_roster(roster);
   to.set_generation(generation.value);
   to.set_edition(edition);
@@ -128,7 +129,11 @@ std::vector<Seat> seats_of(const StoredSeats& stored) {
 }
 
 Seating seating_of(const stored::Record::Seating& stored) {
-  return {stored.roster(), {stored.generation()}, stored.edition(), seats_of(stored.newcomers())};
+  return {stored.roster(),
+          {stored.generation()},
+          stored.edition(),
+          seats_of(stored.newcomers()),
+          stored.mark_is_void()};
 }
 
 MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {

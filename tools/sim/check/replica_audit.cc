@@ -9,6 +9,7 @@ void ReplicaAudit::saved(const ReplicaMeta& meta) {
     sim_.fail("promise 3: {} lowered its promise from g{} to g{}", host_, meta_->promised, meta.promised);
   }
   meta_ = meta;
+  latest_seating_ = std::max(latest_seating_, meta.seating);
   note_held();
 }
 

@@ -20,6 +20,7 @@ class ReplicaAudit {
 
   // Calls on the store, and their completions.
   void saved(const ReplicaMeta& meta);
+  bool has_void_mark() const { return latest_seating_.mark_is_void; }
   void appending(Position position) { tip_ = position; }
   void appended(Position position);
   void cutting(CheckpointNumber last_kept);
@@ -65,6 +66,7 @@ class ReplicaAudit {
   std::map<ReplicaId, Generation> promised_;  // On the wire, by each id that it has had.
   std::set<ReplicaId> lost_ids_;
   std::optional<ReplicaMeta> meta_;  // Durable.
+  Seating latest_seating_;           // That was ever durable.
   Position tip_;
   Position durable_;
   Position applied_;

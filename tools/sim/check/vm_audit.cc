@@ -192,10 +192,14 @@ bool VmAudit::stored_on_majority(Position position, size_t least_copies) {
   if (memberships_.empty()) return least_copies == 1 && position.number == 1;
   const Duration cut_at = lineage_.find(position)->at;
   return std::any_of(memberships_.rbegin(), memberships_.rend(), [&](const Membership& membership) {
+    const bool voided = std::ranges::all_of(membership.members, [&](const Member& member) {
+      return member.out || replica(member.host).has_void_mark() ||
+             replica(clone_of(member.host)).has_void_mark();
+    });
     const auto copies =
         static_cast<size_t>(std::ranges::count_if(membership.members, [&](const Member& member) {
-          return !member.out && (replica(member.host).ever_held(position) ||
-                                 replica(clone_of(member.host)).ever_held(position));
+          return (!member.out || voided) && (replica(member.host).ever_held(position) ||
+                                             replica(clone_of(member.host)).ever_held(position));
         }));
     return membership.until >= cut_at && copies >= std::max(least_copies, membership.members.size() / 2 + 1);
   });

@@ -529,6 +529,43 @@ TEST_F(Lives, AMemberThatIsOutCountsOnlyOnceTheRecordSaysSo) {
   EXPECT_EQ(recover(), "");
 }
 
+class VoidMark : public Lives {
+ protected:
+  // C is out in the record, and has committed the result with A alone.
+  const Request& commit_without_b() {
+    const auto cut = drop(touching(C));
+    EXPECT_EQ(await(EventKind::member_out), &A);
+    world.leases.down = true;
+    lift(cut);
+    wait(1s);
+    old_disk = C.disk.files->copy();
+    drop(touching(B));
+    return confirm(A);
+  }
+
+  decltype(C.disk.files->copy()) old_disk;
+};
+
+TEST_F(VoidMark, TwoGoodReplicasGoOnWithoutTheLeaseStore) {
+  const Request& confirmed = commit_without_b();
+  A.lose_power();
+  world.leases.heal();
+  world.network.heal();
+  expect_resumes_with(confirmed);
+}
+
+TEST_F(VoidMark, TheMemberThatMissedACommitDoesNotGoOnWithAnOldDisk) {
+  const Request& confirmed = commit_without_b();
+  A.lose_power();
+  C.put_back(old_disk, true);
+  world.leases.heal();
+  world.network.heal();
+  C.start();
+  EXPECT_FALSE(answered(settle({&B}), 10s));
+  A.start();
+  expect_resumes_with(confirmed);
+}
+
 TEST_F(Lives, NoMemberIsMarkedOutWhileTheLeaseStoreIsDown) {
   world.leases.down = true;
   for (const Host* host : {&B, &C, &B}) {
