@@ -89,7 +89,8 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   const Time now = context_.now();
   const auto delay = [&](const Link& link) { return std::max(link.delay(now), link.usual()); };
   if (least_link_delay(delay) > kLinkInDoubt) links_doubted_at_ = now;
-  if (now - links_doubted_at_ < timing::kLongestLease || (primary_ && backup_missed_while_stuck())) {
+  const bool links_in_doubt = now - links_doubted_at_ < timing::kLongestLease;
+  if (links_in_doubt || (primary_ && backup_missed_while_stuck())) {
     for (const Member& asked : group_.record().members) {
       for (const Member& other : group_.record().members) {
         if (asked.host == other.host || asked.host == context_.self() || other.host == context_.self())
@@ -101,7 +102,8 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   }
   if (!primary_) return;
   const Streams& streams = primary_->streams();
-  if (std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams))) return;
+  if (!links_in_doubt && std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams)))
+    return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
 }
 

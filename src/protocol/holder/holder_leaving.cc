@@ -121,9 +121,21 @@ std::optional<HostId> Holder::backup_with_better_links() {
     return record.member_on(other.host) != nullptr && other.host != context_.self() &&
            kMuchNearer * other.delay < usual;
   };
+  // It would hand the VM straight back.
+  const auto lacks_an_outlet = [&](const HostId& host) {
+    const auto reaches = [this](const HostId& who, const std::string& outlet) {
+      return std::ranges::count(context_.peers[who].reachable_outlets, outlet) > 0;
+    };
+    return primary_ && std::ranges::any_of(primary_->streams().in_use(), [&](const std::string& outlet) {
+             const auto heard = context_.outlet_heard_at.find(outlet);
+             const bool answers = heard != context_.outlet_heard_at.end() && now - heard->second < kNoOutlet;
+             return (answers || reaches(context_.self(), outlet)) && !reaches(host, outlet);
+           });
+  };
   std::optional<std::pair<uint64_t, HostId>> best;
   for (const Member& member : record.members) {
-    if (could_claim(member) && std::ranges::any_of(context_.peers[member.host].delays, much_nearer))
+    if (could_claim(member) && !lacks_an_outlet(member.host) &&
+        std::ranges::any_of(context_.peers[member.host].delays, much_nearer))
       best =
           std::max(best, std::optional(std::pair(hash64(member.host.value, record.id.value), member.host)));
   }

@@ -120,6 +120,13 @@ TEST_P(BadLink, ThePrimaryLetsGoInTimeAndOnce) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Sickness, ADistantPrimaryThatAloneReachesTheBankKeepsItsVm) {
+  world.bank.cut_off = {B.name, C.name, D.name, E.name};
+  world.network.impair(A.index, {.delay = 150ms});
+  for (int i = 0; i < 10; ++i, wait(1s)) ASSERT_TRUE(answered(settle({&A}), kPromised)) << i;
+  EXPECT_EQ(generation(), 1);
+}
+
 TEST_P(BadLink, ABackupMovesNothing) {
   world.network.impair(C.index, GetParam());
   for (int i = 0; i < 10; ++i, wait(1s)) ASSERT_TRUE(answered(settle({&B}, 4), kPromptly)) << i;
