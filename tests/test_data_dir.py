@@ -163,6 +163,23 @@ def test_volumes_that_are_mounted_once_their_hosts_have_been_refilled_displace_n
 
 
 @pytest.mark.network_faults  # For its user namespace.
+def test_a_late_volume_is_taken_up_for_the_vm_that_could_not_refill_the_folder(start_cluster):
+    cluster = start_cluster(hosts=4, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.create_vm("other", guest="counter", hosts=["h3", "h4", "h1"])
+    confirmed = int(cluster.send("vm", "count"))
+    cluster.dev("kill", "h2")
+    cluster.dev("kill", "h1")
+    on_h1 = restart_with_mounts(cluster, "h1", "mv data volume; mkdir data")
+    wait_for(lambda: len(cluster.events(kind="members_changed", vm="other")) > 1, "the refill")
+    on_h1("mount --no-canonicalize --bind volume data")
+    wait_for(lambda: cluster.events(kind="disk_failed", host="h1"), "h1 to notice")
+    cluster.dev("restart", "h2")
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+    shell(cluster, "h1", "! ls volume/set-aside-*")
+
+
+@pytest.mark.network_faults  # For its user namespace.
 def test_another_hosts_store_that_is_mounted_over_the_folder_is_not_taken_up(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=MEMBERS)

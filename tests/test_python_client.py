@@ -213,6 +213,7 @@ def test_a_streamed_answer_arrives_whole(teller):
 
 SILENCE, HANG_UP, SLOW_REFUSAL, SLOW_REPLY = "silence", "hang up", "slow refusal", "slow reply"
 LET_IN = b"a request that is outside the script"
+LET_IN_HUGE = b"one whose reply has a megabyte"
 LET_IN_LARGE, LARGE_REPLY = b"another such request", b"x" * 16_000
 
 
@@ -226,7 +227,8 @@ def scripted(teller):
 
         def do_PUT(self):
             request = self.rfile.read(int(self.headers["Content-Length"]))
-            if (reply := {LET_IN: b"", LET_IN_LARGE: LARGE_REPLY}.get(request)) is not None:
+            replies = {LET_IN: b"", LET_IN_LARGE: LARGE_REPLY, LET_IN_HUGE: bytes(1_000_000)}
+            if (reply := replies.get(request)) is not None:
                 head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(reply)
                 return self.wfile.write(head + reply)
             asked.append(self.path)
@@ -329,6 +331,20 @@ def test_later_requests_do_not_outrun_one_whose_connection_died(scripted):
     for _ in range(4 * 2**20 // len(LARGE_REPLY)):
         inbox.send(LET_IN_LARGE)
     assert len(asked) == 2 and stuck.result()
+
+
+def test_a_repeat_that_is_too_old_does_not_beat_the_attempt_that_carries_the_reply(scripted):
+    client, _ = scripted(SLOW_REPLY, 410)
+    assert b"as scripted" in client.inbox("vm", "a", patience=0.5).send("x", timeout=10)
+
+
+def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):
+    client, asked = scripted(SILENCE)
+    inbox = client.inbox("vm", "a", patience=100)
+    inbox.send(LET_IN_HUGE)
+    for future in [inbox.submit("x", timeout=2) for _ in range(64)]:
+        future.exception()
+    assert 4 <= len(asked) <= 16
 
 
 def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_path):

@@ -25,7 +25,8 @@ QUICK_SCOUTS = 5  # Once this many have met silence, it is probably the guest th
 SLOW_FACTOR = 4
 LONGEST_BACKOFF_S = 0.2
 OUTRUN_PATIENCE_S = 0.1  # New requests wait meanwhile.
-BUSY, UNAVAILABLE, UNKNOWN = 429, 503, 504
+GONE, BUSY, UNAVAILABLE, UNKNOWN = 410, 429, 503, 504
+GONE_PATIENCE_S = 5
 
 
 def backoff(failures: int) -> float:
@@ -78,7 +79,7 @@ class Delivery:
                         continue
                     if isinstance(result, Response) and not (
                             repeat and result.status in (BUSY, UNAVAILABLE, UNKNOWN)):
-                        return self.accept(attempt, result)
+                        return self.accept(*await self.best_of(attempt, result, deadline))
                     self.retry_at = time.monotonic() + self.note_failure(attempt, result)
                     # An attempt that the deadline cuts off would turn a sure refusal into a doubt.
                     refused = isinstance(result, Response) and result.status == BUSY and not self.doubt()
@@ -93,6 +94,16 @@ class Delivery:
             self.trail.asked.pop(self, None)
             for asking in self.open:
                 asking.cancel()
+
+    async def best_of(self, attempt: Attempt, response: Response,
+                      deadline: float) -> tuple[Attempt, Response]:
+        """The VM may forget a large reply while an earlier attempt is still carrying it."""
+        deadline = min(deadline, time.monotonic() + GONE_PATIENCE_S)
+        while response.status == GONE and self.open and (now := time.monotonic()) < deadline:
+            for other, result in await self.results(deadline - now):
+                if isinstance(result, Response) and result.status == 200:
+                    return other, result
+        return attempt, response
 
     def asked(self) -> list[str]:
         return [attempt.address for attempt in self.open.values()]

@@ -43,6 +43,7 @@ class Inbox:
         self._follow_primary = follow_primary
         self._trail = Trail()
         self._room = asyncio.Semaphore(in_flight)
+        self._door = asyncio.Lock()
         self._highest_answered = 0
         self._keys_in_flight: dict[str, asyncio.Event] = {}
         self._last_number = journal.last_number() if journal else 0
@@ -169,7 +170,15 @@ class Inbox:
         except TimeoutError:
             raise considering(sent_before, Unavailable("earlier requests took until the timeout")) from None
         try:
-            yield
+            async with self._door:  # So that requests keep their order.
+                while not self._trail.let_in():
+                    if time.monotonic() >= deadline:
+                        raise considering(sent_before, Unavailable("earlier requests took until the timeout"))
+                    await asyncio.sleep(OUTRUN_POLL_S)
+            try:
+                yield
+            finally:
+                self._trail.awaited -= 1
         finally:
             self._room.release()
 

@@ -377,7 +377,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
           const Json before = run ? api.get(target).value_or(Json::object()) : Json::object();
           options->judges_restart =
               before.value("state", "") == "stopped" && before.value("restart_failure", Json("")).is_null();
-          return settle(cli, api, api.json("POST", target + "/" + verb), *options,
+          return settle(cli, api, api.json("POST", fmt::format("{}/{}", target, verb)), *options,
                         run ? "running" : "stopped");
         });
     command.add_option("VM", spec.name)->required();

@@ -197,7 +197,7 @@ struct Planner {
 
 }  // namespace
 
-Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::map<HostId, std::string>& racks,
+Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, std::map<HostId, std::string> racks,
                                  const std::map<HostId, HostReport>& reports, const RebuildOptions& options) {
   std::map<std::string, Traces> names;
   for (const Entry& entry : stored) {
@@ -211,6 +211,8 @@ Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::ma
       names[replica.name].replicas.push_back({host, &replica});
     for (const VmRecord& record : report.records) names[record.name].records.push_back(record);
   }
+  // After a rebuild without it, nobody knows a lost host's rack.
+  for (const HostId& host : options.lost) racks.try_emplace(host, "?" + host.value);
   Planner planner{racks, options};
   for (const auto& [host, report] : reports) {
     if (report.replicas.empty()) planner.empty.insert(host);

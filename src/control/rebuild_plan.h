@@ -12,7 +12,7 @@ struct RebuildPlan {
 };
 
 // `stored` are the old store's records, and `reports` are from the hosts that hold still.
-Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, const std::map<HostId, std::string>& racks,
+Result<RebuildPlan> plan_rebuild(const std::vector<Entry>& stored, std::map<HostId, std::string> racks,
                                  const std::map<HostId, HostReport>& reports, const RebuildOptions& options);
 
 // Whether a rebuild left this VM without a majority, and hosts that it went without have since returned with

@@ -97,6 +97,12 @@ TEST_F(StaleReplicasTest, TwoMembersOfOneRackAreAMajority) {
   EXPECT_THAT(plan({{"d"}, {"e"}}).outcome.no_majority, testing::IsEmpty());
 }
 
+TEST_F(StaleReplicasTest, ALostHostThatNobodyRemembersStillFillsASeat) {
+  racks_ = {{{"a"}, "a"}, {{"b"}, "b"}};
+  reports_.erase({"c"});
+  EXPECT_THAT(plan({{"d"}}).outcome.found, testing::ElementsAre("vm"));
+}
+
 TEST_F(StaleReplicasTest, AnEmptiedDiskCountsAsALostHost) {
   reports_[{"d"}] = reports_[{"e"}] = {};
   EXPECT_THAT(plan({}).outcome.no_majority, testing::ElementsAre("vm"));

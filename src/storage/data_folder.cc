@@ -323,16 +323,19 @@ Result<bool> DataFolder::yields_to_newcomer() {
   });
 }
 
-// A VM that has refilled this store has gone on without the newcomer's replica.
+// A VM that has refilled this store has gone on without the newcomer's replica. One that has not may be
+// waiting for it.
 Result<bool> DataFolder::outranks_newcomer() {
   if (std::ranges::none_of(held_, [](const auto& entry) { return is_of_a_replica(entry.first); }))
     return false;
   return look_into(*files_).map([this](const segments::Survey& newcomer) {
     // Releases before 0.4.0 name no owner.
     const std::string owner = newcomer.found ? newcomer.found->root.owner() : "";
-    return (!owner.empty() && owner != owner_) || std::ranges::any_of(served_, [&](VmId vm) {
-             return newcomer.contents.catalog.replicas.contains(vm);
-           });
+    const auto superseded = [this](const auto& each) {
+      return !each.second.meta.stamp || served_.contains(each.first);
+    };
+    return (!owner.empty() && owner != owner_) ||
+           (!served_.empty() && std::ranges::all_of(newcomer.contents.catalog.replicas, superseded));
   });
 }
 
