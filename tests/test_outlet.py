@@ -55,6 +55,7 @@ def test_refused_swaps_are_tried_ever_more_slowly_and_the_operator_is_told(clust
             bank.refusal = None
         assert reply.result() == "settled 1"
         assert bank.decided == ["a"] and not cluster.vm("teller")["reason"]
+        assert not cluster.events(kind="deposed")
 
 
 @pytest.mark.parametrize("when", [lambda: "3", lambda: formatdate(time.time() + 4, usegmt=True)],

@@ -90,7 +90,7 @@ void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool 
     if (stalled) peer.link.excuse();
     if (!beats) peer.link.end_heartbeats();
     peer.link.sample(now);
-    if (beats) peer.link.heartbeat_sent(now);
+    if (beats) peer.link.heartbeat_sent(sent_at_);  // As its answer will have it.
     if (checked || !peer.silent(now)) sound(host, checked);
     if (beats) context_.paths[host].note_round_trip(peer.link.round_trip());
   }
