@@ -19,3 +19,7 @@ After a power cut a VM waits for all of its present outlets. A later generation 
 
 ## Test
 `test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_has`, and the one after it, in tests/test_sick_hosts.py.
+
+**Found afterwards** by the tester `rollbacks`, a model, with `restored-vm-does-not-ask-its-former-outlet`. A later generation can go back to a former outlet without reaching those in use. A cluster that was
+restored from copies then resumed without a payment, where 0.3.0 stayed paused. Former outlets are now asked too, and a refusal is obeyed, but their silence is borne for only a second.
+`test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left` shows it.

@@ -78,7 +78,6 @@ def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
             pass
 
 
-@open_bug("rack-lost-during-a-move, k23-proposal-outlives-holder-and-newcomer")
 def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
     cluster = start(hosts=6, racks=3)
     groups = [os.getpgid(cluster.server(host)["pid"]) for host in ("h1", "h4")]
@@ -136,6 +135,32 @@ def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_ha
     cluster.dev("kill", *cluster.hosts)
     cluster.dev("restart", *cluster.hosts)
     assert pays(cluster, timeout=5)
+
+
+def test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left(start, tmp_path):
+    cluster = start(hosts=3)
+    london = London(cluster, tmp_path / "london")
+    london.start()
+    try:
+        for host in cluster.hosts:
+            london.tell(host)
+            cluster.wait_until_protected("teller")
+
+        def pay_at(outlet):
+            cluster.keel("vm", "restart", "teller", "--outlet", outlet, program=BUILD / "guests/settle")
+            assert pays(cluster, timeout=10)
+        pay_at("london")
+        pay_at("default")
+        time.sleep(1)  # For the guest's taking of the outcome to be stored everywhere.
+        snapshot = cluster.dev("snapshot", *cluster.hosts, "lease-store")["snapshot"]
+        bank = cluster.dev("kill", "bank", only_daemon=True)["fault"]
+        cluster.keel("vm", "move", "teller")
+        pay_at("london")
+        restore = cluster.dev("kill", *cluster.hosts, "lease-store", restore=snapshot)["fault"]
+        cluster.dev("heal", bank, restore)
+        cluster.wait_for_vm("teller", lambda vm: "later generation" in vm["reason"], timeout=15)
+    finally:
+        london.stop()
 
 
 def test_after_a_rebuild_a_vm_that_was_running_waits_for_no_outlet(start, tmp_path):

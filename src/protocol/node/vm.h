@@ -103,6 +103,9 @@ class Vm {
   void tend_holder();
   void fail_over(const VmRecord& record);
   void ask_services(const VmRecord& record);
+  void ask_former_outlets(const VmRecord& record, const OutletNames& outlets);
+  void ask_outlet(const VmRecord& record, const std::string& outlet, Callback<Opened> done);
+  void check_disagreement(const VmRecord& record);
   void ask_in_turn(const VmRecord& record, OutletNames outlets);
   void tend_offer();
   void publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done);
@@ -138,6 +141,12 @@ class Vm {
   Generation service_agrees_;
   bool ran_until_rebuild_ = false;  // As this daemon saw for itself, so they need not be asked.
   Generation service_disagrees_;
+  struct {
+    Generation generation;
+    Time until;
+    size_t unanswered = 0;
+    bool fenced = false;
+  } former_outlets_;
   std::string service_trouble_;
   Time next_question_ = kLongAgo;
   Lifetime life_;

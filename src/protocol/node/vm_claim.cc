@@ -8,14 +8,18 @@ namespace {
 constexpr Duration kCreatePatience = 10s;
 constexpr Duration kHeirPatience = 400ms;
 constexpr Duration kMostPatience = 16s;
+constexpr Duration kFormerOutletWait = 1s;
+
+OutletNames outlets_ever_used(const DeviceState& state) {
+  OutletNames used = state.outlets;
+  for (const auto& [outlet, stream] : state.streams) add_missing(used, {outlet});
+  return used;
+}
 
 // Those that a later generation would have opened. It may have gone on from before a restart that has yet to
 // end, and below level 5 nothing shows whether one has.
 OutletNames outlets_used(const DeviceState& state) {
-  if (has_releases(state) && !restart_in(state)) return state.outlets_in_use();
-  OutletNames used = state.outlets;
-  for (const auto& [outlet, stream] : state.streams) add_missing(used, {outlet});
-  return used;
+  return has_releases(state) && !restart_in(state) ? state.outlets_in_use() : outlets_ever_used(state);
 }
 
 // The hosts of both other members answer, with new replicas.
@@ -106,6 +110,9 @@ void Vm::fail_over(const VmRecord& record) {
   if (ran_until_rebuild_) return claim(record, released_, Reason::failover);
   const bool unwitnessed = record.members.size() == kReplicas && watchdog_.only_suspects_answer(record);
   if (unwitnessed && service_agrees_ != record.generation) return ask_services(record);
+  if (unwitnessed && former_outlets_.generation == record.generation &&
+      (former_outlets_.fenced || (former_outlets_.unanswered > 0 && context_.now() < former_outlets_.until)))
+    return;
   claim(record, released_, Reason::failover);
 }
 
@@ -131,12 +138,44 @@ void Vm::ask_services(const VmRecord& record) {
     OutletNames used = readable ? outlets_used(journal->state()) : known;
     // A restart may have taken the VM off an outlet, which has since been removed.
     std::erase_if(used, [&](const std::string& outlet) { return std::ranges::count(known, outlet) == 0; });
+    OutletNames former = readable ? outlets_ever_used(journal->state()) : OutletNames{};
+    std::erase_if(former, [&](const std::string& outlet) {
+      return std::ranges::count(known, outlet) == 0 || std::ranges::count(used, outlet) > 0;
+    });
+    ask_former_outlets(record, former);
     ask_in_turn(record, used.empty() ? known : used);
   }));
 }
 
+// A later generation may have gone back to one, without reaching those in use. But it may be retired, so its
+// silence is not waited out.
+void Vm::ask_former_outlets(const VmRecord& record, const OutletNames& outlets) {
+  if (former_outlets_.generation == record.generation) return;
+  former_outlets_ = {record.generation, context_.now() + kFormerOutletWait, outlets.size()};
+  const auto take = [this, record](const Result<Opened>& opened) {
+    if (former_outlets_.generation != record.generation) return;
+    --former_outlets_.unanswered;
+    if (opened || opened.error().code != Errc::fenced) return;
+    former_outlets_.fenced = true;
+    check_disagreement(record);
+  };
+  for (const std::string& outlet : outlets) ask_outlet(record, outlet, take);
+}
+
+void Vm::check_disagreement(const VmRecord& record) {
+  context_.directory.read(record.name,
+                          life_.guard([this, generation = record.generation](const Result<VmRecord>& now) {
+                            if (now && now->generation == generation) service_disagrees_ = generation;
+                          }));
+}
+
 // A holder's attempts count from 1, so this token is refused exactly if a later generation has opened the
 // stream.
+void Vm::ask_outlet(const VmRecord& record, const std::string& outlet, Callback<Opened> done) {
+  context_.ports.outlets.named(outlet).open(stream_name(record.id, outlet),
+                                            {{record.generation.value + 1}, 0}, life_.guard(std::move(done)));
+}
+
 void Vm::ask_in_turn(const VmRecord& record, OutletNames outlets) {
   next_question_ = Time::max();
   const std::string outlet = std::move(outlets.back());
@@ -149,14 +188,9 @@ void Vm::ask_in_turn(const VmRecord& record, OutletNames outlets) {
                               : fmt::format("its hosts have all restarted, so it waits for {}: {}",
                                             service_of(outlet), opened.error().message);
     if (opened) service_agrees_ = record.generation;
-    if (!fenced) return;
-    context_.directory.read(record.name,
-                            life_.guard([this, generation = record.generation](const Result<VmRecord>& now) {
-                              if (now && now->generation == generation) service_disagrees_ = generation;
-                            }));
+    if (fenced) check_disagreement(record);
   };
-  context_.ports.outlets.named(outlet).open(stream_name(record.id, outlet),
-                                            {{record.generation.value + 1}, 0}, life_.guard(take));
+  ask_outlet(record, outlet, take);
 }
 
 void Vm::claim(const VmRecord& seen, Generation released, Reason why) {
