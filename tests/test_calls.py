@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPSConnection
 
 import pytest
+from open_bugs import open_bug
 
 from harness import BUILD, CommandFailed, keel, wait_for
 from test_api import documented_routes
@@ -176,6 +177,7 @@ def test_a_command_outlasts_the_host_that_was_cut_off_with_it(c):
 @pytest.mark.network_faults
 def test_a_new_vm_is_not_given_to_a_host_that_lacks_the_lease_store(c):
     cut = next(host for host in c.hosts if host != c.keel("status")["controller"])
+    wait_for(lambda: len(c.get(f"/v1/hosts/{cut}/peers")["peers"]) == len(c.hosts), "its peers' addresses")
     c.dev("partition", cut, from_=["lease-store"])
     time.sleep(3)  # For the host to notice.
     for number in range(len(c.hosts)):
@@ -404,7 +406,25 @@ def test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail
     c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 2)
     c.keel("vm", "stop", "teller")
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
+    c.dev("heal", c.dev("kill", "h1", "h2", "h3")["fault"])
+    c.wait_for_vm("teller", lambda vm: vm["state"] == "paused")
+    assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
     c.dev("heal")
+
+
+@open_bug("a-closed-request-pays-in-the-next-vm")
+@pytest.mark.network_faults
+def test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_of_its_name(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    link = connect(c, "h1")
+    c.dev("slow-net", "h1", delay_ms=10)
+    with dropping("wall", f"{to_api_of(c, 'h1')} tcp sport {link.sock.getsockname()[1]}"):
+        link.request("PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid")
+        time.sleep(1)
+        link.close()
+        make_again(c, ["h1", "h2", "h3"])
+    time.sleep(5)  # TCP tries again within this.
+    assert not c.get("/v1/vms/teller/inbox")["clients"]
 
 
 @pytest.mark.network_faults

@@ -57,11 +57,21 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     }
     return count;
   };
-  if (owed(vm) == 0) return {};
+  const auto untold = [](const Json& now) {
+    return now.at("state") == "paused" && now.at("goal").is_object() && !now.at("goal").value("run", true);
+  };
+  if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;
   const auto made = [&](const Json& now) -> Pending {
-    if (owed(now) == 0) return kDone;
+    if (owed(now) == 0 && !untold(now) && now.at("state") != "starting") return kDone;
     if (std::chrono::steady_clock::now() < until) return describe_state(now);
+    if (owed(now) == 0) {
+      return fail(
+          Errc::conflict,
+          "{0} has no primary to say whether its outlets have answered all its swaps. Wait, or use `keel vm "
+          "delete {0} --accept-loss`",
+          word(now.at("name")));
+    }
     return fail(
         Errc::conflict,
         "{0} has {1} swaps that its outlet has not answered, and deleting it would drop them. Wait, or use "
