@@ -8,6 +8,7 @@ import pytest
 
 from harness import wait_for
 from test_languages import SOURCES, output
+from test_restart import keel
 from test_services import Service
 from test_waiting_work import stalled_bank
 
@@ -48,6 +49,22 @@ def test_no_swap_is_dropped_for_want_of_room_or_at_the_end(cluster, program, pat
         wait_for(lambda: service.swaps_issued() == 1024, "the outlet to fill")
         time.sleep(1)  # In which it would drop the rest.
     expect_swaps(service, int(path.split("/")[2]))
+
+
+def test_no_swap_is_dropped_when_a_program_crashes_with_its_memory_full(cluster, program):
+    service = Service(cluster, program)
+    with ThreadPoolExecutor() as client, stalled_bank(cluster):
+        client.submit(service.put, path="/spent/5000")
+        wait_for(lambda: keel(cluster, "vm", "logs", service.name).stdout, "the program to end")
+    expect_swaps(service, 5000)
+
+
+def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended(cluster, program):
+    service = Service(cluster, program)
+    service.ask(path="/term/8000")
+    cluster.bank("behave", reply_ms=[300, 301])
+    service.restart("--grace", 1.5)
+    expect_swaps(service, 8000)
 
 
 def test_swaps_go_on_although_the_program_has_used_up_the_memory(cluster, program):

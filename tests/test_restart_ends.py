@@ -64,7 +64,7 @@ def slow_bank(c):
     c.bank("behave", reply_ms=[0, 0])
 
 
-@pytest.mark.parametrize("manner", ["", "graceful", "stubborn"])
+@pytest.mark.parametrize("manner", ["", "graceful", "stubborn", "cancelling", "impatient"])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
@@ -191,6 +191,14 @@ def test_a_job_that_ignores_sigterm_and_finishes_in_its_grace_does_not_run_again
     c.keel("vm", "restart", "job", back=True)
     vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
     assert vm["swaps_issued"] == 1
+
+
+@pytest.mark.parametrize("way", ["signalfd", "sigpending"])
+def test_a_server_that_sees_sigterm_without_taking_it_runs_again(c, way):
+    started(c, "create", way, "--up-after", 0.1, "--", "swap=opened", f"watch-term={way}")
+    started(c, "restart", way, "--")
+    c.keel("vm", "restart", way, back=True)
+    assert c.wait_for_vm(way, lambda vm: vm["swaps_issued"] == 2)["state"] == "running"
 
 
 def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):

@@ -29,6 +29,12 @@ bool ignored(int signal) {
   return handler == kIgnore || (handler == kDefault && (set_of(signal) & vm::kHarmlessSignals) != 0);
 }
 
+// From now on, an exit may be the program's answer to a SIGTERM among these.
+void tell_of(SignalSet signals) {
+  if ((signals & set_of(SIGTERM)) != 0 && !std::exchange(took_term, true))
+    call_runner(vm::KernelCall::takes_term);
+}
+
 struct Found {
   Pending* list = nullptr;
   Pending::iterator info;
@@ -37,7 +43,7 @@ struct Found {
   siginfo_t take() const {
     const siginfo_t taken = *info;
     list->erase(info);
-    if (taken.si_signo == SIGTERM && !std::exchange(took_term, true)) call_runner(vm::KernelCall::takes_term);
+    tell_of(set_of(taken.si_signo));
     return taken;
   }
 };
@@ -139,6 +145,7 @@ int64_t sys_rt_sigpending(User<SignalSet> set) {
     for (const siginfo_t& info : *list) pending |= set_of(info.si_signo);
   }
   set.write(pending & signals.blocked);
+  tell_of(pending & signals.blocked);
   return 0;
 }
 
@@ -230,6 +237,7 @@ class SignalFile final : public File {
   // epoll may ask when no thread is running, so any thread's signal counts.
   std::optional<uint32_t> events() const override {
     const auto has_one = [this](const auto& entry) {
+      if (find_pending(*entry.second, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM));
       return static_cast<bool>(find_pending(*entry.second, wanted));
     };
     return std::ranges::any_of(all_threads(), has_one) ? POLLIN : 0;
@@ -289,6 +297,7 @@ bool send_signal(const siginfo_t& info, Thread* thread) {
   if (std::ranges::any_of(list, same)) return true;
   if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
   list.push_back(info);
+  if (signal == SIGTERM && !took_term && before_term != nullptr) before_term();
   signal_sent.wake();
   if (thread == nullptr) {
     wake_a_taker(signal);

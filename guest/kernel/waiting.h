@@ -31,6 +31,7 @@ struct Watch : boost::intrusive::list_base_hook<AutoUnlink> {
 class WaitQueue {
  public:
   void add(Watch& watch) { watches_.push_back(watch); }
+  bool is_watched() const { return !watches_.empty(); }
   // For a file, `events` are the bits of poll that may have become true.
   void wake(uint32_t events = UINT32_MAX) {
     for (Watch& watch : watches_) watch.on_change(events);

@@ -64,6 +64,9 @@ enum class KernelCall : uint32_t {
   takes_term = 0x198,
   // (). Returns 1 while a restart holds back new swaps.
   holds_swaps,
+  // (). The program has ended, so this runner holds back none of its last swaps. A restart that spares swaps
+  // kills no guest that has some open.
+  passes_hold,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

@@ -1,9 +1,11 @@
 // A service that leaves before it has finished. A request for /exit/CODE gets a response that only the exit
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
-// aborts.
+// aborts. /term/COUNT posts at SIGTERM, and exits.
+// /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 #include <netinet/in.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -36,8 +38,23 @@ int main(void) {
     if (sscanf(request, "POST /exit/%d", &count) == 1) return count;
     char kind[8] = "";
     sscanf(request, "POST /%7[a-z]/%d", kind, &count);
+    if (strcmp(kind, "term") == 0) {
+      sigset_t term;
+      sigemptyset(&term);
+      sigaddset(&term, SIGTERM);
+      sigprocmask(SIG_BLOCK, &term, NULL);
+      close(client);
+      sigwaitinfo(&term, NULL);
+      for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
+      return 0;
+    }
     if (strcmp(kind, "large") == 0) {
       for (int post = 0; post < count; post += 2) close(post_swaps(post, 2, 4000));
+    } else if (strcmp(kind, "spent") == 0) {
+      post_swaps(0, count / 2, 1);
+      post_swaps(count / 2, count / 2, 1);
+      for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
+      abort();
     } else if (strcmp(kind, "full") == 0) {
       for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
       for (int post = 0; post < count; post += 50) {

@@ -1,8 +1,10 @@
 // Once asked, it pays without end with eight workers, and notes each payment in /ledger when it is made.
 // /pay?stubborn also has it ignore SIGTERM, and /pay?graceful end at that, after one last payment.
+// /pay?cancelling has it cancel its calls and end, and /pay?impatient time out and send each form again.
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log"
@@ -10,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,11 +21,23 @@ import (
 
 var numbers atomic.Int64
 var working sync.RWMutex
+var patience time.Duration // For the first try.
+var calls, cancel = context.WithCancel(context.Background())
 
 func pay(ledger *os.File) {
 	number := fmt.Sprint(numbers.Add(1))
 	form := url.Values{"number": {number}, "key": {fmt.Sprint(time.Now().UnixNano(), number)}, "value": {"paid"}}
-	response, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form)
+	post := func(client http.Client) (*http.Response, error) {
+		request, _ := http.NewRequestWithContext(calls, "POST", os.Getenv("KEEL_OUTLET_URL"), strings.NewReader(form.Encode()))
+		return client.Do(request)
+	}
+	response, err := post(http.Client{Timeout: patience})
+	if patience != 0 && err != nil {
+		response, err = post(http.Client{})
+	}
+	if calls.Err() != nil && err != nil {
+		return
+	}
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -34,13 +49,19 @@ func pay(ledger *os.File) {
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.RawQuery != "" {
+		if r.URL.RawQuery == "impatient" {
+			patience = 20 * time.Millisecond
+		} else if r.URL.RawQuery != "" {
 			terms := make(chan os.Signal, 1)
 			signal.Notify(terms, syscall.SIGTERM)
 			go func() {
 				if <-terms; r.URL.RawQuery == "graceful" {
 					working.Lock()
 					pay(ledger)
+					os.Exit(0)
+				} else if r.URL.RawQuery == "cancelling" {
+					cancel()
+					working.Lock()
 					os.Exit(0)
 				}
 			}()

@@ -10,10 +10,12 @@
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
 #include <keel/guest.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/signalfd.h>
 #include <unistd.h>
 
 static unsigned char block[KEEL_BLOCK_SIZE];
@@ -43,6 +45,18 @@ static void save_count(int signal) {
   if (!stays_on_term) _exit(0);
 }
 
+// Exits once a SIGTERM is pending, without taking it.
+static void watch_for_term(int polls) {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, SIGTERM);
+  sigprocmask(SIG_BLOCK, &set, NULL);
+  struct pollfd term = {polls ? signalfd(-1, &set, 0) : -1, POLLIN, 0};
+  while (poll(&term, 1, 10) == 0 && (polls || (sigpending(&set) == 0 && !sigismember(&set, SIGTERM))))
+    continue;
+  exit(0);
+}
+
 static void start_with(char* step) {
   const char* value = strchr(step, '=');
   const long number = value ? strtol(value + 1, NULL, 10) : 0;
@@ -68,6 +82,7 @@ static void start_with(char* step) {
   if (strcmp(step, "swap-on-term") == 0) swaps_on_term = 1;
   if (strcmp(step, "stay-on-term") == 0) stays_on_term = 1;
   if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
+  if (is(step, "watch-term=")) watch_for_term(is(value, "=signalfd"));
   if (strcmp(step, "abort") == 0) abort();
   if (strcmp(step, "keep-swapping") == 0) {
     static struct keel_event outcome;

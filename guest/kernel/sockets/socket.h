@@ -71,10 +71,13 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   // TCP has finished: both ends have sent their last, or one has reset the connection.
   bool finished() const { return finished_; }
-  // These three tell the kernel's own sockets more than TCP would.
+  // These four tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
+  bool peer_watched() const {
+    return peer_ != nullptr && peer_->changed.is_watched();
+  }  // By a wait or epoll.
 
   // Woken when a socket begins to listen, or has room for another connection.
   static WaitQueue& listeners_changed();

@@ -195,6 +195,9 @@ bool KernelHost::serve_call() {
     case KernelCall::holds_swaps:
       result = guest_.link.holds_swaps() ? 1 : 0;
       break;
+    case KernelCall::passes_hold:
+      guest_.link.pass_hold();
+      break;
     case KernelCall::takes_term:
       guest_.state.took_term = 1;
       break;

@@ -6,9 +6,10 @@
 namespace keel::kernel {
 
 void open_outlet();
-// For a program that is ending: takes each whole form that it has written, as if its caller had left.
-void take_last_swaps();
-bool has_unsent_swaps();
+// These two are for a program that is ending. The first leaves out the swaps that a restart has held back.
+void drop_held_swaps();
+// Sends each whole form that it has written. False if some wait for room: call it again after an outcome.
+bool send_what_fits();
 
 // Makes the kernel the taker of the VM's events.
 void take_events_for_http();

@@ -161,12 +161,16 @@ void look() {
 
 // The host makes the swaps that a program leaves open, but knows nothing of those that still wait for room.
 void send_last_swaps() try {
-  take_last_swaps();
-  if (!has_unsent_swaps()) return;
+  drop_held_swaps();
+  if (send_what_fits()) return;
   note(
       "the program has ended with swaps that wait for room at an outlet; they are lost if the VM is cut "
       "short now");
-  while (has_unsent_swaps()) take_event(true, kNever);
+  do {
+    call_runner(KernelCall::passes_hold);  // Each time, since a failover brings a new runner.
+    take_event(true, kNever);
+    while (take_event(true)) continue;
+  } while (!send_what_fits());
   note("its last swaps are on their way");
 } catch (const std::bad_alloc&) {
   note("the program's last swaps were not all made: there was no memory for them");

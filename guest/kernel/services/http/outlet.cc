@@ -23,6 +23,7 @@ struct Client {
   bool told_to_continue = false;
   bool closing = false;
   bool asked_before_term = false;
+  bool waited_at_term = false;
 };
 using Clients = std::list<Client>;
 
@@ -34,7 +35,7 @@ std::map<std::string, SwapBook*> books_by_path;
 
 void next_request(Client& client, bool closing) {
   client.closing = closing;
-  client.told_to_continue = false;
+  client.told_to_continue = client.waited_at_term = false;
   client.connection->next_message();
   client.form.reset();
   client.waiting.reset();
@@ -59,6 +60,7 @@ void hold_callers_while_full() { listener->hold_connections(std::ranges::any_of(
 // The swap goes on, and so do any behind it on the connection.
 void go_on_without_caller(Client& client) {
   if (!client.swap) client.book->send_when_able(*client.form);
+  if (client.waited_at_term) client.book->mark_awaited(client.form->number);
   hold_callers_while_full();
   next_request(client, !client.connection->reader.message().keep_alive());
 }
@@ -128,6 +130,17 @@ void accept_clients() {
   }
 }
 
+// A caller may give up because of the signal, and then looks like one that never meant to wait.
+void note_waiting_callers() {
+  for (Client& client : clients) {
+    if (!client.form || !client.connection->socket->peer_watched()) continue;
+    client.waited_at_term = true;
+    client.book->mark_awaited(client.form->number);
+  }
+}
+
+bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }
+
 }  // namespace
 
 void open_outlet() {
@@ -138,24 +151,39 @@ void open_outlet() {
   listener->bind(loopback(http_guest::kOutletPort));
   listener->listen(SOMAXCONN);
   on_connection.emplace(listener->changed, accept_clients);
+  before_term = note_waiting_callers;
 }
 
-void take_last_swaps() {
-  accept_clients();
-  const bool held = call_runner(vm::KernelCall::holds_swaps) == 1;
+// A restart has kept these callers waiting so that their swaps are not made behind the program's back.
+void drop_held_swaps() {
+  if (call_runner(vm::KernelCall::holds_swaps) != 1) return;
   for (Client& client : clients) {
-    // A restart has kept this caller waiting so that its swap is not made behind the program's back.
-    if (held && client.form && !client.swap && client.asked_before_term &&
-        !client.connection->socket->peer_closed())
-      continue;
+    const bool still_waits = client.asked_before_term && !client.connection->socket->peer_closed();
+    if (client.form && !client.swap && (client.waited_at_term || still_waits)) client.closing = true;
+  }
+  std::ranges::for_each(books, &SwapBook::drop_awaited);
+}
+
+// A form stays in its connection until there is room for it, since there may be no memory for a copy.
+bool send_what_fits() try {
+  accept_clients();
+  bool all = !has_unsent_swaps();
+  for (Client& client : clients) {
     while (!client.closing && client.connection->receive() == Progress::complete) {
       if (!client.form) take_request(client);
-      if (client.form) go_on_without_caller(client);
+      if (!client.form) continue;
+      if (!client.swap && !client.book->ask(*client.form)) {
+        all = false;
+        break;
+      }
+      next_request(client, !client.connection->reader.message().keep_alive());
     }
   }
+  return all;
+} catch (const std::bad_alloc&) {
+  if (!has_unsent_swaps()) throw;
+  return false;  // Sending those frees memory.
 }
-
-bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }
 
 void on_outcome(const keel_event& event) {
   books.at(SwapId::unpack(event.number).outlet).on_outcome(event);

@@ -114,6 +114,18 @@ void SwapBook::send_when_able(const SwapForm& form) {
   recent_.merge(fresh);
 }
 
+void SwapBook::mark_awaited(uint64_t number) {
+  if (const auto known = recent_.find(number); known != recent_.end()) known->second->awaited = true;
+}
+
+void SwapBook::drop_awaited() {
+  unsent_.remove_if([this](const SwapForm& form) {
+    if (!recent_.at(form.number)->awaited) return false;
+    unsent_bytes_ -= cost_of(form);
+    return true;
+  });
+}
+
 bool SwapBook::full() const { return has_unsent() && unsent_bytes_ > keel_memory_size() / kUnsentShare; }
 
 void SwapBook::send_unsent() {

@@ -21,6 +21,7 @@ struct Swap {
   uint64_t number = 0;
   uint64_t hash = 0;
   bool made = false;
+  bool awaited = false;  // See `mark_awaited`.
   std::string response;  // Empty until `decided` is woken.
   WaitQueue decided;
 };
@@ -35,6 +36,10 @@ class SwapBook {
   SwapPointer ask(const SwapForm& form);
   // For a form whose caller has left. It is kept until there is room, even if the book is `full`.
   void send_when_able(const SwapForm& form);
+  // Its caller was waiting for it at a SIGTERM, so the program does not count it as made.
+  void mark_awaited(uint64_t number);
+  // At the program's end: those of them that are still unsent never will be.
+  void drop_awaited();
   void on_outcome(const keel_event& event);
   bool has_unsent() const { return !unsent_.empty(); }
   bool full() const;
