@@ -279,6 +279,12 @@ void ReleaseStore::collect(const Names& keep) {
         needed.push_back(key_of(*item));
     });
   }
+  // Unless a file of the guest's was in its way. Without its slot, it would look spent.
+  each_pair(shown, 0, [&](const Item* item, const Item*) {
+    if (item->is_folder() || in_slot(*item) == 0) return;
+    const Inode file = place_of(volume_, item->path).inode;
+    if (file != 0 && !volume_.stamp(file)) needed.push_back(key_of(*item));
+  });
   std::ranges::sort(needed);
   for (const Place& place : places_in(volume_, folder_)) {
     const auto is_dropped = [&](std::string_view prefix) {

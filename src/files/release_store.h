@@ -117,6 +117,7 @@ class ReleaseStore {
   void switch_to(const std::string& name, const Kept& kept);
   bool is_lent(const std::string& path, const std::optional<std::string>& release) const;
   bool is_gone(const Item& item);
+  void note_if_spent(const Item& item);
   void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
   void change_with_reserve(const std::function<void()>& steps);
   void take_away(const Item& item, const std::string& release, const Item* next, const Kept& kept);

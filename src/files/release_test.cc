@@ -378,9 +378,10 @@ class PathModel {
     const bool is_new =
         content != current_ && !spent_.contains(content) && !(is_guests && file_->began_as == content);
     if (is_new && is_guests && !overwrites) return false;
-    if (content != current_ && !file_) spent_.insert(current_);
+    if (content != current_ && !is_waiting_ && (!file_ || (is_guests && !is_new))) spent_.insert(current_);
     before_ = std::exchange(current_, content);
     aside_.reset();
+    if (before_ != content && std::exchange(is_waiting_, false) && is_guests) aside_ = {before_, before_};
     if (is_new || (!is_guests && before_ != content)) aside_ = std::exchange(file_, std::nullopt);
     if (is_new) file_ = {content, content};
     return true;
@@ -389,8 +390,9 @@ class PathModel {
   // Only once after each `ship`.
   void go_back() {
     if (before_ == current_) return;
-    if (!file_) spent_.insert(current_);
+    if (!file_ || file_->is_guests) spent_.insert(current_);
     current_ = before_;
+    is_waiting_ = file_ && file_->is_guests && aside_ && !aside_->is_guests;
     if (aside_ && aside_->is_guests) aside_->began_as = "";
     if (!file_ || !file_->is_guests || (aside_ && aside_->is_guests)) file_ = aside_;
   }
@@ -410,6 +412,7 @@ class PathModel {
   std::optional<File> file_ = File{"0", "0"};
   std::optional<File> aside_;
   std::set<std::string> spent_;
+  bool is_waiting_ = false;  // The guest has not had the release's file, because its own was in the way.
 };
 
 TEST(Release, AnyHistoryOfAPathFollowsTheManual) {
@@ -464,6 +467,40 @@ TEST(Release, AnOverwriteThatIsTakenBackLeavesNoTraceWhereverACrashComes) {
   vm.give({{"rates", "2"}, {"batch", "1"}}, {.overwrite = {"/rates", "/batch"}});
   EXPECT_EQ(vm.files()["/rates"] + vm.files()["/batch"], "21");
   vm.go_back();
+}
+
+TEST(Release, ABatchThatWasRotatedEmptiedOrMarkedDoesNotComeAgain) {
+  const RootOptions standing{.overwrite = {"/batch"}, .overwrites_only_changes = true};
+  for (const bool rotates : {false, true}) {
+    for (const bool paid_before : {false, true}) {
+      for (const std::string rest : {"", "paid"}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", rotates, paid_before, rest));
+        Vm vm{{"batch", "1"}};
+        const auto pay = [&](const std::string& content) {
+          if (rotates) vm.remove("/batch");
+          vm.write("/batch", content);
+        };
+        if (paid_before) pay("");
+        ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
+        pay(rest);
+        vm.go_back();
+        ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
+        EXPECT_EQ(vm.files()["/batch"], paid_before ? "" : rest);
+        ASSERT_EQ(vm.give({{"batch", "3"}}, standing), "");
+        EXPECT_EQ(vm.files()["/batch"], "3");
+      }
+    }
+  }
+}
+
+TEST(Release, AnEmptiedBatchDoesNotReturnWithItsRoot) {
+  const RootOptions standing{.overwrite = {"/batch"}, .overwrites_only_changes = true};
+  Vm vm{{"batch", "1"}};
+  vm.write("/batch", "");
+  ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
+  vm.write("/batch", "");
+  ASSERT_EQ(vm.give({{"batch", "1"}}, standing), "");
+  EXPECT_EQ(vm.files()["/batch"], "");
 }
 
 TEST(Release, ABatchThatWasBroughtBackIsNoLongerSpent) {

@@ -219,6 +219,10 @@ class Staging {
         if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
         continue;
       }
+      // An emptied batch has been paid, so a return to its root must not bring it again.
+      if (const auto last = base_.find(path); last != base_.end() && last->second.size > 0 &&
+                                              has_new_content(item) && volume_.status(file).st_size == 0)
+        spent_.insert(key_of(last->second));
       borrow(path, file);
       for (const std::string_view ending : kJournalEndings) {
         const std::string journal = path + std::string(ending);

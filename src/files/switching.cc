@@ -2,6 +2,7 @@
 // the guest's data never is. Each step looks at what is there, so it can be repeated or reversed.
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -71,6 +72,10 @@ void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept
   for (const std::string& path : lent) {
     if (is_taken(volume_, aside_of(path, name))) returning.insert(path);
   }
+  Listing shown;
+  each_pair(listing_file(state_.shown), 0, [&](const Item* item, const Item*) {
+    if (!item->is_folder() && returning.contains(item->path)) shown[item->path] = *item;
+  });
   const auto is_the_guests = [this](const std::string& path) {
     const Inode inode = inode_at(volume_, path);
     return inode != 0 && (volume_.is_folder(inode) || !volume_.stamp(inode));
@@ -78,6 +83,7 @@ void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept
   for (const std::string& path : returning) {
     const std::string aside = aside_of(path, state_.shown);
     if (std::ranges::none_of(with_journals(path), is_the_guests) || !can_take(volume_, aside)) continue;
+    if (shown.contains(path)) change_with_reserve([&] { note_if_spent(shown.at(path)); });
     state_.loans.push_back({state_.shown, path});
     change_with_reserve([&] {
       rename_with_journals(volume_, path, aside);
@@ -163,13 +169,24 @@ bool ReleaseStore::is_gone(const Item& item) {
   return !is_named_as_cache(item.path) && place_of(volume_, item.path).inode == 0 && in_slot(item) == 0;
 }
 
+// For a file of the release that is being left. The guest has removed it, or has other content at its path: a
+// batch that has been paid may be rotated, emptied or marked.
+void ReleaseStore::note_if_spent(const Item& item) {
+  if (is_named_as_cache(item.path) || in_slot(item) != 0) return;
+  if (const Inode file = place_of(volume_, item.path).inode; file != 0 && !volume_.is_folder(file)) {
+    if (volume_.stamp(file)) return;
+    if (std::cmp_equal(volume_.status(file).st_size, item.size) &&
+        describe(volume_, item.path, file).hash == item.hash)
+      return;
+  }
+  const Inode spent = make_own("spent", S_IFREG);
+  volume_.write(spent, volume_.status(spent).st_size, encode(key_of(item)));
+}
+
 void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next,
                              const Kept& kept) {
   const Place place = place_of(volume_, item.path);
-  if (place.inode == 0 && is_gone(item) && !is_lent(item.path, release)) {
-    const Inode spent = make_own("spent", S_IFREG);
-    volume_.write(spent, volume_.status(spent).st_size, encode(key_of(item)));
-  }
+  if (!is_lent(item.path, release)) note_if_spent(item);
   if (place.inode == 0 || volume_.is_folder(place.inode)) return;
   if (next != nullptr && volume_.stamp(place.inode) == next->hash) return;
   if (!is_untouched(place, item.hash)) {
