@@ -239,7 +239,7 @@ paths:
         - $ref: "#/components/parameters/argv"
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
-        - {name: once, in: query, description: Do not run a job again that a kept release has finished, schema: {type: boolean, default: false}}
+        - {name: once, in: query, description: Do not run a finished job again if it is the current or the withdrawn release, schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: spare_requests, in: query, description: Answer 429 instead of abandoning a request, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/http"
@@ -257,6 +257,17 @@ paths:
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *recorded
+  /v1/vms/{vm}/withdrawn:
+    parameters: *vm
+    get:
+      operationId: showWithdrawn
+      summary: Show the finished job that a failed rollout has taken back
+      parameters: [{name: salt, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: It has the fields of a VM's program, or is null if there is no such job
+          content: {application/json: {schema: {type: object, properties: {program: {type: [object, "null"]}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/files:
     parameters: *vm
     post:

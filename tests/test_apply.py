@@ -234,12 +234,25 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     c.keel("apply", file("alice", "say=1"), watch=0)
     for _ in range(2):
         assert refusal(c, "apply", file("bob", "abort"), yes=True, watch=0)[0] == REFUSED
-    c.keel("apply", file("bob", "say=2"), yes=True, watch=0)
+    assert "do not run the job again" not in str(c.keel("apply", file("carol", "say=2"), plan=True))
+    assert "do not run the job again" in str(c.keel("apply", file("bob", "say=2"), yes=True, watch=0))
     vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
     assert (vm["program"]["args"][0], vm["swaps_issued"]) == ("swap=bob", 2)
     assert not has_root or exported_file(c, "job", "/payee", tmp_path / "export") == "bob"
     c.keel("apply", file("carol", "say=2"), yes=True, watch=0)
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
+
+
+def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):
+    def pay(payee, swaps):
+        file = declare(name="job", program="starter", args=[f"swap={payee}", "exit=0"])
+        assert "do not run" not in str(c.keel("apply", file, yes=True, watch=0))
+        assert c.wait_for_vm("job", lambda vm: vm["state"] == "exited")["swaps_issued"] == swaps
+
+    for swaps, payee in enumerate(["alice", "bob", "alice", "bob"], 1):
+        pay(payee, swaps)
+    c.keel("vm", "restart", "job", back=True)
+    pay("bob", 5)
 
 
 def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, declare):

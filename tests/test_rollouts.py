@@ -351,11 +351,23 @@ def test_a_stopped_service_is_not_probed(c, declare):
 
 
 def test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried(c, declare):
-    c.keel("apply", declare(count=1), watch=0)
+    c.keel("apply", declare("exits", count=1), watch=0)  # So a failed probe shows nothing.
+    c.create_vm("old")
+    file, options = declare("panics", count=1), {"yes": True, "watch": 0.2, "prune": "name=old"}
+    for _ in range(2):
+        assert refusal(c, "apply", file, **options)[0] == UNKNOWN
+        assert c.vm("old")["state"] == "running"
+    ask(c, "shop-1", "/health")
+    c.keel("apply", file, **options)
+    assert c.call("GET", "/v1/vms/old").status == 404
+    assert c.vm("shop-1")["labels"] == {}
+
+
+def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare):
+    c.keel("apply", declare(count=1, up_after_s=0), watch=0)
     c.create_vm("old")
     options = {"yes": True, "watch": 0.2, "prune": "name=old"}
-    assert refusal(c, "apply", declare("panics", count=1, up_after_s=0), **options)[0] == UNKNOWN
+    assert refusal(c, "apply", declare("panics", count=1, up_after_s=0), **options)[0] == REFUSED
     assert c.vm("old")["state"] == "running"
-    c.keel("vm", "restart", "shop-1", back=True)
-    c.keel("apply", declare("harmless", count=1), **options)
+    c.keel("apply", declare("harmless", count=1, up_after_s=0), **options)
     assert c.call("GET", "/v1/vms/old").status == 404

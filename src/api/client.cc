@@ -51,6 +51,7 @@ std::string new_request() {
 
 std::string stop_parameters(const RestartOptions& options) {
   std::string query = options.spare_requests ? "&spare_requests=true" : "";
+  if (options.once) query += "&once=true";
   if (options.probe) query += "&probe=true";
   if (options.finish_within) query += fmt::format("&finish_within_ms={}", *options.finish_within / 1ms);
   if (options.grace) query += fmt::format("&grace_ms={}", *options.grace / 1ms);
@@ -295,7 +296,6 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
 Result<Json> ApiClient::restart_vm(const VmSpec& spec, const RestartOptions& options) {
   HttpCall restart = program_call("POST", vm_target(spec.name) + "/restart", spec, options.timeout);
   if (!options.keep_arguments) restart.target += "&argv=" + argv_parameter(spec.arguments);
-  if (options.once) restart.target += "&once=true";
   restart.target += stop_parameters(options);
   return call(restart).and_then(body_json);
 }

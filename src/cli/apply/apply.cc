@@ -133,15 +133,19 @@ Result<> check_all(const Plan& plan, Watch& watch) {
   });
 }
 
+// Its error leaves the rollout unfinished, so that the next command still knows which programs are new.
+Result<> may_prune(const Plan& plan, const Watch& watch) {
+  const auto unproven = watch.unproven();
+  if (unproven.empty() || plan.those(&Step::deletes).empty()) return {};
+  return fail(Errc::unknown,
+              "nothing was deleted, because nothing has shown that the new program of {} serves. Send it a "
+              "request, give it a health path, or add --watch 0 to delete regardless",
+              unproven[0]->name);
+}
+
 Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
   const auto steps = plan.those(&Step::deletes);
   if (steps.empty()) return {};
-  if (const auto unproven = watch.unproven(); !unproven.empty()) {
-    return fail(Errc::unknown,
-                "nothing was deleted, because nothing has shown that the new program of {} serves. Send it a "
-                "request, or give it a health path",
-                unproven[0]->name);
-  }
   const auto delete_one = [&](ApiClient& api, size_t index) -> Result<> {
     const std::string target = vm_target(steps[index]->name);
     const Result<Json> deleted =
@@ -163,7 +167,9 @@ Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& 
   if (options.only_plan) return {};
   Watch watch(crew, options.rollout.watch_s);
   const auto create_and_check = [&] {
-    return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); });
+    return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); }).and_then([&] {
+      return may_prune(plan, watch);
+    });
   };
   return (options.no_way_back ? Result<>() : check_way_back(plan))
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })

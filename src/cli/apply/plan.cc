@@ -75,6 +75,32 @@ Result<bool> has_other_files(ApiClient& api, Step& step) {
   return check->changes > 0;
 }
 
+std::vector<std::string> other_settings(const Json& program, const Json& wanted) {
+  std::vector<std::string> names;
+  if (program.at("argv") != wanted.at("argv")) names.emplace_back("args");
+  for (const char* setting : {"env", "http", "health", "outlets", "restart"}) {
+    if (program.value(setting, Json()) != wanted.at(setting)) names.emplace_back(setting);
+  }
+  if (program.at("secrets_sha256") != wanted.at("secrets_sha256")) names.emplace_back("secrets");
+  return names;
+}
+
+// Foresees what the host will make of a restart with `once`.
+Result<> compare_with_withdrawn(ApiClient& api, Step& step, const Json& wanted, const std::string& salt) {
+  const Json& program = step.now.at("program");
+  const bool went_back =
+      !program.is_null() && program.value("previous", Json()) > program.value("release", Json());
+  if (step.replaces.empty() || !went_back || wanted.at("restart") == restart_policy::kAlways) return {};
+  const Result<Json> answer = api.get(vm_target(step.name) + "/withdrawn?salt=" + salt);
+  // A host that is yet to be upgraded has no such route, and no such job.
+  if (!answer) return answer.error().code == Errc::not_found ? Result<>() : pass_on(answer);
+  const Json& job = answer->at("program");
+  step.has_run = !job.is_null() && digest_of(job) == step.declared->digest &&
+                 (!step.declared->root || job.at("name") == wanted.at("name")) &&
+                 other_settings(job, wanted).empty();
+  return {};
+}
+
 Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
   const Json& program = step.now.at("program");
   if (program.is_null()) {
@@ -85,11 +111,7 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
     // A file's name is only shown, but a path in a root says what runs.
     if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
       step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
-    if (program.at("argv") != wanted.at("argv")) step.replaces.emplace_back("args");
-    for (const char* setting : {"env", "http", "health", "outlets", "restart"}) {
-      if (program.value(setting, Json()) != wanted.at(setting)) step.replaces.emplace_back(setting);
-    }
-    if (program.at("secrets_sha256") != wanted.at("secrets_sha256")) step.replaces.emplace_back("secrets");
+    std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
     // More room is no reason to do a job again.
     if (step.replaces.empty() && is_finished_job(step.now) &&
         program.at("restart") != restart_policy::kAlways)
@@ -113,7 +135,12 @@ Result<> compare(ApiClient& api, Step& step) {
   step.labels = label_changes(step.now.at("labels"), spec.labels);
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
-  return step.obstacle.empty() ? compare_programs(api, step, program_of(*step.declared, salt)) : Result<>();
+  step.has_run = false;
+  if (!step.obstacle.empty()) return {};
+  const Json wanted = program_of(*step.declared, salt);
+  return compare_programs(api, step, wanted).and_then([&] {
+    return compare_with_withdrawn(api, step, wanted, salt);
+  });
 }
 
 Result<> grow(ApiClient& api, const Step& step) {
@@ -144,6 +171,7 @@ std::vector<std::string> Step::changes() const {
   if (!labels.empty()) all.push_back("label " + labels_text(spec.labels));
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
+  if (has_run) all.emplace_back("do not run the job again: it finished in a rollout that went back");
   if (replaces.empty() && Mark::on(now))
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
   return all;

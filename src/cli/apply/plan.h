@@ -14,6 +14,7 @@ struct Step {
   Json labels = Json::object();           // To set, or with null to remove.
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
+  bool has_run = false;               // The declared job finished in a rollout that went back.
   std::string obstacle;               // Why it cannot be made as declared.
 
   bool creates() const { return now.is_null(); }

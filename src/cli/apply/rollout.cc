@@ -89,7 +89,7 @@ class Rollout {
   }
 
  private:
-  // A host of an earlier level would run a finished job again on returning to it, and knows no probe.
+  // A host of an earlier level would run a finished job again on returning to it.
   Result<> read_level(const Plan& plan) {
     const auto is_rolled_out = [](const Step& step) {
       return !step.replaces.empty() || (!step.creates() && Mark::on(step.now));
@@ -170,7 +170,12 @@ class Rollout {
                           .and_then([&] { return for_each("restarting", those, &Rollout::mend_mark); })
                           .and_then([&] { return watch(); });
       if (!done) return done;
-      fmt::print(stderr, "{} of {} VMs run their new program\n", next - steps.begin(), steps.size());
+      fmt::print(stderr, "{} of {} VMs {} their new program\n", next - steps.begin(), steps.size(),
+                 not_run_.empty() ? "run" : "have");
+    }
+    if (!not_run_.empty()) {
+      fmt::print(stderr, "keel: not run again, because the job finished in a rollout that went back: {}\n",
+                 some_of(not_run_));
     }
     return {};
   }
@@ -193,7 +198,7 @@ class Rollout {
   Result<> watch() {
     Result<> watched = watch_.run();
     if (watch_.culprit() != nullptr) failure_ = watch_.complaint();
-    if (!watched || !at_sixth_level_) return watched;
+    if (!watched) return watched;
     std::vector<const Step*> quiet = watch_.unproven();
     std::erase_if(quiet, [this](const Step* step) { return !probed_.insert(step->declared).second; });
     return for_each("probing", quiet, &Rollout::probe);
@@ -222,6 +227,7 @@ class Rollout {
     RestartOptions restart{.timeout = kRestartWait};
     if (options_.finish_within_s) restart.finish_within = seconds(*options_.finish_within_s);
     restart.grace = step.declared->grace;
+    restart.once = at_sixth_level_;
     return restart;
   }
 
@@ -260,6 +266,7 @@ class Rollout {
     {
       const std::lock_guard lock(mutex_);
       changed_.insert(&planned);
+      if (step.has_run) not_run_.insert(step.name);
     }
     add_to_watch(planned, step.now);
     return {};
@@ -272,7 +279,6 @@ class Rollout {
     remove_the_rest(spec, step.now.at("program"));
     RestartOptions manner = restart_options(step);
     manner.spare_requests = !options_.finish_within_s;
-    manner.once = at_sixth_level_;
     return grow(api, step).and_then([&] {
       const std::optional<RootOptions> root = step.root_options();
       return root ? restart_with_root(api, spec, manner, *declared.root, *root)
@@ -362,6 +368,7 @@ class Rollout {
   std::set<std::string> displaced_;  // The owners whose marks it has taken over.
   std::set<const Step*> changed_;    // By this command, or by one that it goes on from.
   std::set<const Declaration*> probed_;
+  std::set<std::string> not_run_;
   std::string failure_;                      // The first of a new program.
   std::map<const Step*, uint64_t> left_on_;  // Each VM's release after going back.
   std::vector<std::string> left_;            // VMs that could not go back, and why.

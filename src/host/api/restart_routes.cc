@@ -86,8 +86,8 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
   if (!exchange.parameter("back"))
     return *probe ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
   const auto is_about_program = [](const auto& parameter) {
-    return !std::set<std::string>{"back",     "request",        "finish_within_ms",
-                                  "grace_ms", "spare_requests", "probe"}
+    return !std::set<std::string>{"back", "request", "finish_within_ms", "grace_ms", "spare_requests",
+                                  "once", "probe"}
                 .contains(parameter.first);
   };
   if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
@@ -170,9 +170,36 @@ void restart(const Services& services, const Exchange& original) {
   on_holder(services, original, serve, longest_time(*manner));
 }
 
+Json withdrawn_json(const Exchange& exchange, const Releases& releases) {
+  if (!releases.previous || !releases.previous->withdrawn) return {{"program", nullptr}};
+  const Program& job = releases.previous->program;
+  Json program = program_json({.name = job.name,
+                               .sha256 = job.sha256,
+                               .arguments = job.arguments,
+                               .environment = job.environment,
+                               .release = releases.previous->number,
+                               .kept = releases.previous->kept(),
+                               .knows_root = true});
+  if (const auto salt = exchange.parameter("salt"))
+    program["secrets_sha256"] = secrets_digest(job.environment, *salt);
+  return {{"program", program}};
+}
+
+void show_withdrawn(const Services& services, const Exchange& original) {
+  const auto serve = [&services](const Exchange& exchange) {
+    find_record(services, exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
+      const Result<Releases> releases = services.node.releases(record.id);
+      if (!releases) return exchange.refuse(releases.error());
+      exchange.reply(withdrawn_json(exchange, *releases));
+    }));
+  };
+  on_holder(services, original, serve, Duration{});
+}
+
 }  // namespace
 
 void add_restart_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/vms/{vm}/withdrawn", on_core(services, show_withdrawn), {"salt"}});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),

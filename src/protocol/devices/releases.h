@@ -20,6 +20,8 @@ struct Release {
   bool knows_root = false;
   bool finished =
       false;  // It was a job that had done its work when it was replaced, so going back must not run it.
+  bool withdrawn =
+      false;  // Such a job, which a failed rollout then took back. A retry must not run it either.
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }

@@ -148,7 +148,7 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
   const bool same = all.current && is_same_release(all.current->program, with.program);
   const bool finished =
       same ? is_finished_job(*all.current, journal_.state().exit)
-           : all.previous && all.previous->finished && request.same_as == all.previous->number;
+           : all.previous && all.previous->withdrawn && request.same_as == all.previous->number;
   return Release{.number = same ? all.current->number : all.last_number + 1,
                  .program = with.program,
                  .up_after = with.up_after,
@@ -263,11 +263,11 @@ void Primary::rehearse() {
       // A release that was started with no rehearsal may have left a disk on which none can pass.
       const bool rehearses = !next.finished && releases().current.value_or(next).up_after != Duration{};
       restart_->with = {next.program, *image, rehearses ? next.up_after : Duration{}, next.start_within};
+      if (restart_->probes) restart_->with->up_after = kDefaultUpAfter;  // Only 0 matters to a service.
     });
   }
-  if (restart_->probes &&
-      (restart_->with->up_after == Duration{} || http_guest::port_in(next.program.environment) == 0))
-    return end_restart(fail(Errc::conflict, "only a service that has a rehearsal can be probed"));
+  if (restart_->probes && http_guest::port_in(next.program.environment) == 0)
+    return end_restart(fail(Errc::conflict, "only a service can be probed"));
   if (restart_->with->up_after == Duration{} && !restart_->brings_files) return enter(storing);
   if (restart_->trial) {
     const auto verdict = restart_->trial->advance(leased_, group_.lease_deadline(), {});
@@ -513,9 +513,11 @@ void Primary::stage() {
       if (all.current && all.current->number != restart.next.number) {
         all.previous = std::move(all.current);
         all.previous->finished = is_finished_job(*all.previous, restart.old_exit);
+        const bool goes_back = restart.next.number < all.previous->number;
+        all.previous->withdrawn = all.previous->finished && restart.once && goes_back;
       }
       all.current = restart.next;
-      all.current->finished = false;
+      all.current->finished = all.current->withdrawn = false;
       all.last_number = std::max(all.last_number, restart.next.number);
       journal_.record(as_event(all));
     }
