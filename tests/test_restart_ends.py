@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from conftest import running_cluster
+from open_bugs import open_bug
 from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
 from test_restart_releases import releases
@@ -64,7 +65,9 @@ def slow_bank(c):
     c.bank("behave", reply_ms=[0, 0])
 
 
-@pytest.mark.parametrize("manner", ["", "graceful", "stubborn", "cancelling", "impatient"])
+@pytest.mark.parametrize("manner", [
+    "", "graceful", "stubborn", "cancelling", "impatient",
+    pytest.param("hesitant", marks=open_bug("held-swaps-are-paid-behind-the-books"))])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")

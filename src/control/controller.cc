@@ -17,24 +17,28 @@ constexpr int kIdlePeriods = 4;
 constexpr Duration kIsolation = 10s;
 constexpr size_t kMaxOrders = 8192;
 
-// Its backups hear a holder that the controller does not, so another host might repair that VM. But none may
-// hear it, and a successor times every absence anew, so the repairs that this one can make come first.
-bool misses_a_holder(const Fleet& fleet) {
+struct Repairs {
+  bool missed = false;  // A VM's backups hear a holder that the controller does not, so another host might.
+  bool heard = false;   // It hears the holder of some other VM that lacks a host.
+};
+
+Repairs repairs_of(const Fleet& fleet) {
   const auto is_up = [&](const HostId& name) {
     return fleet.host(name) != nullptr && fleet.host(name)->up();
   };
-  bool missed = false;
+  Repairs repairs;
   for (const auto& vm : fleet.vms) {
     const FleetHost* holder = fleet.host(vm->holder);
     const auto serves = [&](const HostId& name) { return name == vm->holder || is_up(name); };
     if (vm->goal.deleted || holder == nullptr || std::ranges::all_of(vm->goal.hosts, serves)) continue;
-    if (holder->report) return false;
-    missed = missed || std::ranges::any_of(vm->members, [&](const Member& member) {
-               const ReplicaStatus* replica = fleet.replica(*vm, member);
-               return replica != nullptr && replica->waiting.empty();
-             });
+    const auto hears_it = [&](const Member& member) {
+      const ReplicaStatus* replica = fleet.replica(*vm, member);
+      return replica != nullptr && replica->waiting.empty();
+    };
+    repairs.heard = repairs.heard || holder->report;
+    repairs.missed = repairs.missed || (!holder->report && std::ranges::any_of(vm->members, hears_it));
   }
-  return missed;
+  return repairs;
 }
 
 // Only the controller can tell, since each host's metrics count just the VMs that it has.
@@ -153,8 +157,12 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   }
 
   const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
-  if (2 * heard >= fleet->hosts.size() && !misses_a_holder(*fleet)) heard_most_hosts_ = now;
-  should_resign_ = now - heard_most_hosts_ > kIsolation;
+  const bool hears_most = 2 * heard >= fleet->hosts.size();
+  const Repairs repairs = repairs_of(*fleet);
+  if (hears_most && !repairs.missed) heard_most_hosts_ = now;
+  // A successor times every absence anew, so the repairs that this one can make get their time first.
+  const Duration for_repairs = hears_most && repairs.heard ? config_.repair_after + kIsolation : Duration{};
+  should_resign_ = now - heard_most_hosts_ > kIsolation + for_repairs;
   removed_ = fleet->host(config_.self.name) == nullptr;
   const auto live = std::ranges::count_if(fleet->vms, [](const auto& vm) { return !vm->goal.deleted; });
   busy_period_ = std::max(kShortestPeriod, kPeriodForAVm * live);

@@ -1,4 +1,6 @@
 // Releases on a disk, from the sender's tree to the kernel's switch.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "base/codec.h"
@@ -501,6 +503,18 @@ TEST(Release, AnEmptiedBatchDoesNotReturnWithItsRoot) {
   vm.write("/batch", "");
   ASSERT_EQ(vm.give({{"batch", "1"}}, standing), "");
   EXPECT_EQ(vm.files()["/batch"], "");
+}
+
+// A known issue, and so expected to fail: retried-apply-pays-a-rotated-batch-again.
+TEST(Release, AMarkedBatchDoesNotReturnWithItsRoot) {
+  const RootOptions standing{.overwrite = {"/batch"}, .overwrites_only_changes = true};
+  Vm vm{{"batch", "1"}};
+  for (const char* next : {"2", "1"}) {
+    vm.write("/batch", "paid");
+    ASSERT_EQ(vm.give({{"batch", next}}, standing), "");
+  }
+  const std::string batch = vm.files()["/batch"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(batch, "paid"), "paid");
 }
 
 TEST(Release, ABatchThatWasBroughtBackIsNoLongerSpent) {

@@ -1,6 +1,7 @@
 // Once asked, it pays without end with eight workers, and notes each payment in /ledger when it is made.
 // /pay?stubborn also has it ignore SIGTERM, and /pay?graceful end at that, after one last payment.
 // /pay?cancelling has it cancel its calls and end, and /pay?impatient time out and send each form again.
+// /pay?hesitant has it wait a second before that.
 package main
 
 import (
@@ -22,6 +23,7 @@ import (
 var numbers atomic.Int64
 var working sync.RWMutex
 var patience time.Duration // For the first try.
+var hesitation time.Duration
 var calls, cancel = context.WithCancel(context.Background())
 
 func pay(ledger *os.File) {
@@ -33,6 +35,7 @@ func pay(ledger *os.File) {
 	}
 	response, err := post(http.Client{Timeout: patience})
 	if patience != 0 && err != nil {
+		time.Sleep(hesitation)
 		response, err = post(http.Client{})
 	}
 	if calls.Err() != nil && err != nil {
@@ -51,6 +54,8 @@ func main() {
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.RawQuery == "impatient" {
 			patience = 20 * time.Millisecond
+		} else if r.URL.RawQuery == "hesitant" {
+			patience, hesitation = 20*time.Millisecond, time.Second
 		} else if r.URL.RawQuery != "" {
 			terms := make(chan os.Signal, 1)
 			signal.Notify(terms, syscall.SIGTERM)

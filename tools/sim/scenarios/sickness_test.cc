@@ -214,6 +214,19 @@ TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
 }
 
+TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  std::vector<Host*> others{&E, &D, &C, &B, &A};
+  std::erase(others, &controller);
+  launch("unheard", {others[2]->name, others[3]->name, others[0]->name});
+  for (Host* host : {others[2], others[3]}) host->disk.files->set_full(true);
+  wait(5s);
+  launch("stuck", {controller.name, others[0]->name, others[1]->name});
+  drop(from(*others[2]) & to(controller) & a<Surveyed>());
+  others[0]->lose_power();
+  EXPECT_TRUE(within(world.setup.repair_after + 25s, [&] { return !controller.control().leading(); }));
+}
+
 TEST_F(SicknessUnderControl, ARepairGivesUpAHostThatThePrimaryCannotReach) {
   drop((from(A) & to(D)) | (from(D) & to(A)));
   C.lose_power();
