@@ -273,6 +273,17 @@ def test_etcd_and_the_bank_refuse_a_revoked_hosts_key(start_cluster):
     assert bank_answers(stolen) == 403
 
 
+def test_a_gate_whose_own_certificate_is_revoked_learns_of_later_revocations(cluster):
+    def takes(host):
+        put = etcdctl(cluster, "lease1", cluster.directory / "servers" / host, "put", "a", "b")
+        return subprocess.run(put, capture_output=True).returncode == 0
+
+    cluster.keel("cert", "revoke", "etcd:lease1", cut_off=True)
+    cluster.keel("cert", "revoke", "host:h4", cut_off=True)
+    wait_for(lambda: takes("h3"), "the member")
+    assert not takes("h4")
+
+
 def test_hosts_that_stall_together_serve_again_without_the_lease_store(cluster):
     ana = issue(cluster, "ana", operator=True)
     cluster.create_vm("teller")

@@ -48,6 +48,30 @@ Result<> check_minority(ApiClient& api, const std::set<std::string>& down, size_
   return {};
 }
 
+// A member with no gate takes any key that the authority has signed.
+Result<> check_gates(EveryHost& hosts) {
+  bool told = false;
+  std::set<std::string> bare;
+  for (const auto& [host, address] : hosts.addresses()) {
+    if (hosts.down.contains(host)) continue;
+    hosts.ask(host, "/revocations?gates=1", 5s, [&](const Result<std::string>& body) {
+      const Result<Json> answer = body.and_then(parse_json);
+      if (!answer || !answer->contains("gates")) return;
+      told = true;
+      for (const auto& [member, gated] : answer->at("gates").items()) {
+        if (gated == false) bare.insert(member);
+      }
+    });
+  }
+  if (const Result<> answered = hosts.wait(); !answered) return answered;
+  if (told && bare.empty()) return {};
+  return fail(Errc::unknown,
+              "the revocation is in force on every host that answers, but {}. A member with no gate accepts "
+              "the certificate: finish the runbook's rolling upgrade",
+              told ? "these etcd members have no gate: " + some_of(bare)
+                   : "none says whether etcd's members have gates");
+}
+
 Result<std::string> revoke_target(const Options& options) {
   const Result<Identity> holder = parse_holder(options.holder);
   if (!holder) return pass_on(holder);
@@ -100,9 +124,11 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
     if (down.empty() || steady_now() > *all_know_at + kRevocationsTrusted) return kDone;
     return fmt::format("waiting until {} can no longer go by an older list", some_of(down));
   };
-  return wait_for(wait, look).and_then([&] { return check_minority(api, down, host_count); }).map([&] {
-    return down;
-  });
+  return wait_for(wait, look)
+      .and_then([&] { return check_minority(api, down, host_count); })
+      .and_then(
+          [&] { return calls_other_servers(revocation.at("holder")) ? check_gates(**hosts) : Result<>(); })
+      .map([&] { return down; });
 }
 
 Result<> revoke(const Cli& cli, ApiClient& api, const Options& options) {

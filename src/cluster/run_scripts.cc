@@ -21,11 +21,19 @@ ca=$PWD/ca.pem certificate=$PWD/certificate.pem key=$PWD/key.pem
 # etcd puts its socket in the working folder. Clients reach it through the gate, and each ends with the other.
 mkdir -p {state}
 cd {state}
-rm -f etcd-$$:0
-{{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
-  --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
+# A folder can be newer than its machine's package, as after going back to an older release.
+if keeld --help | grep -q etcd-gate; then
+  rm -f etcd-$$:0
+  {{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
+    --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
+  set -- --listen-client-urls unix://etcd-$$:0 "$@"
+else
+  echo "{name} has no gate and accepts revoked keys, until it is restarted with Keel 0.4.0 or later" >&2
+  set -- --listen-client-urls https://{client} --client-cert-auth --client-cert-allowed-hostname {user_name} \
+    --trusted-ca-file "$ca" --cert-file "$certificate" --key-file "$key" "$@"
+fi
 exec etcd --name {name} --data-dir {data} \
-  --listen-client-urls unix://etcd-$$:0 --advertise-client-urls https://{client} \
+  --advertise-client-urls https://{client} \
   --listen-peer-urls https://{listeners} \
   --initial-advertise-peer-urls https://{peer} \
   --initial-cluster {members} \
@@ -112,7 +120,7 @@ std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
                      "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ",https://"),
                      "peer"_a = member.peer, "members"_a = peer_list(spec), "cluster"_a = spec.name,
                      "state"_a = quoted(data.has_parent_path() ? data.parent_path() : "."),
-                     "peer_name"_a = kEtcdPeerName);
+                     "user_name"_a = kEtcdUserName, "peer_name"_a = kEtcdPeerName);
 }
 
 std::string etcd_restore_script(const ClusterSpec& spec, const LeaseMemberSpec& member,

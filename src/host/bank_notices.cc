@@ -38,9 +38,9 @@ void BankNotices::tick() {
                   .body = lines_,
                   .content_type = "application/x-ndjson",
                   .timeout = kPatience};
-    // A service need not have the route, so any answer will do.
+    // A service need not have the route, so any answer will do but a failure of its own.
     auto done = [this, &bank, lines = lines_](const Result<HttpResponse>& answer) {
-      services_.on_core([&bank, lines, answered = answer.has_value()] {
+      services_.on_core([&bank, lines, answered = answer && (answer->status < 500 || answer->status == 501)] {
         bank.telling = false;
         if (!answered) return;
         bank.told = lines;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -11,8 +10,10 @@
 
 #include "api/revocation_time.h"
 #include "base/lifetime.h"
+#include "host/gate_census.h"
 #include "host/revocation_file.h"
 #include "lease/etcd_lease_store.h"
+#include "lease/grpc_channel.h"
 #include "net/certificates.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"
@@ -32,17 +33,6 @@ constexpr size_t kMostStrangers = 1024;
 bool may_use_etcd(const Identity& caller) {
   return caller.role == Role::host || caller.role == Role::etcd ||
          (caller.role == Role::operator_ && caller.name == kFirstOperator);
-}
-
-// Nothing if etcd is not listening.
-std::unique_ptr<Socket> connect_to(const Executor& executor, const std::filesystem::path& path) {
-  const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return nullptr;
-  auto socket = std::make_unique<Socket>(executor, descriptor);
-  sockaddr_un address{.sun_family = AF_UNIX};
-  path.native().copy(std::data(address.sun_path), sizeof address.sun_path - 1);
-  if (::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return nullptr;
-  return socket;
 }
 
 // One caller's connection. `ended` destroys it.
@@ -75,6 +65,12 @@ class Relay {
     run_soon(etcd_->executor(), life_.guard([this, step] { (this->*step)(); }));
   }
 
+  void show_gate() {
+    caller_->write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+    if (caller_->flush()) caller_->end_output();
+    end();
+  }
+
   void inward() {
     if (unsent_.empty()) {
       std::array<char, kPiece> piece;  // NOLINT(*-member-init)
@@ -82,6 +78,8 @@ class Relay {
       if (!got) return end();
       if (*got == 0) return caller_->socket().when_readable([this] { inward(); });
       unsent_.assign(piece.data(), *got);
+      if (!std::exchange(has_spoken_, true) && unsent_.starts_with(fmt::format("GET {} ", kGateTarget)))
+        return show_gate();
     }
     const Result<bool> passes = may_pass_(identity_);
     if (!passes) return end();
@@ -111,6 +109,7 @@ class Relay {
   std::function<Result<bool>(const Identity&)> may_pass_;
   Identity identity_;
   std::string unsent_;
+  bool has_spoken_ = false;
   Timer timer_;
   Lifetime life_;
 };
@@ -131,7 +130,7 @@ class Gate {
     if (!listener) return pass_on(listener);
     listener_ = std::move(*listener);
     remove_old_sockets();
-    store_ = EtcdLeaseStore::start(executor_, tls_, {{options_.listen}, options_.listen.host});
+    store_ = EtcdLeaseStore::start(executor_, tls_, {{private_socket(options_.etcd_socket)}});
     poll();
     return {};
   }
@@ -151,7 +150,7 @@ class Gate {
 
   // etcd comes first, so that a caller who is turned away for its absence knows that it has sent nothing.
   void accept(std::unique_ptr<Socket> socket) {
-    std::unique_ptr<Socket> etcd = connect_to(executor_, options_.etcd_socket);
+    std::unique_ptr<Socket> etcd = connect_to_socket(executor_, options_.etcd_socket);
     if (!etcd) return;
     if (strangers_.size() >= kMostStrangers) drop(*strangers_.begin());
     const uint64_t id = ++last_id_;
@@ -218,7 +217,8 @@ class Gate {
   RevocationFile file_;  // The disk thread's.
   Timer poller_;
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<EtcdLeaseStore> store_;  // Through this gate, with the member's own certificate.
+  std::unique_ptr<EtcdLeaseStore>
+      store_;  // Not through this gate, which may refuse the member's own certificate.
   std::map<uint64_t, Relay> relays_;
   std::set<uint64_t> strangers_;  // Those still in their handshakes.
   uint64_t last_id_ = 0;

@@ -10,6 +10,7 @@
 #include "host/api/forward.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
+#include "host/gate_census.h"
 #include "net/certificates.h"
 
 namespace keel::host {
@@ -62,7 +63,12 @@ bool allowed_while_behind(const ApiRoute& route, const HttpRequest& request) {
 void list(const Services& services, const Exchange& exchange) {
   Json all = Json::array();
   for (const Revocation& revocation : services.tls.revocations().list()) all.push_back(json_of(revocation));
-  exchange.reply({{"revocations", std::move(all)}});
+  const Result<uint64_t> with_gates = exchange.number("gates", 0);
+  if (!with_gates) return exchange.refuse(with_gates.error());
+  if (*with_gates == 0) return exchange.reply({{"revocations", std::move(all)}});
+  ask_for_gates(services, [exchange, all](Json gates) {
+    exchange.reply({{"revocations", all}, {"gates", std::move(gates)}});
+  });
 }
 
 }  // namespace
@@ -97,7 +103,7 @@ void Revoker::add_routes(Router& router) {
               {},
               Access::hosts,
               kMostRevokedBytes});
-  router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list)});
+  router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list), {"gates"}});
 }
 
 void Revoker::admit(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {

@@ -40,7 +40,7 @@ EtcdClient::EtcdClient(const Executor& executor, const Tls& tls, const EtcdOptio
   KEEL_ASSERT(!options.members.empty());
   for (const Address& member : options.members) {
     channels_.emplace_back(executor, tls, member, options.source);
-    NameLookup::prepare(member.host);
+    if (!is_private_socket(member)) NameLookup::prepare(member.host);
   }
   preferred_ = std::random_device()() % channels_.size();  // Spreads a fleet over the members.
 }

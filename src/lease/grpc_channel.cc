@@ -1,6 +1,8 @@
 #include "lease/grpc_channel.h"
 
 #include <nghttp2/nghttp2.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <boost/endian/conversion.hpp>
 #include <charconv>
@@ -10,6 +12,7 @@
 namespace keel {
 namespace {
 
+constexpr std::string_view kUnix = "unix:";
 constexpr size_t kPrefix = 5;  // Before each message: a compression flag and a big-endian size.
 constexpr size_t kMaxResponse = 64 * MiB;
 constexpr int32_t kWindow = 16 * MiB;
@@ -43,6 +46,22 @@ std::string_view text_of(const uint8_t* data, size_t size) {
 }
 
 }  // namespace
+
+Address private_socket(const std::filesystem::path& path) { return {std::string(kUnix) + path.native()}; }
+
+bool is_private_socket(const Address& address) {
+  return address.port == 0 && address.host.starts_with(kUnix);
+}
+
+std::unique_ptr<Socket> connect_to_socket(const Executor& executor, const std::filesystem::path& path) {
+  const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return nullptr;
+  auto socket = std::make_unique<Socket>(executor, descriptor);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.native().copy(std::data(address.sun_path), sizeof address.sun_path - 1);
+  if (::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return nullptr;
+  return socket;
+}
 
 // nghttp2's callbacks. They find a call by its stream, since it may have been cancelled.
 struct GrpcEvents {
@@ -114,8 +133,8 @@ GrpcChannel::GrpcChannel(Executor executor, Tls tls, Address address, std::strin
       session_(nullptr, nghttp2_session_del) {}
 
 void GrpcChannel::connect() {
-  if (stream_ && (tcp_health(stream_->socket().descriptor()).silent ||
-                  (unanswered_since_ && steady_now() - *unanswered_since_ > kUnanswered))) {
+  const bool unanswered = unanswered_since_ && steady_now() - *unanswered_since_ > kUnanswered;
+  if (stream_ ? unanswered || tcp_health(stream_->socket().descriptor()).silent : plain_ && unanswered) {
     disconnect({Errc::unavailable, "it has gone silent"});
   }
   // After the server's GOAWAY, or two billion calls.
@@ -124,6 +143,8 @@ void GrpcChannel::connect() {
   }
   if (session_) return;
   session_.reset(GrpcEvents::new_session(*this));
+  if (is_private_socket(address_))
+    return run_soon(executor_, connection_.guard([this] { connect_privately(); }));
   dial_.emplace(executor_, tls_, address_, source_, TlsClient{.server = address_.host, .http2 = true},
                 [this](Result<std::unique_ptr<TlsStream>> stream) {
                   if (!stream) return disconnect(stream.error());
@@ -133,9 +154,33 @@ void GrpcChannel::connect() {
                 });
 }
 
+void GrpcChannel::connect_privately() {
+  plain_ = connect_to_socket(executor_, address_.host.substr(kUnix.size()));
+  if (!plain_) return disconnect({Errc::unavailable, "nothing listens on its socket"});
+  write_soon();
+  read();
+}
+
+// 0 if nothing has come.
+Result<size_t> GrpcChannel::receive(std::span<char> piece) {
+  if (stream_) return stream_->read(piece);
+  const ssize_t got = ::recv(plain_->descriptor(), piece.data(), piece.size(), 0);
+  if (got == 0 || (got < 0 && errno != EAGAIN)) return fail(Errc::unavailable, "its socket has closed");
+  return static_cast<size_t>(std::max<ssize_t>(got, 0));
+}
+
+// False if some is left.
+Result<bool> GrpcChannel::flush() {
+  if (stream_) return stream_->flush();
+  const ssize_t sent = ::send(plain_->descriptor(), plain_output_.data(), plain_output_.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN) return fail(Errc::unavailable, "its socket has closed");
+  if (sent > 0) plain_output_.erase(0, sent);
+  return plain_output_.empty();
+}
+
 GrpcChannel::CallId GrpcChannel::call(const GrpcCall& request, Callback<std::string> done) {
   connect();
-  const std::string authority = to_string(address_);
+  const std::string authority = is_private_socket(address_) ? "localhost" : to_string(address_);
   std::vector headers{header(":method", "POST"),       header(":scheme", "https"),
                       header(":path", request.method), header(":authority", authority),
                       header("te", "trailers"),        header("content-type", "application/grpc")};
@@ -166,7 +211,7 @@ void GrpcChannel::cancel(CallId id) {
 void GrpcChannel::read() {
   std::array<char, 16 * KiB> piece;
   while (true) {
-    const auto got = stream_->read(piece);
+    const auto got = receive(piece);
     if (!got) return disconnect(got.error());
     if (*got == 0) break;
     unanswered_since_.reset();
@@ -175,23 +220,29 @@ void GrpcChannel::read() {
     if (taken < 0) return disconnect({Errc::invalid, nghttp2_strerror(static_cast<int>(taken))});
   }
   if (nghttp2_session_want_write(session_.get())) write_soon();
-  stream_->socket().when_readable([this] { read(); });
+  socket().when_readable([this] { read(); });
 }
 
 void GrpcChannel::write_soon() {
-  if (!stream_ || std::exchange(writing_, true)) return;
+  if ((!stream_ && !plain_) || std::exchange(writing_, true)) return;
   run_soon(executor_, connection_.guard([this] { write(); }));
 }
 
 void GrpcChannel::write() {
   const uint8_t* data = nullptr;
   ssize_t size = 0;
-  while ((size = nghttp2_session_mem_send(session_.get(), &data)) > 0) stream_->write(text_of(data, size));
+  while ((size = nghttp2_session_mem_send(session_.get(), &data)) > 0) {
+    if (stream_) {
+      stream_->write(text_of(data, size));
+    } else {
+      plain_output_ += text_of(data, size);
+    }
+  }
   if (size < 0) return disconnect({Errc::invalid, nghttp2_strerror(static_cast<int>(size))});
-  const auto flushed = stream_->flush();
+  const auto flushed = flush();
   if (!flushed) return disconnect(flushed.error());
   writing_ = !*flushed;
-  if (writing_) stream_->socket().when_writable([this] { write(); });
+  if (writing_) socket().when_writable([this] { write(); });
 }
 
 void GrpcChannel::disconnect(const Error& error) {
@@ -201,6 +252,8 @@ void GrpcChannel::disconnect(const Error& error) {
   }
   session_.reset();
   stream_.reset();
+  plain_.reset();
+  plain_output_.clear();
   dial_.reset();
   unanswered_since_.reset();
   writing_ = false;

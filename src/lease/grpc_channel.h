@@ -5,6 +5,7 @@
 #include <atomic>
 #include <map>
 #include <optional>
+#include <span>
 
 #include "base/lifetime.h"
 #include "net/tls_dial.h"
@@ -19,6 +20,12 @@ struct GrpcCall {
   std::optional<std::pair<std::string_view, std::string_view>> metadata;
   std::atomic<uint64_t>* sent = nullptr;  // Counts the call when it leaves.
 };
+
+// The address of a server's private Unix socket, where it speaks without TLS.
+Address private_socket(const std::filesystem::path& path);
+bool is_private_socket(const Address& address);
+// Nothing if nobody listens there.
+std::unique_ptr<Socket> connect_to_socket(const Executor& executor, const std::filesystem::path& path);
 
 // Connects when called, and again after a failure. Calls have no deadline: cancel them. Errc::unavailable
 // means that the call was not sent, and Errc::unknown that it may take effect; any other error is the
@@ -48,6 +55,10 @@ class GrpcChannel {
     std::string message;
   };
 
+  void connect_privately();
+  Socket& socket() const { return plain_ ? *plain_ : stream_->socket(); }
+  Result<size_t> receive(std::span<char> piece);
+  Result<bool> flush();
   void read();
   void write();
   void write_soon();
@@ -64,6 +75,8 @@ class GrpcChannel {
   CallId last_call_ = 0;
   std::optional<TlsDial> dial_;
   std::unique_ptr<TlsStream> stream_;
+  std::unique_ptr<Socket> plain_;  // In its place, for a private socket.
+  std::string plain_output_;
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
   std::optional<Time> unanswered_since_;
   bool writing_ = false;
