@@ -718,6 +718,8 @@ paths:
     get:
       operationId: listRevocations
       summary: The revocations that are in force on a host
+      parameters:
+        - {name: gates, in: query, description: 1 also asks whether each etcd member has a gate, schema: {type: integer}}
       responses:
         "200":
           description: By holder
@@ -725,7 +727,9 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}}
+                properties:
+                  revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+                  gates: {type: object, description: By address. Null for a member that does not answer}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:
