@@ -15,9 +15,9 @@ from harness.cluster import run
 ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
 # These test what guests and clients see. The rest script what each of a VM's three hosts has.
-WITH_STAND_INS = {f"test_{name}" for name in """audit bank callers clients etcd_outlet files growth import
+WITH_STAND_INS = {f"test_{name}" for name in """audit bank callers clients etcd_outlet files import
     import_repeats ledger named_outlets python_client restart_releases revocation rollouts root_releases
-    services signals trace waiting_work""".split()}
+    services signals waiting_work""".split()}
 
 
 def pytest_addoption(parser):

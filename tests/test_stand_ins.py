@@ -2,7 +2,9 @@
 
 import time
 
-from harness import Teller, tally
+from open_bugs import open_bug
+
+from harness import Teller, tally, wait_for
 
 MEMBERS = ["h1", "h2", "h3"]
 
@@ -46,3 +48,17 @@ def test_a_stand_in_stays_for_good_after_the_grace_period_with_no_second_copy(st
         cluster.wait_for_vm("teller", lambda vm: vm["protected"] and "h4" in vm["goal"]["hosts"], via=["h1"])
     assert len(cluster.events(kind="replica_created", host="h4")) == 1
     assert tally(cluster, teller).exactly_once()
+
+
+@open_bug("a move from a displaced host to its stand-in becomes a failover")
+def test_a_vm_moves_from_a_returned_backup_to_its_stand_in(start_cluster):
+    cluster = start_cluster(stand_ins=True)
+    cluster.create_vm("vm", guest="tenant", memory_mib=64, hosts=["h1", "h2", "h3"])
+    cluster.send("vm", "fill 40")
+    cluster.dev("kill", "h3")
+    wait_for(lambda: cluster.events(kind="member_back") or len(cluster.events(kind="members_changed")) > 1,
+             "the stand-in")
+    cluster.wait_until_protected("vm")
+    cluster.dev("restart", "h3")
+    for host in ("h3", "h4"):
+        cluster.keel("vm", "move", "vm", to=host)

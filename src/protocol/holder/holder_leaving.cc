@@ -93,8 +93,8 @@ bool Holder::could_claim(const Member& member) const {
   const Peer& peer = context_.peers[member.host];
   const Follower* follower = group_.follower(member);
   return member.host != context_.self() && !member.out && follower != nullptr &&
-         (!follower->feeder || follower->feeder->vote()) && !peer.silent(context_.now()) && peer.able &&
-         peer.lease_store_reachable;
+         follower->promise->route.life == peer.life && (!follower->feeder || follower->feeder->vote()) &&
+         !peer.silent(context_.now()) && peer.able && peer.lease_store_reachable;
 }
 
 bool Holder::output_late() const {
@@ -117,8 +117,10 @@ std::optional<HostId> Holder::backup_with_better_links() {
       least_link_delay([&](const Link& link) { return link.delay(now); }) < bar / 2)
     return std::nullopt;
   const VmRecord& record = group_.record();
+  // What a backup last said of the other is old if that one has since fallen silent.
   const auto much_nearer = [&](const HostDelay& other) {
     return record.member_on(other.host) != nullptr && other.host != context_.self() &&
+           now - context_.peers[other.host].heard_at < timing::kLongestLease &&
            kMuchNearer * other.delay < usual;
   };
   // It would hand the VM straight back.

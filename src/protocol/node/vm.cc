@@ -119,8 +119,11 @@ void Vm::on_record() {
 
 void Vm::on(const HostId& from, const Ask& ask) {
   if (!replica_.votes()) return;
-  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), holder_silent(), able(),
-                                replica_.freshness(), replica_.suspect()});
+  // A holder that has let go holds back its own claim for a while, but must not hold up the others'.
+  const bool let_go = !holder_silent() && !holder_ && !offer_ && record() != nullptr &&
+                      record()->holder == context_.self() && record()->generation == released_;
+  context_.send(from, AskAnswer{ask.vm, ask.asked_at, replica_.id(), holder_silent() || let_go,
+                                able() && !let_go, replica_.freshness(), replica_.suspect()});
   if (const VmRecord* known = record(); known != nullptr && !holder_) watchdog_.on_asked(from, *known);
 }
 
