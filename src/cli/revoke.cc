@@ -63,7 +63,7 @@ Result<> check_gates(EveryHost& hosts) {
       }
     });
   }
-  if (const Result<> answered = hosts.wait(); !answered) return answered;
+  if (Result<> answered = hosts.wait(); !answered) return answered;
   if (told && bare.empty()) return {};
   return fail(Errc::unknown,
               "the revocation is in force on every host that answers, but {}. A member with no gate accepts "
