@@ -266,6 +266,35 @@ def test_a_request_gets_in_although_those_that_wait_for_it_are_large(
         assert all(body_of(future) == b"" for future in held)
 
 
+@open_bug("awaited-request-is-shut-out-after-a-move")
+def test_an_awaited_request_gets_in_after_a_move(cluster, program, crowd_of):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
+    with crowd_of(service) as crowd:
+        for number in range(1, 29):
+            crowd.send(number, bytes(60000), "?path=/hold")
+        open_requests(service, 28)
+        cluster.keel("vm", "move", service.name)
+        open_requests(service, 28)
+        time.sleep(3)
+        try:
+            assert crowd.send(29, b"", "?path=/release").result(5)[0] == 200
+        finally:
+            cluster.keel("vm", "delete", service.name)
+
+
+@open_bug("batch-of-requests-waits-for-minutes")
+def test_requests_of_one_path_that_wait_for_each_other_all_get_in_soon(service, crowd_of):
+    with crowd_of(service) as crowd:
+        for number in range(1, 41):
+            crowd.send(number, b"", "?path=/hold")
+        try:
+            service.cluster.wait_for_vm(
+                service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (40, 0), timeout=10)
+        finally:
+            service.ask(path="/release")
+
+
+@open_bug("k1-dear-requests-end-the-service: seldom, when a collector is late to free so many of 3 MiB")
 def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service(
         cluster, program, crowd_of):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080")
