@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost
+
+0.3.0 (1c7fb93) and dd6ffb5 ran `keel bench` in turn, three times each, on one otherwise idle machine with 32 cores and one disk. The workloads were a steady load for 20 s, busy links for 30 s,
+and a brownout for 70 s. Each cell has the range of the three runs.
+
+| | 0.3.0 | dd6ffb5 |
+|---|---|---|
+| Steady: wait p50 | 3.0 to 3.5 ms | 4.3 to 4.8 ms |
+| Steady: wait p99 | 5.6 to 7.7 ms | 7.3 to 8.2 ms |
+| Steady: cores | 6.4 to 7.2 | 7.0 to 7.5 |
+| Brownout, outside its faults: wait p50 | 2.4 to 2.8 ms | 3.2 to 3.3 ms |
+| Brownout, outside its faults: wait p99 | 4.8 to 5.6 ms | 6.1 to 6.7 ms |
+| Busy links: cores | 2.4 to 2.6 | 3.7 to 4.0 |
+| Copies begun: steady, busy links, brownout | 0 to 4, 16 to 20, 4 to 14 | None |
+| Hand-overs, failovers, and instructions lost or duplicated | None | None |
+
+The fixes were not timed one by one. The longer wait is probably the second sync in each commit. Why busy links take half as much CPU again is not known, and nor is why no stand-in was called.
