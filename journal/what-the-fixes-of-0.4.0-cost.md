@@ -14,4 +14,7 @@ and a brownout for 70 s. Each cell has the range of the three runs.
 | Copies begun: steady, busy links, brownout | 0 to 4, 16 to 20, 4 to 14 | None |
 | Hand-overs, failovers, and instructions lost or duplicated | None | None |
 
-The fixes were not timed one by one. The longer wait is probably the second sync in each commit. Why busy links take half as much CPU again is not known, and nor is why no stand-in was called.
+The fixes were not timed one by one. The longer wait is probably the second sync in each commit.
+
+Busy links take more CPU because more work gets done. In one later run of each build on a shared machine, the guests made 17% of their writes under 0.3.0 and 34% under e471d03, and the p99 wait was 1.24 s and 0.63 s.
+0.3.0 spent the links on copies to stand-ins. Those have probably stopped since 75f8c13, after which one slow answer no longer calls one. None of the three workloads has a single sick host, which is what a stand-in is for.
