@@ -26,4 +26,4 @@ fraction of a second before it hears. The gate lets hosts through to a member wi
 One more process on each member, one more local hop for each request, and four reads a second. Revoking an operator or a server takes 3 s.
 
 ## Test
-`test_etcd_and_the_bank_refuse_a_revoked_hosts_key` in tests/test_revocation.py.
+`test_etcd_and_the_bank_refuse_a_revoked_hosts_key` in tests/test_revocation.py, and `test_a_bank_that_fails_to_take_a_revocation_is_told_again_soon` in tests/test_outlet.py.

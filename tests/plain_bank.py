@@ -28,6 +28,8 @@ class PlainBank:
         self.decided = []  # Keys, as text.
         self.calls = []  # When each came, and its verb.
         self.refusal = None  # A status and headers for every `send`.
+        self.notices = []  # The body of each notice of revocations.
+        self.notice_status = 404
 
     def store(self, key, value):
         self.values[base64.b64encode(key).decode()] = base64.b64encode(value).decode()
@@ -87,9 +89,12 @@ def plain_bank(cluster):
             self.reply(200 if self.path == "/v1/ping" else 404, {}, {})
 
         def do_POST(self):
-            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path == "/v1/revocations":
+                bank.notices.append(body)
+                return self.reply(bank.notice_status, {}, {})
             with bank.lock:
-                answer = bank.answer(*self.path.split("/")[3:], body)
+                answer = bank.answer(*self.path.split("/")[3:], json.loads(body))
             self.reply(*answer)
 
     class Server(ThreadingHTTPServer):

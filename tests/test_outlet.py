@@ -74,3 +74,12 @@ def test_retry_after_is_honoured(cluster, when):
         assert "asked for a pause of" in cluster.events(kind="stream_failed")[-1]["detail"]
         refused = [verb for _, verb in bank.calls].index("send")
         assert bank.calls[refused + 1][0] - asked_at >= 3
+
+
+def test_a_bank_that_fails_to_take_a_revocation_is_told_again_soon(cluster):
+    with plain_bank(cluster) as bank:
+        bank.notice_status = 503
+        cluster.keel("cert", "revoke", "operator:ana")
+        # The reminders that any bank gets, one from each host every 10 s, would take minutes to come to so many.
+        wait_for(lambda: len(bank.notices) >= 60, "the notice to be repeated")
+        assert all(b"operator:ana" in notice for notice in bank.notices)
