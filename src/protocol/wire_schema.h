@@ -107,12 +107,12 @@ KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, appli
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
-KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (150, forgets));
 KEEL_FIELDS(Submitted, (1, call), (2, answer));
 KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
 KEEL_FIELDS(Missing, (1, call), (2, tries));
-KEEL_FIELDS(Declined, (1, call));
+KEEL_FIELDS(Declined, (1, call), (150, generation), (151, forgets));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
