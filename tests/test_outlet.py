@@ -80,6 +80,6 @@ def test_a_bank_that_fails_to_take_a_revocation_is_told_again_soon(cluster):
     with plain_bank(cluster) as bank:
         bank.notice_status = 503
         cluster.keel("cert", "revoke", "operator:ana")
-        # The reminders that any bank gets, one from each host every 10 s, would take minutes to come to so many.
+        # The reminders that any bank gets, one a host every 10 s, would take minutes to reach this.
         wait_for(lambda: len(bank.notices) >= 60, "the notice to be repeated")
         assert all(b"operator:ana" in notice for notice in bank.notices)
