@@ -48,6 +48,7 @@ int run(int argc, char** argv) {
   const CLI::Range positive(int64_t{1}, INT64_MAX, "POSITIVE");
   auto* seeds = app.add_option("--seeds", sweep.count, "How many seeds to run")->check(positive);
   auto* first = app.add_option("--first", sweep.first, "The first of them")->check(positive);
+  app.add_option("--step", sweep.step, "From one to the next")->check(positive);
   app.add_option("--jobs", sweep.jobs, "Worker processes")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", sweep.max_failures, "Stop after this many")->check(positive);
   auto* one = app.add_option("--seed", seed, "Replay one seed")->check(positive)->excludes(seeds, first);

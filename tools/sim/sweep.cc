@@ -54,7 +54,7 @@ pid_t start_worker(const Sweep& sweep, Tally& tally, Desk& desk) {
   if (worker != 0) return worker;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (uint64_t index = 0; tally.failures < sweep.max_failures && (index = tally.started++) < sweep.count;) {
-    desk.seed = sweep.first + index;
+    desk.seed = sweep.first + index * sweep.step;
     setitimer(ITIMER_VIRTUAL, &kHangLimit, nullptr);
     const Verdict verdict = sweep.trial(desk.seed);
     desk.counters.add(verdict.counters);

@@ -8,6 +8,7 @@ namespace keel::sim {
 struct Sweep {
   uint64_t first = 1;
   uint64_t count = 0;
+  uint64_t step = 1;
   size_t jobs = 1;
   uint64_t max_failures = UINT64_MAX;  // No seed starts after this many have failed.
   std::function<Verdict(uint64_t seed)> trial;
