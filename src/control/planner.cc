@@ -11,6 +11,11 @@ constexpr Duration kOutOfReach = 5s;
 
 using Vm = std::shared_ptr<const VmRecord>;
 
+bool joins(const VmRecord& vm, const HostId& host) {
+  return std::ranges::count(vm.goal.hosts, host) > 0 && vm.member_on(host) == nullptr && host != vm.holder &&
+         !vm.stand_in_has_seat_of(host);
+}
+
 }  // namespace
 
 // One pass over one fleet.
@@ -100,36 +105,45 @@ class Planner::Look {
     }
     if (abandon_if_hopeless(vm)) return;
     // Without its holder and a quorum a VM can change nothing, and must not hold up those that can.
-    if (status == nullptr || status->state == VmState::paused) return;
+    if (status == nullptr) return;
+    if (status->state == VmState::paused) {
+      if (vm->members.size() < kReplicas) avoid_destination_out_of_reach(vm, *status);
+      return;
+    }
 
     plan_.busy = plan_.busy || !at_rest(*vm);
     if (const HostId* joining = joining_host(*vm); joining != nullptr && vm->members.size() >= kReplicas) {
       count_copy(vm->holder, *joining);
     }
-    if (replace_destination_out_of_reach(vm, *status)) return;
+    if (avoid_destination_out_of_reach(vm, *status)) return;
     if (hand_over_if_draining(vm) || make_way_for_another_stand_in(vm, *status)) return;
     if (at_rest(*vm) && !note_need(vm, *status) && !vm->goal.stand_in) choose_spares(vm);
   }
 
-  // A repair's destination may answer the controller, and not the holder that is to fill it.
-  bool replace_destination_out_of_reach(const Vm& vm, const VmStatus& status) {
-    const HostId* joining = joining_host(*vm);
-    const auto lost = [&](const Member& member) {
-      return std::ranges::count(vm->goal.hosts, member.host) == 0 && away(member.host);
-    };
-    if (joining == nullptr || vm->goal.primary || std::ranges::none_of(vm->members, lost)) return false;
-    const auto replica = std::ranges::find(status.replicas, *joining, &FollowerStatus::host);
-    if (replica == status.replicas.end() || replica->state != ReplicaState::unreachable ||
-        memory_.lagging_.note({vm->id, *joining}) < kOutOfReach)
+  // A destination may answer the controller, and not the holder that is to fill it or hand over to it.
+  bool avoid_destination_out_of_reach(const Vm& vm, const VmStatus& status) {
+    const auto replica = std::ranges::find_if(status.replicas, [&](const FollowerStatus& each) {
+      return each.state == ReplicaState::unreachable && each.host != vm->holder &&
+             (joins(*vm, each.host) || each.host == vm->goal.primary);
+    });
+    if (replica == status.replicas.end() || memory_.lagging_.note({vm->id, replica->host}) < kOutOfReach)
       return false;
-    const auto other = placer_.replacement(layout_of(*vm, vm->goal), *joining);
+    const std::string why = fmt::format("{} cannot reach {}", vm->holder, replica->host);
+    const auto must_go = [&](const Member& member) {
+      return std::ranges::count(vm->goal.hosts, member.host) == 0 &&
+             (away(member.host) || mode(member.host) == HostMode::removing);
+    };
+    if (vm->members.size() >= kReplicas && (vm->goal.primary || std::ranges::none_of(vm->members, must_go))) {
+      change(vm, abandoned_goal(*vm), "giving up: " + why);
+      return true;
+    }
+    const auto other = placer_.replacement(layout_of(*vm, vm->goal), replica->host);
     if (!other) return false;
-    change(vm, with_replica_moved(vm->goal, *joining, *other),
-           fmt::format("using {}: {} cannot reach {}", *other, vm->holder, *joining));
+    change(vm, with_replica_moved(vm->goal, replica->host, *other), fmt::format("using {}: {}", *other, why));
     return true;
   }
 
-  // A VM has one stand-in at a time. Once that is kept, the next round chooses spares for the second loss.
+  // A VM has one stand-in at a time. It is kept, and the same change names the spares for the second loss.
   bool make_way_for_another_stand_in(const Vm& vm, const VmStatus& status) {
     if (!at_rest(*vm) || !vm->goal.stand_in) return false;
     const auto& [seat, stand_in] = *vm->goal.stand_in;
@@ -143,6 +157,10 @@ class Planner::Look {
     // Without a host to call, the seat is better left for its owner to return to.
     if (!placer_.replacement(layout_of(*vm, goal), lost->host)) return false;
     change(vm, std::move(goal), fmt::format("keeping {}: {} is away too", stand_in, lost->host));
+    VmRecord kept = *vm;
+    kept.goal = plan_.changes.back().goal;
+    if (memory_.stand_ins_)
+      plan_.changes.back().goal.spares = placer_.choose_spares(kept, [](const HostId&) { return false; });
     return true;
   }
 
@@ -161,12 +179,11 @@ class Planner::Look {
 
   bool abandon_if_hopeless(const Vm& vm) {
     for (const HostId& host : vm->goal.hosts) {
-      const bool joins =
-          vm->member_on(host) == nullptr && host != vm->holder && !vm->stand_in_has_seat_of(host);
+      const bool joining = joins(*vm, host);
       const bool takes_over = host == vm->goal.primary;
-      const bool gone = (joins || takes_over) && away(host) >= kAbandonAfter;
-      const bool unwanted = (joins && mode(host) == HostMode::removing) || (takes_over && shedding(host));
-      const bool full = joins && disk_is_full(host);
+      const bool gone = (joining || takes_over) && away(host) >= kAbandonAfter;
+      const bool unwanted = (joining && mode(host) == HostMode::removing) || (takes_over && shedding(host));
+      const bool full = joining && disk_is_full(host);
       if (!gone && !unwanted && !full) continue;
 
       const std::string why = fmt::format("{} is {}", host,
