@@ -191,7 +191,6 @@ def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
         assert time.monotonic() < began + 8
 
 
-@open_bug("out-of-descriptors, known-slow-backup-delays-failover, known-failover-waits-for-a-copy")
 def test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file(start):
     cluster = start()
     supervisor = cluster.server("h2")["pid"]

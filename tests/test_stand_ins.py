@@ -2,7 +2,6 @@
 
 import time
 
-from open_bugs import open_bug
 
 from harness import Teller, tally, wait_for
 
@@ -50,7 +49,6 @@ def test_a_stand_in_stays_for_good_after_the_grace_period_with_no_second_copy(st
     assert tally(cluster, teller).exactly_once()
 
 
-@open_bug("a move from a displaced host to its stand-in becomes a failover")
 def test_a_vm_moves_from_a_returned_backup_to_its_stand_in(start_cluster):
     cluster = start_cluster(stand_ins=True)
     cluster.create_vm("vm", guest="tenant", memory_mib=64, hosts=["h1", "h2", "h3"])

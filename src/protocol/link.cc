@@ -65,6 +65,10 @@ Duration Link::delay(Time now) const {
   return std::max({waited(heartbeats_), waited(soundings_), latest_echo_});
 }
 
+bool Link::overdue(Time now) const {
+  return !heartbeats_.empty() && now - heartbeats_.front() > timing::kSilence + round_trip();
+}
+
 Duration Link::round_trip() const {
   return round_trips_.empty() ? Duration{} : std::ranges::min(round_trips_);
 }

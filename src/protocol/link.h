@@ -23,6 +23,8 @@ class Link {
   Duration delay(Time now) const;            // How long answers take at present.
   Duration usual() const { return usual_; }  // The same, over the last half second or so.
   Duration lasting(Time now) const { return std::min(delay(now), usual_); }
+  // A heartbeat has gone unanswered for much longer than the distance explains.
+  bool overdue(Time now) const;
   Time echoed_at() const { return echoed_at_; }
   // The quickest heartbeat of the last second, which is the least that any answer can take.
   Duration round_trip() const;

@@ -29,8 +29,9 @@ struct Peer {
     return !silent(now) && probed_since && now - *probed_since > timing::kSilence;
   }
   // A holder that cannot hear a replica, or get data to it, stops renewing its lease there. That is how a
-  // host that sends but cannot receive, or whose data path hangs, loses its VMs.
-  bool deserves_renewal(Time now) const { return !silent(now) && !data_hangs(now); }
+  // host that sends but cannot receive, or whose data path hangs, loses its VMs. To be heard from is not
+  // enough: on a bad link that may be the replica's search for this very holder.
+  bool deserves_renewal(Time now) const { return !silent(now) && !data_hangs(now) && !link.overdue(now); }
   void learn(Life newer, bool declared_lost = false) {
     if (newer >= life) lost = declared_lost || (lost && newer == life);
     life = std::max(life, newer);

@@ -17,6 +17,3 @@ keel_test(sim_test
 add_test(NAME sim.seeds COMMAND keel-sim --seeds 3000)
 set_tests_properties(sim.seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
-# A known issue, and so expected to fail: primary-with-a-bad-link, at a loss of 54%. A change of the protocol may draw another seed.
-add_test(NAME sim.heavy_loss_is_still_late COMMAND keel-sim --seed 6608)
-set_tests_properties(sim.heavy_loss_is_still_late PROPERTIES WILL_FAIL TRUE)

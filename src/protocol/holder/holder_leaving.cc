@@ -24,8 +24,15 @@ constexpr Duration kSlowLink = 250ms;
 constexpr Duration kSlowLinkFor = 500ms;
 // A link that is narrow, or loses packets, can be this quick on average and still hold output up.
 constexpr Duration kUnevenLink = 70ms;
+// On a link that takes seconds over one checkpoint, a sounding has its own turn, and can be quicker still.
+constexpr Duration kNarrowLink = 20ms;
 constexpr int kMuchNearer = 4;
 constexpr auto kAny = [](const HostId&) { return true; };
+
+Duration commit_wait(const Group& group, Time now) {
+  const Log& log = group.log();
+  return group.committed() < log.last().number ? now - log.pushed_at(group.committed() + 1) : Duration{};
+}
 
 }  // namespace
 
@@ -99,10 +106,8 @@ bool Holder::could_claim(const Member& member) const {
 
 bool Holder::output_late() const {
   if (!primary_) return false;
-  const Log& log = group_.log();
   const Streams& streams = primary_->streams();
-  return (group_.committed() < log.last().number &&
-          context_.now() - log.pushed_at(group_.committed() + 1) > flow::kLate) ||
+  return commit_wait(group_, context_.now()) > flow::kLate ||
          std::ranges::any_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams));
 }
 
@@ -110,13 +115,23 @@ bool Holder::output_late() const {
 std::optional<HostId> Holder::backup_with_better_links() {
   const Time now = context_.now();
   if (output_late()) output_late_at_ = now;
-  const Duration bar = now - output_late_at_ < flow::kRemembered ? kUnevenLink : kSlowLink;
+  const Duration bar = primary_ && commit_wait(group_, now) > flow::kStalled ? kNarrowLink
+                       : now - output_late_at_ < flow::kRemembered           ? kUnevenLink
+                                                                             : kSlowLink;
   const Duration usual = least_link_delay(&Link::usual);
-  links_slow_since_ = usual > bar ? std::optional(links_slow_since_.value_or(now)) : std::nullopt;
-  if (!links_slow_since_ || now - *links_slow_since_ < kSlowLinkFor ||
-      least_link_delay([&](const Link& link) { return link.delay(now); }) < bar / 2)
-    return std::nullopt;
+  if (usual > kNarrowLink && commit_wait(group_, now) > flow::kLate) links_doubted_at_ = now;
+  // Losses come at random, so a dip just below the bar does not start the wait anew.
+  if (usual > bar && !links_slow_since_) links_slow_since_ = now;
+  if (usual < bar / 2) links_slow_since_.reset();
   const VmRecord& record = group_.record();
+  // The end of an outage frees both links. Under loss, the one that brings the backups' word is free by
+  // chance.
+  const auto still_slow = [&](const Member& member) {
+    return member.host != context_.self() && context_.peers[member.host].link.delay(now) >= bar / 2;
+  };
+  if (usual <= bar || now - *links_slow_since_ < kSlowLinkFor ||
+      std::ranges::none_of(record.members, still_slow))
+    return std::nullopt;
   // What a backup last said of the other is old if that one has since fallen silent.
   const auto much_nearer = [&](const HostDelay& other) {
     return record.member_on(other.host) != nullptr && other.host != context_.self() &&

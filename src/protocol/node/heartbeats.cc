@@ -7,6 +7,7 @@ constexpr Duration kPing = 300ms;
 constexpr Duration kPromptDisk = 250ms;
 constexpr size_t kBallast = 9 * KiB;
 constexpr Duration kHeldUp = 350ms;
+constexpr Duration kGreetEvery = 10s;  // Well before an idle connection is closed.
 
 }  // namespace
 
@@ -38,6 +39,7 @@ bool Heartbeats::tick() {
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
     if (vm->holder() == nullptr) check_siblings(vm->replica());
+    if (vm->holder() == nullptr) stay_connected(vm->replica());
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
   time_links(heartbeats, stalled);
@@ -46,6 +48,10 @@ bool Heartbeats::tick() {
     heartbeat.mine = context_.life;
     heartbeat.yours = context_.peers[host].life;
     if (host != context_.self()) heartbeat.wanted = context_.ports.pulse.ask(host, now);
+    // It may be held up like those before it, and a long lease would then only delay the failover.
+    const Peer& peer = context_.peers[host];
+    if (!stalled && now - peer.answered > timing::kHeartbeat + kHeldUp + peer.link.round_trip())
+      heartbeat.wanted = std::min(heartbeat.wanted, timing::kLease);
     context_.send(host, std::move(heartbeat));
   }
   for (const auto& [host, peer] : context_.peers) {
@@ -62,6 +68,20 @@ void Heartbeats::check_siblings(const Replica& replica) {
   if (record == nullptr) return;
   for (const Member& member : record->members) {
     if (member.host != record->holder) checked_at_[member.host] = context_.now();
+  }
+}
+
+// Backups need each other only in a failover, and by then one may have no descriptor left for a connection.
+// A probe and its echo use one connection of each kind.
+void Heartbeats::stay_connected(const Replica& replica) {
+  const VmRecord* record = context_.directory.find(replica.meta().name);
+  if (record == nullptr) return;
+  for (const Member& member : record->members) {
+    if (member.host == record->holder || member.host == context_.self()) continue;
+    Time& greeted_at = greeted_at_.try_emplace(member.host, kLongAgo).first->second;
+    if (context_.now() - greeted_at < kGreetEvery) continue;
+    greeted_at = context_.now();
+    context_.send(member.host, DataProbe{});
   }
 }
 
@@ -189,7 +209,7 @@ void Heartbeats::ping(const std::string& outlet, bool asked) {
   context_.ports.outlets.named(outlet).ping(life_.guard([this, &pings, asked](const Result<>& answered) {
     pings.next = context_.now() + (asked ? kPing : Duration{});
     if (answered) pings.unanswered_since.reset();
-    if (answered && asked) pings.answered = context_.now();
+    if (answered) pings.answered = context_.now();
   }));
 }
 
@@ -197,7 +217,10 @@ void Heartbeats::ping(const std::string& outlet, bool asked) {
 bool Heartbeats::reaches(const std::string& outlet) {
   ping(outlet, true);
   const auto heard = context_.outlet_heard_at.find(outlet);
-  return context_.now() - pings_[outlet].answered < 3 * kPing ||
+  // A holder on a bad link may get only one answer, so the first goes by the routine pings.
+  const Pings& pings = pings_[outlet];
+  const bool awaited = pings.unanswered_since && context_.now() - *pings.unanswered_since >= kPing;
+  return context_.now() - pings.answered < (awaited ? 3 * kPing : timing::kProbe + kPing) ||
          (heard != context_.outlet_heard_at.end() && context_.now() - heard->second < kPing);
 }
 

@@ -23,7 +23,7 @@ class Heartbeats {
  private:
   struct Pings {
     Time next = kLongAgo;
-    Time answered = kLongAgo;  // The latest that a holder asked for.
+    Time answered = kLongAgo;
     std::optional<Time> unanswered_since;
     Time sent_at = kLongAgo;
   };
@@ -40,6 +40,7 @@ class Heartbeats {
   static void extend_lease(Holder& holder);
   void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
   void check_siblings(const Replica& replica);
+  void stay_connected(const Replica& replica);
   void sound(const HostId& host, bool eagerly);
   void ping(const std::string& outlet, bool asked);
   bool reaches(const std::string& outlet);
@@ -52,6 +53,7 @@ class Heartbeats {
   bool disk_prompt_ = true;
   std::map<std::string, Pings> pings_;  // By outlet.
   std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
+  std::map<HostId, Time> greeted_at_;
   std::map<HostId, Offset> offsets_;
   Lifetime life_;
 };

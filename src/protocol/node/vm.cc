@@ -110,7 +110,10 @@ void Vm::on_record() {
     seen_ = known->generation;
   }
   if (!holder_) return;
-  if (unwanted()) return depose("it was deleted, or has moved away");
+  // A claim for a stand-in leaves out the host that it stood in for, which may have yet to hand over to it.
+  const bool moving_away =
+      known != nullptr && !known->goal.deleted && holder_->primary() != nullptr && holder_->has_lease();
+  if (unwanted() && !moving_away) return depose("it was deleted, or has moved away");
   if (known == nullptr) return;
   if (known->forced > holder_->group().generation()) return depose("it was recovered by force");
   holder_->on_record(*known);

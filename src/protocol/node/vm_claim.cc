@@ -34,6 +34,23 @@ bool is_sole_survivor(const Group& group, const HostId& self) {
          });
 }
 
+// One message can be held up for seconds on a bad link, so every backup that would do as well is invited.
+std::vector<HostId> with_its_equals(Context& context, const Group& group, const HostId& heir) {
+  std::vector<HostId> hosts{heir};
+  for (const Member& member : group.record().members) {
+    const Peer& peer = context.peers[member.host];
+    const auto reaches = [&](const std::string& outlet) {
+      return std::ranges::count(peer.reachable_outlets, outlet) > 0;
+    };
+    const Follower* follower = group.follower(member);
+    const bool whole = !member.out && follower != nullptr && follower->feeder && follower->feeder->vote();
+    if (member.host != heir && member.host != context.self() && whole && peer.able &&
+        peer.lease_store_reachable && std::ranges::all_of(context.peers[heir].reachable_outlets, reaches))
+      hosts.push_back(member.host);
+  }
+  return hosts;
+}
+
 }  // namespace
 
 void Vm::create(VmRecord record, Bytes image, Callback<VmRecord> done) {
@@ -284,12 +301,14 @@ void Vm::tend_holder() {
     if (outbid || (!context_.leases.reachable() && context_.peers[out->host].lease_store_reachable))
       return depose(fmt::format("it needs {}, and cannot change the record that has it out", out->host));
   }
-  // If the invitation is lost too, the lease runs out, and an ordinary failover follows.
+  // If the invitations are lost too, the lease runs out, and an ordinary failover follows.
   if (const auto rescue = holder_->rescue()) {
     const VmRecord latest = outbid ? *record() : group.record();
+    const std::vector<HostId> invited = with_its_equals(context_, group, rescue->heir);
     depose(rescue->why);
     watchdog_.hold_off(context_.now() + 2 * timing::kLongestLease);
-    return context_.send(rescue->heir, Handover{latest, released_});
+    for (const HostId& host : invited) context_.send(host, Handover{latest, released_});
+    return;
   }
   // If only a question from suspects has fenced its stream, no later generation has run, and the next one
   // may.
@@ -319,7 +338,9 @@ void Vm::depose(const std::string& why) {
 void Vm::on_ended(std::optional<Handover> offer) {
   if (offer) {
     offer->lives = holder_->group().lives();
-    offer_ = {std::move(*offer), context_.now()};
+    // Its times count from when a distant heir's fence could first be here.
+    const Duration round_trip = context_.peers[offer->record.holder].link.round_trip();
+    offer_ = {std::move(*offer), context_.now() + round_trip};
   }
   stop_holding();
   if (offer_) return tend_offer();
@@ -333,9 +354,11 @@ void Vm::tend_offer() {
   const VmRecord* known = record();
   if (known == nullptr || now - offer_->made_at > timing::kLease) return offer_.reset();
   // The heir has not fenced this replica, and may be dead. Taking the VM back is quicker than a failover.
+  // But no heir fences a host that has no part in the VM any more.
   const VmRecord& offered = offer_->handover.record;
   const bool take_back = now - offer_->made_at > kHeirPatience && known->generation == offered.generation;
-  if (offered.holder == context_.self() || take_back) {
+  if (unwanted() && offered.holder == context_.self()) return offer_.reset();
+  if (offered.holder == context_.self() || (take_back && !unwanted())) {
     if (!swapping_) claim(*known, released_, Reason::handover);
   } else if (now - offer_->sent_at >= timing::kRetry) {
     offer_->sent_at = now;

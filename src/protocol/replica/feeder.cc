@@ -8,6 +8,8 @@ constexpr Duration kUntoldCommit = 80ms;
 constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
+// A very slow replica takes seconds over a single checkpoint, and an answer needs two or three of those.
+constexpr Duration kLongestHold = 700ms;
 
 uint64_t most_ahead(const Feed& feed) { return feed.context.config.retained_bytes / 8 * 3; }
 
@@ -20,7 +22,8 @@ Feeder::Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape, 
       whole_at_(suspect ? feed.log.last().number : feed.adopted),
       sender_(feed.context.paths[to_], [this] { pump(); }),
       slack_(most_ahead(feed)),
-      moved_at_(feed.context.now()) {
+      moved_at_(feed.context.now()),
+      had_credit_at_(moved_at_) {
   follow_from(shape);
 }
 
@@ -131,9 +134,13 @@ void Feeder::tick() {
     moved_at_ = now;
   if (copier_) tick_copier();
   if (!takes_log()) return;
-  if (state() == State::stalled) slack_.forgive(feed_.log.bytes_after(taken()));
-  if (const auto left = credit(); left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes))
-    held_guest_at_ = now;
+  const auto left = credit();
+  if (left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes)) held_guest_at_ = now;
+  if (!left || left->bytes > 0) had_credit_at_ = now;
+  if (state() == State::stalled || now - had_credit_at_ > kLongestHold) {
+    slack_.forgive(feed_.log.bytes_after(taken()));
+    had_credit_at_ = now;
+  }
   const bool slow = vote_ && now - moved_at_ > flow::kStalled && !feed_.context.peers[to_].silent(now);
   if (!std::exchange(reported_slow_, slow || (reported_slow_ && lag(now) > flow::kLate)) && slow)
     feed_.local.note(EventKind::replica_slow, route_.generation, to_.value);

@@ -96,6 +96,7 @@ class Feeder {
   CheckpointNumber applied_ = 0;
   Time moved_at_;                  // When it last took something, or had nothing that it could take.
   Time held_guest_at_ = kLongAgo;  // When the guest last had next to no credit.
+  Time had_credit_at_;             // When it last had any.
   bool reported_slow_ = false;
 };
 

@@ -140,6 +140,89 @@ TEST_F(Sickness, AQuietPrimaryWhoseLargePacketsVanishLetsGo) {
   EXPECT_EQ(recover(), "");
 }
 
+// What gets through is enough for the primary to go on hearing its backups, but none of it is an answer.
+TEST_F(Sickness, APrimaryThatHearsNoAnswersStopsRenewing) {
+  drop(to(A) & (a<HeartbeatAnswer>() | a<Promise>()));
+  const Duration began = world.sim.now();
+  while (running_on() != &B && running_on() != &C && world.sim.now() < began + kPromised) {
+    for (Host* backup : {&B, &C}) settle({backup});
+    wait(200ms);
+  }
+  EXPECT_TRUE(running_on() == &B || running_on() == &C);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, APrimaryThatLetsGoNeedsOnlyOneOfItsInvitationsToArrive) {
+  for (size_t round = 0; round < 4; ++round) {
+    Host& sick = holder();
+    drop(a<Handover>() & to(world.hosts[(sick.index + 1 + round % 2) % kReplicas]));
+    world.network.impair(sick.index, {.largest = 1500});
+    ASSERT_EQ(await(EventKind::deposed), &sick);
+    EXPECT_NE(await(EventKind::resumed, kPromptly), nullptr) << round;
+    ASSERT_EQ(recover(), "");
+    wait(5s);
+  }
+}
+
+TEST_F(Sickness, ABackupsFirstAnswerSaysWhichOutletsItReaches) {
+  std::optional<size_t> reached;
+  bool asked = false;
+  drop([&](const Packet& packet) {
+    if (const auto* heartbeat = packet.as<Heartbeat>(); heartbeat != nullptr && packet.to == B.index)
+      asked = asked || heartbeat->check_outlet;
+    const auto* answer = packet.as<HeartbeatAnswer>();
+    if (answer != nullptr && asked && !reached && packet.from == B.index)
+      reached = answer->reachable_outlets.size();
+    return false;
+  });
+  wait(2s);
+  world.network.impair(A.index, {.largest = 1500});
+  ASSERT_TRUE(within(kPromised, [&] { return reached.has_value(); }));
+  EXPECT_GT(*reached, 0);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, BackupsAreInTouchBeforeTheyNeedEachOther) {
+  std::set<size_t> senders;
+  drop([&](const Packet& packet) {
+    if (packet.as<DataProbe>() != nullptr && packet.from + packet.to == B.index + C.index)
+      senders.insert(packet.from);
+    return false;
+  });
+  wait(11s);
+  EXPECT_EQ(senders, (std::set{B.index, C.index}));
+  EXPECT_EQ(recover(), "");
+}
+
+// One request makes a checkpoint of about 1 MiB.
+class LargeWrites : public Scenario {
+ protected:
+  LargeWrites() : Scenario({.habits = {.places = 4096}, .store = {.scrub_bytes_per_s = 0}}, {1024, 1024}) {}
+
+  const Request& write_much() { return settle({&B}, 250); }
+};
+
+TEST_F(LargeWrites, APrimaryLeavesALinkThatIsTooNarrowForThem) {
+  world.network.cap(A.index, 512 * KiB);
+  EXPECT_TRUE(answered(write_much(), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(LargeWrites, LinksThatAreAllAsNarrowMoveNothing) {
+  for (Host& host : world.hosts) world.network.cap(host.index, 512 * KiB);
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(answered(write_much(), 30s));
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(LargeWrites, ABackupOnAVerySlowDiskHoldsUpNoAnswerForLong) {
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{64 * KiB});
+  for (int i = 0; i < 100; ++i, wait(100ms))
+    ASSERT_TRUE(answered(settle({&B}, i % 20 == 19 ? 120 : 1), kPromised)) << i;
+  C.disk.queue = nullptr;
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Sickness, LinksThatAreAllSlowMoveNothing) {
   for (Duration delay = 20ms; delay < 320ms; delay += 10ms, wait(500ms)) {
     world.network.weather.delay = delay;
@@ -233,6 +316,28 @@ TEST_F(SicknessUnderControl, ARepairGivesUpAHostThatThePrimaryCannotReach) {
   operate.set_hosts("vm", {A.name, B.name, D.name});
   EXPECT_TRUE(protected_within(15s, C));
   EXPECT_TRUE(is_member(E));
+}
+
+TEST_F(SicknessUnderControl, AMoveGivesUpAHostThatThePrimaryCannotReach) {
+  for (Host* destination : {&B, &C, &D, &E}) {
+    if (destination->control().leading()) continue;
+    const auto cut = drop((from(A) & to(*destination)) | (from(*destination) & to(A)));
+    wait(1s);
+    operate.move("vm", destination->name);
+    ASSERT_TRUE(within(1s, [&] { return vm().record().goal.primary.has_value(); }));
+    EXPECT_TRUE(within(8s, [&] { return !vm().record().goal.primary; })) << destination->name.value;
+    EXPECT_EQ(generation(), 1);
+    lift(cut);
+    wait(5s);
+  }
+}
+
+TEST_F(SicknessUnderControl, ACreateGivesUpAHostThatThePrimaryCannotReach) {
+  Host& cut_off = B.control().leading() ? C : B;
+  Host& primary = D.control().leading() ? E : D;
+  drop((from(primary) & to(cut_off)) | (from(cut_off) & to(primary)));
+  launch("new", {primary.name, cut_off.name, A.name});
+  EXPECT_FALSE(vm("new").record().involves(cut_off.name));
 }
 
 TEST_F(SicknessUnderControl, APrimaryThatNoControllerHearsHoldsUpNoOtherRepair) {

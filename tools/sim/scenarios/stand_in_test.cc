@@ -59,6 +59,43 @@ TEST_F(StandIn, ASilentBackupIsStoodInForAndGetsItsSeatBack) {
   EXPECT_EQ(generation(), 1);
 }
 
+// C runs the VM without a seat, so the claim for D leaves it no part.
+class DisplacedPrimary : public StandIn {
+ protected:
+  void SetUp() override {
+    StandIn::SetUp();
+    C.lose_power();
+    ASSERT_TRUE(within(5s, [&] { return counts(D); }));
+    C.start();
+    operate.move("vm", C.name);
+    // No proposal of C for its seat is stored.
+    drop(from(C) & a<Fence>() &
+         [](const Packet& packet) { return !packet.as<Fence>()->seating.newcomers.empty(); });
+    drop(from(A) & a<Fence>() &
+         [](const Packet& packet) { return !packet.as<Fence>()->seating.newcomers.empty(); });
+    ASSERT_TRUE(within(5s, [&] { return running_on() == &C; }));
+    ASSERT_FALSE(counts(C));
+  }
+};
+
+TEST_F(DisplacedPrimary, HandsOverToItsStandInAndDoesNotTakeTheVmBack) {
+  operate.move("vm", D.name);
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == &D; }));
+  wait(3s);
+  EXPECT_EQ(running_on(), &D);
+  EXPECT_EQ(generation(), 3);
+  EXPECT_EQ(count(EventKind::deposed), 0);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(DisplacedPrimary, LeavesItToTheMembersIfItsStandInDies) {
+  operate.move("vm", D.name);
+  ASSERT_TRUE(within(1s, [&] { return &holder() == &D; }));
+  D.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(StandIn, ThePrimaryDiesJustAfterABackupReturnsOnASlowLink) {
   C.lose_power();
   wait(5s);
