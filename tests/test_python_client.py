@@ -347,6 +347,16 @@ def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):
     assert 4 <= len(asked) <= 16
 
 
+def test_the_timeout_counts_behind_requests_that_wait_for_large_replies(scripted):
+    client, _ = scripted(SILENCE)
+    inbox = client.inbox("vm", "a", patience=100)
+    inbox.send(LET_IN_HUGE)
+    ahead = [inbox.submit("x", timeout=100) for _ in range(60)]  # Two are let in each second.
+    with pytest.raises(Unavailable):
+        inbox.submit("x", timeout=0.2).result(timeout=15)
+    assert not any(future.done() for future in ahead)
+
+
 def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_path):
     cluster.create_vm("teller")
     with Client(cluster.profile) as client:

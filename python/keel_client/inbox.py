@@ -165,22 +165,25 @@ class Inbox:
     @asynccontextmanager
     async def _turn(self, deadline: float, sent_before: bool) -> AsyncIterator[None]:
         try:
-            async with asyncio.timeout(deadline - time.monotonic() if self._room.locked() else None):
-                await self._room.acquire()
+            async with asyncio.timeout(deadline - time.monotonic()):
+                await self._enter()
         except TimeoutError:
             raise considering(sent_before, Unavailable("earlier requests took until the timeout")) from None
         try:
+            yield
+        finally:
+            self._trail.awaited -= 1
+            self._room.release()
+
+    async def _enter(self) -> None:
+        await self._room.acquire()
+        try:
             async with self._door:  # So that requests keep their order.
                 while not self._trail.let_in():
-                    if time.monotonic() >= deadline:
-                        raise considering(sent_before, Unavailable("earlier requests took until the timeout"))
                     await asyncio.sleep(OUTRUN_POLL_S)
-            try:
-                yield
-            finally:
-                self._trail.awaited -= 1
-        finally:
+        except asyncio.CancelledError:
             self._room.release()
+            raise
 
     async def _number(self, request: Request, deadline: float) -> Request:
         vm_id = await self._identity.learn(deadline, self._trail.primary)
