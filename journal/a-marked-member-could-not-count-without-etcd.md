@@ -25,3 +25,7 @@ level 6.
 ## Test
 `VoidMark` in tools/sim/scenarios/lives_test.cc, the mutation `void-mark-trusted`, and
 `test_a_vm_with_two_good_replicas_goes_on_without_the_lease_store` in tests/test_sick_hosts.py.
+
+**Found afterwards** by the tester `audit`, a model, with `an-old-void-cancels-every-later-mark`. Only the holder that stored the word withdrew it. If that holder went first, the word stayed, and voided
+every later mark: one host away and a second rebooted then paused the VM. Now a new holder stores its own seating over any word that it finds, as it does over a proposal.
+`VoidMark.OneThatOutlivesItsHolderDoesNotVoidALaterMark` shows it.

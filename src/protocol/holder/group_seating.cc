@@ -46,9 +46,10 @@ void Group::note_void(const HostId& from, const Seating& stored) {
        }));
 }
 
-// An earlier holder may have left a proposal behind.
+// An earlier holder may have left a proposal behind, or a void that would apply to the next mark too.
 void Group::on_seating(const Seating& stored) {
-  if (stored.newcomers.empty() || stored < seating_ || stored.generation == generation()) return;
+  const bool left = !stored.newcomers.empty() || stored.mark_is_void;
+  if (!left || stored < seating_ || stored.generation == generation()) return;
   if (adopted_) return reseat({});
   for (const Seat& seat : stored.newcomers) {
     if (seat.replica) enlist(seat.host);

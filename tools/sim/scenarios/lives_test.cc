@@ -566,6 +566,26 @@ TEST_F(VoidMark, TheMemberThatMissedACommitDoesNotGoOnWithAnOldDisk) {
   expect_resumes_with(confirmed);
 }
 
+TEST_F(VoidMark, OneThatOutlivesItsHolderDoesNotVoidALaterMark) {
+  for (Host* host : {&D, &E}) host->lose_power();  // A stand-in would change the roster, which ends any void.
+  const auto cut = drop(touching(C));
+  ASSERT_EQ(await(EventKind::member_out), &A);
+  world.leases.down = true;
+  lift(cut);
+  wait(1s);
+  A.crash();
+  world.leases.heal();
+  A.start();
+  wait(10s);
+  Host& primary = holder();
+  Host& away = &primary == &C ? B : C;
+  away.lose_power();
+  wait(5s);
+  ASSERT_TRUE(is_out(away));
+  reboot(primary);
+  EXPECT_TRUE(answered(settle(), kPromised));
+}
+
 TEST_F(Lives, NoMemberIsMarkedOutWhileTheLeaseStoreIsDown) {
   world.leases.down = true;
   for (const Host* host : {&B, &C, &B}) {
