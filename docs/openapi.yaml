@@ -951,6 +951,7 @@ components:
             hosts: {$ref: "#/components/schemas/Names"}
             primary: {type: [string, "null"]}
             run: {type: boolean}
+            owes_swaps: {type: boolean, description: "As its primary last noted, the guest has exited and an outlet has yet to answer a swap"}
     Host:
       type: object
       required: [name, rack, mode]

@@ -13,15 +13,25 @@ A forwarded request named its VM only by name, and its host went on trying for 1
 A forwarded request carries the id of the VM that its host meant. A primary of a later VM declines it and sends the new record, so a caller that is
 still waiting is served. No request is tried again once its caller has left. A primary older than 0.4.0 ignores the id.
 
-## Still open
+## The hop from the client, and a forget
 The tester `gates`, a model too, showed the same on the hop from the client (`a-closed-request-pays-in-the-next-vm`): a link that returns delivers a request ahead of its caller's close.
-An operator's change waits for the caller's kernel to answer a probe. That would cost every sparse request a delayed acknowledgement, about 40 ms, so it should be done only where the connection
-was quiet since before the VM was made. That is not built. `Keel-Vm-Id`, which the Python client and `vm send` give, prevents it.
-`test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_of_its_name` is expected to fail.
+It also showed it after `vm forget`, which no id prevents. By reading, so did the hop between hosts.
+
+The inbox knows a repeat only within an *era*, in which its VM is not made again and forgets no client. Each host remembers when it learned of a VM's present era, and passes a request on only if its caller
+was still there after that. It was if the connection's last answer is later, or is under 200 ms old, so that TCP cannot have tried again. Otherwise the host sends a TLS key update, which an open socket acknowledges and a closed one resets.
+A forwarded request names its era, by generation and count of forgets. A primary declines any other, and the first host asks its caller again.
+
+| Idea | Why not |
+|---|---|
+| Probe every quiet connection, as for an operator's change | Each sparse request would wait for a delayed acknowledgement |
+| Send the request's age, for the primary to judge | It leaves out the time on the link between the hosts |
+| Keep the count in the VM's state, so that a move ends no era | An older holder would not raise it, and a failover can take it back |
 
 ## Cost
 One system call for each try after the first. A request that waits through a failover is dropped if its caller gives up.
+A quiet connection's request waits about 50 ms and a round trip, once for each VM and era. A primary older than 0.4.0 reports no forgets, and behind a proxy only the proxy is asked.
 
 ## Test
-`Disaster.ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName`, and `test_a_request_whose_caller_has_left_does_not_run_in_the_next_vm_of_its_name`
-in tests/test_calls.py.
+`Disaster.ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName` and `Disaster.ARequestThatALinkDelaysDoesNotRunAfterItsClientIsForgotten`. In tests/test_calls.py,
+`test_a_request_whose_caller_has_left_does_not_run_in_the_next_vm_of_its_name`, `test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_of_its_name`
+and `test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away`.

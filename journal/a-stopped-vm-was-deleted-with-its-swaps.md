@@ -11,7 +11,14 @@ The check counted a stopped VM's swaps only once its stream had failed twice. Th
 ## Fix
 Such a copy is now told by its stream needing no check. Deleting a running VM still drops its swaps, as the manual has always said.
 The tester `gates`, a model too, then showed that the delete passed once the VM's hosts had rebooted, since a paused VM reports no streams
-(`a-stopped-vm-is-deleted-with-its-swaps-after-a-reboot`). A stopped VM with no primary now needs the option. One that has exited cannot be told from a running one while it is paused.
+(`a-stopped-vm-is-deleted-with-its-swaps-after-a-reboot`). A stopped VM with no primary now needs the option.
+The tester `audit`, a model, showed that this knew only the state `paused`, and not `unknown` or `starting` (`a-stopped-vm-is-deleted-when-its-state-is-unknown`). The check now asks whether any primary reports the streams.
+
+A VM that had exited looked like a running one while it had no primary. Its holder now notes in the record, as `owes_swaps`, that it has exited with a swap unanswered, and clears that at the answer.
+Refusing every VM with no primary was simpler, but deleting one is how a full disk is freed.
+
+## Cost
+Up to two writes to the lease store when a guest exits with a swap open, or such a VM changes its primary. The note lags the exit by a tick, or by an outage of the lease store, and a holder older than 0.4.0 does not write it.
 
 ## Test
-`test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail` in tests/test_calls.py.
+`test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail` and `test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary`, in tests/test_calls.py.

@@ -12,7 +12,6 @@ from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPSConnection
 
 import pytest
-from open_bugs import open_bug
 
 from harness import BUILD, CommandFailed, keel, wait_for
 from test_api import documented_routes
@@ -397,6 +396,7 @@ def test_a_stopped_vm_shows_the_swaps_that_it_owes_and_is_not_deleted_with_them(
     c.keel("vm", "delete", "teller")
 
 
+@pytest.mark.network_faults
 def test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail(c):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     c.send("teller", "settle first paid")
@@ -406,13 +406,15 @@ def test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail
     c.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 2)
     c.keel("vm", "stop", "teller")
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
+    cut = c.dev("partition", "h4", from_=["h1"])["fault"]
+    assert "--accept-loss" in failure("--profile", profile_of(c, "h4"), "vm", "delete", "teller").message
+    c.dev("heal", cut)
     c.dev("heal", c.dev("kill", "h1", "h2", "h3")["fault"])
     c.wait_for_vm("teller", lambda vm: vm["state"] == "paused")
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "teller").message
     c.dev("heal")
 
 
-@open_bug("a-closed-request-pays-in-the-next-vm")
 @pytest.mark.network_faults
 def test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_of_its_name(c):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
@@ -425,6 +427,47 @@ def test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_
         make_again(c, ["h1", "h2", "h3"])
     time.sleep(5)  # TCP tries again within this.
     assert not c.get("/v1/vms/teller/inbox")["clients"]
+
+
+@pytest.mark.network_faults
+def test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    for host in ("h1", "h4"):  # So that each has met this primary.
+        assert once(c, host, "PUT", "/v1/vms/teller/inbox/other/1", b"count")[0] == 200
+    closed, staying = ({host: connect(c, host) for host in ("h1", "h4")} for _ in range(2))
+    ports = ", ".join(str(link.sock.getsockname()[1]) for link in [*closed.values(), *staying.values()])
+    for host in closed:
+        c.dev("slow-net", host, delay_ms=10)
+    with dropping("wall", f"tcp sport {{ {ports} }}"):
+        for number, host in enumerate(closed, 1):
+            request = "PUT", f"/v1/vms/teller/inbox/branch/{number}", f"settle {host} paid".encode()
+            closed[host].request(*request)
+            staying[host].request("PUT", f"/v1/vms/teller/inbox/{host}/1", b"count")
+            time.sleep(0.3)
+            closed[host].close()
+            assert once(c, "h2", *request)[0] == 200
+        c.keel("vm", "forget", "teller", "branch")
+    assert [link.getresponse().status for link in staying.values()] == [200, 200]
+    time.sleep(3)  # TCP tries again within this.
+    assert c.send("teller", "count") == "settled 2 refused 0"
+
+
+def test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary(c):
+    hosts = ["h1", "h2", "h3"]
+    c.create_vm("running", hosts=hosts)
+    for job in ("paid", "owing"):
+        if job == "owing":
+            c.dev("kill", "bank")
+        c.keel("vm", "create", job, "--program", BUILD / "guests/starter", "--hosts", ",".join(hosts), "--",
+               f"swap={job}", "exit=0")
+        c.wait_for_vm(job, lambda vm: vm["state"] == "exited" and vm["swaps_answered"] == (job == "paid"))
+    time.sleep(1)  # For their primary to note that.
+    c.dev("kill", *hosts)
+    c.wait_for_vm("owing", lambda vm: vm["state"] == "paused")
+    assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "owing").message
+    for name in ("running", "paid"):
+        c.keel("vm", "delete", name)
+    c.keel("vm", "delete", "owing", "--accept-loss")
 
 
 @pytest.mark.network_faults

@@ -58,7 +58,9 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     return count;
   };
   const auto untold = [](const Json& now) {
-    return now.at("state") == "paused" && now.at("goal").is_object() && !now.at("goal").value("run", true);
+    const Json& goal = now.at("goal");
+    return now.value("streams", Json::array()).empty() && goal.is_object() &&
+           (!goal.value("run", true) || goal.value("owes_swaps", false));
   };
   if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;

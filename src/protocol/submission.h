@@ -3,6 +3,7 @@
 
 #include <boost/describe/enum.hpp>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,6 +25,15 @@ struct Submission {
   std::string owner;  // From the certificate that the client showed to the first host.
   VmId vm_id;         // If given, no other VM of that name runs it.
   std::string tag;    // If given, the same number with another tag is another request.
+};
+
+// What the host that took a request can learn of its sender. Without these, the sender counts as present.
+struct Caller {
+  std::function<bool()> has_left;
+  Time sent_after;    // A link may have held the request back since then, and the caller's close even longer.
+  Time prompt_until;  // No link can have done so yet.
+  // Gives a test of whether the caller's kernel has answered since, after which `has_left` is right.
+  std::function<std::function<bool()>()> probe;
 };
 
 // What a VM's committed state says of one request.

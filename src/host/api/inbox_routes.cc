@@ -61,7 +61,9 @@ void submit(const Services& services, const Exchange& exchange) {
     exchange.respond(std::move(response));
     services.metrics.inbox_answered(steady_now() - began);
   };
-  services.node.submit(std::move(submission), reply, exchange.request().caller_has_left);
+  const HttpRequest& sent = exchange.request();
+  services.node.submit(std::move(submission), reply,
+                       {sent.caller_has_left, sent.sent_after, sent.prompt_until, sent.probe_caller});
 }
 
 void identify(const Services& services, const Exchange& exchange) {

@@ -25,7 +25,10 @@ void Holder::tick() {
     primary_->tick();
     note_changes();
     if (!leaving_ || !leaving_->claim) membership_.advance(false);
-    if (!leaving_ && !outbid_since_ && !membership_.changing()) recruiter_.advance();
+    if (!leaving_ && !outbid_since_ && !membership_.changing()) {
+      recruiter_.advance();
+      record_debt();
+    }
     consider_leaving();
   } else {
     membership_.advance(true);
@@ -40,7 +43,7 @@ bool Holder::at_rest() const {
   };
   return protected_ && !paused_ && group_.log().base() == group_.log().last() && !leaving_ &&
          !context_.leaving && !record.goal.primary && !record.goal.stand_in && !membership_.changing() &&
-         std::ranges::all_of(record.members, wanted);
+         debt_is_recorded() && std::ranges::all_of(record.members, wanted);
 }
 
 void Holder::on_promise() {
@@ -105,6 +108,18 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   if (!links_in_doubt && std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams)))
     return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
+}
+
+void Holder::record_debt() {
+  if (debt_is_recorded() || context_.now() < record_debt_after_ || !has_lease()) return;
+  const VmRecord before = group_.record();
+  VmRecord next = before;
+  next.goal.owes_swaps = !before.goal.owes_swaps;
+  record_debt_after_ = Time::max();
+  context_.directory.swap(next, life_.guard([this, before](const Result<VmRecord>& now) {
+    record_debt_after_ = context_.now() + (now ? timing::kRetry : timing::kLease / 2);
+    if (now && now->id == before.id) context_.directory.announce(before, *now);
+  }));
 }
 
 void Holder::note_changes() {

@@ -157,6 +157,13 @@ void Primary::trace(const Submission& submission, Callback<Fate> done) {
   after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
 }
 
+bool Primary::exited_with_swaps() const {
+  if (!journal_.state().exit) return false;
+  VmStatus status;
+  streams_.describe(status);
+  return status.swaps_answered < status.swaps_issued;
+}
+
 ImageSizes Primary::guest_sizes() const {
   return pinned_sizes(journal_.state()).value_or(local_.meta().sizes);
 }
@@ -186,7 +193,9 @@ void Primary::assign_client(const std::string& client, const std::string& owner,
 }
 
 void Primary::forget_client(const std::string& client, Callback<> done) {
-  commit_change(inbox_.remove_client(client), std::move(done));
+  Result<> removed = inbox_.remove_client(client);
+  if (removed) ++forgets_;
+  commit_change(std::move(removed), std::move(done));
 }
 
 void Primary::list_requests(Callback<std::vector<OpenRequest>> done) {

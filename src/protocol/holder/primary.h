@@ -31,6 +31,7 @@ class Primary {
   }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
+  bool exited_with_swaps() const;  // That an outlet has yet to answer.
   bool leased() const { return context_.now() < group_.lease_deadline(); }
 
   void submit(Submission submission, Callback<std::string> done);
@@ -49,6 +50,7 @@ class Primary {
   void amend_import(const Amendment& amendment, Callback<> done);
 
   Generation generation() const { return group_.generation(); }
+  uint64_t forgets() const { return forgets_; }  // How many clients this primary has forgotten.
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
   // It has all that the log has now.
@@ -216,6 +218,7 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
+  uint64_t forgets_ = 0;
   Policy policy_;
   Lifetime program_life_;
   std::unique_ptr<ClockReading> clock_;

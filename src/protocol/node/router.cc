@@ -40,8 +40,8 @@ Router::Router(Context& context, FindPrimary local_primary)
       local_primary_(std::move(local_primary)),
       last_call_(context.ports.clock.random() / 2) {}
 
-void Router::submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left) {
-  add({std::move(submission), std::move(done)}, std::move(caller_has_left));
+void Router::submit(Submission submission, Callback<Answer> done, Caller caller) {
+  add({.submission = std::move(submission), .done = std::move(done), .caller = std::move(caller)});
 }
 
 void Router::on(const HostId& from, Submit submit) {
@@ -58,7 +58,11 @@ void Router::on(const HostId& from, Submit submit) {
     }
     context_.send(from, std::move(submitted));
   };
-  add({std::move(submit.submission), answer, Origin{from, submit.call}, submit.generation});
+  add({.submission = std::move(submit.submission),
+       .done = answer,
+       .origin = Origin{from, submit.call},
+       .expected = submit.generation,
+       .forgets = submit.forgets});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -85,7 +89,16 @@ void Router::on(const HostId&, const Missing& missing) {
 }
 
 void Router::on(const HostId&, const Declined& declined) {
-  if (const auto found = calls_.find(declined.call); found != calls_.end()) found->second.declined = true;
+  const auto found = calls_.find(declined.call);
+  if (found == calls_.end()) return;
+  Call& call = found->second;
+  if (!declined.generation) {
+    call.declined = true;
+  } else if (declined.generation == call.sent_to && declined.forgets != call.forgets && !call.missing) {
+    era_of(call.submission.vm, call.tried_on, declined.generation, declined.forgets);
+    call.missing = true;
+    if (call.tries == 1) call.tries = 0;
+  }
   route(declined.call);
 }
 
@@ -99,7 +112,7 @@ bool Router::restarts_here(const std::string& name) const {
   return primary != nullptr && primary->holds_requests();
 }
 
-void Router::add(Call call, std::function<bool()> caller_has_left) {
+void Router::add(Call call) {
   if (const auto valid = check(call.submission); !valid) return call.done(pass_on(valid));
   Waiting& waiting = waiting_[call.submission.vm];
   // One owner's repeats can use up a limit, so an owner with few calls may go a little past it.
@@ -114,11 +127,12 @@ void Router::add(Call call, std::function<bool()> caller_has_left) {
   if (call.origin) origins_.insert(*call.origin);
   waiting.calls.insert(id);
   ++waiting.by_owner[call.submission.owner];
+  // A first try that need not wait is made whatever the caller does next.
+  auto has_left = std::exchange(call.caller.has_left, {});
   calls_.emplace(id, std::move(call));
   route(id);
-  // The first try is made whatever the caller does next.
   if (const auto found = calls_.find(id); found != calls_.end())
-    found->second.caller_has_left = std::move(caller_has_left);
+    found->second.caller.has_left = std::move(has_left);
 }
 
 void Router::route(uint64_t id) {
@@ -133,19 +147,10 @@ void Router::route(uint64_t id) {
   if (for_earlier_vm) return decline(id, *record);
   if (known && call.tried_on && call.tried_on != record->id) {
     if (call.may_have_run()) return end_with_its_vm(id);
-    call = {std::move(call.submission),     std::move(call.done), call.origin, call.expected, call.began,
-            std::move(call.caller_has_left)};
+    call = {std::move(call.submission), std::move(call.done), call.origin, call.expected, call.began,
+            std::move(call.caller),     call.forgets};
   }
-  if (Primary* primary = local_primary_(name)) {
-    if (std::exchange(call.sent_to, primary->generation()) == primary->generation() || !begin_try(id, call))
-      return;
-    if (record != nullptr) call.tried_on = record->id;
-    return primary->submit(call.submission, [this, id](Result<std::string> reply) {
-      finish(id, std::move(reply).map([&](std::string&& text) {
-        return Answer{std::move(text), context_.self()};
-      }));
-    });
-  }
+  if (Primary* primary = local_primary_(name)) return give(id, call, *primary, record);
   if (!known) return look_for(name, waiting_[name]);
   // Its takeover or hand-over is under way.
   if (record->holder == context_.self() || record->generation < call.expected) return;
@@ -153,10 +158,56 @@ void Router::route(uint64_t id) {
   decline(id, *record);
 }
 
+void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* record) {
+  const Generation generation = primary.generation();
+  if (call.sent_to == generation) return;
+  if (!call.origin) {
+    const VmId vm = record != nullptr ? record->id : VmId{};
+    if (!has_heard_caller(id, call, era_of(call.submission.vm, vm, generation, primary.forgets()))) return;
+  } else if (call.forgets && call.tries == 0) {
+    // The link between the hosts may have held it back.
+    if (call.expected < generation && record != nullptr) return decline(id, *record);
+    if (call.expected == generation && call.forgets != primary.forgets()) {
+      context_.send(call.origin->first, Declined{call.origin->second, generation, primary.forgets()});
+      return void(remove(id));
+    }
+  }
+  call.sent_to = generation;
+  if (!begin_try(id, call)) return;
+  if (record != nullptr) call.tried_on = record->id;
+  primary.submit(call.submission, [this, id](Result<std::string> reply) {
+    finish(id, std::move(reply).map([&](std::string&& text) {
+      return Answer{std::move(text), context_.self()};
+    }));
+  });
+}
+
+const Router::Era& Router::era_of(const std::string& name, VmId vm, Generation generation,
+                                  std::optional<uint64_t> forgets) {
+  Era& era = eras_[name];
+  if (era.vm != vm || era.generation != generation || era.forgets != forgets.value_or(era.forgets))
+    era = {vm, generation, forgets.value_or(0), context_.now()};
+  return era;
+}
+
+// A returning link delivers a request ahead of its caller's close.
+bool Router::has_heard_caller(uint64_t id, Call& call, const Era& era) {
+  Caller& caller = call.caller;
+  if (const auto found = probes_.find(id); found != probes_.end()) {
+    if (!found->second.answered()) return false;
+    caller.sent_after = found->second.began;
+    probes_.erase(found);
+  }
+  const Time now = context_.now();
+  if (!caller.probe || caller.sent_after >= era.known_since || now < caller.prompt_until) return true;
+  probes_[id] = {now, caller.probe()};
+  return false;
+}
+
 // A caller that has left may have had its answer elsewhere, and then have forgotten its name or replaced its
 // VM.
 bool Router::begin_try(uint64_t id, Call& call) {
-  if (call.caller_has_left && call.caller_has_left()) {
+  if (call.caller.has_left && call.caller.has_left()) {
     finish(id, fail(call.may_have_run() ? Errc::unknown : Errc::unavailable, "its caller has left"));
     return false;
   }
@@ -181,12 +232,14 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
     if (context_.level() >= kSixthLevel)
       return context_.send(record.holder, Remind{id, record.name, call.tries});
   }
-  if (!begin_try(id, call)) return;
+  const Era& era = era_of(record.name, record.id, record.generation, std::nullopt);
+  if (!has_heard_caller(id, call, era) || !begin_try(id, call)) return;
+  call.forgets = era.forgets;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
-  Submit submit{id, call.submission, record.generation};
+  Submit submit{id, call.submission, record.generation, call.forgets};
   // It may arrive so late that another VM has the name.
   if (!submit.submission.vm_id) submit.submission.vm_id = record.id;
   context_.send(record.holder, std::move(submit));
@@ -209,6 +262,8 @@ std::vector<uint64_t> Router::calls_for(const std::string& name) const {
 }
 
 void Router::reroute(const std::string& name) {
+  if (const VmRecord* record = context_.directory.find(name); record != nullptr && record->goal.deleted)
+    eras_.erase(name);
   for (const uint64_t id : calls_for(name)) route(id);
 }
 
@@ -231,6 +286,11 @@ void Router::expire_calls() {
 void Router::tick() {
   const Time now = context_.now();
   expire_calls();
+  std::vector<uint64_t> heard;
+  for (const auto& [id, probe] : probes_) {
+    if (probe.answered()) heard.push_back(id);
+  }
+  for (const uint64_t id : heard) route(id);
   const bool sweep = now - swept_at_ >= timing::kRetry;
   if (sweep) swept_at_ = now;
   std::erase_if(waiting_, [](const auto& waiting) { return waiting.second.calls.empty(); });
@@ -285,6 +345,7 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
   if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
   bytes_ -= call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.erase(*call.origin);
+  probes_.erase(id);
   return std::move(call);
 }
 

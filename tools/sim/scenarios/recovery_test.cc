@@ -670,6 +670,26 @@ TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName) {
   lift(quiet);
 }
 
+TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunAfterItsClientIsForgotten) {
+  const Request& first = settle({&E});
+  ASSERT_TRUE(answered(first, kPromised));
+  const auto late = hold(from(E) & a<Submit>());
+  bool has_left = false;
+  E.node().submit(first.submission, [](const Result<Answer>&) {}, {.has_left = [&] { return has_left; }});
+  wait(kPromptly);
+  has_left = true;
+  A.node().forget_client("vm", first.submission.client, [](const Result<>& done) { EXPECT_TRUE(done); });
+  wait(kPromptly);
+  lift(late);
+  wait(1s);
+  std::optional<size_t> names;
+  A.node().list_clients("vm", "", [&](const Result<ClientPage>& page) {
+    names = std::ranges::count(page->clients, first.submission.client, &ClientStatus::name);
+  });
+  wait(kPromptly);
+  EXPECT_EQ(names, 0);
+}
+
 TEST_F(WentBack, AnotherHostsRecordOfAnUnknownNamesakeDeposesNobody) {
   VmRecord stranger = vm().record();
   stranger.id = {7};
