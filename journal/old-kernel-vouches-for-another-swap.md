@@ -6,7 +6,16 @@ Found by the tester `journal`, a model, by reading. It is open.
 
 **Cause.** That kernel keeps only a verdict for an old number. The kernel is part of the guest's memory, so it outlives an upgrade of the hosts.
 
-**What the host could do.** No code was tried, for these reasons.
+**Why no host can answer rightly.** Take two runs on 0.2.0. One sends alice's form as number 0 and then bob's as 1. The other sends alice's as 1 and then bob's as 0. Both then make 5,000 more.
+
+- The host and the bank see the same stream in both, since a program's numbers never leave its kernel.
+- That kernel's book is the same in both: 0 and 1 were made. It has freed their fields' hashes.
+
+After the upgrade, each run posts bob's form as number 0. In the second it is a repeat, for which 0.2.0's manual promises the first outcome, 200. In the first, 200 is this bug.
+Nothing that Keel keeps differs, so any rule gives both one answer, and is wrong for one. To give both 410 would fail programs that follow that manual, for the sake of those
+that give two swaps one number, which it never allowed.
+
+**What the host could do.** No code was tried, for that reason and these.
 
 | Way | Why not |
 |---|---|

@@ -13,6 +13,9 @@ To demand a counter from the first swap would have been complete, but the releas
 
 **Cost.** Up to a sixth of the memory, only for such programs.
 
-**What is left.** There is still a limit, nine times as high or more. Each random number has some 40 bits that nothing else implies, so bounded memory must end somewhere.
+**What is left.** There is still a limit, nine times as high or more. No fix can remove it. A number that has been used must never make a second swap, so to accept
+every unused one the kernel must know the used set exactly. There are C(2^63, n) such sets, so that takes at least 63 − log2(n) bits for each number: over 5 bytes at a million. A memory of
+any size is therefore full at under 200,000 numbers for each MiB, with nothing left for the program. The disk is the guest's and is bounded too, and the bank never learns the numbers.
+A filter that errs must err towards "used", which is the same 416. Past the limit Keel refuses, and does nothing; it has warned on the console since long before.
 
-**Test.** `NumberSet.HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll`.
+**Test.** `NumberSet.HoldsRandomNumbersUpToItsLimitAndThenRefusesThemAll`. `test_random_numbers_go_on_working` is expected to fail.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_languages import SOURCES, output
 from test_restart import keel
 from test_services import Service
@@ -41,7 +42,7 @@ def test_swaps_that_wait_for_room_are_made_once_although_their_callers_leave(sha
     expect_swaps(service, 1500)
 
 
-@pytest.mark.parametrize("path", ["/large/2000", "/last/1500", "/fatal/1500"])
+@pytest.mark.parametrize("path", ["/large/2000", "/last/1500", "/fatal/1500", "/greedy/1500"])
 def test_no_swap_is_dropped_for_want_of_room_or_at_the_end(cluster, program, path):
     service = Service(cluster, program, "--memory", 16)
     with ThreadPoolExecutor() as client, stalled_bank(cluster):
@@ -65,6 +66,39 @@ def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended(cluste
     cluster.bank("behave", reply_ms=[300, 301])
     service.restart("--grace", 1.5)
     expect_swaps(service, 8000)
+
+
+def test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room(cluster, program):
+    service = Service(cluster, program)
+    cluster.bank("behave", reply_ms=[300, 301])
+    service.ask(path="/swaps/8000")
+    service.restart("--finish-within", 0, "--grace", 0, "--up-after", 0)
+    expect_swaps(service, 8000)
+
+
+def kill_beside_a_silent_bank(cluster, program):
+    service = Service(cluster, program)
+    with stalled_bank(cluster):
+        service.ask(path="/swaps/1500")
+        service.restart("--finish-within", 0, "--grace", 0, "--up-after", 0)
+    return service
+
+
+def test_a_kill_does_not_wait_for_a_silent_bank(cluster, program):
+    service = kill_beside_a_silent_bank(cluster, program)
+    assert "wait for room" in keel(cluster, "vm", "logs", service.name).stdout
+
+
+@open_bug("waiting-swaps-vanish-when-the-program-ends, by `--finish-within` beside a silent bank")
+def test_a_kill_beside_a_silent_bank_keeps_the_swaps_that_wait_for_room(cluster, program):
+    assert kill_beside_a_silent_bank(cluster, program).swaps_issued() == 1500
+
+
+@open_bug("k18-random-numbers-get-416")
+def test_random_numbers_go_on_working(cluster, program):
+    service = Service(cluster, program, "--memory", 8)
+    service.ask(path="/random/160000")
+    assert service.swaps_issued() == 160000
 
 
 def test_swaps_go_on_although_the_program_has_used_up_the_memory(cluster, program):

@@ -66,8 +66,7 @@ def slow_bank(c):
 
 
 @pytest.mark.parametrize("manner", [
-    "", "graceful", "stubborn", "cancelling", "impatient",
-    pytest.param("hesitant", marks=open_bug("held-swaps-are-paid-behind-the-books"))])
+    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent"])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
@@ -77,6 +76,26 @@ def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, s
     started(c, "restart", vm, "--grace", 2 if manner == "stubborn" else 30, program="/payer")
     assert len(exported_file(c, vm, "/ledger", tmp_path / "export").split()) == c.vm(vm)["swaps_issued"]
     assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")
+
+
+def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_bank, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(c, "create", "forgetful", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
+            program="/payer")
+    assert c.call("PUT", "/v1/vms/forgetful/inbox/desk/1?path=/pay?forgetful").status == 200
+    c.wait_for_vm("forgetful", lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", "forgetful", program="/payer")
+
+
+@pytest.mark.parametrize("end", ["grace=0", "grace=1", "outgrow"])
+def test_a_killed_program_leaves_no_robust_mutex_locked(c, end, tmp_path):
+    vm = "locks-" + end.replace("=", "-")
+    shutil.copy(STARTER, tmp_path / "app")
+    started(c, "create", vm, "--root", tmp_path, "--disk", 32, "--", "lock", "ignore-term", program="/app")
+    if end == "outgrow":
+        put(c, vm, 1, "do outgrow")
+    started(c, "restart", vm, "--up-after", 0, *([] if end == "outgrow" else [f"--{end}"]), program="/app")
+    assert c.send(vm, "count") == "1"
 
 
 def test_a_program_with_the_devices_that_always_has_a_swap_open_is_restarted(c, slow_bank):
@@ -194,6 +213,25 @@ def test_a_job_that_ignores_sigterm_and_finishes_in_its_grace_does_not_run_again
     c.keel("vm", "restart", "job", back=True)
     vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
     assert vm["swaps_issued"] == 1
+
+
+@pytest.mark.parametrize("work_left_ms", [
+    1500, pytest.param(0, marks=open_bug("a job that happens to finish just after its SIGTERM runs again"))])
+def test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again(c, work_left_ms):
+    vm = f"handler-{work_left_ms}"
+    # The signal ends the first sleep.
+    started(c, "create", vm, "--up-after", 0.1, "--", "handle-term", "swap=bonus", "sleep=600000",
+            f"sleep={work_left_ms}", "exit=0")
+    started(c, "restart", vm, "--")
+    c.keel("vm", "restart", vm, back=True)
+    assert c.vm(vm)["state"] == "exited" and c.vm(vm)["swaps_issued"] == 1
+
+
+def test_a_server_that_is_slow_to_stop_runs_again(c):
+    started(c, "create", "slow", "--disk", 1, "--", "swap=opened", "save-on-term", "slow-term")
+    started(c, "restart", "slow", "--")
+    c.keel("vm", "restart", "slow", back=True)
+    assert c.send("slow", "count") == "1"
 
 
 @pytest.mark.parametrize("way", ["signalfd", "sigpending"])

@@ -297,7 +297,7 @@ bool send_signal(const siginfo_t& info, Thread* thread) {
   if (std::ranges::any_of(list, same)) return true;
   if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
   list.push_back(info);
-  if (signal == SIGTERM && !took_term && before_term != nullptr) before_term();
+  if ((signal == SIGKILL || (signal == SIGTERM && !took_term)) && before_term != nullptr) before_term();
   signal_sent.wake();
   if (thread == nullptr) {
     wake_a_taker(signal);

@@ -68,7 +68,8 @@ struct Control {
   std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
   std::atomic<uint32_t> report_up;
   std::atomic<uint64_t>
-      terminate;  // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
+      terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
+  std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
   std::atomic<int64_t> clock_ns, clock_wall_ns;  // MachineStart::clock. Before the first lease.
   std::atomic<uint32_t> hold_swaps;
   std::atomic<int64_t> lease_ns;
@@ -79,10 +80,13 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next three are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next six are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
   std::atomic<uint32_t> took_no_term;
+  std::atomic<uint32_t> only_swaps;
+  std::atomic<uint32_t> expects_caller;
+  std::atomic<uint32_t> sees_to_end;
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
   std::atomic<int64_t> slept_ns;
   std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.

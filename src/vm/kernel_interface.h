@@ -67,6 +67,8 @@ enum class KernelCall : uint32_t {
   // (). The program has ended, so this runner holds back none of its last swaps. A restart that spares swaps
   // kills no guest that has some open.
   passes_hold,
+  // (bool). Whether the program may be between two tries of a swap, and so still waits for its outcome.
+  expects_caller,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those
@@ -75,6 +77,8 @@ inline constexpr uint64_t kBriefly = uint64_t{1} << 40;
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
 inline constexpr uint64_t kKernelVersion = 2;
+// From this one on, a kernel tells of a SIGTERM, and sends its last swaps and frees its mutexes at the end.
+inline constexpr uint64_t kFirstToSeeToEnd = 2;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
 enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };

@@ -71,6 +71,7 @@ class RunnerMachine final : public Machine {
     link_->report_up(start_.report_up);
     link_->set_clock(start_.clock);
     if (start_.terminate) link_->terminate(*start_.terminate);
+    if (start_.kill) link_->kill_program();
     // A prepared runner has rung already.
     if (std::exchange(started_, false)) asio::post(shared_.core, lifetime_.guard([this] { note_start(); }));
   }
@@ -107,7 +108,7 @@ class RunnerMachine final : public Machine {
   Duration cpu_time() const override { return link_ ? link_->process().cpu_time() : Duration{}; }
 
   std::optional<Duration> own_time() const override {
-    return link_ ? cpu_time() + link_->time_asleep() : Duration{};
+    return link_ ? cpu_time() + link_->time_asleep() : own_time_at_exit_;
   }
 
   bool is_idle() const override { return link_ != nullptr && link_->is_idle(); }
@@ -213,6 +214,7 @@ class RunnerMachine final : public Machine {
     if (!std::exchange(fresh_input_, false) && epoch.inputs_taken == 0)
       link_->process().set_slice(kUsualSlice);
     if (epoch.exit) vitals_at_exit_ = link_->vitals();
+    if (epoch.exit) own_time_at_exit_ = own_time();
     if (epoch.last) stop();
     const auto callback = start_.on_epoch;  // It may destroy this machine.
     callback(std::move(epoch));
@@ -247,6 +249,7 @@ class RunnerMachine final : public Machine {
   uint64_t untaken_inputs_ = 0;
   size_t idle_rings_ = 0;
   std::optional<Vitals> vitals_at_exit_;
+  std::optional<Duration> own_time_at_exit_ = Duration{};
   bool fresh_input_ = false;  // Since the last epoch.
   bool started_ = false;
   bool finishing_ = false;

@@ -32,6 +32,7 @@ class RunnerLink {
   void allow_large_replies() { control_.large_replies = 1; }
   bool started() const { return control_.started != 0; }
   void terminate(uint64_t restart) { control_.terminate = restart | 1; }
+  void kill_program() { control_.kill = 1; }
   void set_clock(GuestClock clock) {
     control_.clock_ns = clock.monotonic_ns;
     control_.clock_wall_ns = clock.wall_ns;

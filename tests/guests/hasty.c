@@ -1,14 +1,16 @@
 // A service that leaves before it has finished. A request for /exit/CODE gets a response that only the exit
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
-// aborts. /term/COUNT posts at SIGTERM, and exits.
+// aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
+// /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 #include <netinet/in.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 static int post_swaps(int first, int count, int value_size) {
@@ -22,6 +24,17 @@ static int post_swaps(int first, int count, int value_size) {
     dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
   }
   return outlet;
+}
+
+static void post_random(int waits) {
+  const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
+  const int outlet = socket(AF_INET, SOCK_STREAM, 0);
+  if (connect(outlet, (const struct sockaddr*)&address, sizeof address) != 0) abort();
+  char form[64];
+  const int size = snprintf(form, sizeof form, "number=%ld&key=k&value=v", random() << 31 | random());
+  dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
+  if (waits && read(outlet, form, sizeof form) <= 0) abort();
+  close(outlet);
 }
 
 int main(void) {
@@ -48,7 +61,9 @@ int main(void) {
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }
-    if (strcmp(kind, "large") == 0) {
+    if (strcmp(kind, "random") == 0) {
+      for (int post = 0; post < count; ++post) post_random(post % 500 == 499);
+    } else if (strcmp(kind, "large") == 0) {
       for (int post = 0; post < count; post += 2) close(post_swaps(post, 2, 4000));
     } else if (strcmp(kind, "spent") == 0) {
       post_swaps(0, count / 2, 1);
@@ -68,6 +83,11 @@ int main(void) {
     }
     if (strcmp(kind, "last") == 0) return 0;
     if (strcmp(kind, "fatal") == 0) abort();
+    if (strcmp(kind, "greedy") == 0) {
+      const size_t size = (size_t)1 << 30;
+      memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), 1,
+             size);
+    }
     close(client);
   }
 }

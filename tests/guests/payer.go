@@ -1,7 +1,8 @@
 // Once asked, it pays without end with eight workers, and notes each payment in /ledger when it is made.
 // /pay?stubborn also has it ignore SIGTERM, and /pay?graceful end at that, after one last payment.
 // /pay?cancelling has it cancel its calls and end, and /pay?impatient time out and send each form again.
-// /pay?hesitant has it wait a second before that.
+// /pay?hesitant has it wait a second before that, /pay?persistent time out on every try, and
+// /pay?forgetful never try again.
 package main
 
 import (
@@ -24,6 +25,7 @@ var numbers atomic.Int64
 var working sync.RWMutex
 var patience time.Duration // For the first try.
 var hesitation time.Duration
+var manner string
 var calls, cancel = context.WithCancel(context.Background())
 
 func pay(ledger *os.File) {
@@ -34,6 +36,13 @@ func pay(ledger *os.File) {
 		return client.Do(request)
 	}
 	response, err := post(http.Client{Timeout: patience})
+	if manner == "forgetful" && err != nil {
+		return
+	}
+	for manner == "persistent" && err != nil {
+		time.Sleep(hesitation)
+		response, err = post(http.Client{Timeout: patience})
+	}
 	if patience != 0 && err != nil {
 		time.Sleep(hesitation)
 		response, err = post(http.Client{})
@@ -52,10 +61,12 @@ func pay(ledger *os.File) {
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.RawQuery == "impatient" {
+		if manner = r.URL.RawQuery; manner == "impatient" || manner == "forgetful" {
 			patience = 20 * time.Millisecond
 		} else if r.URL.RawQuery == "hesitant" {
 			patience, hesitation = 20*time.Millisecond, time.Second
+		} else if manner == "persistent" {
+			patience, hesitation = 20*time.Millisecond, 300*time.Millisecond
 		} else if r.URL.RawQuery != "" {
 			terms := make(chan os.Signal, 1)
 			signal.Notify(terms, syscall.SIGTERM)

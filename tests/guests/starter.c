@@ -9,12 +9,16 @@
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
+#include <errno.h>
+#include <fcntl.h>
 #include <keel/guest.h>
 #include <poll.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
@@ -57,6 +61,22 @@ static void watch_for_term(int polls) {
   exit(0);
 }
 
+static void do_nothing(int signal) { (void)signal; }
+
+// Takes a robust mutex in a file, and never gives it up.
+static void lock_file(void) {
+  const int file = open("/lock", O_CREAT | O_RDWR | O_CLOEXEC, 0600);
+  const int fresh = lseek(file, 0, SEEK_END) == 0;
+  if (ftruncate(file, sizeof(pthread_mutex_t)) != 0) abort();
+  pthread_mutex_t* mutex = mmap(NULL, sizeof(pthread_mutex_t), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  pthread_mutexattr_t robust;
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  pthread_mutexattr_setpshared(&robust, PTHREAD_PROCESS_SHARED);
+  if (fresh) pthread_mutex_init(mutex, &robust);
+  if (pthread_mutex_trylock(mutex) != (fresh ? 0 : EOWNERDEAD)) abort();
+}
+
 static void start_with(char* step) {
   const char* value = strchr(step, '=');
   const long number = value ? strtol(value + 1, NULL, 10) : 0;
@@ -82,6 +102,13 @@ static void start_with(char* step) {
   if (strcmp(step, "swap-on-term") == 0) swaps_on_term = 1;
   if (strcmp(step, "stay-on-term") == 0) stays_on_term = 1;
   if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
+  if (strcmp(step, "handle-term") == 0) signal(SIGTERM, do_nothing);
+  if (strcmp(step, "lock") == 0) lock_file();
+  if (strcmp(step, "outgrow") == 0) {
+    const size_t size = (size_t)1 << 30;
+    memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), 1,
+           size);
+  }
   if (is(step, "watch-term=")) watch_for_term(is(value, "=signalfd"));
   if (strcmp(step, "abort") == 0) abort();
   if (strcmp(step, "keep-swapping") == 0) {

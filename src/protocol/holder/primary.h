@@ -65,6 +65,12 @@ class Primary {
     CheckpointNumber number;
     std::function<void()> action;
   };
+  struct Kill {
+    Duration since{};  // By `leased_`, like the next.
+    Duration progress{};
+    uint64_t answered = 0;   // Swaps.
+    bool by_kernel = false;  // Else the program just ends where it is.
+  };
   struct Restart : RestartProgress {
     std::optional<NewProgram> with;  // A later holder has it only once the caller has repeated its request.
     std::vector<Callback<>> waiters;
@@ -93,6 +99,7 @@ class Primary {
     uint32_t pages_stored = 0;
     CheckpointNumber last_stored = 0;
     bool overdue = false;
+    std::optional<Kill> kill;
     std::optional<std::map<uint32_t, std::string>> switched;  // Patches that `lay_files` holds, by block.
     Lifetime life;
 
@@ -100,6 +107,7 @@ class Primary {
       trial.reset();
       life.renew();
       asked = overdue = false;
+      kill.reset();
       switched.reset();
     }
   };
@@ -137,6 +145,8 @@ class Primary {
   bool images_ready();
   MachineStart machine_start(const OutletNames& outlets) const;
   void start_machine();
+  void note_vitals();
+  bool worked_on_after_term() const;
 
   // primary_restart.cc
   bool keeps_releases() const;
@@ -181,7 +191,7 @@ class Primary {
   Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
   bool knows_clock();
   bool bring_to_rest();
-  void kill_program(const std::string& why);
+  bool kill_program(const std::string& why);
   bool policy_restarts() const;
   void follow_policy();
   void restart_by_policy(const Program& program, const Result<Bytes>& image);
@@ -221,6 +231,7 @@ class Primary {
   uint64_t forgets_ = 0;
   Policy policy_;
   Lifetime program_life_;
+  Vitals vitals_;  // As the present program's runner last said.
   std::unique_ptr<ClockReading> clock_;
   Time start_after_ = kLongAgo;
   std::string runner_trouble_;

@@ -5,6 +5,7 @@
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
 #include "protocol/limits.h"
+#include "protocol/restart_policy.h"
 #include "protocol/secrets.h"
 
 namespace keel {
@@ -17,6 +18,8 @@ constexpr Duration kRunnerStart = 1200ms;
 // Enough to keep a service busy for an epoch. The rest wait where another owner's can pass them.
 constexpr size_t kMostUnaccepted = 64;
 
+constexpr Duration kPromptExit = 1s;  // After a SIGTERM.
+
 Haste haste_of(const Epoch& epoch) {
   if (epoch.last) return Haste::all;
   return epoch.swaps.empty() && epoch.replies.empty() ? Haste::none : Haste::majority;
@@ -25,6 +28,7 @@ Haste haste_of(const Epoch& epoch) {
 }  // namespace
 
 void Primary::drive_machine(bool handing_over) {
+  note_vitals();
   if (restart_) drive_restart(handing_over);
   handing_over_ = handing_over;
   if (!handing_over) follow_policy();
@@ -52,6 +56,10 @@ void Primary::drive_machine(bool handing_over) {
   const Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
                   epochs_ - unapplied_epochs_.size()};
   if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
+}
+
+void Primary::note_vitals() {
+  if (machine_) vitals_ = machine_->vitals().value_or(vitals_);
 }
 
 bool Primary::should_run() const {
@@ -100,6 +108,7 @@ void Primary::start_machine() {
   // After a failure, that also brings forward the epoch which shows that all is well.
   start.report_up = journal_.state().up_after || failures_ > 0;
   if (in_phase(RestartPhase::stopping)) start.terminate = restart_->stops_for.value_or(restart_->id);
+  start.kill = restart_ && restart_->kill;
   machine_ = context_.ports.machines.start(std::move(start));
   if (serves_http()) {
     for (const uint64_t ticket : inbox_notes::ended_tickets(journal_.state())) machine_->abandon(ticket);
@@ -157,6 +166,7 @@ void Primary::on_epoch(Epoch epoch) {
              .last = true};
   }
   if (defers_stop(epoch)) return wake();
+  note_vitals();
   // A program's time counts from when it has its files.
   if (epoch.switching && started_ && leased_ - launched_at_ < kFilesPatience) {
     started_ = leased_;
@@ -224,11 +234,23 @@ void Primary::record_epoch(Epoch& epoch) {
     journal_.record(device::Starting{});
   // A job that has run to its end in its grace must not be run again if the restart is taken back.
   if (epoch.exit == GuestExit{} && in_phase(RestartPhase::stopping) && !serves_http() &&
-      machine_->vitals().value_or(Vitals{}).took_no_term) {
+      (vitals_.took_no_term || worked_on_after_term())) {
+    if (!vitals_.took_no_term) {
+      journal_.record(device::Printed{
+          "keel: the program went on after SIGTERM and exited with 0, so it counts as a finished job\n"});
+    }
     restart_->old_exit = epoch.exit;
     record_progress();
   }
   if (epoch.exit) record_exit(*epoch.exit);
+}
+
+// A program that has seen the signal may have exited because of it, or regardless. A job that is run again
+// pays again, so one that looks like a job and took its time counts as finished. This machine sent the
+// signal.
+bool Primary::worked_on_after_term() const {
+  return vitals_.only_swaps && machine_->own_time().value_or(Duration{}) >= kPromptExit &&
+         restart_policy::of(program()->environment) != restart_policy::kAlways;
 }
 
 void Primary::record_exit(GuestExit exit) {

@@ -8,6 +8,9 @@
 namespace keel {
 namespace {
 
+constexpr Duration kStalledKill = 2s;
+constexpr Duration kLongestKill = 30s;  // So that a guest cannot swap its way out of `--finish-within`.
+
 // A policy's wait doubles between these. A program that has lasted for the longer starts again from the
 // shorter.
 constexpr Duration kFirstBackOff = 100ms;
@@ -51,6 +54,7 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   inbox_.withdraw_unsuited();
   headroom_.reset();
   old_kernel_ = false;
+  vitals_ = {};
   return Bytes(std::move(changes));
 }
 
@@ -62,10 +66,24 @@ bool Primary::bring_to_rest() {
   return !machine_;
 }
 
-void Primary::kill_program(const std::string& why) {
-  KEEL_ASSERT(!machine_);
-  if (!why.empty()) journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
+// A kernel may hold swaps whose callers have left, and knows the program's robust mutexes. So the next
+// machine gives it the SIGKILL, and it is cut short only if it gets nowhere. False until the program has
+// ended.
+bool Primary::kill_program(const std::string& why) {
+  std::optional<Kill>& kill = restart_->kill;
+  const auto [answered, unanswered] = count_swaps();
+  if (!kill) {
+    if (!bring_to_rest()) return false;
+    if (!why.empty()) journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
+    kill = {.since = leased_, .progress = leased_, .answered = answered, .by_kernel = vitals_.sees_to_end};
+  }
+  const bool outlet_answered = std::exchange(kill->answered, answered) != answered;
+  if (restart_->spares_swaps ? outlet_answered || unanswered > 0
+                             : outlet_answered && leased_ - kill->since < kLongestKill)
+    kill->progress = leased_;
+  if ((kill->by_kernel && leased_ - kill->progress < kStalledKill) || !bring_to_rest()) return false;
   record_exit({.signal = SIGKILL});
+  return true;
 }
 
 bool Primary::policy_restarts() const {

@@ -359,6 +359,10 @@ std::pair<uint64_t, uint64_t> Primary::count_swaps() const {
 bool Primary::awaits_outcome() const {
   const DeviceState& state = journal_.state();
   if (state.exit) return false;
+  // After SIGTERM the restart cannot be refused, so the wait for a caller must end.
+  const std::optional<Duration> held = restart_->holds_swaps_since;
+  if (vitals_.expects_caller && !(in_phase(stopping) && held && leased_ - *held >= restart_->finish_within))
+    return true;
   if (!serves_http() && state.open.empty()) {
     const auto is_past = [&](const auto& first) { return state.stream(first.first).learned >= first.second; };
     return count_swaps().second > 0 &&
@@ -468,15 +472,10 @@ void Primary::stop_old_program() {
   restart.awaits_outlet = outlet_is_silent() && restart.spares_swaps && !journal_.state().exit;
   if (restart.awaits_outlet && started_) started_ = leased_;
   if (!journal_.state().exit) {
-    if (restart.grace == Duration{}) {
-      if (!bring_to_rest()) return;
-      kill_program("");
-    } else if (is_overdue(restart.grace) && settles_swaps() && bring_to_rest()) {
-      kill_program(fmt::format("did not end within {:g} s of SIGTERM",
-                               std::chrono::duration<double>(restart.grace).count()));
-    } else {
-      return;
-    }
+    const bool at_once = restart.grace == Duration{};
+    if (!restart.kill && !at_once && !(is_overdue(restart.grace) && settles_swaps())) return;
+    const double seconds = std::chrono::duration<double>(restart.grace).count();
+    if (!kill_program(at_once ? "" : fmt::format("did not end within {:g} s of SIGTERM", seconds))) return;
   }
   restart.awaits_start = restart.awaits_outlet = false;
   if (const auto& old = restart.before.current; restart.once && old && old->number == restart.next.number)
@@ -493,10 +492,14 @@ bool Primary::is_overdue(Duration limit) {
 // A stopped VM makes no swap. So the epoch is dropped, and the program goes on from the one before.
 bool Primary::defers_stop(const Epoch& epoch) {
   if (!in_phase(stopping) || group_.record().goal.run || epoch.swaps.empty()) return false;
+  machine_.reset();
+  if (restart_->kill) {
+    restart_->kill->by_kernel = false;
+    return true;
+  }
   restart_->awaits_start = true;
   restart_->overdue = false;
   restart_->holds_swaps_since.reset();
-  machine_.reset();
   return true;
 }
 
@@ -591,13 +594,14 @@ Bytes Primary::with_switch(Bytes changes) const {
 // judged.
 std::optional<std::string> Primary::start_verdict(const Release& release) {
   const DeviceState& state = journal_.state();
-  if (state.exit) return why_not_up(release.program, *state.exit);
-  if (!state.up_after || !group_.record().goal.run) return "";
-  if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within) ||
-      !bring_to_rest())
-    return std::nullopt;
+  if (!restart_->kill) {
+    if (state.exit) return why_not_up(release.program, *state.exit);
+    if (!state.up_after || !group_.record().goal.run) return "";
+    if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within))
+      return std::nullopt;
+  }
   const std::string why = why_not_up(release.program, release.start_within);
-  kill_program(why);
+  if (!state.exit && !kill_program(why)) return std::nullopt;
   return why;
 }
 

@@ -56,6 +56,9 @@ struct Vitals {
   bool old_kernel = false;  // An earlier release loaded it.
   bool took_no_term =
       false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
+  bool only_swaps = false;      // It has made swaps, and has never taken a request or waited for one.
+  bool expects_caller = false;  // A service may be between two tries of a swap.
+  bool sees_to_end = false;     // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within
@@ -161,7 +164,8 @@ struct MachineStart {
   std::shared_ptr<const DiskSnapshot> disk;
   // The program gets SIGTERM, unless an earlier machine has already sent it for the restart with this id.
   std::optional<uint64_t> terminate;
-  GuestClock clock;  // From which a newly loaded program's goes on.
+  bool kill = false;  // It gets SIGKILL instead. Only for a guest with Vitals::sees_to_end.
+  GuestClock clock;   // From which a newly loaded program's goes on.
 };
 
 struct Program;

@@ -21,6 +21,9 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
   if (guest.state.not_serving == 0 || first_kernel) guest.link.send_up();
   auto input = guest.inputs.peek(wanted.outcomes_only);
   if (!input && deadline > 0) {
+    const auto is_open = [](const SwapNumbers& numbers) { return numbers.open() > 0; };
+    if (!wanted.outcomes_only && std::ranges::none_of(guest.outlets, is_open))
+      guest.state.awaited_request = 1;
     const KernelState& kernel = guest.state.kernel;
     const bool thread = kernel.turn != 0;
     if (!thread || kernel.limits.may_wait != 0) {
@@ -41,6 +44,8 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     const auto [outlet, number] = SwapId::unpack(event.number);
     uint64_t& oldest_open = guest.outlets.at(outlet).oldest_open;
     oldest_open = std::max(oldest_open, number + 1);
+  } else {
+    guest.state.awaited_request = 1;
   }
   input->event.copy(guest.memory.writable(address, input->event.size()), input->event.size());
   if (wanted.owner) {
@@ -86,6 +91,7 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   const std::string_view value = memory.readable(call.value, call.value_size);
   // A guest that took this for what a key holds must neither store it nor try again with it for ever.
   if (expected == KEEL_TOO_LARGE_TEXT || value == KEEL_TOO_LARGE_TEXT) return -EMSGSIZE;
+  guest.state.made_swap = 1;
   guest.link.send_swap(outlet, memory.readable(call.key, call.key_size), expected, value);
   return static_cast<int64_t>(SwapId{outlet, numbers.next++}.pack());
 }

@@ -11,7 +11,6 @@ namespace keel::vm {
 namespace {
 
 constexpr size_t kFewPages = 128;
-constexpr uint64_t kFirstToTellOfTerm = 2;  // Of the kernel's versions.
 constexpr uint32_t kReservedFrames = 16;
 constexpr uint32_t kMostReservedShare = 16;
 
@@ -66,12 +65,19 @@ uint32_t Guest::largest_mapping() const {
   return longest - std::min(longest, (reserved_frames() + 1) * space_.frame_size());
 }
 
+bool Guest::kernel_sees_to_end() const {
+  return state.kernel.with_services != 0 && state.signaller != 0 && state.kernel_version >= kFirstToSeeToEnd;
+}
+
 void Guest::show_vitals() {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
              .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion,
              .took_no_term = state.took_term == 0 &&
-                             (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToTellOfTerm)});
+                             (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
+             .only_swaps = state.made_swap != 0 && state.awaited_request == 0,
+             .expects_caller = state.expects_caller != 0,
+             .sees_to_end = kernel_sees_to_end()});
 }
 
 void Guest::note(const char* format, ...) {
@@ -91,6 +97,7 @@ void Guest::exit(int code, int signal) {
 
 void Guest::crash(int signal, uint64_t address) {
   if (signal == SIGTERM && state.terminated_for != 0) return exit(0, signal);  // It was asked to.
+  if (signal == SIGKILL && state.killed != 0) return exit(0, signal);
   const char* name = sigabbrev_np(signal);
   note("the guest crashed: SIG%s at instruction %#lx, address %#lx", name != nullptr ? name : "RT",
        registers.rip, address);

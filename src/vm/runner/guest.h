@@ -35,6 +35,7 @@ class Guest {
   void trim();
   // Frames that the program cannot ask for. They are for the kernel, and for stacks that grow.
   uint32_t reserved_frames() const;
+  bool kernel_sees_to_end() const;  // See Vitals.
   // The most pages that the program could map in one piece.
   uint32_t largest_mapping() const;
   void show_vitals();

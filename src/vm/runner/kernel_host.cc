@@ -198,6 +198,10 @@ bool KernelHost::serve_call() {
     case KernelCall::passes_hold:
       guest_.link.pass_hold();
       break;
+    case KernelCall::expects_caller:
+      guest_.state.expects_caller = a;
+      guest_.show_vitals();
+      break;
     case KernelCall::takes_term:
       guest_.state.took_term = 1;
       break;

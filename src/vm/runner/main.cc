@@ -15,6 +15,7 @@ namespace keel::vm {
 namespace {
 
 constexpr uint64_t kGeneralProtection = 13;
+constexpr uint32_t kShareForEnd = 8;  // Of the reserved frames.
 
 // When memory runs out, the kernel is to kill one guest, which resumes, and not the daemon with all of them.
 void be_killed_first() {
@@ -36,13 +37,27 @@ class Runner {
       termination_.begin();
       while (guest_.state.exited == 0) step();
     } catch (const OutOfMemory& error) {
-      guest_.note("the guest ran out of memory: no page is free for address %#lx", error.address);
+      note_no_memory(error.address);
       guest_.exit(0, SIGKILL);
     }
     scheduler_.end();
   }
 
  private:
+  void note_no_memory(uint64_t address) {
+    guest_.note("the guest ran out of memory: no page is free for address %#lx", address);
+  }
+
+  // A kernel needs these to see to its program's end.
+  bool takes_last_frames(uint64_t address) const {
+    const AddressSpace& space = guest_.memory.space();
+    const uint32_t reserve = guest_.reserved_frames();
+    // The count of free pages spares most faults the search.
+    return space.free_pages() < 2 * reserve * space.frame_size() && kernel_.thread_running() &&
+           guest_.kernel_sees_to_end() && !space.image_page(page_of(address)) &&
+           !space.has_frames(reserve / kShareForEnd + 1);
+  }
+
   void step() {
     system_calls_.finish();
     scheduler_.yield();
@@ -94,6 +109,11 @@ class Runner {
       trap.signal = SIGSEGV;
       trap.code = mapped ? SEGV_ACCERR : SEGV_MAPERR;
       on_crash(trap);
+    } else if (takes_last_frames(trap.address)) {
+      note_no_memory(trap.address);
+      guest_.state.killed = 1;
+      trap.signal = SIGKILL;
+      kernel_.stop_thread(Stop::fault, trap);
     } else if (trap.access() == PROT_WRITE) {
       memory.writable(trap.address, 1);
     } else {

@@ -30,8 +30,16 @@ void Termination::begin() {
   if (!due() || guest_.state.exited != 0) return;
   if (kernel_.thread_running()) kernel_.stop_thread(Stop::deadline);
   if (kernel_.loaded()) return;
+  system_calls_.serve({SYS_tgkill, {kGuestPid, kGuestPid, take_signal()}});
+}
+
+uint64_t Termination::take_signal() {
+  if (kills_) {
+    guest_.state.killed = 1;
+    return SIGKILL;
+  }
   guest_.state.terminated_for = wanted_;
-  system_calls_.serve({SYS_tgkill, {kGuestPid, kGuestPid, SIGTERM}});
+  return SIGTERM;
 }
 
 // Only between turns is the kernel sure to be in the middle of nothing.
@@ -40,10 +48,10 @@ bool Termination::replaces_call() {
   const auto call = static_cast<KernelCall>(registers.rdi);
   if (!due() || !kernel_.loaded() || (call != KernelCall::run_thread && call != KernelCall::idle))
     return false;
-  guest_.state.terminated_for = wanted_;
+  const uint64_t signal = take_signal();
   const uint64_t signaller = guest_.state.signaller != 0 ? guest_.state.signaller : find_signaller();
   const uint64_t arguments = registers.rsp - kBelowFrames;
-  if (signaller == 0 || system_calls_.put(arguments, SystemCall{SYS_kill, {kGuestPid, SIGTERM}}) != 0) {
+  if (signaller == 0 || system_calls_.put(arguments, SystemCall{SYS_kill, {kGuestPid, signal}}) != 0) {
     guest_.note("SIGTERM cannot be sent: the guest has overwritten its kernel");
     return false;
   }

@@ -1,4 +1,4 @@
-// Sends a restart's SIGTERM to the program, whichever kernel it has.
+// Sends a restart's SIGTERM or SIGKILL to the program, whichever kernel it has.
 #pragma once
 
 #include "vm/runner/kernel_host.h"
@@ -16,13 +16,17 @@ class Termination {
   bool replaces_call();
 
  private:
-  bool due() const { return wanted_ != 0 && guest_.state.terminated_for != wanted_; }
+  bool due() const {
+    return kills_ ? guest_.state.killed == 0 : wanted_ != 0 && guest_.state.terminated_for != wanted_;
+  }
+  uint64_t take_signal();
   uint64_t find_signaller();
 
   Guest& guest_;
   KernelHost& kernel_;
   SystemCalls& system_calls_;
   const uint64_t wanted_ = channel().control.terminate;
+  const bool kills_ = channel().control.kill != 0;
 };
 
 }  // namespace keel::vm

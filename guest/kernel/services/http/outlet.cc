@@ -2,6 +2,7 @@
 #include <boost/url/parse.hpp>
 #include <list>
 
+#include "kernel/clocks.h"
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
@@ -13,12 +14,15 @@ namespace keel::kernel {
 namespace {
 
 constexpr size_t kMostFormBytes = 32 * KiB;  // The largest swap, with every byte escaped.
+// A caller that closes sooner never meant to wait.
+constexpr int64_t kShortestTimeout = kSecond / 200;
 
 struct Client {
   std::optional<HttpConnection<true>> connection;
   std::optional<SwapForm> form;  // Until it is answered.
   SwapBook* book = nullptr;
   SwapPointer swap;
+  int64_t asked_at = 0;
   std::optional<Reaction> waiting;
   bool told_to_continue = false;
   bool closing = false;
@@ -57,9 +61,14 @@ void respond(Client& client, std::string response, bool in_step = true) {
 // A form that has been written cannot be refused, since its caller may not wait to hear that.
 void hold_callers_while_full() { listener->hold_connections(std::ranges::any_of(books, &SwapBook::full)); }
 
+bool has_timed_out(const Client& client) {
+  return client.connection->socket->peer_closed() && now() - client.asked_at >= kShortestTimeout;
+}
+
 // The swap goes on, and so do any behind it on the connection.
 void go_on_without_caller(Client& client) {
   if (!client.swap) client.book->send_when_able(*client.form);
+  if (has_timed_out(client)) client.book->note_caller_left(client.form->number);
   if (client.waited_at_term) client.book->mark_awaited(client.form->number);
   hold_callers_while_full();
   next_request(client, !client.connection->reader.message().keep_alive());
@@ -80,6 +89,7 @@ void take_request(Client& client) {
   }
   client.book = book->second;
   if (request.method == "POST") client.form = read_swap_form(request.body);
+  client.asked_at = now();
   client.asked_before_term = !has_taken_term();
   if (client.form) return;
   respond(client, response_text(http::status::bad_request,
@@ -110,6 +120,7 @@ bool advance(Clients::iterator client) {
   }
   if (!client->swap) client->swap = client->book->ask(*client->form);
   if (client->swap && !client->swap->response.empty()) {
+    has_timed_out(*client) ? client->book->note_caller_left(client->form->number) : Absence::note_answer();
     respond(*client, client->swap->response);
     return true;
   }
@@ -133,10 +144,11 @@ void accept_clients() {
 // A caller may give up because of the signal, and then looks like one that never meant to wait.
 void note_waiting_callers() {
   for (Client& client : clients) {
-    if (!client.form || !client.connection->socket->peer_watched()) continue;
+    if (!client.form || !(client.connection->socket->peer_watched() || has_timed_out(client))) continue;
     client.waited_at_term = true;
     client.book->mark_awaited(client.form->number);
   }
+  std::ranges::for_each(books, &SwapBook::mark_retried);
 }
 
 bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }

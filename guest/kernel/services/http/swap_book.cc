@@ -84,8 +84,11 @@ std::string SwapBook::response_for_old(uint64_t number, uint64_t hash) const {
 SwapPointer SwapBook::ask(const SwapForm& form) {
   const uint64_t number = form.number;
   const uint64_t hash = form.hash(seed_);
-  if (const auto known = recent_.find(number); known != recent_.end())
-    return known->second->hash == hash ? known->second : answered(taken_text());
+  if (const auto known = recent_.find(number); known != recent_.end()) {
+    if (known->second->hash != hash) return answered(taken_text());
+    known->second->absence.end();
+    return known->second;
+  }
   if (old_numbers_.has(number) != NumberSet::Has::no) return answered(response_for_old(number, hash));
   SwapPointer swap = undecided(number, hash);
   Swaps fresh{{number, swap}};
@@ -104,6 +107,8 @@ int64_t SwapBook::send(const SwapForm& form, const SwapPointer& swap) {
   if (sent < 0) return sent;
   entry.key() = sent;
   open_.insert(std::move(entry));
+  swap->sent = true;
+  swap->absence.note_sent();
   return sent;
 }
 
@@ -116,6 +121,17 @@ void SwapBook::send_when_able(const SwapForm& form) {
 
 void SwapBook::mark_awaited(uint64_t number) {
   if (const auto known = recent_.find(number); known != recent_.end()) known->second->awaited = true;
+}
+
+void SwapBook::mark_retried() {
+  for (const SwapForm& form : unsent_) {
+    if (recent_.at(form.number)->absence.keeps_trying()) mark_awaited(form.number);
+  }
+}
+
+void SwapBook::note_caller_left(uint64_t number) {
+  if (const auto known = recent_.find(number); known != recent_.end())
+    known->second->absence.begin(known->second->sent);
 }
 
 void SwapBook::drop_awaited() {

@@ -11,6 +11,7 @@
 #include <map>
 #include <memory>
 
+#include "kernel/services/http/absent_callers.h"
 #include "kernel/services/http/messages.h"
 #include "kernel/services/http/number_set.h"
 #include "kernel/waiting.h"
@@ -20,10 +21,12 @@ namespace keel::kernel {
 struct Swap {
   uint64_t number = 0;
   uint64_t hash = 0;
+  bool sent = false;
   bool made = false;
   bool awaited = false;  // See `mark_awaited`.
   std::string response;  // Empty until `decided` is woken.
   WaitQueue decided;
+  Absence absence;
 };
 using SwapPointer = std::shared_ptr<Swap>;
 
@@ -38,6 +41,8 @@ class SwapBook {
   void send_when_able(const SwapForm& form);
   // Its caller was waiting for it at a SIGTERM, so the program does not count it as made.
   void mark_awaited(uint64_t number);
+  void mark_retried();  // The same for each whose caller is between two of several tries.
+  void note_caller_left(uint64_t number);
   // At the program's end: those of them that are still unsent never will be.
   void drop_awaited();
   void on_outcome(const keel_event& event);

@@ -1,0 +1,20 @@
+# A kill lost waiting swaps, and left robust mutexes locked
+
+Found by the tester `programs`, a model. Cases: `waiting-swaps-vanish-when-the-program-ends` and `robust-mutex-in-a-file-hangs-the-next-program`.
+Earlier fixes covered [an exit](accepted-swaps-were-dropped.md) and [a fatal signal](robust-mutex-outlived-its-program.md).
+
+**How it showed.** A service posted 8,000 swaps and waited for none. After `--finish-within 0 --grace 0`, or once it had touched more memory than it had, the bank got only those that had been open.
+After the same kills, the next program found a robust mutex in a file still locked. No such swap had had an answer, but the manual says that a swap goes on when its caller stops waiting.
+
+**Cause.** Both are the kernel's to see to, and the host and the runner ended the guest without running it.
+
+**Fix.** A kill is now a SIGKILL that the kernel gets. The host sends it as it does SIGTERM, after a grace or when a service does not listen in time. The runner raises it when a thread
+touches a new page and only two frames are free, which the kernel needs for this.
+
+**Cost.** A kill takes one more start of a runner, and waits while the outlets take the backlog. A program is killed for memory two frames sooner.
+
+**What is left.** `--finish-within` must end a program beside a dead outlet, so it gives up after 2 s of silence, or 30 s in all, and the backlog is lost. To keep that would need every holder to allow any number of open swaps.
+And if the memory runs out inside a system call, the kernel is in the middle of something and cannot run.
+
+**Tests.** `test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room`, `test_no_swap_is_dropped_for_want_of_room_or_at_the_end` as `greedy`, and `test_a_killed_program_leaves_no_robust_mutex_locked`.
+`test_a_kill_beside_a_silent_bank_keeps_the_swaps_that_wait_for_room` is expected to fail.
