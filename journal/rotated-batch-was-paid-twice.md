@@ -10,6 +10,12 @@
 
 **Cost.** A switch hashes each file of the guest's that has the size of the shipped one, where the releases differ. If a failed release has changed a file that it overwrote, a retry with the same file does not overwrite again: that takes `keel vm restart --overwrite`.
 
-**Left.** A batch that is marked paid in place, and then overwritten by a later one, comes again if a still later root has its very bytes. It cannot be told from a settings file that is being reverted.
+**A marked batch.** One that was marked paid in place, and then overwritten by a later one, came again if a still later root had its very bytes. It cannot be told from a settings file that is being reverted,
+so either guess would be wrong for somebody. The overwrite now records it, and such a root is refused. Reverting settings that the guest had changed therefore takes `keel vm restart --overwrite`.
 
-**Tests.** `ABatchThatWasRotatedEmptiedOrMarkedDoesNotComeAgain` and `AnEmptiedBatchDoesNotReturnWithItsRoot`, in src/files/release_test.cc. The model there follows the new rule.
+**What 0.3.0 did or asks.** Both were leads of the same tester. A switch by 0.3.0 recorded nothing, and staging inferred that a kept release's file was spent only if its path was empty. It now does so whenever the file is neither
+in its slot nor at its path. The `keel apply` of 0.3.0 asked for an overwrite just as `vm restart --overwrite` does. The present commands now both say which they mean. An old request is taken for an apply where another field shows that,
+and is otherwise refused if it would bring back a file that the guest has had. So 0.3.0's `vm restart --overwrite` can no longer reset a file to the same bytes.
+
+**Tests.** `ABatchThatWasRotatedEmptiedOrMarkedDoesNotComeAgain`, `AnEmptiedBatchDoesNotReturnWithItsRoot` and `AMarkedBatchDoesNotReturnWithItsRoot`, in src/files/release_test.cc. The model there follows the new rules.
+`test_a_batch_does_not_come_again_through_what_release_0_3_0_did_or_asks` in tests/upgrade/test_restarts.py.

@@ -49,6 +49,8 @@ inline constexpr uint32_t kParcelFormat = 1;
 // Among Parcel::overwrite, it limits that to contents which are new to the guest. It is no path, so earlier
 // kernels pass over it.
 inline constexpr std::string_view kOnlyWithNewContent = "only with new content";
+// Likewise, and it asks for no such limit. The parcels of 0.3.0 have neither.
+inline constexpr std::string_view kWhateverTheContent = "whatever the content";
 
 struct Parcel {
   uint32_t format = kParcelFormat;

@@ -223,7 +223,7 @@ void ReleaseStore::borrow(const std::string& path) {
   change([&] { write_state(); });
 }
 
-std::set<uint64_t> ReleaseStore::spent() {
+std::set<uint64_t> ReleaseStore::spent(const Listing& shown) {
   if (folder_ == 0) return {};
   std::vector<uint64_t> keys;
   if (const Inode file = own("spent").inode; file != 0) {
@@ -233,10 +233,12 @@ std::set<uint64_t> ReleaseStore::spent() {
   // An earlier Keel's switch records none, and a file may be removed after its release has left.
   for (const Place& other : places_in(volume_, folder_)) {
     if (!other.name.starts_with(kListingPrefix)) continue;
-    each_pair(listing_file(state_.shown), other.inode, [&](const Item* shown, const Item* item) {
-      if (item == nullptr || item->is_folder() || (shown != nullptr && shown->hash == item->hash)) return;
+    if (other.inode == listing_file(state_.shown)) continue;
+    each_pair(other.inode, 0, [&](const Item* item, const Item*) {
+      const auto same = shown.find(item->path);
+      if (item->is_folder() || (same != shown.end() && same->second.hash == item->hash)) return;
       // After an overwrite, whichever release has the loan, it may be the later file that was removed.
-      if (is_gone(*item) && !is_lent(item->path, std::nullopt)) keys.push_back(key_of(*item));
+      if (is_used_up(*item) && !is_lent(item->path, std::nullopt)) keys.push_back(key_of(*item));
     });
   }
   return {keys.begin(), keys.end()};

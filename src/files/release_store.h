@@ -3,7 +3,8 @@
 //   state          which release the program sees, and what was under way
 //   listing-NAME   a release's items, in order of path
 //   shipped-NAME   what its root had, at the paths where that listing has been changed for an overwrite
-//   spent          the keys of the files that the guest has removed, from any release that it ever had
+//   spent          the keys of the files that the guest has removed, from any release that it ever had, and
+//                  other keys for those that it had changed when they were overwritten
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
 //   reserve        blocks for going back on a disk that the guest has filled
 //
@@ -70,8 +71,8 @@ class ReleaseStore {
   bool restore_shipped(const std::string& name, Listing& listing);
 
   // The keys of the files that the guest has removed or renamed. Each switch adds those of the release that
-  // it leaves.
-  std::set<uint64_t> spent();
+  // it leaves. `shown` is that release's listing as it was shipped.
+  std::set<uint64_t> spent(const Listing& shown);
   void write_spent(const std::set<uint64_t>& keys);
 
   // Frees all that neither `listing` nor the releases in `keep` need. Slots can then be filled. If no
@@ -83,6 +84,9 @@ class ReleaseStore {
   // Empties it. Only within a transaction.
   Place free_slot(const Item& item);
 
+  // Whether the file at the item's path has the item's content, whoever wrote that.
+  bool has_content_of(const Item& item);
+  bool is_used_up(const Item& item);
   // Whether the file has this content from a release, and nothing suggests that the guest keeps data in it.
   bool is_untouched(const Place& place, uint64_t hash);
 
@@ -116,7 +120,6 @@ class ReleaseStore {
   void end_loans();
   void switch_to(const std::string& name, const Kept& kept);
   bool is_lent(const std::string& path, const std::optional<std::string>& release) const;
-  bool is_gone(const Item& item);
   void note_if_spent(const Item& item);
   void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
   void change_with_reserve(const std::function<void()>& steps);

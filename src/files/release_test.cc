@@ -1,5 +1,4 @@
 // Releases on a disk, from the sender's tree to the kernel's switch.
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -379,7 +378,8 @@ class PathModel {
     const bool is_guests = file_ && file_->is_guests;
     const bool is_new =
         content != current_ && !spent_.contains(content) && !(is_guests && file_->began_as == content);
-    if (is_new && is_guests && !overwrites) return false;
+    if (is_new && (changed_.contains(content) || (is_guests && !overwrites))) return false;
+    if (is_new && is_guests && !is_waiting_) changed_.insert(current_);
     if (content != current_ && !is_waiting_ && (!file_ || (is_guests && !is_new))) spent_.insert(current_);
     before_ = std::exchange(current_, content);
     aside_.reset();
@@ -414,6 +414,7 @@ class PathModel {
   std::optional<File> file_ = File{"0", "0"};
   std::optional<File> aside_;
   std::set<std::string> spent_;
+  std::set<std::string> changed_;  // By the guest, and then overwritten.
   bool is_waiting_ = false;  // The guest has not had the release's file, because its own was in the way.
 };
 
@@ -505,16 +506,18 @@ TEST(Release, AnEmptiedBatchDoesNotReturnWithItsRoot) {
   EXPECT_EQ(vm.files()["/batch"], "");
 }
 
-// A known issue, and so expected to fail: retried-apply-pays-a-rotated-batch-again.
 TEST(Release, AMarkedBatchDoesNotReturnWithItsRoot) {
   const RootOptions standing{.overwrite = {"/batch"}, .overwrites_only_changes = true};
   Vm vm{{"batch", "1"}};
-  for (const char* next : {"2", "1"}) {
-    vm.write("/batch", "paid");
-    ASSERT_EQ(vm.give({{"batch", next}}, standing), "");
-  }
-  const std::string batch = vm.files()["/batch"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(batch, "paid"), "paid");
+  vm.write("/batch", "paid");
+  ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
+  EXPECT_THAT(vm.give({{"batch", "1"}}), HasSubstr("may be a batch"));
+  vm.write("/batch", "paid");
+  EXPECT_THAT(vm.give({{"batch", "1"}}, standing), HasSubstr("may be a batch"));
+  EXPECT_EQ(vm.files()["/batch"], "paid");
+  ASSERT_EQ(vm.give({{"batch", "1"}}, {.overwrite = {"/batch"}}), "");
+  for (const char* next : {"3", "1"}) ASSERT_EQ(vm.give({{"batch", next}}, standing), "");
+  EXPECT_EQ(vm.files()["/batch"], "1");
 }
 
 TEST(Release, ABatchThatWasBroughtBackIsNoLongerSpent) {

@@ -14,6 +14,9 @@ constexpr size_t kAtOnce = 1 * MiB;
 constexpr size_t kNamedConflicts = 5;
 constexpr const char* kChangedMeanwhile = "the VM's files changed while the root was on its way: try again";
 
+// Stands for a root's file that the guest had changed when it was overwritten.
+uint64_t changed_key_of(const Item& item) { return hash64("changed", key_of(item)); }
+
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
@@ -37,6 +40,7 @@ class Staging {
 
   Comparison compare() {
     Comparison found{.conflicts = conflicts()};
+    if (unclear_overwrite_) ++found.changes;  // So that the root is sent, and refused.
     std::set<uint64_t> wanted;
     for (const auto& [path, item] : next_) {
       const auto last = base_.find(path);
@@ -62,6 +66,10 @@ class Staging {
 
   void lay(const std::string& name, const ReleaseStore::Kept& kept) {
     if (const auto paths = conflicts(); !paths.empty()) throw Rejection{conflict_message(paths)};
+    if (unclear_overwrite_) {
+      throw Rejection{"this keel is too old to say whether " + *unclear_overwrite_ +
+                      ", which the guest has had already, is to come again. Upgrade it"};
+    }
     ReleaseStore::Names keep{errand_.current};
     if (errand_.previous) keep.push_back(*errand_.previous);
     store_.write_spent(spent_);
@@ -134,7 +142,7 @@ class Staging {
       const Inode inode = item.is_folder() && !present.contains(path) ? at(path).inode : 0;
       return inode != 0 && !volume_.is_folder(inode);
     };
-    spent_ = store_.spent();
+    spent_ = store_.spent(base_);
     if (std::erase_if(base_, is_displaced) > 0) base_changed_ = true;
   }
 
@@ -197,7 +205,6 @@ class Staging {
       const Inode inode = at(path).inode;
       return inode != 0 && !volume_.is_folder(inode) ? inode : 0;
     };
-    const bool only_new = std::ranges::count(parcel_.overwrite, kOnlyWithNewContent) > 0;
     for (const auto& [path, given] : given_) {
       const Item& item = next_.contains(path) ? next_[path] : given->item;
       const Inode file = file_at(path);
@@ -206,9 +213,9 @@ class Staging {
         base_[path] = describe(volume_, path, at(path).inode);
         base_changed_ = true;
       }
-      const bool overwrites = std::ranges::count(parcel_.overwrite, given->item.path) > 0 &&
-                              (!only_new || (has_new_content(item) && !was_used(item)));
+      const bool overwrites = may_overwrite(given->item.path, item);
       if (overwrites) spent_.erase(key_of(item));
+      if (overwrites) spent_.erase(changed_key_of(item));
       if (overwrites && at(path).inode == 0 && !has_new_content(item)) {
         note_shipped(path);
         base_.erase(path);
@@ -219,10 +226,8 @@ class Staging {
         if (volume_.stamp(file) == Volume::kNoHash && !claimed_.contains(file)) claim(path, file);
         continue;
       }
-      // An emptied batch has been paid, so a return to its root must not bring it again.
-      if (const auto last = base_.find(path); last != base_.end() && last->second.size > 0 &&
-                                              has_new_content(item) && volume_.status(file).st_size == 0)
-        spent_.insert(key_of(last->second));
+      if (const auto last = base_.find(path); last != base_.end() && has_new_content(item))
+        note_overwritten(last->second, file);
       borrow(path, file);
       for (const std::string_view ending : kJournalEndings) {
         const std::string journal = path + std::string(ending);
@@ -230,6 +235,36 @@ class Staging {
         borrow(journal, file_at(journal));
         if (!given_.contains(journal)) next_.erase(journal);
       }
+    }
+  }
+
+  // Also for a path that the parcel does not name so, it refuses a file whose return may be a mistake.
+  bool may_overwrite(const std::string& given_path, const Item& item) {
+    const auto names = [this](std::string_view text) {
+      return std::ranges::count(parcel_.overwrite, text) > 0;
+    };
+    if (names(given_path) && names(kWhateverTheContent)) return true;
+    if (has_new_content(item) && !was_used(item)) {
+      if (!spent_.contains(changed_key_of(item))) return names(given_path);
+      throw Rejection{
+          "the guest changed " + item.path +
+          " when an earlier root had the same file, so it may be a batch that has been paid. Leave it "
+          "out of the root, or bring it back with `keel vm restart --overwrite`"};
+    }
+    // Of the commands of 0.3.0, only `apply` asks for Rest::returns, and it does not do so with a whole root.
+    if (names(given_path) && !names(kOnlyWithNewContent) && parcel_.rest != Rest::returns &&
+        untouched(item) == 0)
+      unclear_overwrite_ = item.path;
+    return false;
+  }
+
+  // An emptied batch has been paid. Other content may be a mark that says so, or just newer settings.
+  void note_overwritten(const Item& shipped, Inode file) {
+    if (shipped.size == 0) return;
+    if (volume_.status(file).st_size == 0) {
+      spent_.insert(key_of(shipped));
+    } else if (!volume_.stamp(file) && store_.is_used_up(shipped)) {
+      spent_.insert(changed_key_of(shipped));
     }
   }
 
@@ -269,8 +304,7 @@ class Staging {
     if (is_cache(volume_, item.path, place.inode) ||
         (last != base_.end() && store_.is_untouched(place, last->second.hash)))
       return true;
-    return std::cmp_equal(volume_.status(place.inode).st_size, item.size) &&
-           describe(volume_, item.path, place.inode).hash == item.hash;
+    return store_.has_content_of(item);
   }
 
   bool holds_no_data(const std::string& path, Inode folder) {
@@ -369,6 +403,7 @@ class Staging {
   std::map<std::string, const NewItem*> given_;  // By their paths in `next_`.
   std::map<uint64_t, const Content*> contents_;
   std::set<std::string> kept_;
+  std::optional<std::string> unclear_overwrite_;
 };
 
 }  // namespace

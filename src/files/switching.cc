@@ -165,20 +165,22 @@ bool ReleaseStore::is_lent(const std::string& path, const std::optional<std::str
   });
 }
 
-bool ReleaseStore::is_gone(const Item& item) {
-  return !is_named_as_cache(item.path) && place_of(volume_, item.path).inode == 0 && in_slot(item) == 0;
+bool ReleaseStore::has_content_of(const Item& item) {
+  const Inode file = place_of(volume_, item.path).inode;
+  return file != 0 && !volume_.is_folder(file) && std::cmp_equal(volume_.status(file).st_size, item.size) &&
+         describe(volume_, item.path, file).hash == item.hash;
 }
 
-// For a file of the release that is being left. The guest has removed it, or has other content at its path: a
-// batch that has been paid may be rotated, emptied or marked.
+// It is neither in its slot nor at its path: a batch that has been paid may be removed, rotated, emptied or
+// marked.
+bool ReleaseStore::is_used_up(const Item& item) {
+  return !is_named_as_cache(item.path) && in_slot(item) == 0 && !has_content_of(item);
+}
+
+// For a file of the release that is being left.
 void ReleaseStore::note_if_spent(const Item& item) {
-  if (is_named_as_cache(item.path) || in_slot(item) != 0) return;
-  if (const Inode file = place_of(volume_, item.path).inode; file != 0 && !volume_.is_folder(file)) {
-    if (volume_.stamp(file)) return;
-    if (std::cmp_equal(volume_.status(file).st_size, item.size) &&
-        describe(volume_, item.path, file).hash == item.hash)
-      return;
-  }
+  const Inode file = place_of(volume_, item.path).inode;
+  if ((file != 0 && !volume_.is_folder(file) && volume_.stamp(file)) || !is_used_up(item)) return;
   const Inode spent = make_own("spent", S_IFREG);
   volume_.write(spent, volume_.status(spent).st_size, encode(key_of(item)));
 }

@@ -77,8 +77,9 @@ Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& 
     if (same && !overwrites) continue;
     parcel.items.push_back({item, same_as_.contains(path) ? same_as_.at(path) : ""});
   }
-  if (options.overwrites_only_changes && !parcel.overwrite.empty())
-    parcel.overwrite.emplace_back(kOnlyWithNewContent);
+  if (!parcel.overwrite.empty())
+    parcel.overwrite.emplace_back(options.overwrites_only_changes ? kOnlyWithNewContent
+                                                                  : kWhateverTheContent);
   if (options.whole) parcel.removed.assign(unmatched.begin(), unmatched.end());
   return parcel;
 }

@@ -8,8 +8,11 @@ import pytest
 
 from harness import BUILD, CommandFailed, wait_for
 from harness.cluster import run
+from test_apply import write_vms
+from test_languages import GO, SOURCES, output
 from test_restart import STARTER
 from test_restart_releases import padded
+from test_rollouts import ask as visit
 from upgrade.servers import Site, erase_data, released_build, write_folders
 from upgrade.test_rolling import exported_file
 from upgrade.test_upgrade import ask
@@ -96,6 +99,41 @@ def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path, then):
                 site.keel("vm", "restart", "vm", "--program", "/app")
             assert apply(site) == "declared"
             assert (site.cluster.vm("vm")["program"]["root"] is None) == (then == "nothing")
+    finally:
+        erase_data(directory)
+
+
+def test_a_batch_does_not_come_again_through_what_release_0_3_0_did_or_asks(tmp_path):
+    directory, released = tmp_path / "prod", released_build("0.3.0")
+    write_folders(released / "bin/keel", directory)
+    (tmp_path / "root/app").mkdir(parents=True)
+    output(GO, "build", "-o", tmp_path / "root/app/shop", SOURCES / "flawed.go")
+
+    def apply(build, batch, **keys):
+        (tmp_path / "root/app/fee").write_text(batch)
+        file = write_vms(tmp_path, name="shop", root="root", program="/app/shop", http=8080, disk=64, **keys)
+        run(build / "bin/keel", "--profile", site.cluster.profile, "apply", file, "--yes", "--watch", 0)
+        return visit(site.cluster, "shop").split()[0]
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+            assert [apply(released, batch) for batch in "12"] == ["fee=1", "fee=2"]
+            visit(site.cluster, "shop", "/remove")
+            site.keel("vm", "restart", "shop", "--back")
+        numbers = site.cluster.numbers
+        with Site.open(directory, BUILD) as site:
+            site.cluster.numbers = numbers
+            site.start_all()
+            site.cluster.wait_until_protected("shop", timeout=120)
+            assert apply(BUILD, "2") == "fee="
+
+            standing = {"overwrite": ["/app/fee"]}
+            assert apply(released, "3", **standing) == "fee=3"
+            visit(site.cluster, "shop", "/write?paid")
+            assert apply(released, "3", env={"KEY": "1"}, **standing) == "fee=paid"
+            with pytest.raises(CommandFailed, match="too old"):
+                apply(released, "3", env={"KEY": "2"}, whole_root=True, **standing)
+            assert visit(site.cluster, "shop") == "fee=paid TOKEN= KEY=1"
     finally:
         erase_data(directory)
 
