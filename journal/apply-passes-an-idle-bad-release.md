@@ -14,11 +14,17 @@ If no request, health path or probe has shown that a release serves, the command
 One more rehearsal for each quiet group. A good release that newly answers `GET /` with 500 needs a health path.
 
 ## What is left
-A fault that only a real payment meets still passes.
+A fault that only a real payment meets still passes, and no check can close that.
+
+Take a good release G, and a release B that differs only in failing one request R, of a path and body that only its clients know. Until R arrives, the two give the same output for every input that Keel can send,
+on the VM or on a copy. The file does not describe requests, and a VM that has had none has no record of any. So any check that ends, and does not analyse the program, gives both the same verdict unless it guesses R
+among up to 64 KiB of bytes. To fail B is therefore to fail every good release of a quiet service, or to wait without end for a client. Whether a program fails some input cannot be decided by analysis either.
+
+The command can only say what it does not know, and keep that from costing data. It names each service that no request has tried, the cluster keeps the release before, and nothing is pruned without a sign of life.
 
 | Idea | Why not |
 |---|---|
-| Replay a client's request on the copy | No request's body is kept, and the VM may never have had one |
+| Replay a client's request on the copy | It would find more, but the VM may never have had one, nor one like R. No request's body is kept, so it is not built |
 | Exit with 5 without a client's request | No good release could be applied to a quiet service either, which the manual allows |
 
 ## Test

@@ -10,4 +10,7 @@
 
 **Cost.** A quiet service that cannot come up in a rehearsal delays the command by up to `start_within_s`. It still holds up pruning until it has had a request, as does one on a host of 0.3.0, or one whose old release fails the probe too.
 
-**Tests.** `test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried` and `test_a_service_that_skips_the_rehearsal_is_probed_before_pruning`, in tests/test_rollouts.py.
+**Found afterwards** by the tester "java", a model, with `prune-on-an-untried-release`. The guard passed over a service that the command had created, and one whose label a failed command had removed. It rested on knowing
+which programs are new. It now asks every service in the file for a sign, and probes one that has none, so it needs no history. A reply that is an error no longer counts. It costs a pruning one rehearsal for each quiet group.
+
+**Tests.** `test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried`, `test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has_tried` and `test_a_service_that_skips_the_rehearsal_is_probed_before_pruning`, in tests/test_rollouts.py.

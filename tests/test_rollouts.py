@@ -363,6 +363,16 @@ def test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried(c
     assert c.vm("shop-1")["labels"] == {}
 
 
+def test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has_tried(c, declare):
+    c.create_vm("old")
+    options = {"yes": True, "watch": 0.2, "prune": "name=old"}
+    for _ in range(2):  # To the second command it is no new program.
+        assert refusal(c, "apply", declare("panics", count=1), **options)[0] == UNKNOWN
+        assert c.vm("old")["state"] == "running"
+    c.keel("apply", declare(name="good", count=1), **options)
+    assert c.call("GET", "/v1/vms/old").status == 404
+
+
 def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare):
     c.keel("apply", declare(count=1, up_after_s=0), watch=0)
     c.create_vm("old")

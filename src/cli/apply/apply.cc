@@ -133,14 +133,22 @@ Result<> check_all(const Plan& plan, Watch& watch) {
   });
 }
 
-// Its error leaves the rollout unfinished, so that the next command still knows which programs are new.
-Result<> may_prune(const Plan& plan, const Watch& watch) {
-  const auto unproven = watch.unproven();
-  if (unproven.empty() || plan.those(&Step::deletes).empty()) return {};
-  return fail(Errc::unknown,
-              "nothing was deleted, because nothing has shown that the new program of {} serves. Send it a "
-              "request, give it a health path, or add --watch 0 to delete regardless",
-              unproven[0]->name);
+// It asks this of every service, since an earlier command may have started one and left no trace of that.
+Result<> may_prune(Crew& crew, const Plan& plan, const Watch& watch) {
+  if (plan.those(&Step::deletes).empty()) return {};
+  std::set<const Declaration*> groups;
+  auto quiet = watch.unproven();
+  std::erase_if(quiet, [&](const Step* step) { return !groups.insert(step->declared).second; });
+  return crew.run("probing", quiet.size(), [&](ApiClient& api, size_t index) {
+    const Step& step = *quiet[index];
+    Result<> probed = probe_release(api, step.name, watch.judged_release(step).value_or(0));
+    if (probed || probed.error().code == Errc::unavailable) return probed;
+    return Result<>(
+        fail(Errc::unknown,
+             "nothing was deleted, because nothing has shown that the program of {} serves ({}). Send it a "
+             "request, give it a health path, or add --watch 0 to delete regardless",
+             step.name, printable(probed.error().message)));
+  });
 }
 
 Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
@@ -168,7 +176,7 @@ Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& 
   Watch watch(crew, options.rollout.watch_s);
   const auto create_and_check = [&] {
     return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); }).and_then([&] {
-      return may_prune(plan, watch);
+      return may_prune(crew, plan, watch);
     });
   };
   return (options.no_way_back ? Result<>() : check_way_back(plan))

@@ -17,7 +17,6 @@ namespace keel::cli {
 namespace {
 
 constexpr size_t kBatches = 10;
-constexpr Duration kRestartWait = 6h;  // A host allows up to an hour for each phase.
 
 // A restart keeps what it is not told to remove.
 void remove_the_rest(VmSpec& spec, const Json& program) {
@@ -207,10 +206,7 @@ class Rollout {
   // No request is sure to be harmless, so one of Keel's own goes to a copy. Nor need a good program take it
   // well, so an error counts only if the old release gives none.
   Result<> probe(ApiClient& api, const Step& step) {
-    const auto ask = [&](uint64_t release) {
-      return api.restart_back(step.name, release, {.timeout = kRestartWait, .probe = true});
-    };
-    const Result<Json> answer = ask(watch_.judged_release(step).value_or(0));
+    const Result<> answer = probe_release(api, step.name, watch_.judged_release(step).value_or(0));
     if (answer) {
       const std::lock_guard lock(mutex_);
       watch_.has_passed_probe(*step.declared);
@@ -218,7 +214,7 @@ class Rollout {
     }
     if (may_pass(answer.error())) return pass_on(answer);
     if (!answer.error().message.starts_with(kFailsProbe)) return {};
-    const Result<Json> old = ask(mark_of(step).release);
+    const Result<> old = probe_release(api, step.name, mark_of(step).release);
     if (!old) return may_pass(old.error()) ? Result<>(pass_on(old)) : Result<>();
     return blame(step, {Errc::conflict, answer.error().message + ", but not with the old release"});
   }

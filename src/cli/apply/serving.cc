@@ -37,6 +37,10 @@ std::optional<std::string> fault_of_new(const Json& vm, const LatestReplies& bef
 
 }  // namespace
 
+Result<> probe_release(ApiClient& api, const std::string& vm, uint64_t release) {
+  return api.restart_back(vm, release, {.timeout = kRestartWait, .probe = true}).map([](const Json&) {});
+}
+
 Watch::Watch(Crew& crew, double watch_s) : crew_(crew), watch_(seconds(watch_s)) {}
 
 void Watch::Vm::enter(Stage next) {
@@ -63,8 +67,7 @@ void Watch::forget_owners() {
 std::vector<std::string> Watch::untried() const {
   std::vector<std::string> names;
   for (const auto& [name, vm] : vms_) {
-    if (vm.is_new && !vm.step->creates() && vm.step->declared->spec.http_port != 0 && !vm.has_replied)
-      names.push_back(name);
+    if (vm.is_new && vm.step->declared->spec.http_port != 0 && !vm.has_replied) names.push_back(name);
   }
   return names;
 }
@@ -72,12 +75,12 @@ std::vector<std::string> Watch::untried() const {
 std::vector<const Step*> Watch::unproven() const {
   std::set<const Declaration*> proven = probed_;
   for (const auto& [name, vm] : vms_) {
-    if (vm.is_new && vm.has_replied) proven.insert(vm.step->declared);
+    if (vm.has_replied_well) proven.insert(vm.step->declared);
   }
   std::vector<const Step*> steps;
-  for (const std::string& name : untried()) {
-    const Vm& vm = vms_.at(name);
-    if (watch_ > Duration{} && !vm.health && vm.stage == Stage::serves && !proven.contains(vm.step->declared))
+  for (const auto& [name, vm] : vms_) {
+    if (watch_ > Duration{} && vm.step->declared->spec.http_port != 0 && !vm.health &&
+        vm.stage == Stage::serves && !proven.contains(vm.step->declared))
       steps.push_back(vm.step);
   }
   return steps;
@@ -141,7 +144,9 @@ Pending Watch::judge(Vm& vm, const Json& now) {
     vm.enter(Stage::starting);
   if (const auto fault = vm.is_new ? fault_of_new(now, vm.before.replies, vms_.size()) : std::nullopt)
     return does_not_serve(*vm.step, *fault);
-  vm.has_replied = vm.has_replied || latest_replies(now).count > 0;
+  const LatestReplies replies = latest_replies(now);
+  vm.has_replied = vm.has_replied || replies.count > 0;
+  vm.has_replied_well = vm.has_replied_well || replies.count > replies.errors;
   if (now.at("state") == "running") return advance(vm, now);
   // An operator has stopped it, or it was a job with an end.
   const bool finished =

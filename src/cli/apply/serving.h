@@ -10,8 +10,12 @@
 
 namespace keel::cli {
 
+inline constexpr Duration kRestartWait = 6h;  // A host allows up to an hour for each phase.
 // For a health path that should pass already.
 inline constexpr Duration kHealthPatience = 5s;
+
+// Sends a request of Keel's own to a copy of the VM that runs this release. See kFailsProbe.
+Result<> probe_release(ApiClient& api, const std::string& vm, uint64_t release);
 
 class Watch {
  public:
@@ -36,8 +40,8 @@ class Watch {
   std::optional<uint64_t> judged_release(const Step& step) const { return vms_.at(step.name).release; }
   // New services that no client's request has tried.
   std::vector<std::string> untried() const;
-  // Those of them that are not to be relied on: they run, were to be watched, and have no health path, and
-  // their release has passed no probe.
+  // The services that are not to be relied on: they run and have no health path, and no VM of their group has
+  // passed a probe or answered a request well. None if nothing is to be watched.
   std::vector<const Step*> unproven() const;
   void has_passed_probe(const Declaration& declared) { probed_.insert(&declared); }
 
@@ -62,6 +66,7 @@ class Watch {
     bool check_due = false;
     std::optional<std::string> unhealthy;  // Why its health path has not passed in this stage.
     bool has_replied = false;
+    bool has_replied_well = false;
     Json swaps_answered;          // When it was last asked.
     std::optional<Time> excused;  // When it was last seen to wait for an outlet.
 
