@@ -57,6 +57,17 @@ paths:
                   state: {enum: [not_run, queued, taken, replied, abandoned, too_old]}
                   reply: {type: [string, "null"]}
                   reply_base64: {type: [string, "null"]}
+                  swaps:
+                    type: array
+                    description: Those that the VM's state still ties to it
+                    items:
+                      type: object
+                      properties:
+                        outlet: {type: string}
+                        number: {type: integer}
+                        key: {type: string}
+                        alone: {type: boolean, description: The guest had no other request open}
+                        swapped: {type: [boolean, "null"], description: Null until the guest has taken the outcome}
                   sightings: {type: array, items: {$ref: "#/components/schemas/Sighting"}}
                   silent_hosts: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Error"}

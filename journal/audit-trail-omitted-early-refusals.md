@@ -13,8 +13,6 @@ leaves before its line is synced.
 `vm send` marks its request with a header, and an operator's request that has it is recorded, without its path or body. A line for every request with an operator's
 certificate would add two syncs to each of a program's thousands a second, and 400 bytes for good. The command pays those syncs.
 
-**Still open.** A trace's swaps are only in the primary's memory, and no fix was built. Backups cannot work them out, since a checkpoint does not say which
-input a swap followed. The cheapest way found is for the primary to send its backups the committed sightings at each tick.
-`test_a_trace_keeps_its_swaps_when_the_primary_crashes` is expected to fail.
+The trace has [its own entry](a-trace-forgot-its-swaps.md).
 
 **Test.** `test_it_has_changes_that_are_refused_early_and_long_values` and `test_it_has_an_operators_request_to_a_guest_and_nothing_of_its_data` in tests/test_audit.py.

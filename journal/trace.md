@@ -10,7 +10,7 @@ Whether it ran, and its reply, were already in the committed state. Times and sw
 |---|---|
 | In the state image | They would survive a crash, but every instruction would carry them to three disks. And the time of a commit cannot be in the checkpoint that it commits |
 | In the event log | A write for each instruction, and 128 MiB would last a few minutes |
-| **A ring in the primary's memory** | Chosen. It belongs to the host's replica and not to the primary, so a move keeps it |
+| **A ring in the primary's memory** | Chosen for the times; [the swaps are now in the state too](a-trace-forgot-its-swaps.md). It belongs to the host's replica and not to the primary, so a move keeps it |
 
 A step is shown only once its checkpoint is committed. A deposed primary may have seen its guest issue swap 17, and the next one another swap 17.
 

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from open_bugs import open_bug
 
 from harness import BUILD
 from harness.cluster import run, wait_for
@@ -91,10 +90,17 @@ def test_top_ranks_vms_by_what_they_really_use(cluster):
     wait_for(lambda: usage()["teller"]["requests_per_s"] == 0, "the rate to fall")
 
 
-@open_bug("known-d1-send-and-swaps-leave-no-record")
 def test_a_trace_keeps_its_swaps_when_the_primary_crashes(cluster):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     assert send(cluster, 1, "settle acct paid") == "settled 1"
+    send(cluster, 2, "settle acct again")
     cluster.dev("reboot", "h1")
-    assert send(cluster, 2, "count") == "settled 1 refused 0"
-    assert [swap["key"] for swap in swaps_of(trace(cluster, 1))] == ["acct"]
+    assert send(cluster, 3, "count") == "settled 1 refused 1"
+    kept = [[(swap["number"], swap["key"], swap["swapped"]) for swap in trace(cluster, number)["swaps"]]
+            for number in (1, 2, 3)]
+    assert kept == [[(1, "acct", True)], [(2, "acct", False)], []]
+    assert 'applied: the key "acct"' in run(BUILD / "bin/keel", "--profile", cluster.profile, "trace",
+                                            "teller", "east", 1)
+    cluster.keel("vm", "forget", "teller", "east")
+    send(cluster, 1, "settle other paid")
+    assert [swap["key"] for swap in trace(cluster, 1)["swaps"]] == ["other"]

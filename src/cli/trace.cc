@@ -21,6 +21,15 @@ std::string meaning_of(const std::string& state) {
   return "it has not run. It will if its client sends it";
 }
 
+std::string name_of(const Json& swap) {
+  return fmt::format("swap {}{}", swap.at("outlet") == "default" ? "" : word(swap.at("outlet")) + ":",
+                     word(swap.at("number")));
+}
+
+std::string key_of(const Json& swap) {
+  return fmt::format("the key {:?}{}", swap.value("key", ""), swap.at("alone") ? "" : " (tied by order)");
+}
+
 // What one primary saw, by time.
 std::multimap<int64_t, std::string> happenings(const Json& seen) {
   std::multimap<int64_t, std::string> all;
@@ -35,13 +44,8 @@ std::multimap<int64_t, std::string> happenings(const Json& seen) {
   if (!seen.at("arrived_ns").is_null()) all.emplace(seen.at("arrived_ns"), "arrived");
   add_step(seen.at("taken"), "the guest took it", "");
   for (const Json& swap : seen.at("swaps")) {
-    const std::string name =
-        fmt::format("swap {}{}", swap.at("outlet") == "default" ? "" : word(swap.at("outlet")) + ":",
-                    word(swap.at("number")));
-    add_step(swap.at("issued"),
-             fmt::format("the guest issued {} of the key {:?}{}", name, swap.value("key", ""),
-                         swap.at("alone") ? "" : " (tied by order)"),
-             name);
+    const std::string name = name_of(swap);
+    add_step(swap.at("issued"), fmt::format("the guest issued {} of {}", name, key_of(swap)), name);
     if (!swap.at("answered_ns").is_null())
       all.emplace(swap.at("answered_ns"),
                   fmt::format("the service {} {}", swap.at("swapped") ? "applied" : "refused", name));
@@ -71,7 +75,7 @@ std::string timeline(const Json& trace) {
   if (!trace.at("silent_hosts").empty())
     notes += fmt::format("No answer from {}, which may have seen more.\n", some_of(trace.at("silent_hosts")));
   if (first) return "\n" + table(rows) + notes;
-  return trace.at("state") == "not_run" ? notes : "\nNo host remembers its times or swaps.\n" + notes;
+  return trace.at("state") == "not_run" ? notes : "\nNo host remembers its times.\n" + notes;
 }
 
 Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
@@ -84,6 +88,11 @@ Result<> trace(const Cli& cli, ApiClient& api, const Options& options) {
             {"state", fmt::format("{}: {}", word(found.at("state")), meaning_of(found.at("state")))}};
         if (!found.at("reply").is_null())
           rows.push_back({"reply", fmt::format("{:?}", found.value("reply", ""))});
+        for (const Json& swap : found.value("swaps", Json::array())) {
+          const Json& swapped = swap.at("swapped");
+          const char* outcome = swapped.is_null() ? "open" : swapped ? "applied" : "refused";
+          rows.push_back({name_of(swap), fmt::format("{}: {}", outcome, key_of(swap))});
+        }
         cli.print(found, table(rows) + timeline(found));
       });
 }

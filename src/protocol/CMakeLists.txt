@@ -4,7 +4,7 @@ keel_library(keel_protocol
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
-          devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc
+          devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc devices/ties.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
           holder/primary_programs.cc holder/program_trial.cc holder/takeover.cc
@@ -17,6 +17,6 @@ keel_library(keel_protocol
 
 keel_test(protocol_test
   SOURCES holder/activity_test.cc holder/headroom_test.cc checkpoint_test.cc convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
-          devices/origin_test.cc devices/replies_test.cc formats_test.cc
+          devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc formats_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

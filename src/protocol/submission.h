@@ -36,6 +36,15 @@ struct Caller {
   std::function<std::function<bool()>()> probe;
 };
 
+// A swap that the guest made for a request, as far as Keel can tell.
+struct TiedSwap {
+  std::string outlet;
+  uint64_t number = 0;
+  std::string key;
+  bool alone = false;           // The guest can have issued it for no other request.
+  std::optional<bool> swapped;  // Once the guest has taken its outcome.
+};
+
 // What a VM's committed state says of one request.
 struct Fate {
   enum class State : uint8_t { not_run, queued, taken, replied, abandoned, too_old };
@@ -44,6 +53,7 @@ struct Fate {
   State state = State::not_run;
   std::string owner;  // Of the client's name.
   std::optional<std::string> reply;
+  std::vector<TiedSwap> swaps;
 };
 
 // One that is admitted and not yet answered.

@@ -42,6 +42,18 @@ Json sighting_json(const HostId& host, const Sighting& seen) {
           {"more_swaps", seen.more_swaps}};
 }
 
+Json swaps_json(const Fate& fate) {
+  Json all = Json::array();
+  for (const TiedSwap& swap : fate.swaps) {
+    all.push_back({{"outlet", swap.outlet},
+                   {"number", swap.number},
+                   {"key", swap.key},
+                   {"alone", swap.alone},
+                   {"swapped", swap.swapped ? Json(*swap.swapped) : Json()}});
+  }
+  return all;
+}
+
 Result<Submission> read_instruction(const Exchange& exchange) {
   const PathNames& names = exchange.names();
   const Result<Identity> owner = parse_holder(exchange.parameter("owner").value_or(""));
@@ -115,7 +127,8 @@ void trace(const Services& services, const Exchange& original) {
                      {"owner", fate.owner.empty() ? Json() : Json(fate.owner)},
                      {"state", boost::describe::enum_to_string(fate.state, "")},
                      {"reply", fate.reply ? Json(*fate.reply) : Json()},
-                     {"reply_base64", fate.reply ? Json(bank::to_base64(*fate.reply)) : Json()}});
+                     {"reply_base64", fate.reply ? Json(bank::to_base64(*fate.reply)) : Json()},
+                     {"swaps", swaps_json(fate)}});
     });
     services.node.trace(instruction, while_holding<Fate>(services, found));
   });

@@ -1,6 +1,7 @@
 #include "protocol/devices/streams.h"
 
 #include "protocol/devices/lineage.h"
+#include "protocol/devices/ties.h"
 
 namespace keel {
 
@@ -67,6 +68,7 @@ void Streams::answered(const std::string& outlet, Outcome outcome) {
   const OutletNames& outlets = state().outlets;
   const size_t place = std::ranges::find(outlets, outlet) - outlets.begin();
   if (place == outlets.size()) {  // The program that made the swap is gone, and so is its outlet.
+    ties::note_outcome(journal_, outlet, outcome.number, outcome.swapped);
     journal_.record(device::OnOutlet{outlet, device::Learned{outcome.number}});
     return update_in_use();
   }
@@ -109,6 +111,7 @@ bool Streams::plausible(const Epoch& epoch, const std::deque<GuestInput>& untake
 
 void Streams::taken(const Outcome& outcome) {
   const auto [place, number] = SwapId::unpack(outcome.number);
+  ties::note_outcome(journal_, state().outlets[place], number, outcome.swapped);
   journal_.record(device::OnOutlet{state().outlets[place], device::Learned{number}});
 }
 

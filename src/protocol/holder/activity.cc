@@ -4,13 +4,10 @@
 #include "protocol/submission.h"
 
 namespace keel {
-namespace {
 
-uint64_t owner_key(const std::string& client, std::string_view owner) {
+uint64_t Activity::owner_key(const std::string& client, std::string_view owner) {
   return client == kCommonClient ? hash64(owner) : 0;
 }
-
-}  // namespace
 
 void Activity::begin(Generation generation) {
   generation_ = generation;
@@ -44,6 +41,10 @@ void Activity::admit(uint64_t ticket, const std::string& client, uint64_t number
   seen.taken = seen.replied = std::nullopt;
   seen.swaps.clear();
   seen.more_swaps = 0;
+}
+
+void Activity::recall_swap(uint64_t ticket, uint64_t id) {
+  by_swap_[id] = {by_ticket_.at(ticket), kSwapsEach};
 }
 
 void Activity::open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program) {
@@ -82,6 +83,8 @@ void Activity::issued(uint64_t id, const std::string& outlet, const std::string&
   if (seen->swaps.size() == kSwapsEach) return void(++seen->more_swaps);
   seen->swaps.push_back({step_of(*cause_), outlet, SwapId::unpack(id).number, key,
                          in_order && open_requests == (seen->replied ? 0 : 1)});
+  const Sighting::Swap& swap = seen->swaps.back();
+  ties_.push_back({seen->client, seen->number, seen->owner, outlet, swap.number, key, swap.alone});
 }
 
 std::optional<ServiceError> Activity::replied(const GuestReply& reply) {

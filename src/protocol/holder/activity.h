@@ -1,10 +1,11 @@
 // What a host has seen of one VM while it was the primary: the latest instructions, and the recent load.
-// It is only for operators to read. Nothing here is stored, and no decision of a host depends on it.
+// It is only for operators to read. Only its ties are stored, and no decision of a host depends on it.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "protocol/devices/ties.h"
 #include "protocol/holder/reply_tally.h"
 #include "protocol/ports/machine.h"
 #include "protocol/status.h"
@@ -52,6 +53,9 @@ class Activity {
   void admit(uint64_t ticket, const std::string& client, uint64_t number, std::string_view owner,
              std::optional<Time> now);
 
+  // For a swap of that request that is still open.
+  void recall_swap(uint64_t ticket, uint64_t id);
+
   // These describe one epoch, in the guest's order. It will be in the checkpoint that `open_epoch` names.
   void open_epoch(CheckpointNumber checkpoint, Time now, const std::optional<Program>& program = {});
   void took(const GuestInput& input);
@@ -60,6 +64,8 @@ class Activity {
   void issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests,
               bool in_order = true);
   std::optional<ServiceError> replied(const GuestReply& reply);
+
+  std::vector<ties::Tie> take_ties() { return std::exchange(ties_, {}); }  // Those made since the last call.
 
   void abandoned(const std::vector<uint64_t>& tickets);
   void program_changed();
@@ -70,6 +76,7 @@ class Activity {
 
   std::vector<Sighting> find(const std::string& client, uint64_t number, std::string_view owner) const;
   Usage usage() const;
+  static uint64_t owner_key(const std::string& client, std::string_view owner);
 
  private:
   using Serial = uint64_t;  // Counts sightings. Each has the place in the ring of the one kSightings before.
@@ -99,6 +106,7 @@ class Activity {
   boost::unordered_flat_map<uint64_t, Place> by_swap_;     // Until the guest has taken the outcome.
   std::deque<Uncommitted> uncommitted_;
   Sighting::Step epoch_;
+  std::vector<ties::Tie> ties_;
   std::optional<Serial> cause_;  // Of the input that the guest took last.
 
   std::optional<ReplyTally> tally_;  // From the present program's first epoch.

@@ -22,6 +22,22 @@ std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
                      stuck_requests, timing::kSubmit / 1s);
 }
 
+void recall_open_requests(Activity& activity, const DeviceState& state) {
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, uint64_t> tickets;
+  for (const auto& [ticket, taken] : state.open) {
+    const auto& [name, owner] = Inbox::name_and_owner(taken.key.client);
+    activity.admit(ticket, name, taken.key.number, owner, std::nullopt);
+    tickets[{name, taken.key.number, Activity::owner_key(name, owner)}] = ticket;
+  }
+  if (tickets.empty()) return;
+  for (const ties::Tie& tie : ties::open(state)) {
+    const auto ticket = tickets.find({tie.client, tie.number, tie.owner});
+    const size_t place = std::ranges::find(state.outlets, tie.outlet) - state.outlets.begin();
+    if (ticket != tickets.end() && place < state.outlets.size())
+      activity.recall_swap(ticket->second, SwapId{place, tie.swap}.pack());
+  }
+}
+
 }  // namespace
 
 Primary::Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake)
@@ -44,10 +60,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                 .halt = [this](std::string reason) { halt(std::move(reason)); }}),
       pacer_(context, local, group) {
   activity_.begin(group.generation());
-  for (const auto& [ticket, taken] : journal_.state().open) {
-    const auto& [name, owner] = Inbox::name_and_owner(taken.key.client);
-    activity_.admit(ticket, name, taken.key.number, owner, std::nullopt);
-  }
+  recall_open_requests(activity_, journal_.state());
   resume_restart();
   // The first checkpoint after a forced recovery, so a log that has any later one has this too.
   const Generation last = group.log().last().generation;
@@ -81,6 +94,7 @@ void Primary::count_leased_time() {
 }
 
 void Primary::cut(Bytes changes, Haste haste) {
+  ties::add(journal_, activity_.take_ties());
   group_.append(std::move(changes), journal_.take_changes(), haste);
   pacer_.cut();
   after_commit(streams_.release());
@@ -154,6 +168,9 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
 void Primary::trace(const Submission& submission, Callback<Fate> done) {
   Fate fate = inbox_.fate(submission);
   if (fate.reply) fate.reply = without_secrets(*fate.reply, journal_.state());
+  fate.swaps = ties::swaps_of(journal_.state(), submission.client, submission.number,
+                              Activity::owner_key(submission.client, submission.owner));
+  for (TiedSwap& swap : fate.swaps) swap.key = without_secrets(swap.key, journal_.state());
   after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
 }
 
@@ -194,7 +211,10 @@ void Primary::assign_client(const std::string& client, const std::string& owner,
 
 void Primary::forget_client(const std::string& client, Callback<> done) {
   Result<> removed = inbox_.remove_client(client);
-  if (removed) ++forgets_;
+  if (removed) {
+    ++forgets_;
+    ties::forget(journal_, client);
+  }
   commit_change(std::move(removed), std::move(done));
 }
 
