@@ -23,3 +23,5 @@ After a power cut a VM waits for all of its present outlets. A later generation 
 **Found afterwards** by the tester `rollbacks`, a model, with `restored-vm-does-not-ask-its-former-outlet`. A later generation can go back to a former outlet without reaching those in use. A cluster that was
 restored from copies then resumed without a payment, where 0.3.0 stayed paused. Former outlets are now asked too, and a refusal is obeyed, but their silence is borne for only a second.
 `test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left` shows it.
+The tester `audit`, a model, then showed with `a-former-outlet-is-asked-only-once` that one refused connection ended the question for good. It is now repeated for as long as the outlets in use are awaited.
+The same test's `banks_late` case shows that.

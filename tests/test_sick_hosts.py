@@ -137,7 +137,8 @@ def test_after_a_power_cut_a_vm_does_not_wait_for_an_outlet_that_it_no_longer_ha
     assert pays(cluster, timeout=5)
 
 
-def test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left(start, tmp_path):
+@pytest.mark.parametrize("banks_late", [False, True])
+def test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left(start, tmp_path, banks_late):
     cluster = start(hosts=3)
     london = London(cluster, tmp_path / "london")
     london.start()
@@ -157,7 +158,16 @@ def test_a_cluster_that_is_put_back_heeds_an_outlet_that_its_vm_had_left(start, 
         cluster.keel("vm", "move", "teller")
         pay_at("london")
         restore = cluster.dev("kill", *cluster.hosts, "lease-store", restore=snapshot)["fault"]
-        cluster.dev("heal", bank, restore)
+        if banks_late:
+            london.stop()
+            cluster.dev("heal", restore)
+            cluster.wait_for_vm("teller", lambda vm: "so it waits for" in vm["reason"])
+            time.sleep(2)  # For every host to have asked.
+            london.start()
+            time.sleep(2)
+            cluster.dev("heal", bank)
+        else:
+            cluster.dev("heal", bank, restore)
         cluster.wait_for_vm("teller", lambda vm: "later generation" in vm["reason"], timeout=15)
     finally:
         london.stop()

@@ -104,6 +104,7 @@ class Vm {
   void fail_over(const VmRecord& record);
   void ask_services(const VmRecord& record);
   void ask_former_outlets(const VmRecord& record, const OutletNames& outlets);
+  bool awaits_former_outlets(const VmRecord& record) const;
   void ask_outlet(const VmRecord& record, const std::string& outlet, Callback<Opened> done);
   void check_disagreement(const VmRecord& record);
   void ask_in_turn(const VmRecord& record, OutletNames outlets);

@@ -127,10 +127,13 @@ void Vm::fail_over(const VmRecord& record) {
   if (ran_until_rebuild_) return claim(record, released_, Reason::failover);
   const bool unwitnessed = record.members.size() == kReplicas && watchdog_.only_suspects_answer(record);
   if (unwitnessed && service_agrees_ != record.generation) return ask_services(record);
-  if (unwitnessed && former_outlets_.generation == record.generation &&
-      (former_outlets_.fenced || (former_outlets_.unanswered > 0 && context_.now() < former_outlets_.until)))
-    return;
+  if (unwitnessed && awaits_former_outlets(record)) return;
   claim(record, released_, Reason::failover);
+}
+
+bool Vm::awaits_former_outlets(const VmRecord& record) const {
+  const auto& [generation, until, unanswered, fenced] = former_outlets_;
+  return generation == record.generation && (fenced || (unanswered > 0 && context_.now() < until));
 }
 
 // Only the VM's own outlets are asked, so that another's outage does not hold it up.
@@ -165,13 +168,13 @@ void Vm::ask_services(const VmRecord& record) {
 }
 
 // A later generation may have gone back to one, without reaching those in use. But it may be retired, so its
-// silence is not waited out.
+// silence is not waited out. It is asked again for as long as the others are.
 void Vm::ask_former_outlets(const VmRecord& record, const OutletNames& outlets) {
-  if (former_outlets_.generation == record.generation) return;
+  if (awaits_former_outlets(record)) return;
   former_outlets_ = {record.generation, context_.now() + kFormerOutletWait, outlets.size()};
-  const auto take = [this, record](const Result<Opened>& opened) {
+  const auto take = [this, record, until = former_outlets_.until](const Result<Opened>& opened) {
     if (former_outlets_.generation != record.generation) return;
-    --former_outlets_.unanswered;
+    if (former_outlets_.until == until) --former_outlets_.unanswered;
     if (opened || opened.error().code != Errc::fenced) return;
     former_outlets_.fenced = true;
     check_disagreement(record);
