@@ -13,3 +13,6 @@ the guest back at an eighth of the others' speed, and from then on the guest doe
 **Cost.** A distant backup is further behind, by up to 24 MiB if its link is narrow too, and a failover that needs it waits for that. Until the stand-in is whole, a failover waits for it or for the slow replica, as it waited for the slow one before.
 
 **Tests.** `StandIn.ADistantBackupDoesNotSlowTheGuest`, `APrimaryOnASlowDiskHandsOverAndHoldsNothingBack` and `test_a_distant_backup_does_not_hold_up_a_light_writer`.
+
+**Found afterwards** by the tester `audit`, a model, with `h15-with-a-backup-70-ms-away`: 31 payments a second became 8. A window aims at three round trips, but at no more than 150 ms, so it shrank for a round trip just under that.
+Distance now counts from 40 ms, below which the aim has room. `Path.NoDistanceShrinksTheWindowOfAFastLink` tries the whole range, and failed from 110 to 150 ms.

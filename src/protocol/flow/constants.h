@@ -28,7 +28,7 @@ inline constexpr Duration kBearable = 40ms;
 // The quickest answer is forgotten at this pace, so that the aim follows a disk that has become slower.
 inline constexpr Duration kQuickestFades = 15s;
 
-// A round trip longer than kMostDelay is distance, which no smaller window shortens. It is believed only
+// A round trip longer than kBearable is distance, which no smaller window shortens. It is believed only
 // while no more than this is under way, or a queue at a slow link would pass for it and grow without end.
 inline constexpr uint64_t kBytesBesideDistance = 512 * KiB;
 

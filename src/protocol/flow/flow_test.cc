@@ -157,6 +157,21 @@ TEST_F(SharedPath, AnswersThatNeverComeKeepNobodyOutForLong) {
   EXPECT_FALSE(path.stalled(now));
 }
 
+TEST(Path, NoDistanceShrinksTheWindowOfAFastLink) {
+  for (Duration round_trip = 10ms; round_trip < 700ms; round_trip += 10ms) {
+    Path path;
+    Path::Sender sender(path, [] {});
+    Time now{};
+    path.note_round_trip(round_trip);
+    for (uint64_t number = 1; number < 50; ++number) {
+      const uint64_t load = path.window(now);
+      sender.sent(number, load, now);
+      sender.confirmed(number, now += round_trip + 20ms + Duration(1ms) * load / (100 * KiB));
+    }
+    EXPECT_GE(path.window(now), kFirstWindow) << to_ms(round_trip);
+  }
+}
+
 TEST(CopyBudget, KeepsToItsRateAndSavesLittleUp) {
   CopyBudget budget(400 * MiB);
   uint64_t sent = 0;

@@ -62,9 +62,9 @@ void Path::tick(Time now) {
 
 void Path::note_round_trip(Duration least) {
   if (least > distance_ && bytes_ > kBytesBesideDistance) return;
-  const Duration distance = least > kMostDelay ? std::min(least, timing::kSilence) : Duration{};
+  const Duration distance = least > kBearable ? std::min(least, timing::kSilence) : Duration{};
   // The window has taken the distance for a queue.
-  if (distance - distance_ > kMostDelay) window_ = {};
+  if (distance - distance_ > kBearable) window_ = {};
   distance_ = distance;
 }
 
