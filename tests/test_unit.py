@@ -16,3 +16,7 @@ def test_reloading_needs_no_program_but_the_shell():
     with subprocess.Popen(["sleep", "60"], preexec_fn=hear_hangups) as server:
         subprocess.run(command, env={"MAINPID": str(server.pid), "PATH": "/nowhere"}, check=True)
     assert server.returncode == -signal.SIGHUP
+
+
+def test_the_state_folder_is_writable_and_no_mount_of_the_servers_own():
+    assert re.findall("^(?:ReadWritePaths|BindPaths|StateDirectory)=(.*)", UNIT, re.M) == ["/var/lib"]
