@@ -80,6 +80,8 @@ std::vector<Place> places_in(Volume& volume, Inode folder) {
 
 uint64_t key_of(const Item& item) { return hash64(item.path, item.hash); }
 
+uint64_t changed_key_of(const Item& item) { return hash64("changed", key_of(item)); }
+
 bool is_named_as_cache(std::string_view path) { return path.ends_with(".pyc") || path.ends_with(".jsa"); }
 
 bool is_cache(Volume& volume, std::string_view path, Inode file) {

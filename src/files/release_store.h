@@ -4,7 +4,7 @@
 //   listing-NAME   a release's items, in order of path
 //   shipped-NAME   what its root had, at the paths where that listing has been changed for an overwrite
 //   spent          the keys of the files that the guest has removed, from any release that it ever had, and
-//                  other keys for those that it had changed when they were overwritten
+//                  other keys for those that it had changed when they gave way
 //   00 ... 3f      slots: each holds a file of a kept release, while the release that is shown has another
 //   reserve        blocks for going back on a disk that the guest has filled
 //
@@ -29,6 +29,8 @@ std::string id_of(const Listing& listing);
 
 // Stands for the item's path and content.
 uint64_t key_of(const Item& item);
+// Likewise, for a root's file that the guest had changed when another took its place.
+uint64_t changed_key_of(const Item& item);
 
 // A database's file is nothing without these, which have its name and one of the endings.
 inline constexpr std::array<std::string_view, 3> kJournalEndings{"-wal", "-shm", "-journal"};
@@ -120,7 +122,8 @@ class ReleaseStore {
   void end_loans();
   void switch_to(const std::string& name, const Kept& kept);
   bool is_lent(const std::string& path, const std::optional<std::string>& release) const;
-  void note_if_spent(const Item& item);
+  bool note_if_spent(const Item& item);
+  void add_spent(uint64_t key);
   void exchange_files(const std::string& from, const std::string& to, const Kept& kept);
   void change_with_reserve(const std::function<void()>& steps);
   void take_away(const Item& item, const std::string& release, const Item* next, const Kept& kept);

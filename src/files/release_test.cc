@@ -378,7 +378,9 @@ class PathModel {
     const bool is_guests = file_ && file_->is_guests;
     const bool is_new =
         content != current_ && !spent_.contains(content) && !(is_guests && file_->began_as == content);
-    if (is_new && (changed_.contains(content) || (is_guests && !overwrites))) return false;
+    const bool is_due = overwrites && content != current_ && !(is_guests && file_->began_as == content);
+    if ((is_new || is_due) && changed_.contains(content)) return false;
+    if (is_new && is_guests && !overwrites) return false;
     if (is_new && is_guests && !is_waiting_) changed_.insert(current_);
     if (content != current_ && !is_waiting_ && (!file_ || (is_guests && !is_new))) spent_.insert(current_);
     before_ = std::exchange(current_, content);
@@ -393,6 +395,7 @@ class PathModel {
   void go_back() {
     if (before_ == current_) return;
     if (!file_ || file_->is_guests) spent_.insert(current_);
+    if (file_ && file_->is_guests && aside_ && aside_->is_guests) changed_.insert(current_);
     current_ = before_;
     is_waiting_ = file_ && file_->is_guests && aside_ && !aside_->is_guests;
     if (aside_ && aside_->is_guests) aside_->began_as = "";
@@ -414,7 +417,7 @@ class PathModel {
   std::optional<File> file_ = File{"0", "0"};
   std::optional<File> aside_;
   std::set<std::string> spent_;
-  std::set<std::string> changed_;  // By the guest, and then overwritten.
+  std::set<std::string> changed_;  // By the guest, and then set aside.
   bool is_waiting_ = false;  // The guest has not had the release's file, because its own was in the way.
 };
 
@@ -487,7 +490,8 @@ TEST(Release, ABatchThatWasRotatedEmptiedOrMarkedDoesNotComeAgain) {
         ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
         pay(rest);
         vm.go_back();
-        ASSERT_EQ(vm.give({{"batch", "2"}}, standing), "");
+        // Where the older data has returned, this could be a settings file that is to replace it.
+        ASSERT_EQ(vm.give({{"batch", "2"}}, standing).empty(), !paid_before || rest.empty());
         EXPECT_EQ(vm.files()["/batch"], paid_before ? "" : rest);
         ASSERT_EQ(vm.give({{"batch", "3"}}, standing), "");
         EXPECT_EQ(vm.files()["/batch"], "3");
@@ -518,6 +522,18 @@ TEST(Release, AMarkedBatchDoesNotReturnWithItsRoot) {
   ASSERT_EQ(vm.give({{"batch", "1"}}, {.overwrite = {"/batch"}}), "");
   for (const char* next : {"3", "1"}) ASSERT_EQ(vm.give({{"batch", next}}, standing), "");
   EXPECT_EQ(vm.files()["/batch"], "1");
+}
+
+TEST(Release, ARetryDoesNotQuietlyKeepTheSettingsThatItIsToOverwrite) {
+  const RootOptions standing{.overwrite = {"/rates"}, .overwrites_only_changes = true};
+  Vm vm{{"rates", "1"}};
+  vm.write("/rates", "1 opened");
+  ASSERT_EQ(vm.give({{"rates", "2"}}, standing), "");
+  vm.write("/rates", "2 opened");
+  vm.go_back();
+  EXPECT_THAT(vm.give({{"rates", "2"}}, standing), HasSubstr("the guest changed /rates"));
+  ASSERT_EQ(vm.give({{"rates", "2"}}, {.overwrite = {"/rates"}}), "");
+  EXPECT_EQ(vm.files()["/rates"], "2");
 }
 
 TEST(Release, ABatchThatWasBroughtBackIsNoLongerSpent) {

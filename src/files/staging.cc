@@ -14,9 +14,6 @@ constexpr size_t kAtOnce = 1 * MiB;
 constexpr size_t kNamedConflicts = 5;
 constexpr const char* kChangedMeanwhile = "the VM's files changed while the root was on its way: try again";
 
-// Stands for a root's file that the guest had changed when it was overwritten.
-uint64_t changed_key_of(const Item& item) { return hash64("changed", key_of(item)); }
-
 class Staging {
  public:
   Staging(Volume& volume, const Errand& errand, const Parcel& parcel,
@@ -244,13 +241,16 @@ class Staging {
       return std::ranges::count(parcel_.overwrite, text) > 0;
     };
     if (names(given_path) && names(kWhateverTheContent)) return true;
-    if (has_new_content(item) && !was_used(item)) {
-      if (!spent_.contains(changed_key_of(item))) return names(given_path);
+    const bool is_new = has_new_content(item) && !was_used(item);
+    // To leave it out could keep older settings in place, unnoticed.
+    const bool is_due = is_new || (names(given_path) && has_new_content(item) && !keeps_data_in(item));
+    if (is_due && spent_.contains(changed_key_of(item))) {
       throw Rejection{
           "the guest changed " + item.path +
           " when an earlier root had the same file, so it may be a batch that has been paid. Leave it "
           "out of the root, or bring it back with `keel vm restart --overwrite`"};
     }
+    if (is_new) return names(given_path);
     // Of the commands of 0.3.0, only `apply` asks for Rest::returns, and it does not do so with a whole root.
     if (names(given_path) && !names(kOnlyWithNewContent) && parcel_.rest != Rest::returns &&
         untouched(item) == 0)
@@ -276,8 +276,10 @@ class Staging {
   // The guest has had this very file from another release, and has removed it or keeps data in it. It may be
   // a batch that has been paid.
   bool was_used(const Item& item) {
-    if (item.is_folder()) return false;
-    if (spent_.contains(key_of(item))) return true;
+    return !item.is_folder() && (spent_.contains(key_of(item)) || keeps_data_in(item));
+  }
+
+  bool keeps_data_in(const Item& item) {
     const Inode file = at(item.path).inode;
     return file != 0 && !volume_.stamp(file) && volume_.began_as(file) == item.hash &&
            !is_cache(volume_, item.path, file);

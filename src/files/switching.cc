@@ -83,7 +83,13 @@ void ReleaseStore::make_room_for_loans(const std::string& name, const Kept& kept
   for (const std::string& path : returning) {
     const std::string aside = aside_of(path, state_.shown);
     if (std::ranges::none_of(with_journals(path), is_the_guests) || !can_take(volume_, aside)) continue;
-    if (shown.contains(path)) change_with_reserve([&] { note_if_spent(shown.at(path)); });
+    if (const auto item = shown.find(path); item != shown.end()) {
+      change_with_reserve([&] {
+        const Inode file = inode_at(volume_, path);
+        if (note_if_spent(item->second) && file != 0 && volume_.status(file).st_size > 0)
+          add_spent(changed_key_of(item->second));
+      });
+    }
     state_.loans.push_back({state_.shown, path});
     change_with_reserve([&] {
       rename_with_journals(volume_, path, aside);
@@ -178,11 +184,16 @@ bool ReleaseStore::is_used_up(const Item& item) {
 }
 
 // For a file of the release that is being left.
-void ReleaseStore::note_if_spent(const Item& item) {
+bool ReleaseStore::note_if_spent(const Item& item) {
   const Inode file = place_of(volume_, item.path).inode;
-  if ((file != 0 && !volume_.is_folder(file) && volume_.stamp(file)) || !is_used_up(item)) return;
+  if ((file != 0 && !volume_.is_folder(file) && volume_.stamp(file)) || !is_used_up(item)) return false;
+  add_spent(key_of(item));
+  return true;
+}
+
+void ReleaseStore::add_spent(uint64_t key) {
   const Inode spent = make_own("spent", S_IFREG);
-  volume_.write(spent, volume_.status(spent).st_size, encode(key_of(item)));
+  volume_.write(spent, volume_.status(spent).st_size, encode(key));
 }
 
 void ReleaseStore::take_away(const Item& item, const std::string& release, const Item* next,
