@@ -256,6 +256,17 @@ def test_an_unchanged_root_leaves_alone_what_the_guest_has_done(c, declare, prog
     assert [ask(c, vm) for vm in VMS[:2]] == ["fee= TOKEN= KEY=1", "fee=6 TOKEN= KEY=1"]
 
 
+def test_a_file_that_may_be_a_paid_batch_is_refused_before_anything_changes(c, declare, program):
+    def file(fee):
+        return declare(files={"shop": program.read_bytes(), "fee": fee}, overwrite=["/app/fee"], count=1)
+    c.keel("apply", file(b"5"), watch=0)
+    ask(c, "shop-1", "/write?paid")
+    c.keel("apply", file(b"6"), yes=True, watch=0)
+    code, message = refusal(c, "apply", file(b"5"), yes=True, watch=0)
+    assert code == REFUSED and re.search("shop-1: .* the guest changed /app/fee", message)
+    assert ask(c, "shop-1") == "fee=6 TOKEN= KEY="
+
+
 @pytest.mark.parametrize("first", ["created", "restarted"])
 def test_a_vm_that_crashes_after_its_own_watch_stops_the_pruning(c, declare, first):
     c.create_vm("old")

@@ -233,7 +233,10 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
   }
   plan.undeclared = others.size();
   const auto compare_one = [&](ApiClient& api, size_t index) {
-    return compare(api, plan.steps[existing[index]]);
+    Step& step = plan.steps[existing[index]];
+    return compare(api, step).map_error([&](const Error& error) {
+      return Error{error.code, fmt::format("{}: {}", step.name, printable(error.message))};
+    });
   };
   return crew.run("comparing", existing.size(), compare_one).map([&] { return std::move(plan); });
 }
