@@ -11,6 +11,8 @@ Found by the tester `clients`, a model. Case: `a-dead-outlet-holds-up-payments-t
 **What is left.** The holder cannot know a request's outlet before the program has it. So the healthy bank's payments pause for a second each time that the window
 fills, and stop once the dead bank's have filled the memory.
 
-[A later change](sleeping-handlers-ended-a-service.md) replaced the doubling, and ended the pauses.
+[A later change](sleeping-handlers-ended-a-service.md) replaced the doubling, and ended the pauses. The rest has no fix in admission. The healthy bank's request looks just like those
+ahead of it, and a request that the program has accepted cannot be taken back. So any room that is kept for it can go to one more for the dead bank.
+A path of its own lets it pass. `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds` shows this, and is expected to fail.
 
 **Test.** `HeadroomTest.RequestsAtOneOutletDoNotHoldUpThoseForAnother`.

@@ -25,4 +25,4 @@ and the default VM would serve just 8 requests at once.
 would stop a service whose subscribers never leave.
 
 **Tests.** `test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service` and `HeadroomTest`.
-`test_very_dear_requests_amid_cheap_ones_do_not_end_a_service` shows what is left, and is expected to fail.
+Later changes took up [dear requests](garbage-ended-a-service.md) and [waiters](a-batch-waited-for-minutes.md).

@@ -167,6 +167,11 @@ def test_requests_wait_while_nothing_listens_and_listening_is_being_up(start, sh
     assert service.json()["count"] == 4
 
 
+def test_a_limit_for_the_collector_that_an_operator_sets_is_the_only_one(start):
+    given = start("--env", "GOMEMLIMIT=off").json()["environment"]
+    assert [text for text in given if text.startswith("GOMEMLIMIT=")] == ["GOMEMLIMIT=off"]
+
+
 def test_a_restart_keeps_the_variables_and_the_port_that_it_is_not_given(start, shared_cluster):
     odd = "[1,2] = 'é'\n"
     service = start("--env", f"ODD={odd}", "--env", "EMPTY=", "--env", "OLD=1")
@@ -176,6 +181,7 @@ def test_a_restart_keeps_the_variables_and_the_port_that_it_is_not_given(start, 
         assert (shown["http"], shown["env"]) == (port, variables)
         given = dict(text.split("=", 1) for text in service.json()["environment"])
         assert given["KEEL_HTTP_PORT"] == str(port)
+        assert given.pop("GOMEMLIMIT") == "40MiB"
         assert {name: given[name] for name in given if not name.startswith(("KEEL_", "GLIBC_"))} == variables
 
     service.restart()
@@ -310,6 +316,21 @@ def exported_journal(service, language, folder):
     return balances
 
 
+def check_credits(cluster, credits):
+    """The bank has made exactly these (reply, amount) pairs, and each reply was the new balance."""
+    at_bank = defaultdict(list)
+    for entry in cluster.audit():
+        assert entry["kind"] != "resent"
+        if entry["kind"] == "applied":
+            assert entry["swapped"]
+            at_bank[base64.b64decode(entry["key"]).decode()].append(int(base64.b64decode(entry["value"])))
+    assert at_bank.keys() == credits.keys()
+    for account, replies in credits.items():
+        balances, amounts = zip(*sorted(replies))
+        assert at_bank[account] == list(balances) == list(itertools.accumulate(amounts))
+    return at_bank
+
+
 @pytest.mark.parametrize("language", ["go", "rust", "cpp", "python"])
 def test_an_example_agrees_with_the_bank_through_failovers_and_moves(cluster, language, tmp_path):
     service = start_example(cluster, language, tmp_path / "root")
@@ -343,16 +364,7 @@ def test_an_example_agrees_with_the_bank_through_failovers_and_moves(cluster, la
     for api in apis:
         api.close()
 
-    at_bank = defaultdict(list)
-    for entry in cluster.audit():
-        assert entry["kind"] != "resent"
-        if entry["kind"] == "applied":
-            assert entry["swapped"]
-            at_bank[base64.b64decode(entry["key"]).decode()].append(int(base64.b64decode(entry["value"])))
-    assert at_bank.keys() == credits.keys()
-    for account, replies in credits.items():
-        balances, amounts = zip(*sorted(replies))
-        assert at_bank[account] == list(balances) == list(itertools.accumulate(amounts))
+    at_bank = check_credits(cluster, credits)
     in_memory = dict(line.split() for line in service.ask(path="/balances").body.decode().splitlines())
     assert in_memory == {account: str(balances[-1]) for account, balances in at_bank.items()}
     assert exported_journal(service, language, tmp_path / "export") == at_bank

@@ -1,11 +1,11 @@
 """No amount of waiting work ends a service. KEEL_STALL_SECONDS=60 gives the bank its full stall."""
 
 import base64
-import itertools
 import json
 import os
 import shutil
 import time
+import uuid
 from collections import defaultdict
 from concurrent.futures import Future
 from contextlib import contextmanager
@@ -18,8 +18,10 @@ from harness import BUILD, wait_for
 from open_bugs import open_bug
 from test_clients import issue, put
 from test_languages import GO, SOURCES, output
+from test_named_outlets import london  # noqa: F401
 from test_restart import keel
-from test_services import Service, example_program, parsed, program, start_example  # noqa: F401
+from test_services import (Service, check_credits, example_program, parsed, program,  # noqa: F401
+                           start_example)
 
 STALL_SECONDS = float(os.environ.get("KEEL_STALL_SECONDS", 4))
 INBOX = 2048
@@ -126,19 +128,10 @@ def test_an_example_outlasts_a_stall_of_the_bank_and_a_failover(start_cluster, c
                     return
 
     def check_bank(numbers):
-        """It has made exactly these credits, and each reply was the balance after its own."""
-        at_bank, credits = defaultdict(list), defaultdict(list)
+        credits = defaultdict(list)
         for number in numbers:
             credits[f"a{number % 1500}"].append((int(body_of(sent[number])), number))
-        for entry in cluster.audit():
-            assert entry["kind"] != "resent"
-            if entry["kind"] == "applied":
-                assert entry["swapped"]
-                at_bank[base64.b64decode(entry["key"]).decode()].append(int(base64.b64decode(entry["value"])))
-        assert at_bank.keys() == credits.keys()
-        for account, replies in credits.items():
-            balances, amounts = zip(*sorted(replies))
-            assert at_bank[account] == list(balances) == list(itertools.accumulate(amounts))
+        check_credits(cluster, credits)
 
     with crowd_of(service) as crowd:
         with stalled_bank(cluster):
@@ -262,19 +255,21 @@ def test_a_request_gets_in_although_those_that_wait_for_it_are_large(
     with crowd_of(service) as crowd:
         held = [crowd.send(number, bytes(60000), "?path=/hold") for number in range(1, 29)]
         open_requests(service, 28)
-        assert crowd.send(29, b"", "?path=/release").result(30)[0] == 200
+        assert crowd.send(29, b"", "?path=/release").result(8)[0] == 200
         assert all(body_of(future) == b"" for future in held)
 
 
-@open_bug("awaited-request-is-shut-out-after-a-move")
-def test_an_awaited_request_gets_in_after_a_move(cluster, program, crowd_of):  # noqa: F811
+@pytest.mark.parametrize("trouble", ["move", "ids"])
+def test_an_awaited_request_is_not_shut_out_by_more_waiters(
+        cluster, program, crowd_of, trouble):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
     with crowd_of(service) as crowd:
         for number in range(1, 29):
-            crowd.send(number, bytes(60000), "?path=/hold")
+            crowd.send(number, bytes(60000), "?path=/hold" + (f"/{uuid.uuid4()}" if trouble == "ids" else ""))
         open_requests(service, 28)
-        cluster.keel("vm", "move", service.name)
-        open_requests(service, 28)
+        if trouble == "move":
+            cluster.keel("vm", "move", service.name)
+            open_requests(service, 28)
         time.sleep(3)
         try:
             assert crowd.send(29, b"", "?path=/release").result(5)[0] == 200
@@ -282,19 +277,47 @@ def test_an_awaited_request_gets_in_after_a_move(cluster, program, crowd_of):  #
             cluster.keel("vm", "delete", service.name)
 
 
-@open_bug("batch-of-requests-waits-for-minutes")
-def test_requests_of_one_path_that_wait_for_each_other_all_get_in_soon(service, crowd_of):
+def all_get_in_soon(service, crowd_of, count):
     with crowd_of(service) as crowd:
-        for number in range(1, 41):
+        for number in range(1, count + 1):
             crowd.send(number, b"", "?path=/hold")
         try:
             service.cluster.wait_for_vm(
-                service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (40, 0), timeout=10)
+                service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (count, 0),
+                timeout=10)
         finally:
-            service.ask(path="/release")
+            service.cluster.keel("vm", "delete", service.name)
 
 
-@open_bug("k1-dear-requests-end-the-service: seldom, when a collector is late to free so many of 3 MiB")
+def test_requests_of_one_path_that_wait_for_each_other_all_get_in_soon(service, crowd_of):
+    all_get_in_soon(service, crowd_of, 100)
+
+
+@open_bug("batch-of-requests-waits-for-minutes, in a program that keeps a timer")
+def test_such_requests_get_in_soon_although_a_timer_ticks(shared_cluster, program, crowd_of):  # noqa: F811
+    service = Service(shared_cluster, program, "--env", "LISTEN=:8080", "--env", "TICK_MS=500")
+    all_get_in_soon(service, crowd_of, 100)
+
+
+@open_bug("a-dead-outlet-holds-up-payments-to-another, once those for the dead one fill the memory")
+def test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds(
+        cluster, london, program, crowd_of):  # noqa: F811
+    for host in cluster.hosts:
+        london.tell(host)
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 24, "--outlet", "default",
+                      "--outlet", "london")
+    assert service.swap(number=0, key="first", value="v", outlet="/london")[0] == 200
+    london.stop()
+    with crowd_of(service) as crowd:
+        for n in range(1, 501):
+            crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?outlet=/london")
+        open_requests(service, 500)
+        try:
+            assert crowd.send(501, b"number=1&key=k&value=v", "?path=/swap").result(5)[0] == 200
+        finally:
+            london.start()
+
+
 def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service(
         cluster, program, crowd_of):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080")
@@ -305,13 +328,15 @@ def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_servi
         assert all(map(body_of, sent))
 
 
-@open_bug("k1-dear-requests-end-the-service, with requests that take all of their share")
-def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(cluster, program, crowd_of):  # noqa: F811
+@pytest.mark.parametrize("kib", [4096, pytest.param(8192, marks=open_bug(
+    "k1-dear-requests-end-the-service, with requests of which eight overfill the memory"))])
+def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
+        cluster, program, crowd_of, kib):  # noqa: F811
     service = Service(cluster, program, "--env", "LISTEN=:8080")
     cluster.bank("behave", reply_ms=[100, 110])
     with crowd_of(service) as crowd:
         sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),
-                           f"?path=/swap?idle_ms=50%26kib={4096 * (n > 64)}") for n in range(1, 97)]
+                           f"?path=/swap?idle_ms=50%26kib={kib * (n > 64)}") for n in range(1, 97)]
         assert all(map(body_of, sent))
 
 

@@ -87,6 +87,7 @@ struct Control {
   std::atomic<uint32_t> only_swaps;
   std::atomic<uint32_t> expects_caller;
   std::atomic<uint32_t> sees_to_end;
+  std::atomic<int64_t> dormant_from_ns;  // The host's time from which Vitals::dormant holds, or 0.
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
   std::atomic<int64_t> slept_ns;
   std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.

@@ -107,6 +107,17 @@ StackContent stack_content(const std::string& name, const std::vector<std::strin
   return content;
 }
 
+// Go's collector knows nothing of the VM's size, and lets garbage grow as large as the live heap. The limit
+// leaves out what Go does not count: its code, the first stack and the kernel.
+void limit_collector(std::vector<std::string>& environment, uint64_t memory) {
+  constexpr std::string_view kName = "GOMEMLIMIT=";
+  constexpr uint64_t kUncounted = 8 * MiB;
+  if (std::ranges::any_of(environment, [&](const std::string& entry) { return entry.starts_with(kName); }))
+    return;
+  environment.push_back(
+      fmt::format("{}{}MiB", kName, (memory / 4 * 3 - std::min(memory / 4, kUncounted)) / MiB));
+}
+
 // With no segments, the image has only the stack.
 Result<Bytes> make_image(std::string_view program, const Executable& executable, StackContent content,
                          uint32_t memory_pages) {
@@ -144,6 +155,7 @@ Result<Bytes> make_image(std::string_view program, const Executable& executable,
   const auto is_setting = [](const std::string& entry) { return entry.starts_with(kSettingPrefix); };
   state->kernel.with_services = std::ranges::any_of(content.environment, is_setting) ? 1 : 0;
   state->not_serving = http_guest::port_in(content.environment) != 0 ? 1 : 0;
+  if (state->not_serving != 0) limit_collector(content.environment, address_of(memory_pages));
 
   SparseImage image(space);
   image.write(address_of(vdso.first),

@@ -81,6 +81,9 @@ func handle(w http.ResponseWriter, r *http.Request) {
 	count := requests.Add(1)
 	body, _ := io.ReadAll(r.Body)
 	query := r.URL.Query()
+	if strings.HasPrefix(r.URL.Path, "/hold/") {
+		r.URL.Path = "/hold"
+	}
 	switch r.URL.Path {
 	case "/raw": // The body is all that it sends back.
 		connection, _, _ := w.(http.Hijacker).Hijack()
@@ -123,6 +126,10 @@ func handle(w http.ResponseWriter, r *http.Request) {
 }
 
 func main() {
+	go func() {
+		for range time.Tick(time.Duration(number(os.Getenv("TICK_MS"))) * time.Millisecond) {
+		}
+	}()
 	go serveAfter(time.Duration(number(os.Getenv("LISTEN_AFTER_MS"))) * time.Millisecond)
 	select {}
 }

@@ -11,8 +11,10 @@ namespace keel {
 // back by all that the largest has.
 struct Demand {
   uint64_t requests = 0;
-  uint64_t bytes = 0;  // Of their bodies.
-  bool alone = false;  // The guest has no other.
+  uint64_t bytes = 0;        // Of their bodies.
+  bool alone = false;        // The guest has no other.
+  uint64_t before_swap = 0;  // The requests less the open swaps.
+  Duration waited{};         // By the one more.
 };
 
 // A request is waiting (the inbox holds it), given (a machine has it), taken (the journal has it) and then
@@ -35,7 +37,7 @@ class Inbox {
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
   // Out of turn: a waiting request whose method and path are unlike those of all the `silent` tickets.
-  // Nothing while `most` such requests are open.
+  // `most` such requests may be open, or twice as many if they are all silent and unlike each other.
   std::optional<GuestRequest> give_unlike(const std::vector<uint64_t>& silent, size_t most);
   void recall_open();  // The requests that the journal shows as taken.
   void taken(const GuestRequest& request);
@@ -73,6 +75,8 @@ class Inbox {
     Callback<std::string> done;
   };
 
+  using Kind = std::vector<uint64_t>;  // Hashes of a method, and of each segment of a path.
+
   // Admitted, and not yet replied to.
   struct Open {
     uint64_t digest = 0;
@@ -82,12 +86,12 @@ class Inbox {
     uint64_t ticket = 0;
     std::optional<size_t> size;  // Of its body, unless an earlier holder admitted it.
     Time since;
-    uint64_t kind = 0;  // Unknown if an earlier holder admitted it.
+    Kind kind{};  // Empty if an earlier holder admitted it, until its client repeats it.
   };
 
   struct Waiting {
     GuestRequest request;
-    uint64_t kind = 0;
+    Kind kind;
   };
 
   struct Load {
@@ -110,6 +114,7 @@ class Inbox {
                                              const std::string& owner) const;
   Result<> check_room(const Submission& submission) const;
   Demand demand_with(const GuestRequest& request) const;
+  std::vector<bool> find_ids() const;
   std::optional<GuestRequest> stop_waiting(const std::string& owner, uint64_t ticket);
   RequestKey unqueue(uint64_t ticket);
   void take(uint64_t ticket);

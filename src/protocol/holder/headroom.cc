@@ -23,6 +23,8 @@ constexpr Duration kPatience = 1s;
 // Requests that are open for this long are taken to have what they need. Without some such time, those that
 // wait for a later one of their own kind would wait for ever.
 constexpr Duration kParked = 15s;
+// A program that keeps timers is never dormant. After so long with no reply, it is taken to have no sleepers.
+constexpr Duration kStuck = 30s;
 constexpr uint64_t kOutOfTurnShare = 8;  // Of the bound.
 constexpr uint64_t kLeastOutOfTurn = 2;
 
@@ -62,7 +64,7 @@ void Headroom::observe(const Sample& sample, Time now) {
     measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
 
-  watch_silence(now);
+  watch_silence(sample.dormant, now);
   if (sample.replies > 0) replied_at_ = now;
   if (sample.replies > 0 || !moved_at_) moved_at_ = now;
   measure_.replies = std::min(measure_.replies + sample.replies, 2 * measure_.peak);
@@ -91,13 +93,15 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
   return std::max({measure_.dearest, measure_.highest, measure_.spent / std::max(payers, kFew)});
 }
 
-void Headroom::watch_silence(Time now) {
+void Headroom::watch_silence(bool dormant, Time now) {
   const DeviceState& state = journal_.state();
   std::erase_if(open_since_, [&](const auto& each) { return !state.open.contains(each.first); });
   silent_.clear();
   parked_ = 0;
   for (const uint64_t ticket : std::views::keys(state.open)) {
-    const Duration age = now - open_since_.try_emplace(ticket, now).first->second;
+    Time& since = open_since_.try_emplace(ticket, now).first->second;
+    if (dormant) since = std::min(since, now - kParked);
+    const Duration age = now - since;
     if (age >= kPatience) silent_.push_back(ticket);
     if (age >= kParked) ++parked_;
   }
@@ -141,8 +145,10 @@ bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
     window_ = std::max(window_, std::min(2 * taken, bound / 2));
     if (!stalled_swaps) window_ = std::max(window_, taken + 1);
   }
+  const bool stuck = oldest_swaps_.empty() && std::min(demand.waited, now - replied_at_) >= kStuck;
+  const uint64_t parked = stuck ? silent_.size() : parked_;
   // Requests at a dead outlet must not hold up those for another. If all are dead, more would only wait too.
-  const uint64_t at_rest = stalled_swaps ? std::max(parked_, std::min(*stalled_swaps, taken)) : 0;
+  const uint64_t at_rest = stalled_swaps ? std::max(parked, std::min(*stalled_swaps, taken)) : 0;
   // A heap that the program has kept must not shut out the request that others wait for.
   if (parked_ > 0 && oldest_swaps_.empty() && now - replied_at_ >= kParked)
     measure_.dearest = measure_.highest = 0;
@@ -150,6 +156,9 @@ bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
   const uint64_t count = demand.requests;
   const uint64_t at_work = count - std::min(count, at_rest);
   if (at_work > bound) return false;
+  // Each of these may be about to take its share, and a collector as much again. One part stays spare.
+  const uint64_t unseen = std::min(demand.before_swap, at_work);
+  if (at_work > kFew && !stuck && (unseen + 1) * 2 * kRequestShare > *free_) return false;
   window_full_ = at_work > std::max(window_, 2 * at_rest);
   const uint64_t paid = std::max(measure_.paid(), at_rest);
   const uint64_t lenient = count <= paid ? count : count - at_work;

@@ -4,9 +4,10 @@
 // Only a reply shows that a request's whole cost has been seen, so open requests have a window that replies
 // widen, as in TCP's slow start. They must also be matched by as much free memory as they cost, which leaves
 // a collector room to double its heap. Replies say nothing sure of later requests, so they never widen it
-// past a bound that follows from the VM's memory alone. Silence says even less: a handler may be asleep, with
-// its memory yet to take. journal/waiting-work.md and journal/sleeping-handlers-ended-a-service.md have the
-// reasons.
+// past a bound that follows from the VM's memory alone, and those that have yet to reach a swap must be
+// covered by what is really free. Silence says even less: a handler may be asleep, with its memory yet to
+// take. But a dormant program has no sleepers, so its requests are at rest and make way for more.
+// journal/waiting-work.md and journal/sleeping-handlers-ended-a-service.md have the reasons.
 #pragma once
 
 #include "protocol/devices/inbox.h"
@@ -32,6 +33,7 @@ class Headroom {
     uint64_t free_bytes = 0;
     uint64_t untaken = 0;  // Requests that the guest has been given, and the journal does not have yet.
     uint64_t replies = 0;  // Since the last sample.
+    bool dormant = false;  // As in Vitals.
   };
 
   explicit Headroom(Journal& journal);
@@ -53,7 +55,7 @@ class Headroom {
   };
 
   uint64_t cost_each(uint64_t payers) const;
-  void watch_silence(Time now);
+  void watch_silence(bool dormant, Time now);
   // Nothing if all the program's outlets are stalled.
   std::optional<uint64_t> swaps_at_stalled_outlets(Time now) const;
 
@@ -61,8 +63,8 @@ class Headroom {
   Measure measure_;
   Measure stored_;
   uint64_t window_;
-  bool window_full_ = false;                        // It has refused the request that is next in line.
-  std::map<uint64_t, Time> open_since_;             // By ticket.
+  bool window_full_ = false;             // It has refused the request that is next in line.
+  std::map<uint64_t, Time> open_since_;  // By ticket. Set back for those that are known to be at rest.
   std::map<std::string, OldestSwap> oldest_swaps_;  // By outlet, for those that have one open.
   std::vector<uint64_t> silent_;
   uint64_t parked_ = 0;  // Of the silent requests, those that are too old to be at work.

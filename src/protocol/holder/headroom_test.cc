@@ -8,12 +8,15 @@ namespace {
 class HeadroomTest : public testing::Test {
  protected:
   uint64_t open() const { return journal_.state().open.size(); }
-  void observe(uint64_t replies = 0) { headroom_->observe({free_mib_ * MiB, 0, replies}, now_); }
+  void observe(uint64_t replies = 0) { headroom_->observe({free_mib_ * MiB, 0, replies, dormant_}, now_); }
   // Offers requests until this many are open. Gives how many are.
   uint64_t offer(uint64_t count = 1000) {
     observe();
-    while (open() < count &&
-           headroom_->admits({.requests = open() + 1, .alone = open() == 0}, memory_mib_ * MiB, now_))
+    while (open() < count && headroom_->admits({.requests = open() + 1,
+                                                .alone = open() == 0,
+                                                .before_swap = at_swaps_ ? open() + 1 - *at_swaps_ : 0,
+                                                .waited = waited_},
+                                               memory_mib_ * MiB, now_))
       journal_.record(device::Taken{.ticket = ++taken_});
     observe();
     return open();
@@ -40,6 +43,9 @@ class HeadroomTest : public testing::Test {
   std::optional<Headroom> headroom_{journal_};
   uint64_t memory_mib_ = 2048;
   uint64_t free_mib_ = 100;
+  bool dormant_ = false;
+  std::optional<uint64_t> at_swaps_;  // Without it, each request reaches its swap at once.
+  Duration waited_{};
   uint64_t taken_ = 0;
   uint64_t replied_ = 0;
   Time now_ = Time(1h);
@@ -102,6 +108,54 @@ TEST_F(HeadroomTest, OnlyRequestsThatAreOpenForLongMakeWayForMore) {
   }
 }
 
+TEST_F(HeadroomTest, RequestsOfADormantProgramGetInAtLeastAsFastAsByDoubling) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  EXPECT_EQ(offer(), 8);
+  dormant_ = true;
+  for (const uint64_t count : {16, 16, 32, 32, 32, 64, 64, 64, 64, 128}) {
+    for (int step = 0; step < 5; ++step, now_ += 200ms) offer();
+    EXPECT_GE(open(), count);
+  }
+}
+
+TEST_F(HeadroomTest, RequestsThatComeAfterThoseAtRestAreAtWork) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  dormant_ = true;
+  while (offer(100) < 100) now_ += 100ms;
+  dormant_ = false;
+  for (int second = 0; second < 15; ++second, now_ += 1s) EXPECT_EQ(offer(), 108);
+}
+
+TEST_F(HeadroomTest, AProgramWithTimersGetsItsCrowdOnceItHasBeenStuckForLong) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  for (; waited_ < 30s; waited_ += 1s, now_ += 1s) EXPECT_EQ(offer(), waited_ < 15s ? 8 : 16);
+  for (const uint64_t count : {32, 48, 64, 80, 96, 112}) {
+    EXPECT_EQ(offer(), count);
+    now_ += 1s;
+  }
+  journal_.record(device::Replied{++replied_});
+  observe(1);
+  EXPECT_EQ(offer(), 111);
+}
+
+TEST_F(HeadroomTest, RequestsThatHaveYetToReachASwapNeedMemoryThatIsReallyFree) {
+  memory_mib_ = 1024;
+  ASSERT_EQ(rounds(10, 100), 100);
+  at_swaps_ = 0;
+  EXPECT_EQ(offer(), 11);
+  at_swaps_ = 11;
+  EXPECT_EQ(offer(), 22);
+  at_swaps_ = 22;
+  free_mib_ = 15;
+  EXPECT_EQ(offer(), 22);
+}
+
 TEST_F(HeadroomTest, NoStallOfTheBankWidensTheWindowPastTheMemory) {
   memory_mib_ = 64;
   open_a_swap();
@@ -133,6 +187,9 @@ TEST_F(HeadroomTest, NoHistoryWidensTheWindowPastTheMemory) {
   memory_mib_ = 128;
   EXPECT_EQ(rounds(50, 300), 32);
   for (int second = 0; second < 14; ++second, now_ += 1s) EXPECT_EQ(offer(), 32);
+  dormant_ = true;
+  EXPECT_GT(offer(), 32) << "they may wait for a later one";
+  dormant_ = false;
   reply_to_all();
   EXPECT_EQ(rounds(1, 300), 32);
 }

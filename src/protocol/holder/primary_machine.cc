@@ -137,7 +137,8 @@ void Primary::give_requests() {
   const uint64_t memory = uint64_t{guest_sizes().memory_pages} * kPageSize;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
-    if (vitals) headroom_.observe({vitals->free_bytes, inbox_.given_untaken()}, context_.now());
+    if (vitals)
+      headroom_.observe({vitals->free_bytes, inbox_.given_untaken(), 0, vitals->dormant}, context_.now());
     fits = [&](const Demand& demand) {
       return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, memory, context_.now());
     };

@@ -59,6 +59,8 @@ struct Vitals {
   bool only_swaps = false;      // It has made swaps, and has never taken a request or waited for one.
   bool expects_caller = false;  // A service may be between two tries of a swap.
   bool sees_to_end = false;     // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
+  // Only a request can move it: for some time it has been idle, with no swap open and no timer near.
+  bool dormant = false;
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within

@@ -16,6 +16,10 @@ namespace {
 constexpr PageRun kStack{kKernelPages.first + 16, kKernelPages.first + 16 + pages_for(MiB)};
 constexpr uint64_t kBase = address_of(kStack.end + 16);
 constexpr uint64_t kLeastRoom = 256 * KiB;  // For its stack and heap.
+// A timer that is this far off is no handler's nap. An idle Go program always has one, of 60 s.
+constexpr Duration kFarTimer = 30s;
+constexpr Duration kLastOutput =
+    50ms;  // For the replies that a guest made as it fell idle to reach the holder.
 
 // A stop in a call keeps only the control and status words, and the kernel should not have to know.
 void fill_in_vectors(Registers& registers) {
@@ -112,6 +116,15 @@ void KernelHost::stop_thread(Stop why, const Trap& trap) {
   guest_.cpu.complete({.kind = TrapKind::call}, static_cast<int64_t>(why));
 }
 
+void KernelHost::idle(int64_t deadline, uint32_t inputs) {
+  const auto is_open = [](const SwapNumbers& numbers) { return numbers.open() > 0; };
+  const bool dormant =
+      std::ranges::none_of(guest_.outlets, is_open) && deadline >= guest_.clock() + kFarTimer.count();
+  if (dormant) guest_.link.show_dormant_from(host_now() + kLastOutput);
+  scheduler_.wait(deadline, inputs);
+  if (dormant) guest_.link.show_dormant_from({});
+}
+
 int64_t KernelHost::write_blocks(uint64_t list, uint64_t count) {
   Memory& memory = guest_.memory;
   if (count > kMostBlockWrites || !memory.allows(list, count * sizeof(BlockWrite), PROT_READ)) return -EINVAL;
@@ -140,7 +153,7 @@ bool KernelHost::serve_call() {
       run_thread(a);
       return true;
     case KernelCall::idle:
-      scheduler_.wait(static_cast<int64_t>(a), b);
+      idle(static_cast<int64_t>(a), b);
       result = guest_.inputs.has(b) ? 1 : 0;
       break;
     case KernelCall::has_input:

@@ -28,6 +28,7 @@ class KernelHost {
  private:
   int64_t take_over(uint64_t address);
   void run_thread(uint64_t address);
+  void idle(int64_t deadline, uint32_t inputs);
   int64_t write_blocks(uint64_t list, uint64_t count);
   Turn& turn_at(uint64_t address);
 
