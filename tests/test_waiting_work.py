@@ -48,6 +48,8 @@ class Crowd:
 
     def read_answers(self):
         for line in self.process.stdout:
+            if not line.endswith("\n"):
+                break
             target, status, answer = line.split(" ")
             self.refusals += status == "429"
             self.futures.pop(target).set_result((int(status), base64.b64decode(answer)))
@@ -69,6 +71,9 @@ def crowd_of(tmp_path_factory):
             reader.start()
             try:
                 yield crowd
+            except BaseException:
+                process.kill()  # It would repeat its requests to an ended service for ever.
+                raise
             finally:
                 process.stdin.close()
                 reader.join()
