@@ -333,7 +333,7 @@ def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_servi
         assert all(map(body_of, sent))
 
 
-@pytest.mark.parametrize("kib", [4096, pytest.param(8192, marks=open_bug(
+@pytest.mark.parametrize("kib", [4096, pytest.param(16384, marks=open_bug(
     "k1-dear-requests-end-the-service, with requests of which eight overfill the memory"))])
 def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
         cluster, program, crowd_of, kib):  # noqa: F811
@@ -342,6 +342,9 @@ def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
     with crowd_of(service) as crowd:
         sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),
                            f"?path=/swap?idle_ms=50%26kib={kib * (n > 64)}") for n in range(1, 97)]
+        vm = cluster.wait_for_vm(service.name, lambda vm: vm["exit"] or all(map(Future.done, sent)),
+                                 timeout=300)
+        assert vm["exit"] is None
         assert all(map(body_of, sent))
 
 
