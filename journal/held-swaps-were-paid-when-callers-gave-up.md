@@ -11,6 +11,6 @@ did one whose calls timed out and were sent again.
 marked swaps that are still unsent are dropped, whatever has become of their connections.
 
 **What is left.** A swap with no caller at that instant is made, as the manual says of any caller that stops waiting. That includes one between two tries. Nothing tells
-it from a swap that the program has noted as on its way, and dropping that would lose it.
+it from a swap that the program has noted as on its way, and dropping that would lose it. [A later change](swap-between-two-tries-was-made-unknown.md) has the restart wait for it.
 
 **Test.** `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`, as `cancelling` and `impatient`.

@@ -68,6 +68,13 @@ def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended(cluste
     expect_swaps(service, 8000)
 
 
+def test_a_held_swap_is_not_made_for_a_thread_that_has_stopped_for_good(cluster, program):
+    service = Service(cluster, program)
+    service.ask(path="/frozen/0")
+    service.restart()
+    expect_swaps(service, 1)
+
+
 def test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room(cluster, program):
     service = Service(cluster, program)
     cluster.bank("behave", reply_ms=[300, 301])

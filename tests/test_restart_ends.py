@@ -66,7 +66,8 @@ def slow_bank(c):
 
 
 @pytest.mark.parametrize("manner", [
-    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent"])
+    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent", "lingering",
+    pytest.param("unhurried", marks=open_bug("calls-after-sigterm-are-held-and-then-paid, with close=900"))])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
@@ -115,6 +116,18 @@ def test_the_grace_does_not_run_out_while_the_bank_is_silent(c):
             time.sleep(3)
         restart.result()
     assert c.send("closer", "block") == "1"
+
+
+def test_a_slow_bank_does_not_prolong_the_grace_for_ever(cluster, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(cluster, "create", "hangs", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
+            program="/payer")
+    cluster.bank("behave", reply_ms=[900, 901])
+    assert cluster.call("PUT", "/v1/vms/hangs/inbox/desk/1?path=/pay?stubborn").status == 200
+    cluster.wait_for_vm("hangs", lambda now: now["swaps_issued"] > 0)
+    started(cluster, "restart", "hangs", "--grace", 3, "--timeout", 40, program="/payer")
+    books = exported_file(cluster, "hangs", "/ledger", tmp_path / "export")
+    assert len(books.split()) == cluster.vm("hangs")["swaps_issued"]
 
 
 @pytest.mark.parametrize("language", ["go", "rust", "cpp", "python"])

@@ -159,9 +159,10 @@ void run_threads() {
       Thread& next = ready.front();
       ready.pop_front();
       give_turn(next);
-    } else if (call_runner(KernelCall::idle, next_timer(), wants_input()) != 0) {
-      on_input();
+      continue;
     }
+    if (before_idle != nullptr) before_idle();
+    if (ready.empty() && call_runner(KernelCall::idle, next_timer(), wants_input()) != 0) on_input();
   }
 }
 

@@ -62,4 +62,7 @@ void watch_inputs(uint8_t kinds, void (*look)());
 
 [[noreturn]] void run_threads();
 
+// Called whenever every thread is blocked, if it is set. It must not allocate.
+inline void (*before_idle)() = nullptr;
+
 }  // namespace keel::kernel

@@ -2,10 +2,12 @@
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
 // aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
+// /frozen/COUNT posts one, and another at SIGTERM from a thread that then gets no further than one read.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 #include <netinet/in.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -37,6 +39,13 @@ static void post_random(int waits) {
   close(outlet);
 }
 
+// As a thread of a Java runtime that is exiting: its system call returns, but it never acts on that.
+static void* post_and_freeze(void* unused) {
+  char response[256];
+  if (read(post_swaps(1, 1, 1), response, sizeof response) > 0) pause();
+  return unused;
+}
+
 int main(void) {
   const struct sockaddr_in address = {AF_INET, htons(8080)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -51,13 +60,17 @@ int main(void) {
     if (sscanf(request, "POST /exit/%d", &count) == 1) return count;
     char kind[8] = "";
     sscanf(request, "POST /%7[a-z]/%d", kind, &count);
-    if (strcmp(kind, "term") == 0) {
+    const int freezes = strcmp(kind, "frozen") == 0;
+    if (freezes && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
+    if (freezes || strcmp(kind, "term") == 0) {
       sigset_t term;
       sigemptyset(&term);
       sigaddset(&term, SIGTERM);
       sigprocmask(SIG_BLOCK, &term, NULL);
       close(client);
       sigwaitinfo(&term, NULL);
+      pthread_t thread;
+      if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }

@@ -2,7 +2,8 @@
 // /pay?stubborn also has it ignore SIGTERM, and /pay?graceful end at that, after one last payment.
 // /pay?cancelling has it cancel its calls and end, and /pay?impatient time out and send each form again.
 // /pay?hesitant has it wait a second before that, /pay?persistent time out on every try, and
-// /pay?forgetful never try again.
+// /pay?forgetful never try again. /pay?lingering has it start more payments at SIGTERM, and exit a moment later.
+// /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
 package main
 
 import (
@@ -78,6 +79,15 @@ func main() {
 				} else if r.URL.RawQuery == "cancelling" {
 					cancel()
 					working.Lock()
+					os.Exit(0)
+				} else if r.URL.RawQuery == "lingering" {
+					for more := 0; more < 5; more++ {
+						go pay(ledger)
+					}
+					time.Sleep(100 * time.Millisecond)
+					os.Exit(0)
+				} else if r.URL.RawQuery == "unhurried" {
+					time.Sleep(2 * time.Second)
 					os.Exit(0)
 				}
 			}()

@@ -73,6 +73,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool finished() const { return finished_; }
   // These four tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
+  bool peer_has_read_all() const { return peer_ != nullptr && peer_->received_.empty(); }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
   bool peer_watched() const {

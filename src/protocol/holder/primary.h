@@ -90,6 +90,7 @@ class Primary {
     bool outlet_was_silent = false;
     std::optional<std::map<std::string, uint64_t>> first_swaps;  // How many each outlet had by then.
     Duration waited_for_outlet{};
+    Duration looked_at{};                   // For `stopping`, by `leased_`.
     std::optional<NewProgram> old_release;  // In `failed`, once it is loaded.
 
     // For the present phase.

@@ -23,13 +23,13 @@ constexpr size_t kMaxWaiters = 16;
 // How long a later holder waits for the caller to bring the new files again. Its host repeats within a
 // second.
 constexpr Duration kAwaitRepeat = 3s;
-// An outlet that answers sooner does not prolong a grace, so a program cannot swap its way out of ending.
+// An outlet that answers sooner does not prolong a grace.
 constexpr Duration kSilentOutlet = 500ms;
 // For a service to note the outcomes that it has been given. The shorter will do once it sleeps: a runtime
 // may nap with work in hand.
 constexpr Duration kTimeToNote = 1s;
 constexpr Duration kLeastTimeToNote = 100ms;
-// A runtime may go on for a moment after a SIGTERM that will end it.
+// Most programs end this soon after SIGTERM, and so have no swap on its way as they do.
 constexpr Duration kTimeToDie = 500ms;
 
 // Below level 5, the exchange of two releases' files has to fit in one checkpoint.
@@ -382,7 +382,8 @@ bool Primary::outlet_is_silent() {
 bool Primary::holds_swaps() const {
   if (!in_phase(finishing) && !in_phase(stopping)) return false;
   return restart_->holds_swaps_since ||
-         (in_phase(stopping) && restart_->was_busy && (!started_ || leased_ - *started_ < kTimeToDie));
+         (in_phase(stopping) && restart_->was_busy &&
+          (!machine_ || !started_ || !has_run_for(*machine_, kTimeToDie, leased_ - *started_, {})));
 }
 
 // No later program hears of a service's swaps, and a busy one always has some open. So its new ones are held
@@ -468,12 +469,18 @@ void Primary::stop_old_program() {
           restart.brings_files || !keeps_releases() ? ", unless the VM changes host first" : ""));
     }
   }
-  // The grace begins again when an outlet that it waits for answers.
   restart.awaits_outlet = outlet_is_silent() && restart.spares_swaps && !journal_.state().exit;
-  if (restart.awaits_outlet && started_) started_ = leased_;
+  // The grace stands still while an outlet is silent. Later silences do not count, or a program could swap
+  // its way out of ending.
+  if (restart.awaits_start) restart.since = leased_;
+  const Duration looked_at = std::exchange(restart.looked_at, leased_);
+  if (restart.awaits_outlet && started_ && restart.heard_outlet - restart.since < restart.grace)
+    *started_ += leased_ - std::max(looked_at, *started_);
   if (!journal_.state().exit) {
     const bool at_once = restart.grace == Duration{};
-    if (!restart.kill && !at_once && !(is_overdue(restart.grace) && settles_swaps())) return;
+    if (!restart.kill && !at_once &&
+        !(is_overdue(restart.grace) && settles_swaps() && !restart.awaits_outlet))
+      return;
     const double seconds = std::chrono::duration<double>(restart.grace).count();
     if (!kill_program(at_once ? "" : fmt::format("did not end within {:g} s of SIGTERM", seconds))) return;
   }

@@ -1,4 +1,8 @@
 // The server at KEEL_OUTLET_URL.
+//
+// From a restart's SIGTERM on, the program may end at any time, and its threads may stop for good long before
+// that. So a form whose caller waits for it under the restart's hold is *parked*: it is no swap yet, and
+// becomes one only if, after the hold, that caller shows that it could still hear the outcome.
 #include <boost/url/parse.hpp>
 #include <list>
 
@@ -8,6 +12,7 @@
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/swap_book.h"
 #include "kernel/signals.h"
+#include "kernel/threads.h"
 #include "protocol/outlets.h"
 
 namespace keel::kernel {
@@ -16,6 +21,8 @@ namespace {
 constexpr size_t kMostFormBytes = 32 * KiB;  // The largest swap, with every byte escaped.
 // A caller that closes sooner never meant to wait.
 constexpr int64_t kShortestTimeout = kSecond / 200;
+// To read the second byte, a caller must have come back from reading the first.
+constexpr std::string_view kStartOfResponse = "HT";
 
 struct Client {
   std::optional<HttpConnection<true>> connection;
@@ -27,7 +34,8 @@ struct Client {
   bool told_to_continue = false;
   bool closing = false;
   bool asked_before_term = false;
-  bool waited_at_term = false;
+  bool parked = false;
+  size_t sent_ahead = 0;  // Of kStartOfResponse.
 };
 using Clients = std::list<Client>;
 
@@ -39,7 +47,8 @@ std::map<std::string, SwapBook*> books_by_path;
 
 void next_request(Client& client, bool closing) {
   client.closing = closing;
-  client.told_to_continue = client.waited_at_term = false;
+  client.told_to_continue = client.parked = false;
+  client.sent_ahead = 0;
   client.connection->next_message();
   client.form.reset();
   client.waiting.reset();
@@ -54,7 +63,7 @@ void respond(Client& client, std::string response, bool in_step = true) {
                     closing ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
   constexpr std::string_view kEndOfHead = "\r\n\r\n";
   if (request.method == "HEAD") response.resize(response.find(kEndOfHead) + kEndOfHead.size());
-  client.connection->queue(response);
+  client.connection->queue(std::string_view(response).substr(client.sent_ahead));
   next_request(client, closing);
 }
 
@@ -69,7 +78,6 @@ bool has_timed_out(const Client& client) {
 void go_on_without_caller(Client& client) {
   if (!client.swap) client.book->send_when_able(*client.form);
   if (has_timed_out(client)) client.book->note_caller_left(client.form->number);
-  if (client.waited_at_term) client.book->mark_awaited(client.form->number);
   hold_callers_while_full();
   next_request(client, !client.connection->reader.message().keep_alive());
 }
@@ -96,6 +104,26 @@ void take_request(Client& client) {
                                 "POST a form with number, key and value, and perhaps expected\n"));
 }
 
+bool restart_holds_swaps() { return call_runner(vm::KernelCall::holds_swaps) == 1; }
+
+// One that has written more behind its form may only be waiting for room to write.
+bool waits_for_unsent(const Client& client) {
+  const Socket& socket = *client.connection->socket;
+  return client.form && !(client.swap && client.swap->sent) && socket.peer_watched() &&
+         socket.unread().empty();
+}
+
+// A runtime may stop its other threads long before it exits, as Java's does.
+bool caller_still_runs(Client& client) {
+  if (all_threads().size() == 1) return true;
+  if (!client.connection->socket->peer_has_read_all()) return false;
+  if (client.sent_ahead == kStartOfResponse.size()) return true;
+  client.connection->queue(kStartOfResponse.substr(client.sent_ahead, 1));
+  ++client.sent_ahead;
+  client.connection->send();
+  return false;
+}
+
 // False once the connection has no more use.
 bool advance(Clients::iterator client) {
   HttpConnection<true>& connection = *client->connection;
@@ -118,6 +146,19 @@ bool advance(Clients::iterator client) {
     if (progress == Progress::complete) take_request(*client);
     if (!client->form) return true;
   }
+  if (client->swap && client->swap->awaited) {  // It has been withdrawn.
+    client->waiting.reset();
+    client->swap.reset();
+  }
+  if (client->parked && connection.socket->unread().empty()) {
+    if (connection.socket->peer_closed()) return false;
+    if (restart_holds_swaps() || !caller_still_runs(*client)) {
+      client->waiting.reset();
+      connection.reaction.later();
+      return true;
+    }
+  }
+  client->parked = false;
   if (!client->swap) client->swap = client->book->ask(*client->form);
   if (client->swap && !client->swap->response.empty()) {
     has_timed_out(*client) ? client->book->note_caller_left(client->form->number) : Absence::note_answer();
@@ -141,14 +182,22 @@ void accept_clients() {
   }
 }
 
-// A caller may give up because of the signal, and then looks like one that never meant to wait.
-void note_waiting_callers() {
+// A caller may give up because of the signal, and then looks like one that never meant to wait. So this looks
+// as the signal is sent, and then whenever all threads are blocked, which one that posts and closes is not.
+void park_waiting_callers() {
+  if (!restart_holds_swaps()) return;
   for (Client& client : clients) {
-    if (!client.form || !(client.connection->socket->peer_watched() || has_timed_out(client))) continue;
-    client.waited_at_term = true;
-    client.book->mark_awaited(client.form->number);
+    if (!waits_for_unsent(client)) continue;
+    if (client.swap) client.swap->awaited = true;
+    if (!std::exchange(client.parked, true)) client.connection->reaction.soon();
   }
-  std::ranges::for_each(books, &SwapBook::mark_retried);
+  std::ranges::for_each(books, &SwapBook::withdraw_awaited);
+  hold_callers_while_full();
+}
+
+void on_term() {
+  before_idle = park_waiting_callers;
+  park_waiting_callers();
 }
 
 bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }
@@ -163,17 +212,18 @@ void open_outlet() {
   listener->bind(loopback(http_guest::kOutletPort));
   listener->listen(SOMAXCONN);
   on_connection.emplace(listener->changed, accept_clients);
-  before_term = note_waiting_callers;
+  before_term = on_term;
 }
 
 // A restart has kept these callers waiting so that their swaps are not made behind the program's back.
 void drop_held_swaps() {
-  if (call_runner(vm::KernelCall::holds_swaps) != 1) return;
+  park_waiting_callers();
+  const bool holds = restart_holds_swaps();
   for (Client& client : clients) {
+    if (client.swap && client.swap->awaited) client.swap.reset();
     const bool still_waits = client.asked_before_term && !client.connection->socket->peer_closed();
-    if (client.form && !client.swap && (client.waited_at_term || still_waits)) client.closing = true;
+    if (client.parked || (holds && client.form && !client.swap && still_waits)) client.closing = true;
   }
-  std::ranges::for_each(books, &SwapBook::drop_awaited);
 }
 
 // A form stays in its connection until there is room for it, since there may be no memory for a copy.

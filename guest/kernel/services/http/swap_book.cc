@@ -119,24 +119,19 @@ void SwapBook::send_when_able(const SwapForm& form) {
   recent_.merge(fresh);
 }
 
-void SwapBook::mark_awaited(uint64_t number) {
-  if (const auto known = recent_.find(number); known != recent_.end()) known->second->awaited = true;
-}
-
-void SwapBook::mark_retried() {
-  for (const SwapForm& form : unsent_) {
-    if (recent_.at(form.number)->absence.keeps_trying()) mark_awaited(form.number);
-  }
-}
-
 void SwapBook::note_caller_left(uint64_t number) {
   if (const auto known = recent_.find(number); known != recent_.end())
     known->second->absence.begin(known->second->sent);
 }
 
-void SwapBook::drop_awaited() {
+void SwapBook::withdraw_awaited() {
   unsent_.remove_if([this](const SwapForm& form) {
-    if (!recent_.at(form.number)->awaited) return false;
+    const auto entry = recent_.find(form.number);
+    Swap& swap = *entry->second;
+    if (!swap.awaited && !swap.absence.keeps_trying()) return false;
+    swap.awaited = true;
+    swap.decided.wake();
+    recent_.erase(entry);
     unsent_bytes_ -= cost_of(form);
     return true;
   });

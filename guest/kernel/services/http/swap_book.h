@@ -23,7 +23,7 @@ struct Swap {
   uint64_t hash = 0;
   bool sent = false;
   bool made = false;
-  bool awaited = false;  // See `mark_awaited`.
+  bool awaited = false;  // A caller waits for it while a restart holds it back.
   std::string response;  // Empty until `decided` is woken.
   WaitQueue decided;
   Absence absence;
@@ -39,12 +39,9 @@ class SwapBook {
   SwapPointer ask(const SwapForm& form);
   // For a form whose caller has left. It is kept until there is room, even if the book is `full`.
   void send_when_able(const SwapForm& form);
-  // Its caller was waiting for it at a SIGTERM, so the program does not count it as made.
-  void mark_awaited(uint64_t number);
-  void mark_retried();  // The same for each whose caller is between two of several tries.
   void note_caller_left(uint64_t number);
-  // At the program's end: those of them that are still unsent never will be.
-  void drop_awaited();
+  // Forgets the unsent swaps that the program does not count as made. Their numbers are free again.
+  void withdraw_awaited();
   void on_outcome(const keel_event& event);
   bool has_unsent() const { return !unsent_.empty(); }
   bool full() const;
