@@ -26,7 +26,6 @@ A primary over 250 ms from both backups, which are near each other, does not kee
 **Tests.** `BadLink.*`, `Sickness.AQuietPrimaryWhoseLargePacketsVanishLetsGo`, `AQuietVmLeavesAHungDisk`, `NorDoesItWaitForAnHeirThatIsCutFromTheLeaseStoreToo`,
 `StandIn.APrimaryOnASlowDiskHandsOverAndHoldsNothingBack` and `test_a_primary_behind_a_slow_link_lets_go`. For the opposite, `LinksThatAreAllSlowMoveNothing` and `DataThatStopsForAllMovesNothing`.
 
-**Still open.** A link that passes a sounding quickly, but is narrower than the guest's writes, is taken for load: seed 15800 had answers after 3.7 s on 512 KiB/s.
-And under very heavy loss the margin is nil: at 73%, seed 4080 resumed just after 3 s. Any message from a backup, even one that suspects the holder, has the holder renew
-there again, and one such renewal bought 1.5 s. Renewing only where no heartbeat has been unanswered for a second should close that, and is untried.
-Later changes drew other seeds of that kind: 6608, at 54%, and 8912, at 46%. The test `sim.heavy_loss_is_still_late` replays the first, and is expected to fail.
+Heavy loss and narrow links needed [more](a-lossy-primary-let-go-too-late.md).
+
+**Still open.** The test of a disk is a write, so one whose reads alone hang goes unnoticed. Neither the simulator nor the imitated disk can cause that, so it has no test.

@@ -103,10 +103,8 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
       }
     }
   }
-  if (!primary_) return;
-  const Streams& streams = primary_->streams();
-  if (!links_in_doubt && std::ranges::none_of(streams.in_use(), std::bind_front(&Streams::held_up, &streams)))
-    return;
+  const auto held_up = [&](const std::string& outlet) { return primary_->streams().held_up(outlet); };
+  if (!links_in_doubt && (!primary_ || std::ranges::none_of(primary_->streams().in_use(), held_up))) return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
 }
 

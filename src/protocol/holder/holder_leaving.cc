@@ -132,27 +132,30 @@ std::optional<HostId> Holder::backup_with_better_links() {
   if (usual <= bar || now - *links_slow_since_ < kSlowLinkFor ||
       std::ranges::none_of(record.members, still_slow))
     return std::nullopt;
-  // What a backup last said of the other is old if that one has since fallen silent.
-  const auto much_nearer = [&](const HostDelay& other) {
+  // What a backup said of the other may be old, if this host has not heard that one for long either.
+  const auto much_nearer = [&](const Peer& backup, const HostDelay& other) {
     return record.member_on(other.host) != nullptr && other.host != context_.self() &&
-           now - context_.peers[other.host].heard_at < timing::kLongestLease &&
+           (now - backup.answered < timing::kSilence ||
+            now - context_.peers[other.host].heard_at < timing::kLongestLease) &&
            kMuchNearer * other.delay < usual;
   };
-  // It would hand the VM straight back.
+  // It would hand the VM straight back. A takeover does not know yet which outlets the VM uses.
   const auto lacks_an_outlet = [&](const HostId& host) {
     const auto reaches = [this](const HostId& who, const std::string& outlet) {
       return std::ranges::count(context_.peers[who].reachable_outlets, outlet) > 0;
     };
-    return primary_ && std::ranges::any_of(primary_->streams().in_use(), [&](const std::string& outlet) {
-             const auto heard = context_.outlet_heard_at.find(outlet);
-             const bool answers = heard != context_.outlet_heard_at.end() && now - heard->second < kNoOutlet;
-             return (answers || reaches(context_.self(), outlet)) && !reaches(host, outlet);
-           });
+    const OutletNames outlets = primary_ ? primary_->streams().in_use() : context_.ports.outlets.names();
+    return std::ranges::any_of(outlets, [&](const std::string& outlet) {
+      const auto heard = context_.outlet_heard_at.find(outlet);
+      const bool answers = heard != context_.outlet_heard_at.end() && now - heard->second < kNoOutlet;
+      return (answers || reaches(context_.self(), outlet)) && !reaches(host, outlet);
+    });
   };
   std::optional<std::pair<uint64_t, HostId>> best;
   for (const Member& member : record.members) {
+    const Peer& backup = context_.peers[member.host];
     if (could_claim(member) && !lacks_an_outlet(member.host) &&
-        std::ranges::any_of(context_.peers[member.host].delays, much_nearer))
+        std::ranges::any_of(backup.delays, std::bind_front(much_nearer, std::cref(backup))))
       best =
           std::max(best, std::optional(std::pair(hash64(member.host.value, record.id.value), member.host)));
   }

@@ -7,6 +7,9 @@ constexpr Duration kPing = 300ms;
 constexpr Duration kPromptDisk = 250ms;
 constexpr size_t kBallast = 9 * KiB;
 constexpr Duration kHeldUp = 350ms;
+constexpr Duration kStoreTestEvery = 150ms;
+constexpr Duration kStoreTestHolds = 500ms;
+constexpr const char* kNeverWritten = "/keel/never-written";
 constexpr Duration kGreetEvery = 10s;  // Well before an idle connection is closed.
 
 }  // namespace
@@ -43,6 +46,7 @@ bool Heartbeats::tick() {
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
   time_links(heartbeats, stalled);
+  if (now - store_doubted_at_ < timing::kLongestLease) test_store();
   for (auto& [host, heartbeat] : heartbeats) {
     heartbeat.sent_at = now;
     heartbeat.mine = context_.life;
@@ -69,6 +73,20 @@ void Heartbeats::check_siblings(const Replica& replica) {
   for (const Member& member : record->members) {
     if (member.host != record->holder) checked_at_[member.host] = context_.now();
   }
+  if (replica.granted_until() > context_.now()) store_doubted_at_ = context_.now();
+}
+
+// A holder that lets go cannot go on again without the lease store, so it must not rely on an old answer, nor
+// on a read, as a claim is a write. This swap changes nothing, as its key has no such revision.
+void Heartbeats::test_store() {
+  const Time began = context_.now();
+  if (began < next_store_test_) return;
+  next_store_test_ = Time::max();
+  context_.ports.leases.swap(kNeverWritten, 1, "test",
+                             life_.guard([this, began](const Result<Swapped>& tried) {
+                               next_store_test_ = began + kStoreTestEvery;
+                               store_writable_at_ = tried ? began : kLongAgo;
+                             }));
 }
 
 // Backups need each other only in a failover, and by then one may have no descriptor left for a connection.
@@ -144,6 +162,11 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
                          .disk_stalled = context_.disk_stalled()};
   for (const std::string& outlet : heartbeat.check_outlet ? context_.ports.outlets.names() : OutletNames{}) {
     if (reaches(outlet)) answer.reachable_outlets.push_back(outlet);
+  }
+  if (!heartbeat.check_hosts.empty()) {
+    store_doubted_at_ = context_.now();
+    test_store();
+    if (context_.now() - store_writable_at_ > kStoreTestHolds) answer.lease_store_reachable = false;
   }
   for (const HostId& host : heartbeat.check_hosts) {
     context_.send(host, DataProbe{});

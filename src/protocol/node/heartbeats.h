@@ -41,6 +41,7 @@ class Heartbeats {
   void time_links(const std::map<HostId, Heartbeat>& heartbeats, bool stalled);
   void check_siblings(const Replica& replica);
   void stay_connected(const Replica& replica);
+  void test_store();
   void sound(const HostId& host, bool eagerly);
   void ping(const std::string& outlet, bool asked);
   bool reaches(const std::string& outlet);
@@ -54,6 +55,9 @@ class Heartbeats {
   std::map<std::string, Pings> pings_;  // By outlet.
   std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
   std::map<HostId, Time> greeted_at_;
+  Time store_doubted_at_ = kLongAgo;   // When a holder last seemed about to need this host to claim.
+  Time store_writable_at_ = kLongAgo;  // When the latest test that the lease store passed began.
+  Time next_store_test_ = kLongAgo;
   std::map<HostId, Offset> offsets_;
   Lifetime life_;
 };

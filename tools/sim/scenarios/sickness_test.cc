@@ -223,6 +223,59 @@ TEST_F(LargeWrites, ABackupOnAVerySlowDiskHoldsUpNoAnswerForLong) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Sickness, APrimaryOnASlowLinkKeepsItsVmIfTheLeaseStoreHasJustStopped) {
+  world.leases.down = true;
+  world.network.impair(A.index, {.delay = 300ms});
+  wait(3s);
+  world.network.heal();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(count(EventKind::deposed), 0);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, OrIfItTakesNoWrites) {
+  world.leases.rule = [](const HostId&, const Entry&) { return Fate::drop; };
+  world.network.impair(A.index, {.delay = 300ms});
+  wait(3s);
+  world.network.heal();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(count(EventKind::deposed), 0);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, ADistantHostThatAloneReachesTheBankGetsTheVm) {
+  world.bank.cut_off = {A.name, C.name, D.name, E.name};
+  for (const Duration delay : {220ms, 300ms}) {
+    world.network.impair(B.index, {.delay = delay});
+    wait(2s);
+    EXPECT_TRUE(answered(settle({&B}), 10s));
+    EXPECT_EQ(running_on(), &B);
+    world.network.heal();
+    wait(2s);
+    operate.move("vm", A.name);
+    ASSERT_TRUE(within(kPromised, [&] { return running_on() == &A; }));
+  }
+  EXPECT_EQ(generation(), 5);
+  EXPECT_EQ(recover(), "");
+}
+
+// Disabled tests are known issues. CMakeLists.txt runs them, and expects them to fail.
+TEST_F(Sickness, DISABLED_AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo) {
+  world.network.impair(A.index, {.largest = 1500});
+  within(kPromised, [&] { return count(EventKind::deposed) > 0; });
+  world.leases.down = true;
+  world.network.heal();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
+TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
+  choose_spares(world, "vm");
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB});
+  for (int i = 0; i < 6; ++i) answered(write_much(), kPromised);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 TEST_F(Sickness, LinksThatAreAllSlowMoveNothing) {
   for (Duration delay = 20ms; delay < 320ms; delay += 10ms, wait(500ms)) {
     world.network.weather.delay = delay;
@@ -297,6 +350,19 @@ TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
 }
 
+TEST_F(SicknessUnderControl, DISABLED_ARepairDoesNotWaitForAnotherController) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  std::vector<Host*> others{&A, &B, &C, &D, &E};
+  std::erase(others, &controller);
+  launch("other", {others[0]->name, others[1]->name, others[2]->name});
+  drop((from(*others[0]) & to(controller)) | (from(controller) & to(*others[0])));
+  others[2]->lose_power();
+  const auto replaced = [&] {
+    return std::ranges::count(vm("other").record().goal.hosts, others[2]->name) == 0;
+  };
+  EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 5s));
+}
+
 TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
   std::vector<Host*> others{&E, &D, &C, &B, &A};
@@ -319,17 +385,14 @@ TEST_F(SicknessUnderControl, ARepairGivesUpAHostThatThePrimaryCannotReach) {
 }
 
 TEST_F(SicknessUnderControl, AMoveGivesUpAHostThatThePrimaryCannotReach) {
-  for (Host* destination : {&B, &C, &D, &E}) {
-    if (destination->control().leading()) continue;
-    const auto cut = drop((from(A) & to(*destination)) | (from(*destination) & to(A)));
-    wait(1s);
-    operate.move("vm", destination->name);
-    ASSERT_TRUE(within(1s, [&] { return vm().record().goal.primary.has_value(); }));
-    EXPECT_TRUE(within(8s, [&] { return !vm().record().goal.primary; })) << destination->name.value;
-    EXPECT_EQ(generation(), 1);
-    lift(cut);
-    wait(5s);
-  }
+  Host& destination = D.control().leading() ? E : D;
+  // The controller goes on hearing both, even if it is on A.
+  drop(((from(A) & to(destination)) | (from(destination) & to(A))) & (a<Fence>() | a<Promise>()));
+  B.run([&] { B.control().move("vm", destination.name, [](const auto&) {}); });
+  ASSERT_TRUE(within(1s, [&] { return vm().record().goal.primary.has_value(); }));
+  EXPECT_TRUE(within(8s, [&] { return !vm().record().goal.primary; }));
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(SicknessUnderControl, ACreateGivesUpAHostThatThePrimaryCannotReach) {
