@@ -102,6 +102,18 @@ def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster.wait_until_protected("new", timeout=5)
 
 
+@open_bug("create-never-ends-beside-hung-disk, if the disk has only just hung")
+def test_a_create_does_not_wait_for_a_disk_that_has_just_hung(start):
+    cluster = start(hosts=4)
+    for name, hosts in (("second", ["h2", "h1", "h3"]), ("third", ["h3", "h1", "h2"])):
+        cluster.create_vm(name, hosts=hosts)
+    time.sleep(1.5)
+    cluster.dev("slow-disk", "h4", mib_per_s=0)  # It alone has no primary.
+    program = (BUILD / "guests/settle").read_bytes()
+    cluster.call("PUT", "/v1/vms/new?memory_mib=16", program, via=["h1"], patience=8, timeout=8)
+    cluster.wait_until_protected("new", timeout=5)
+
+
 def test_a_drain_hands_nothing_to_a_host_that_cannot_reach_the_bank(start):
     cluster = start(hosts=3)
     cluster.keel("host", "cordon", "h2")
@@ -203,6 +215,7 @@ def test_a_distant_backup_does_not_hold_up_a_light_writer(start):
 
 def test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file(start):
     cluster = start()
+    time.sleep(1)  # The backups of a new VM take a moment to connect.
     supervisor = cluster.server("h2")["pid"]
     for pid in (supervisor, *children_of(supervisor)):
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (8, resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]))

@@ -5,6 +5,9 @@
 
 #include <fstream>
 
+#include "net/io_thread.h"
+#include "net/timer.h"
+
 namespace keel {
 namespace {
 
@@ -14,6 +17,16 @@ uint64_t table_size() {
   uint64_t size = 0;
   status >> size;
   return size;
+}
+
+TEST(Descriptors, AThreadNeedsNoneForItsFirstTimer) {
+  const IoThread thread("test");
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  EXPECT_NO_THROW(const Timer timer(thread.executor()));
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 TEST(Descriptors, RoomIsMadeBeforeAnyIsOpened) {

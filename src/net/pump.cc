@@ -46,7 +46,12 @@ void PumpStation::stop() {
 PumpStation::BulkThread& PumpStation::least_busy() {
   const auto best = std::ranges::min_element(threads_, {}, &BulkThread::pumps);
   const bool enough = best != threads_.end() && (best->pumps == 0 || threads_.size() == kBulkThreads);
-  return enough ? *best : threads_.emplace_back();
+  if (enough) return *best;
+  try {
+    return threads_.emplace_back();
+  } catch (const boost::system::system_error&) {
+    return *best;  // No descriptors are left for another.
+  }
 }
 
 Pump::Pump(PumpStation& station, std::unique_ptr<TlsStream> stream, Lane lane, Ended ended)

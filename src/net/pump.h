@@ -48,8 +48,8 @@ class PumpStation {
   const Executor home_;
   const Deliver deliver_;
   std::atomic<size_t> undelivered_ = 0;
-  std::list<BulkThread> threads_;                   // Started when first needed.
-  std::map<Pump*, std::unique_ptr<Pump>> retired_;  // Still out on a bulk thread.
+  std::list<BulkThread> threads_ = std::list<BulkThread>(1);  // The others start when first needed.
+  std::map<Pump*, std::unique_ptr<Pump>> retired_;            // Still out on a bulk thread.
   Lifetime lifetime_;
 };
 
