@@ -12,4 +12,4 @@ The replica took something in each second, so it never counted as stalled.
 
 **Cost.** A backup that cannot take one checkpoint in 700 ms now falls ever further behind a busy guest, until a stand-in has its seat or it needs a copy.
 
-**Test.** `LargeWrites.ABackupOnAVerySlowDiskHoldsUpNoAnswerForLong`.
+**Test.** `SmallLog.AVerySlowBackupHoldsUpNoAnswerForLong`.

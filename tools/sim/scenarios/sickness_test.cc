@@ -197,14 +197,14 @@ TEST_F(Sickness, BackupsAreInTouchBeforeTheyNeedEachOther) {
 // One request makes a checkpoint of about 1 MiB.
 class LargeWrites : public Scenario {
  protected:
-  LargeWrites() : Scenario({.habits = {.places = 4096}, .store = {.scrub_bytes_per_s = 0}}, {1024, 1024}) {}
+  LargeWrites() : Scenario({.habits = {.places = 4096}, .store = {.scrub_bytes_per_s = 0}}, {4096, 4096}) {}
 
   const Request& write_much() { return settle({&B}, 250); }
 };
 
 TEST_F(LargeWrites, APrimaryLeavesALinkThatIsTooNarrowForThem) {
-  world.network.cap(A.index, 512 * KiB);
-  EXPECT_TRUE(answered(write_much(), kPromised));
+  world.network.cap(A.index, 1 * MiB);
+  EXPECT_TRUE(answered(settle({&B}, 1500), kPromised));
   EXPECT_EQ(recover(), "");
 }
 
@@ -215,11 +215,23 @@ TEST_F(LargeWrites, LinksThatAreAllAsNarrowMoveNothing) {
   EXPECT_EQ(recover(), "");
 }
 
-TEST_F(LargeWrites, ABackupOnAVerySlowDiskHoldsUpNoAnswerForLong) {
-  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{64 * KiB});
-  for (int i = 0; i < 100; ++i, wait(100ms))
-    ASSERT_TRUE(answered(settle({&B}, i % 20 == 19 ? 120 : 1), kPromised)) << i;
-  C.disk.queue = nullptr;
+class SmallLog : public Scenario {
+ protected:
+  SmallLog() : Scenario(setup(), {4096, 4096}) {}
+
+  static sim::Setup setup() {
+    sim::Setup small{.habits = {.places = 4096}, .store = {.scrub_bytes_per_s = 0}};
+    small.node.retained_bytes = 1 * MiB;
+    return small;
+  }
+};
+
+TEST_F(SmallLog, AVerySlowBackupHoldsUpNoAnswerForLong) {
+  world.network.impair(C.index, {.delay = 2s});
+  // It is always taking one of these, so it never counts as stalled.
+  for (int i = 0; i < 100; ++i, wait(100ms)) ASSERT_TRUE(answered(settle({&B}), kPromised)) << i;
+  // More than the guest may be ahead of it.
+  EXPECT_TRUE(answered(settle({&B}, 140), kPromised));
   EXPECT_EQ(recover(), "");
 }
 
