@@ -12,6 +12,6 @@ connections, and waits until the host has them all.
 
 **Cost.** One outlet's backlog then holds up new connections for all, since a connection does not name its outlet. A program that ends with a backlog stays `running` until the bank answers.
 
-**What is left.** A kill from outside the kernel loses the backlog: for want of memory, or when `--finish-within` runs out. The host could keep it only if every holder allowed more open swaps.
+**What is left.** A kill from outside the kernel loses the backlog: for want of memory, or when `--finish-within` runs out. The host could keep it only if every holder allowed more open swaps. [A later change](a-kill-bypassed-the-kernel.md) narrowed that.
 
 **Test.** `test_no_swap_is_dropped_for_want_of_room_or_at_the_end`.

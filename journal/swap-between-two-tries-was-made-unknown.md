@@ -17,4 +17,4 @@ is refused, and needs `--finish-within`. A held form that is sent twice and then
 
 **What is left.** A pause of over 4 s, and four times any before it, looks like a caller that has left for good. No bounded wait can tell them apart.
 
-**Tests.** `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`, as `hesitant` and `persistent`, and `test_a_service_that_never_comes_back_for_its_outcomes_is_restarted`.
+**Tests.** `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`, as `hesitant` and `persistent`, and `test_a_service_that_never_comes_back_for_its_outcomes_is_restarted`. The case `sleepy` is expected to fail.

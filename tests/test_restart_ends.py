@@ -67,13 +67,14 @@ def slow_bank(c):
 
 @pytest.mark.parametrize("manner", [
     "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent", "lingering",
-    pytest.param("unhurried", marks=open_bug("calls-after-sigterm-are-held-and-then-paid, with close=900"))])
+    pytest.param("unhurried", marks=open_bug("calls-after-sigterm-are-held-and-then-paid, with close=900")),
+    pytest.param("sleepy", marks=open_bug("held-swaps-are-paid-behind-the-books, with a long first pause"))])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
     assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{manner}").status == 200
-    c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
+    c.wait_for_vm(vm, lambda now: now["swaps_issued"] > (7 if manner == "sleepy" else 20))
     started(c, "restart", vm, "--grace", 2 if manner == "stubborn" else 30, program="/payer")
     assert len(exported_file(c, vm, "/ledger", tmp_path / "export").split()) == c.vm(vm)["swaps_issued"]
     assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")

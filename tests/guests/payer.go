@@ -3,6 +3,7 @@
 // /pay?cancelling has it cancel its calls and end, and /pay?impatient time out and send each form again.
 // /pay?hesitant has it wait a second before that, /pay?persistent time out on every try, and
 // /pay?forgetful never try again. /pay?lingering has it start more payments at SIGTERM, and exit a moment later.
+// /pay?sleepy is like hesitant, with a minute.
 // /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
 package main
 
@@ -66,6 +67,8 @@ func main() {
 			patience = 20 * time.Millisecond
 		} else if r.URL.RawQuery == "hesitant" {
 			patience, hesitation = 20*time.Millisecond, time.Second
+		} else if manner == "sleepy" {
+			patience, hesitation = 20*time.Millisecond, time.Minute
 		} else if manner == "persistent" {
 			patience, hesitation = 20*time.Millisecond, 300*time.Millisecond
 		} else if r.URL.RawQuery != "" {
