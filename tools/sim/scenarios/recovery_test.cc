@@ -544,6 +544,21 @@ TEST_F(WentBack, TheBankStopsAPairOfSuspectsThatNoHostContradicts) {
   expect_rebuild_restores(confirmed);
 }
 
+TEST_F(WentBack, ARecordFromBeforeAChangeOfMembersIsNoticedByItsRosterAlone) {
+  const auto snapshot = world.leases.snapshot();
+  B.lose_power();
+  ASSERT_TRUE(world.poll_until(
+      [&] { return vm().record().member_on(B.name) == nullptr && world.fully_protected(vm()); }, 30s));
+  ASSERT_EQ(generation(), 1);
+  for (Host& host : world.hosts) host.lose_power();
+  auto forged = world.leases.snapshot();
+  forged.entries.at(vm_key("vm")) = snapshot.entries.at(vm_key("vm"));
+  world.restore_lease_store(forged, false);
+  C.start();
+  wait(5s);
+  EXPECT_GT(count(EventKind::lease_store_old), 0);
+}
+
 // D takes B's seat, and then only B and C are left with the restored store. The parameters are whether C
 // heard how the change ended, and whether the two daemons restart and so forget their records.
 class UnawareMembers : public WentBack, public testing::WithParamInterface<std::tuple<bool, bool>> {};
