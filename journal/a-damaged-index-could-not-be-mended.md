@@ -11,7 +11,7 @@ forward, and leaves out one whose sum is that of a later checkpoint. The asker a
 
 **Cost.** Five fields in two messages.
 
-**What is left.** The same leaf on both, or a source whose log does not reach back or forward to the asker's. `vm recover` still passes over a damaged replica: one that can be mended is whole within seconds, and one that cannot could not run.
+**What is left.** A source whose log does not reach back or forward to the asker's. [The same leaf on both](one-leaf-was-lost-on-both-hosts.md) and [`vm recover`](recover-gave-up-a-replica-that-was-being-mended.md) came later.
 
 **Ruled out, by reading.** The mender asks nobody while its VM has no record. But such a replica does not vote either, and mending goes on once a rebuild has given it one.
 

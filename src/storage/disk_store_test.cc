@@ -728,14 +728,16 @@ TEST_F(StoreTest, TheScrubFindsRotInPagesAndInTheIndex) {
   ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
   ASSERT_TRUE(completes([&](auto done) { store->remove(VmId{4}, done); }));  // It makes the store sweep.
   const auto leaves = segments::survey(*files, 0).value().replays.at(kVm).leaves;
-  for (const uint64_t address : {address_of_page(1), leaves->places.at(0).extents.at(0).address}) {
+  const segments::LeafPlace& leaf = leaves->places.at(0);
+  for (const auto& addresses : {std::vector{address_of_page(1)},
+                                std::vector{leaf.extents.at(0).address, leaf.mirror.at(0).address}}) {
     corrupt.clear();
     run_timers(100);
     EXPECT_THAT(corrupt, testing::IsEmpty());
-    flip_bit(segments::kDataName, address);
+    for (const uint64_t address : addresses) flip_bit(segments::kDataName, address);
     run_timers(100);
     EXPECT_THAT(corrupt, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(kVm)));
-    flip_bit(segments::kDataName, address);
+    for (const uint64_t address : addresses) flip_bit(segments::kDataName, address);
   }
 }
 

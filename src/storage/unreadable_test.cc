@@ -52,9 +52,7 @@ class Unreadable : public testing::Test, public TestHost {
     ASSERT_TRUE(save(test_meta(vm)));
   }
 
-  uint64_t address_of_leaf() {
-    return survey(*files, 0).value().replays.at(kVm).leaves->places.at(0).extents.at(0).address;
-  }
+  LeafPlace place_of_leaf() { return survey(*files, 0).value().replays.at(kVm).leaves->places.at(0); }
 
   std::vector<VmId> corrupt;
   std::map<VmId, ModelImages> models;
@@ -88,10 +86,26 @@ TEST_F(Unreadable, ASweepGoesOnAndNamesTheReplicaWhosePageItCannotMove) {
   EXPECT_EQ(read_files(*store, kOther), models[kOther]);
 }
 
-TEST_F(Unreadable, SoItDoesForALeaf) {
+TEST_F(Unreadable, EitherCopyOfALeafCostsNothingAndTheScrubHasItWrittenAgain) {
+  options.scrub_bytes_per_s = MiB;
+  reopen_after_crash();
+  ASSERT_TRUE(write(kVm, 0, 3));
+  ASSERT_TRUE(completes([&](auto done) { store->remove(VmId{4}, done); }));  // It makes the store sweep.
+  for (const auto copy : {&LeafPlace::extents, &LeafPlace::mirror, &LeafPlace::extents}) {
+    const uint64_t address = (place_of_leaf().*copy).at(0).address;
+    files->spoil(kDataName, address);
+    EXPECT_EQ(read_files(*store), models[kVm]);
+    run_timers(100);
+    EXPECT_NE((place_of_leaf().*copy).at(0).address, address);
+  }
+  EXPECT_THAT(corrupt, testing::IsEmpty());
+}
+
+TEST_F(Unreadable, ASweepNamesTheReplicaThatHasLostBothCopiesOfALeaf) {
   ASSERT_TRUE(write(kVm, 0, 3));
   churn();
-  files->spoil(kDataName, address_of_leaf());
+  const LeafPlace place = place_of_leaf();
+  for (const Extents& copy : {place.extents, place.mirror}) files->spoil(kDataName, copy.at(0).address);
   churn();
   EXPECT_EQ(std::ranges::count(corrupt, kVm), 1);
   EXPECT_EQ(try_read(*store).error().code, Errc::corrupt);

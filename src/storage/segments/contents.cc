@@ -50,6 +50,7 @@ void add_leaves(stored::Root& root, VmId vm, const Leaves& leaves) {
     stored.set_number(number);
     stored.set_sum(place.sum);
     add_extents(*stored.mutable_extents(), place.extents);
+    add_extents(*stored.mutable_mirror(), place.mirror);
   }
 }
 
@@ -72,8 +73,8 @@ std::shared_ptr<const Leaves> leaves_of(const stored::Root::Replica& replica) {
   auto leaves = std::make_shared<Leaves>();
   leaves->pages = replica.pages();
   for (const stored::Root::LeafPlace& leaf : replica.leaves()) {
-    leaves->places[leaf.number()] = {extents_of(leaf.extents()), leaf.sum()};
-    for (const stored::Extent& extent : leaf.extents()) leaves->bytes += extent.size();
+    leaves->places[leaf.number()] = {extents_of(leaf.extents()), leaf.sum(), extents_of(leaf.mirror())};
+    for (const stored::Extent& extent : leaf.extents()) leaves->bytes += 2 * uint64_t{extent.size()};
   }
   return leaves;
 }

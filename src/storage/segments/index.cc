@@ -49,6 +49,14 @@ bool decode_leaf(const std::string& bytes, PageKey first, PageKey end, std::vect
   return taken == leaf.links_size();
 }
 
+// Nothing if it is damaged.
+Result<std::optional<std::string>> read_copy(const Vault& vault, const Extents& extents, uint64_t sum,
+                                             bool* unreadable = nullptr) {
+  return vault.read(extents, unreadable).map([sum](std::string bytes) {
+    return hash64(bytes) == sum ? std::optional(std::move(bytes)) : std::nullopt;
+  });
+}
+
 void stack(Page& page, const Change& change) {
   if (change.whole) page = {page.key};
   page.sum = change.sum;
@@ -102,6 +110,16 @@ bool View::changed(uint64_t leaf) const {
   });
 }
 
+Result<bool> View::has_one_bad_copy(uint64_t leaf) const {
+  const auto found = leaves->places.find(leaf);
+  if (found == leaves->places.end() || found->second.mirror.empty()) return false;
+  const auto first = read_copy(*vault, found->second.extents, found->second.sum);
+  KEEL_TRY(first);
+  return read_copy(*vault, found->second.mirror, found->second.sum).map([&](const auto& second) {
+    return first->has_value() != second.has_value();
+  });
+}
+
 Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadable) const {
   std::vector<Page> pages(end - first);
   const auto reset = [&](uint64_t sum) {
@@ -109,9 +127,11 @@ Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadabl
   };
   reset(0);
   if (const auto place = leaves->places.find(first / kLeafPages); place != leaves->places.end()) {
-    const auto bytes = vault->read(place->second.extents, unreadable);
+    const auto& [extents, sum, mirror] = place->second;
+    auto bytes = read_copy(*vault, extents, sum, unreadable);
+    if (bytes && !*bytes && !mirror.empty()) bytes = read_copy(*vault, mirror, sum, unreadable);
     KEEL_TRY(bytes);
-    if (hash64(*bytes) != place->second.sum || !decode_leaf(*bytes, first, end, pages)) reset(kLostSum);
+    if (!*bytes || !decode_leaf(**bytes, first, end, pages)) reset(kLostSum);
   }
   for (const auto& layer : layers) {
     if (layer->cleared(space_of(first))) reset(0);

@@ -10,15 +10,17 @@
 
 namespace keel::storage::segments {
 
+// A leaf is stored twice, or one bad block would cost all of its pages.
 struct LeafPlace {
   Extents extents;
   uint64_t sum = 0;
+  Extents mirror;  // Empty if a release before 0.4.0 wrote the root.
 };
 
 struct Leaves {
   std::map<uint64_t, LeafPlace> places;  // By PageKey / kLeafPages.
   uint64_t pages = 0;                    // That are not zeros.
-  uint64_t bytes = 0;                    // Of the leaves themselves.
+  uint64_t bytes = 0;                    // Of the leaves themselves, each counted twice.
 };
 
 // A page through all the layers: a chain of patches on the disk, and then the ranges that are in memory.
@@ -45,6 +47,7 @@ struct View {
   // The first leaf from this one on that may have pages.
   std::optional<uint64_t> next_leaf(uint64_t leaf) const;
   bool changed(uint64_t leaf) const;
+  Result<bool> has_one_bad_copy(uint64_t leaf) const;
   // Those from `first` up to `end`, within one leaf, that may not be zeros. `unreadable` is the Vault's.
   Result<std::vector<Page>> find(PageKey first, PageKey end, bool* unreadable = nullptr) const;
 

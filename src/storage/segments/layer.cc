@@ -3,10 +3,10 @@
 namespace keel::storage::segments {
 namespace {
 
-// The most that each adds to an encoded leaf.
-constexpr uint64_t kLinkCost = 16;
-constexpr uint64_t kPageCost = 10 + kLinkCost;
-constexpr uint64_t kLeafCost = kLeafPages + 16;
+// The most that each adds to an encoded leaf and its mirror.
+constexpr uint64_t kLinkCost = 32;
+constexpr uint64_t kPageCost = 20 + kLinkCost;
+constexpr uint64_t kLeafCost = 2 * (uint64_t{kLeafPages} + 16);
 
 // Ranges are merged each time that they have doubled, from this size on.
 constexpr size_t kLeastToMerge = 512;

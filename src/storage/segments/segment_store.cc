@@ -287,14 +287,21 @@ class SegmentStore final : public DiskStore {
 
   void scrub(VmId vm, const Index& index, PageKey first) {
     const PageKey end = first + kScrubbedPages;
-    const auto check = [=, this, view = index.view(first, end)]() -> Result<Result<>> {
+    const auto check = [=, this, view = index.view(first, end)]() -> Result<Result<bool>> {
       const auto ignore = [](Space, uint32_t, std::string_view) { return Result<>{}; };
       const Result<> read = read_range(view, first, end, ignore);
       // A disk that reads nothing at all has failed, and may come back whole.
       if (!read) KEEL_TRY(read_root(*files_));
-      return Result<Result<>>(tl::in_place, read);
+      const auto check_leaf = [&] {
+        return first % kLeafPages == 0 ? view.has_one_bad_copy(first / kLeafPages) : false;
+      };
+      return Result<Result<bool>>(tl::in_place, read.and_then(check_leaf));
     };
-    disk_.run(Crew::images, check, [this, vm, end](const Result<>& checked) {
+    disk_.run(Crew::images, check, [this, vm, end](const Result<bool>& checked) {
+      if (checked.value_or(false)) {
+        sweeper_.sweep_soon();
+        sweeper_.go_on();
+      }
       checked ? keep_scrubbing(vm, end) : keep_scrubbing(VmId{vm.value + 1}, 0);
       if (!checked) report_damage(vm, checked.error().message);
     });

@@ -124,7 +124,7 @@ class Surveyor {
       const auto replay = survey_.replays.find(VmId{replica.vm()});
       const bool sound = std::ranges::all_of(replica.leaves(), [this](const stored::Root::LeafPlace& leaf) {
         return leaf.number() < page_key(kSpaces.back(), UINT32_MAX) / kLeafPages && !leaf.extents().empty() &&
-               in_place(leaf.extents());
+               in_place(leaf.extents()) && in_place(leaf.mirror());
       });
       if (replay != survey_.replays.end() && sound && replica.pages() <= kLeafPages * replica.leaves_size()) {
         replay->second.leaves = leaves_of(replica);

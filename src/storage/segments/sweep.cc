@@ -11,6 +11,7 @@ constexpr size_t kLeavesInStep = 64;  // So that the thread's other work does no
 // Patches that add up to less are merged into one, which costs so much less than their page that it is done
 // at half the length.
 constexpr uint64_t kLightChain = kPageSize / 4;
+constexpr uint64_t kMostMirrorsHeld = 4 * MiB;
 
 }  // namespace
 
@@ -34,10 +35,18 @@ Result<Sweep::Step> Sweep::step(size_t write_size, bool frugal) {
       close_leaf();
       continue;
     }
+    if (mirror_bytes_ >= kMostMirrorsHeld) {
+      release_mirrors();
+      continue;
+    }
     const auto found = open_next_leaf();
     KEEL_TRY(found);
     ++opened;
     if (*found) continue;
+    if (!mirrors_.empty()) {
+      release_mirrors();
+      continue;
+    }
     Step step = flush(true);
     step.finished = true;
     return step;
@@ -52,6 +61,17 @@ Sweep::Step Sweep::flush(bool all) {
             std::exchange(buffer_, buffer_.substr(std::min(size, buffer_.size())))};
   step.bytes.resize(size);
   return step;
+}
+
+// They begin a new block, so that none shares one with its leaf.
+void Sweep::release_mirrors() {
+  buffer_.resize(round_up_to_block(buffer_.size()));
+  unplaced_ = std::exchange(mirrors_, {});
+  mirror_bytes_ = 0;
+}
+
+bool Sweep::any_in_cleaned(const Extents& extents) const {
+  return std::ranges::any_of(extents, [this](const Extent& at) { return in_cleaned(at.address); });
 }
 
 Result<bool> Sweep::open_next_leaf() {
@@ -75,9 +95,14 @@ Result<> Sweep::open_leaf() {
   // A repair may have replaced every page since.
   if (unreadable && std::ranges::count(pages_, kLostSum, &Page::sum) > 0) harmed_.insert(leaves_.size() - 1);
   // An unreadable leaf must go. Its pages' segments may now be freed, and it could become readable again.
-  changed_ = unreadable || view().changed(*leaf_) ||
-             std::ranges::any_of(view().leaves->places.at(*leaf_).extents,
-                                 [this](const Extent& at) { return in_cleaned(at.address); });
+  changed_ = unreadable || view().changed(*leaf_);
+  if (!changed_) {
+    const LeafPlace& place = view().leaves->places.at(*leaf_);
+    const auto needs_mending = view().has_one_bad_copy(*leaf_);
+    KEEL_TRY(needs_mending);
+    changed_ = *needs_mending || any_in_cleaned(place.extents) || any_in_cleaned(place.mirror) ||
+               (place.mirror.empty() && !frugal_);
+  }
   KEEL_TRY(rewrite_pages());
   changed_ = changed_ || !unplaced_.empty();
   return {};
@@ -192,9 +217,13 @@ bool Sweep::place_next() {
   const uint64_t size = std::min(next.bytes.size(), segment_end_ - address);
   if (size < next.bytes.size() && (next.page != nullptr || size == 0)) return false;
   buffer_.resize(buffer_.size() + size);
-  view().vault->crypt(address, {next.bytes.data(), size}, buffer_.data() + buffer_.size() - size);
+  const Vault& vault = next.mirror != nullptr ? *next.vault : *view().vault;
+  vault.crypt(address, {next.bytes.data(), size}, buffer_.data() + buffer_.size() - size);
   if (next.page != nullptr) {
     next.page->links[next.link] = {address, size};
+  } else if (next.mirror != nullptr) {
+    next.mirror->push_back({address, static_cast<uint32_t>(size)});
+    live_[address / plan_.segment_size] += size;
   } else {
     new_place_.extents.push_back({address, static_cast<uint32_t>(size)});
   }
@@ -205,18 +234,24 @@ bool Sweep::place_next() {
 
 // A changed leaf comes here twice: once its pages have their places, and once it has its own.
 void Sweep::close_leaf() {
-  if (!new_place_.extents.empty()) return keep_leaf(std::exchange(new_place_, {}));
-  if (!changed_) return keep_leaf(view().leaves->places.at(*leaf_));
+  if (!new_place_.extents.empty()) {
+    LeafPlace& kept = keep_leaf(std::exchange(new_place_, {}));
+    mirror_bytes_ += new_leaf_.size();
+    mirrors_.push_back({.bytes = std::move(new_leaf_), .mirror = &kept.mirror, .vault = view().vault.get()});
+    return;
+  }
+  if (!changed_) return void(keep_leaf(view().leaves->places.at(*leaf_)));
   std::erase_if(pages_, std::mem_fn(&Page::zeros));
   if (pages_.empty()) {
     open_ = false;
     return;
   }
-  unplaced_.push_back({encode_leaf(pages_)});
-  new_place_.sum = hash64(unplaced_.back().bytes);
+  new_leaf_ = encode_leaf(pages_);
+  unplaced_.push_back({new_leaf_});
+  new_place_.sum = hash64(new_leaf_);
 }
 
-void Sweep::keep_leaf(LeafPlace place) {
+LeafPlace& Sweep::keep_leaf(LeafPlace place) {
   Leaves& leaves = *leaves_.back();
   for (const Page& page : pages_) {
     for (const Link& link : page.links)
@@ -224,11 +259,12 @@ void Sweep::keep_leaf(LeafPlace place) {
   }
   for (const Extent& extent : place.extents) {
     live_[extent.address / plan_.segment_size] += extent.size;
-    leaves.bytes += extent.size;
+    leaves.bytes += 2 * uint64_t{extent.size};
   }
+  for (const Extent& extent : place.mirror) live_[extent.address / plan_.segment_size] += extent.size;
   leaves.pages += pages_.size();
-  leaves.places.emplace(*leaf_, std::move(place));
   open_ = false;
+  return leaves.places.emplace(*leaf_, std::move(place)).first->second;
 }
 
 }  // namespace keel::storage::segments

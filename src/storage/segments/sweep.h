@@ -55,12 +55,16 @@ class Sweep {
     std::string bytes;
     Page* page = nullptr;  // None for the leaf itself, which may be split.
     size_t link = 0;       // The one of the page's that is to point there.
+    // For a leaf's mirror, which is placed after the leaf has been closed.
+    Extents* mirror = nullptr;
+    const Vault* vault = nullptr;
   };
 
   const View& view() const { return plan_.views[leaves_.size() - 1]; }
   bool in_cleaned(uint64_t address) const {
     return !frugal_ && plan_.to_clean.contains(address / plan_.segment_size);
   }
+  bool any_in_cleaned(const Extents& extents) const;
   Result<bool> open_next_leaf();
   Result<> open_leaf();
   Result<> rewrite_pages();
@@ -71,7 +75,8 @@ class Sweep {
   void add_ranges(Page& page);
   void add_link(Page& page, std::string patch);
   void close_leaf();
-  void keep_leaf(LeafPlace place);
+  LeafPlace& keep_leaf(LeafPlace place);
+  void release_mirrors();
   bool place_next();
   Step flush(bool all);
 
@@ -89,7 +94,11 @@ class Sweep {
   bool changed_ = false;
   std::vector<Page> pages_;
   LeafPlace new_place_;
+  std::string new_leaf_;
   std::deque<Unplaced> unplaced_;
+
+  std::deque<Unplaced> mirrors_;  // They wait, so as to lie far from their leaves.
+  uint64_t mirror_bytes_ = 0;
 
   uint64_t address_ = 0;  // Of `buffer_`.
   uint64_t segment_end_ = 0;

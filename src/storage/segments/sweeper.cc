@@ -87,6 +87,7 @@ void Sweeper::take_stock() {
     }
     yielded = std::max(yielded, yielded_by(held));
   }
+  if (owed > 0) owed += kBlockSize + owed / KiB;  // The gaps before the leaves' mirrors.
   owed_bytes_ = owed;
   yielded_ = yielded / size;
   owed_ = owed / sure_to_hold() + 1;
