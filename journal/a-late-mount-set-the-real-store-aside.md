@@ -11,6 +11,6 @@ would not do: the daemon may have restarted on the bare folder, and other hosts 
 
 It then [gave way too readily](a-mount-displaced-the-live-store.md).
 
-**Cost.** A VM that was created on the bare folders stays under the mounts, as it would after a restart.
+**Cost.** A VM that was created on the bare folders stayed under the mounts, until [replicas were moved](a-late-volume-hid-the-bare-folders-vms.md).
 
 **Tests.** `test_volumes_that_are_mounted_late_keep_their_stores` and `Folder.AStoreWithNoReplicaGivesWayToOneThatComesLate`.

@@ -10,8 +10,7 @@ mounted, with the only replicas of a VM that could not refill. It came with the 
 A host kept its own store if any one of the volume's VMs had refilled it.
 
 ## Fix
-It keeps its own only if all have. Otherwise it takes the volume up, and its own files stay under the mount. So if each store has something that the
-other lacks, mounting on all of a VM's hosts at once can still pause that VM until an unmount.
+It keeps its own only if all have. Otherwise it takes the volume up, and [moves its own replicas into it](a-late-volume-hid-the-bare-folders-vms.md).
 
 ## Test
 `test_a_late_volume_is_taken_up_for_the_vm_that_could_not_refill_the_folder` in tests/test_data_dir.py.

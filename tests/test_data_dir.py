@@ -142,8 +142,53 @@ def test_volumes_that_are_mounted_late_keep_their_stores(start_cluster):
     with Teller(cluster, "vm", name="later") as later:
         later.wait_for_progress()
     assert tally(cluster, teller, later).exactly_once()
+    cluster.wait_until_protected("meanwhile")
     for host in MEMBERS:
-        shell(cluster, host, "test -s data/key-* && ! ls -d volume/set-aside-*")
+        shell(cluster, host, "! ls -d volume/set-aside-*")
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_vm_on_the_bare_folders_and_one_on_the_late_volumes_both_go_on(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    confirmed = int(cluster.send("vm", "count"))
+    for host in MEMBERS:
+        cluster.dev("kill", host)
+        shell(cluster, host, "mv data volume; mkdir data")
+    on_hosts = [restart_with_mounts(cluster, host, "true") for host in MEMBERS]
+    cluster.create_vm("meanwhile", guest="probe", memory_mib=16, hosts=MEMBERS)
+    cluster.send("meanwhile", "scribble 0 2000 1 4096 1")
+    digest = cluster.send("meanwhile", "digest 0 2000")
+    for on_host in on_hosts:
+        on_host("mount --no-canonicalize --bind volume data")
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+    cluster.dev("kill", *MEMBERS)
+    for host in MEMBERS:
+        shell(cluster, host, "! ls data/key-*; mv data old; mv volume data")
+    cluster.dev("restart", *MEMBERS)
+    assert cluster.send("meanwhile", "digest 0 2000", patience=20) == digest
+    cluster.wait_until_protected("meanwhile")
+    assert not cluster.events(kind="replica_damaged")
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_what_an_earlier_start_left_in_the_bare_folder_does_not_displace_the_volume(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.dev("kill", "h1")
+    shell(cluster, "h1", "mv data bare; mkdir data")
+    cluster.dev("restart", "h1")
+    wait_for(lambda: len(cluster.events(kind="members_changed")) > 1, "the refill")
+    cluster.wait_until_protected("vm")
+    cluster.dev("kill", "h3")
+    confirmed = int(cluster.send("vm", "count"))
+    cluster.dev("kill", "h1", "h2")
+    shell(cluster, "h1", "mv data volume; mv bare data")
+    restart_with_mounts(cluster, "h1", "true")("mount --no-canonicalize --bind volume data")
+    wait_for(lambda: cluster.events(kind="disk_failed", host="h1"), "h1 to notice")
+    cluster.dev("restart", "h2", "h3")
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+    shell(cluster, "h1", "! ls volume/set-aside-*")
 
 
 @pytest.mark.network_faults  # For its user namespace.

@@ -18,7 +18,7 @@ keel_library(keel_storage_core
   DEPS keel_protocol keel_storage_messages OpenSSL::Crypto)
 
 keel_library(keel_storage
-  SOURCES data_folder.cc directory.cc dump.cc posix_file_system.cc thread_workers.cc watched_file.cc
+  SOURCES data_folder.cc directory.cc dump.cc posix_file_system.cc thread_workers.cc transplant.cc watched_file.cc
   DEPS keel_storage_core nlohmann_json::nlohmann_json Threads::Threads)
 
 keel_library(keel_storage_fake

@@ -10,6 +10,7 @@
 #include "storage/disk_store.h"
 #include "storage/posix_file_system.h"
 #include "storage/segments/survey.h"
+#include "storage/transplant.h"
 #include "storage/try.h"
 
 namespace keel::storage {
@@ -49,12 +50,27 @@ Result<segments::Survey> look_into(FileSystem& files) {
   return segments::survey(files, segments::Settings().segment);
 }
 
-std::set<VmId> stamped_replicas(FileSystem& files) {
+using Replicas = std::map<VmId, DataFolder::Progress>;
+
+Replicas stamped_replicas(const segments::Survey& store) {
+  Replicas vms;
+  for (const auto& [vm, replica] : store.contents.catalog.replicas) {
+    const ReplicaMeta& meta = replica.meta;
+    if (meta.stamp) vms[vm] = {{meta.stamp, meta.copying_over.value_or(replica.last())}, meta.name};
+  }
+  return vms;
+}
+
+Replicas stamped_replicas_in(FileSystem& files) {
+  return look_into(files).map(stamped_replicas).value_or(Replicas{});
+}
+
+// Those that `others` lack, or have less of.
+std::set<VmId> fresher(const Replicas& some, const Replicas& others) {
   std::set<VmId> vms;
-  const auto found = look_into(files);
-  if (!found) return vms;
-  for (const auto& [vm, replica] : found->contents.catalog.replicas) {
-    if (replica.meta.stamp) vms.insert(vm);
+  for (const auto& [vm, progress] : some) {
+    const auto other = others.find(vm);
+    if (other == others.end() || other->second.log < progress.log) vms.insert(vm);
   }
   return vms;
 }
@@ -257,17 +273,27 @@ Result<std::string> DataFolder::mend() {
   }
   std::ignore = check_contents();  // For the files that it marks.
   const Inode before = folder_;
-  if (inode_at(path_) != folder_) served_ = stamped_replicas(*files_);
+  if (inode_at(path_) != folder_) {
+    served_ = stamped_replicas_in(*files_);
+    covered_ = files_;
+  }
   KEEL_TRY(enter());
   const auto yields = yields_to_newcomer();
   KEEL_TRY(yields);
   if (*yields) {
     held_.clear();
+    // An unmount is how an operator reaches what had to stay under the mount, and must not empty the volume.
+    const bool goes_back = folder_ == left_;
     left_ = before;
-    return hold_all().map([this] {
-      return fmt::format("{} now leads to another store, which this host uses from now on", path_.native());
+    const std::string moved = goes_back ? "" : bring_replicas_along();
+    covered_.reset();
+    served_.clear();
+    return hold_all().map([&] {
+      return fmt::format("{} now leads to another store, which this host uses from now on{}", path_.native(),
+                         moved);
     });
   }
+  covered_.reset();
   // All go before any comes back. A crash in between then leaves files missing, which a start notices, and
   // not a mix of old and new ones.
   auto done = set_aside_strangers();
@@ -323,6 +349,19 @@ Result<bool> DataFolder::yields_to_newcomer() {
   });
 }
 
+// VMs may have been created on the bare folders, or have gone on there.
+std::string DataFolder::bring_replicas_along() {
+  if (!covered_) return "";
+  const std::set<VmId> vms = fresher(served_, stamped_replicas_in(*files_));
+  if (vms.empty()) return "";
+  const auto stay = transplant(vms, covered_, files_, owner_);
+  if (stay.empty()) left_.reset();
+  std::string done = fmt::format(", and has moved {} replicas into", vms.size() - stay.size());
+  for (const auto& [vm, why] : stay)
+    done += fmt::format("; that of {} stays under the mount: {}", served_.at(vm).name, why);
+  return done;
+}
+
 // A VM that has refilled this store has gone on without the newcomer's replica. One that has not may be
 // waiting for it.
 Result<bool> DataFolder::outranks_newcomer() {
@@ -331,11 +370,8 @@ Result<bool> DataFolder::outranks_newcomer() {
   return look_into(*files_).map([this](const segments::Survey& newcomer) {
     // Releases before 0.4.0 name no owner.
     const std::string owner = newcomer.found ? newcomer.found->root.owner() : "";
-    const auto superseded = [this](const auto& each) {
-      return !each.second.meta.stamp || served_.contains(each.first);
-    };
     return (!owner.empty() && owner != owner_) ||
-           (!served_.empty() && std::ranges::all_of(newcomer.contents.catalog.replicas, superseded));
+           (!served_.empty() && fresher(stamped_replicas(newcomer), served_).empty());
   });
 }
 

@@ -8,7 +8,6 @@
 
 #include <filesystem>
 #include <map>
-#include <set>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -19,6 +18,11 @@ namespace keel::storage {
 // It may serve one store after another.
 class DataFolder final : public FileSystem {
  public:
+  struct Progress {
+    std::pair<Generation, uint64_t> log;  // Its stamp and its length.
+    std::string name;
+  };
+
   // Makes the directory if need be, and keeps it locked. Errc::conflict if it already is.
   // `owner` is that of the store's settings.
   static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path, std::string owner = {});
@@ -30,8 +34,8 @@ class DataFolder final : public FileSystem {
   Result<> probe() const;
   // Makes `check` pass again, and says what that took; nothing if all was well. Files that were deleted or
   // replaced are written back. Whatever stood in their place, and files that others wrote into, are set aside
-  // in a subfolder. But another store that has come late to the path is taken in place of this one.
-  // No store may be open. It can be repeated after a failure.
+  // in a subfolder. But another store that has come late to the path is taken in place of this one, and is
+  // given the replicas that it lacks. No store may be open. It can be repeated after a failure.
   Result<std::string> mend();
   // Whether some file has lost its name, and would go with the process.
   bool has_only_copy();
@@ -69,6 +73,7 @@ class DataFolder final : public FileSystem {
   Result<> hold_all();
   Result<bool> yields_to_newcomer();
   Result<bool> outranks_newcomer();
+  std::string bring_replicas_along();
   Result<> put_back(const std::string& name, Held& held);
   Result<> copy_to_draft(Held& held, bool every_block);
 
@@ -76,9 +81,10 @@ class DataFolder final : public FileSystem {
   const std::string owner_;
   std::shared_ptr<FileSystem> files_;
   Inode folder_;
-  std::optional<Inode> left_;  // The folder of the store that last gave way.
-  std::set<VmId> served_;      // The VMs that had filled a replica of this store when its path last changed.
-  std::mutex mutex_;           // Guards `held_`, and is never held while waiting for the disk.
+  std::optional<Inode> left_;            // The folder of the store that last gave way.
+  std::shared_ptr<FileSystem> covered_;  // While a change of the path is being mended: where this store lies,
+  std::map<VmId, Progress> served_;      // and the replicas of it that VMs had filled.
+  std::mutex mutex_;                     // Guards `held_`, and is never held while waiting for the disk.
   std::map<std::string, Held> held_;
 };
 
