@@ -19,7 +19,7 @@ Hosts post the list to each bank that trusts the cluster's authority. The gate a
 Two mistakes on the way: etcd does not remove the socket that a killed etcd left, and a file in a relative folder had no parent to sync, so the bank forgot
 the list at a restart.
 
-What is left: etcd's peer port takes a revoked member's key. A member that was cut off from the others, or a bank that was down, takes a revoked key for the
+What is left: see [the peer ports](a-members-revoked-key-worked-at-the-peer-ports.md). A member that was cut off from the others, or a bank that was down, takes a revoked key for the
 fraction of a second before it hears. The gate lets hosts through to a member with no quorum, since they must be able to hear that from it.
 
 ## Cost

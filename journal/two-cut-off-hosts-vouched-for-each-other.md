@@ -10,6 +10,10 @@ Found by the tester `repeats`, a model. Case: `two-hosts-cut-off-together-serve-
 majority, so it still serves. The command makes sure that each majority has a host that knows, and exits with 5 where it cannot: two hosts of a VM cannot tell a cut from the loss
 of all the others. A second check at the primary was the other idea. It does nothing when the primary is one of the pair or runs 0.3.0, and needs a new field.
 
+**Why the rest stays.** Take two runs in which two of a VM's hosts hear nobody else from some moment on. In one, all other servers have died. In the other they are cut off, and take a revocation. The two hosts get the same messages in both.
+In the first they must serve, for however long: a running VM needs only two replicas and no lease store. So they serve in the second. The same holds for most hosts. A list that expires without the lease store
+would close this, and end every VM's service in each longer outage of the store. What is possible is that the command never claims success, and it does not.
+
 **Cost.** While the store is down, a VM's first request after a pause of 3 s waits for one round trip, and a host that lacks both majorities answers 503 after a second.
 
-**Test.** The three tests from `test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other` on, in tests/test_revocation.py.
+**Test.** The three tests from `test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other` on, in tests/test_revocation.py. `test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_meanwhile` is expected to fail.

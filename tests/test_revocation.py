@@ -17,6 +17,7 @@ from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
+from open_bugs import open_bug
 
 REFUSED = 3
 
@@ -223,6 +224,18 @@ def test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revoc
     cluster.dev("restart", "h1", "h2")
 
 
+@open_bug("two hosts of one VM that are cut off together accept a revoked certificate")
+@pytest.mark.network_faults
+def test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_meanwhile(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    east = issue(cluster, "east")
+    cluster.dev("partition", "h1", "h2")
+    assert cluster.call("POST", "/v1/revocations?holder=client:east", via=["h4"]).status == 200
+    time.sleep(3.2)
+    assert status(cluster, east, "h1", "PUT", "/v1/vms/teller/inbox/east/1") in (403, 503)
+
+
 def etcdctl(cluster, member, folder, *arguments):
     return ["etcdctl", "--endpoints", f"https://{cluster.servers[member]['address']}", "--dial-timeout=1s",
             "--command-timeout=1s", "--cacert", folder / "ca.pem", "--cert", folder / "certificate.pem",
@@ -271,6 +284,36 @@ def test_etcd_and_the_bank_refuse_a_revoked_hosts_key(start_cluster):
     wait_for(lambda: etcd_takes(sound, "lease2"), "etcd")
     assert not etcd_takes(stolen, "lease2")
     assert bank_answers(stolen) == 403
+
+
+def test_a_members_revoked_key_is_refused_at_the_peer_ports(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+
+    def takes(holder):
+        folder = cluster.directory / "servers" / holder
+        tls = ssl.create_default_context(cafile=folder / "ca.pem")
+        tls.check_hostname = False
+        tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+        run_script = (cluster.directory / "servers/lease2/run").read_text()
+        address = re.search(r"--listen-peer-urls https://([\d.:]+)", run_script)[1]
+        with closing(HTTPSConnection(address, context=tls, timeout=5)) as link, suppress(OSError):
+            link.request("GET", "/members")
+            return link.getresponse().status == 200
+        return False
+
+    wait_for(lambda: takes("lease1"), "etcd")
+    cluster.keel("cert", "revoke", "etcd:lease1", cut_off=True)
+    assert [takes(holder) for holder in ("lease1", "h1", "lease3")] == [False, False, True]
+    cluster.create_vm("teller")
+
+
+@open_bug("known-k12-revoked-keys-work-at-etcd-and-bank, from the member's own address")
+def test_a_revoked_member_can_no_longer_write_from_its_own_machine(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.keel("cert", "revoke", "etcd:lease1", cut_off=True)
+    [socket] = Path(cluster.servers["lease1"]["data"]).parent.glob("etcd-*:0")
+    put = ["etcdctl", "--endpoints", f"unix://{socket.name}", "--command-timeout=2s", "put", "a", "b"]
+    assert subprocess.run(put, cwd=socket.parent, capture_output=True).returncode != 0
 
 
 def test_a_gate_whose_own_certificate_is_revoked_learns_of_later_revocations(cluster):

@@ -160,7 +160,9 @@ def test_a_member_on_an_older_package_serves_and_is_named_until_it_has_its_gate(
     with pytest.raises(CommandFailed, match="have no gate: 127.0.8.11:2379") as unsure:
         site.shell(revoke)
     assert unsure.value.code == 5
+    site.shell("keel status | grep '127.0.8.11:2379 .*no gate'")
     site.follow("A rolling upgrade", 2)
+    site.shell("test -z \"$(keel status | grep 'no gate')\"")
     site.shell(revoke)
     with pytest.raises(CommandFailed):
         site.shell("cp /etc/keel/h5/{certificate,key}.pem prod\netcd_at lease1 --command-timeout 1s put a b")

@@ -90,11 +90,17 @@ std::string status_text(const Json& status) {
     notes.push_back({word(host.at("host")), word(host.at("trouble"))});
   for (const Json& host : hosts.at("inactive"))
     notes.push_back({word(host.at("host")), word(host.at("mode"))});
+  Rows members;
+  for (const Json& member : status.at("lease_store").at("members")) {
+    if (member.at("answers") == true && member.at("problem") != "")
+      members.push_back({"etcd at " + word(member.at("address")), word(member.at("problem"))});
+  }
   Rows problems;
   for (const Json& vm : status.at("problems")) {
     problems.push_back({word(vm.at("vm")), word(vm.at("state")), word(vm.at("reason"))});
   }
-  return summary + unexplained_text(status) + section(notes, "host list") + section(problems, "vm list");
+  return summary + unexplained_text(status) + section(members, "status --json") +
+         section(notes, "host list") + section(problems, "vm list");
 }
 
 }  // namespace

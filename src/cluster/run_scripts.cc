@@ -18,23 +18,24 @@ cd "$(dirname "$0")"
 // ends.
 constexpr std::string_view kEtcd = R"sh(export GOMAXPROCS=4
 ca=$PWD/ca.pem certificate=$PWD/certificate.pem key=$PWD/key.pem
-# etcd puts its socket in the working folder. Clients reach it through the gate, and each ends with the other.
+# etcd puts its sockets in the working folder. Everybody reaches it through the gate, and each ends with the other.
 mkdir -p {state}
 cd {state}
 # A folder can be newer than its machine's package, as after going back to an older release.
 if keeld --help | grep -q etcd-gate; then
-  rm -f etcd-$$:0
+  rm -f etcd-$$:0 etcd-$$:1
   {{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
+    --peer-listen {listeners} --peer-socket etcd-$$:1 \
     --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
-  set -- --listen-client-urls unix://etcd-$$:0 "$@"
+  set -- --listen-client-urls unix://etcd-$$:0 --listen-peer-urls unix://etcd-$$:1 "$@"
 else
   echo "{name} has no gate and accepts revoked keys, until it is restarted with Keel 0.4.0 or later" >&2
   set -- --listen-client-urls https://{client} --client-cert-auth --client-cert-allowed-hostname {user_name} \
-    --trusted-ca-file "$ca" --cert-file "$certificate" --key-file "$key" "$@"
+    --trusted-ca-file "$ca" --cert-file "$certificate" --key-file "$key" \
+    --listen-peer-urls https://{listener_urls} "$@"
 fi
 exec etcd --name {name} --data-dir {data} \
   --advertise-client-urls https://{client} \
-  --listen-peer-urls https://{listeners} \
   --initial-advertise-peer-urls https://{peer} \
   --initial-cluster {members} \
   --initial-cluster-token {cluster} \
@@ -117,8 +118,9 @@ std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
   using namespace fmt::literals;
   return std::string(kPreamble) +
          fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data.filename()),
-                     "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ",https://"),
-                     "peer"_a = member.peer, "members"_a = peer_list(spec), "cluster"_a = spec.name,
+                     "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ","),
+                     "listener_urls"_a = fmt::join(member.listeners, ",https://"), "peer"_a = member.peer,
+                     "members"_a = peer_list(spec), "cluster"_a = spec.name,
                      "state"_a = quoted(data.has_parent_path() ? data.parent_path() : "."),
                      "user_name"_a = kEtcdUserName, "peer_name"_a = kEtcdPeerName);
 }

@@ -35,6 +35,10 @@ bool may_use_etcd(const Identity& caller) {
          (caller.role == Role::operator_ && caller.name == kFirstOperator);
 }
 
+bool is_member(const Identity& caller) { return caller.role == Role::etcd; }
+
+using Admits = bool (*)(const Identity&);
+
 // One caller's connection. `ended` destroys it.
 class Relay {
  public:
@@ -126,9 +130,11 @@ class Gate {
   ~Gate() { disk_.stop(); }
 
   Result<> listen() {
-    auto listener = Listener::start(executor_, options_.listen, std::bind_front(&Gate::accept, this));
-    if (!listener) return pass_on(listener);
-    listener_ = std::move(*listener);
+    listeners_.clear();
+    Result<> listening = open_port(options_.listen, options_.etcd_socket, may_use_etcd);
+    for (const Address& address : options_.peer_listen)
+      listening = listening.and_then([&] { return open_port(address, options_.peer_socket, is_member); });
+    if (!listening) return listening;
     remove_old_sockets();
     store_ = EtcdLeaseStore::start(executor_, tls_, {{private_socket(options_.etcd_socket)}});
     poll();
@@ -136,6 +142,11 @@ class Gate {
   }
 
  private:
+  Result<> open_port(const Address& address, const std::filesystem::path& inner, Admits admits) {
+    return Listener::start(executor_, address, std::bind_front(&Gate::accept, this, inner, admits))
+        .map([this](std::unique_ptr<Listener> listener) { listeners_.push_back(std::move(listener)); });
+  }
+
   // etcd leaves its socket when it is killed. Each has its own name, or a second start would take the
   // first's.
   void remove_old_sockets() const {
@@ -143,14 +154,14 @@ class Gate {
     for (const auto& entry : std::filesystem::directory_iterator(options_.state_dir, ignored)) {
       const std::filesystem::path name = entry.path().filename();
       if (entry.is_socket(ignored) && name.native().starts_with("etcd-") &&
-          name != options_.etcd_socket.filename())
+          name != options_.etcd_socket.filename() && name != options_.peer_socket.filename())
         std::filesystem::remove(entry, ignored);
     }
   }
 
   // etcd comes first, so that a caller who is turned away for its absence knows that it has sent nothing.
-  void accept(std::unique_ptr<Socket> socket) {
-    std::unique_ptr<Socket> etcd = connect_to_socket(executor_, options_.etcd_socket);
+  void accept(const std::filesystem::path& inner, Admits admits, std::unique_ptr<Socket> socket) {
+    std::unique_ptr<Socket> etcd = connect_to_socket(executor_, inner);
     if (!etcd) return;
     if (strangers_.size() >= kMostStrangers) drop(*strangers_.begin());
     const uint64_t id = ++last_id_;
@@ -158,9 +169,9 @@ class Gate {
     auto caller = std::make_unique<TlsStream>(tls_, std::move(socket));
     Relay& relay =
         relays_.try_emplace(id, std::move(caller), std::move(etcd), [this, id] { drop(id); }).first->second;
-    const auto known = [this, id](const Identity& identity) {
+    const auto known = [this, id, admits](const Identity& identity) {
       strangers_.erase(id);
-      return may_use_etcd(identity);
+      return admits(identity);
     };
     relay.start(known, std::bind_front(&Gate::may_pass, this));
   }
@@ -216,7 +227,7 @@ class Gate {
   IoThread disk_{"keel-disk"};
   RevocationFile file_;  // The disk thread's.
   Timer poller_;
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   std::unique_ptr<EtcdLeaseStore>
       store_;  // Not through this gate, which may refuse the member's own certificate.
   std::map<uint64_t, Relay> relays_;

@@ -1,9 +1,11 @@
-// The client port of an etcd member. etcd itself can refuse only serial numbers, and only at a handshake, or
-// else every certificate of a name. So it listens on a private socket, and this relays to it the connections
+// The ports of an etcd member. etcd itself can refuse only serial numbers, and only at a handshake, or
+// else every certificate of a name. So it listens on private sockets, and this relays to them the connections
 // whose certificates are not revoked.
 #pragma once
 
 #include <sys/types.h>
+
+#include <vector>
 
 #include "net/address.h"
 #include "net/tls.h"
@@ -13,6 +15,8 @@ namespace keel::host {
 struct GateOptions {
   Address listen;
   std::filesystem::path etcd_socket;
+  std::vector<Address> peer_listen;  // For the other members. That port serves etcd's whole API as well.
+  std::filesystem::path peer_socket;
   pid_t etcd = 0;
   std::filesystem::path state_dir;
 };

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "api/json.h"
+#include "base/time.h"
 
 namespace keel::host {
 
@@ -13,6 +14,6 @@ struct Services;
 inline constexpr const char* kGateTarget = "/keel-gate";
 
 // Gives each member's address with true, false, or null if it does not answer. On the core thread.
-void ask_for_gates(const Services& services, const std::function<void(Json)>& done);
+void ask_for_gates(const Services& services, Duration patience, const std::function<void(Json)>& done);
 
 }  // namespace keel::host

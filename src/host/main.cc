@@ -68,6 +68,7 @@ void prepare_process() {
 
 struct GateArguments {
   std::string listen;
+  std::vector<std::string> peer_listen;
   keel::TlsFiles files;
   keel::host::GateOptions options;
 
@@ -75,6 +76,11 @@ struct GateArguments {
     CLI::App* gate = app.add_subcommand("etcd-gate", "Keep revoked certificates from an etcd member");
     gate->add_option("--listen", listen, "The member's client address")->required();
     gate->add_option("--etcd-socket", options.etcd_socket, "Where etcd listens")->required();
+    CLI::Option* peer_socket =
+        gate->add_option("--peer-socket", options.peer_socket, "Where etcd listens to the other members");
+    gate->add_option("--peer-listen", peer_listen, "The member's peer addresses")
+        ->delimiter(',')
+        ->needs(peer_socket);
     gate->add_option("--etcd-pid", options.etcd, "The gate ends with this process")->required();
     gate->add_option("--state-dir", options.state_dir, "The folder for revoked.jsonl")->required();
     gate->add_option("--ca", files.ca, "The authority")->required();
@@ -86,6 +92,11 @@ struct GateArguments {
 
 int run_gate(GateArguments gate) {
   using namespace keel;
+  for (const std::string& text : gate.peer_listen) {
+    const Result<Address> address = parse_address(text);
+    if (!address) return complain(address.error(), kBadConfiguration);
+    gate.options.peer_listen.push_back(*address);
+  }
   const Result<Tls> tls = parse_address(gate.listen).and_then([&](const Address& address) {
     gate.options.listen = address;
     return Tls::load(gate.files);

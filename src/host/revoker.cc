@@ -66,7 +66,7 @@ void list(const Services& services, const Exchange& exchange) {
   const Result<uint64_t> with_gates = exchange.number("gates", 0);
   if (!with_gates) return exchange.refuse(with_gates.error());
   if (*with_gates == 0) return exchange.reply({{"revocations", std::move(all)}});
-  ask_for_gates(services, [exchange, all](Json gates) {
+  ask_for_gates(services, 2s, [exchange, all](Json gates) {
     exchange.reply({{"revocations", all}, {"gates", std::move(gates)}});
   });
 }
