@@ -16,7 +16,9 @@ and frames from about 5,000 a second to 3,200 and 4,300. It took as many checkpo
 - A start cannot doubt just the tails that are not clean. In a reused segment the blocks past the log's end hold anything, so a frame with a damaged head looks like no frame. And a good head with a bad body is what a tear leaves.
 - To doubt every tail would pause, after a common power cut with one lost disk, VMs that have lost nothing.
 
-**The case** writes the old mark back by hand, which a power cut no longer does. That is a file put back, beside damage and a lost disk, and it still shows. So it was run again with a real cut: the backup's XFS was shut down
-with its cache unwritten. The reply was undone before the fix, and the VM stays paused with it.
+**The case** writes the old mark back by hand, which a power cut no longer does. With a real cut, for which the backup's XFS was shut down with its cache unwritten, the reply was undone before the fix, and the VM stays paused with it.
+
+A disk can still reach the case's state, by two faults: it loses or misdirects the synced write of the mark, or that sector is damaged, and the frame is damaged too. With an old mark it is then byte for byte a disk that tore that frame, so no start can tell.
+It is an old disk, and beside a lost one that is [two disks that go back](two-old-disks-undo-commits.md). The lease store's note of the commit shows it, within the limits given there.
 
 **Tests.** `FramesInFlight.ThoseThatAreDamagedInAPowerCutAfterTheirAcknowledgementAreMissed` and `Lives/FrameWithNoEcho`, whose disk forgets what was not synced.

@@ -1,16 +1,25 @@
 # Two old disks undo commits
 
-Read out of the promises by the tester `journal`, a model. **It is open for copies that are younger than 10 s.**
+Read out of the promises by the tester `journal`, a model. **It is open for commits that the lease store has yet to hear of.**
 
 **How it shows.** Two of a VM's disks are put back together while the third is behind. The VM resumes without its last commits, and halts only if one of them sent a swap.
 
-**Why it cannot be closed.** Commits are on two disks and nowhere else. Once both have forgotten one, the cluster is in a state that it would also be in had that commit never been made, and then it must resume.
-Only a third write in each commit could tell the two apart.
+**What is noticed.**
+- *Positions.* Each write of a host's record in the lease store carries a position that its store had 5 to 10 s before, and while one of its VMs has a member out the host writes every 5 s. A disk that opens at a lower position takes a new id.
+  The delay keeps a copy of a moment ago a suspect, which can still help a quorum.
+- *Lone commits.* Once a member has lacked a commit for 100 ms, the holder notes each commit's number in its host's record, at once or within 500 ms. The note outlives restarts and the disk. A takeover reads those records anyway, and adopts no log that is shorter.
+  It then stays, says so, and lets `vm recover` go on from its replica. A note names a commit and not a disk, so one old disk costs nothing more, and a note is never wrong.
+- *Outlets.* A service that has a swap which the VM lacks halts it.
 
-**What is now noticed.** Each write of a host's record in the lease store carries a position that its store had 5 to 10 s before. A mark that a member is out is such a write, and while one of its VMs has a member out the host
-writes every 5 s. A disk that opens at a lower position is an old copy, and takes a new id. With two of them the VM stays paused until an operator accepts the loss.
+**What stays, and why.** A commit that sent no swap, if the third replica lacked it and the holder died within about 500 ms or could not reach the lease store.
 
-**Cost.** Those writes. A single old disk is now refilled under a new id, where it was a suspect, and meanwhile helps no quorum. The delay keeps a copy of a moment ago a suspect. It needs level 6, since an older release would
-carry the position over to another disk.
+Take two runs that are alike until a request reaches the primary. In one, it is committed on two disks and answered, both hosts die before any other server hears of it, and both disks go back. In the other, both die just before it is written.
+Every disk, the lease store, the outlets and the other hosts are the same in both. The second run is a power cut, after which the VM must resume, so it resumes in the first. To tell them apart, each reply would have to wait for a third server.
+With one host away that is the lease store, and a running VM is promised to need only two replicas and no lease store. Other hosts are no better: a cluster of three has none.
 
-**Tests.** `test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed`. `test_two_old_disks_and_a_laggard_do_not_undo_a_reply` has no time between the copy and the cut, and is expected to fail.
+Only the client knows. Its next request has a higher number, but so has that of a client that gave one up, which is allowed. To show more it would have to send back a checkpoint's number, which no released client does.
+
+**Cost.** Up to two writes a second to the lease store, and as many small synced writes, for each host that commits while a member is behind. Positions need level 6, since an older release would carry one over to another disk. An older release keeps the notes and ignores them.
+
+**Tests.** In tests/test_old_disks.py, `test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed` and `test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent`.
+`test_two_old_disks_and_a_laggard_do_not_undo_a_reply` now has the lease store down, and is expected to fail.

@@ -237,3 +237,15 @@ def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_c
     wait_for(lambda: len(cluster.events(kind="host_ready", host="h2")) == 2, "h2 to start")
     renewed = cluster.events(kind="disk_renewed", host="h2")[1:]  # The first was when it was empty.
     assert renewed or cluster.events(kind="replica_damaged", host="h2")
+
+
+def test_a_create_goes_elsewhere_if_its_hosts_disk_has_just_hung(start_cluster):
+    cluster = start_cluster(hosts=4, stand_ins=True)
+    cluster.create_vm("first", hosts=MEMBERS)  # So the emptiest host is h4.
+    cluster.dev("slow-disk", "h4", mib_per_s=0)
+    program = (BUILD / "guests/settle").read_bytes()
+    created = cluster.call("PUT", "/v1/vms/new?memory_mib=16", program, via=["h1"], patience=9, timeout=9)
+    assert created.status == 201
+    cluster.dev("heal")
+    cluster.wait_until_protected("new")
+    assert cluster.keel("status")["unexplained"] == []

@@ -95,17 +95,38 @@ def test_a_disk_from_before_a_failover_forgets_no_promise(cluster):
         cluster.dev("heal")
 
 
-@open_bug("two disks go back unnoticed while the third is behind")
-def test_two_old_disks_and_a_laggard_do_not_undo_a_reply(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+def undo_a_reply_on_two_disks(cluster, away=("h3",), after_s=0):
+    """Returns that reply."""
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
-    cluster.dev("kill", "h3")
+    cluster.dev("kill", *away)
     cluster.send("vm", "count")
     snapshots = {host: cluster.dev("snapshot", host)["snapshot"] for host in ("h1", "h2")}
     confirmed = cluster.send("vm", "count")
+    time.sleep(after_s)
     for host, snapshot in snapshots.items():
         cluster.dev("kill", host, restore=snapshot)
     cluster.dev("heal")
+    return confirmed
+
+
+def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    confirmed = undo_a_reply_on_two_disks(cluster, after_s=1)
+    cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
+    cluster.dev("kill", *cluster.hosts)  # No restart forgets it.
+    cluster.dev("heal")
+    cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
+    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    assert int(cluster.send("vm", "count")) in (int(confirmed) - 1, int(confirmed))
+    cluster.wait_until_protected("vm")
+    cluster.dev("kill", cluster.get("/v1/vms/vm")["primary"])
+    assert cluster.send("vm", "count")
+
+
+@open_bug("two disks go back unnoticed while the third is behind, before the lease store has heard")
+def test_two_old_disks_and_a_laggard_do_not_undo_a_reply(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    confirmed = undo_a_reply_on_two_disks(cluster, away=("h3", "lease-store"))
     with contextlib.suppress(TimeoutError):  # To stay paused is right too.
         assert cluster.send("vm", "count", timeout=WATCH_S) != confirmed
 

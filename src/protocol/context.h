@@ -52,6 +52,8 @@ struct Context {
   Time runner_failed_at = kLongAgo;       // When it last could not run a guest, unless one has run since.
   std::optional<Time> disk_probed_since;  // A write that tests the disk has been unfinished since then.
   std::map<std::string, Time> outlet_heard_at;  // When each last answered any of this host's streams.
+  LoneCommits lone_commits;                     // For this host's record in the lease store.
+  std::function<void()> on_lone_commit = [] {};
   Peers peers;
   GuardedStore leases;
   Directory directory;

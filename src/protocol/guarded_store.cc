@@ -84,6 +84,13 @@ Result<> GuardedStore::in_service() const {
               "the lease store was restored, emptied or replaced, and awaits `keel lease-store rebuild`");
 }
 
+std::optional<Position> GuardedStore::lone_commit(const HostId& host, VmId vm) const {
+  const auto all = commits_.find(host);
+  if (all == commits_.end()) return std::nullopt;
+  const auto found = all->second.find(vm);
+  return found == all->second.end() ? std::nullopt : std::optional(found->second);
+}
+
 void GuardedStore::tick() {
   if (!round_ && clock_.now() >= next_check_) begin_round();
 }
@@ -186,7 +193,10 @@ void GuardedStore::judge() {
   }
   if (!sign.empty() || lowered)
     raw_.swap(kSealKey, round.seal.revision, encode_seal(seal), [](const Result<Swapped>&) {});
-  for (const auto& [host, record] : round.lives) peers_[host].learn(record.life, record.lost);
+  for (const auto& [host, record] : round.lives) {
+    peers_[host].learn(record.life, record.lost);
+    commits_[host] = record.commits;
+  }
   seal_ = seal;
   seal_revision_ = round.seal.revision;
   if (in_service()) intact_seal_ = round.seal;

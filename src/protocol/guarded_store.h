@@ -39,6 +39,8 @@ class GuardedStore final : public LeaseStore {
   const std::optional<Seal>& seal() const { return seal_; }
   Revision seal_revision() const { return seal_revision_; }
   const LifeRecord& own_record() const { return own_; }
+  // What that host's record had when a check last read it.
+  std::optional<Position> lone_commit(const HostId& host, VmId vm) const;
   Result<> in_service() const;
   bool reachable() const { return reachable_; }  // The latest check was answered.
 
@@ -80,6 +82,7 @@ class GuardedStore final : public LeaseStore {
   std::optional<Seal> seal_;
   Entry intact_seal_;  // The latest, as stored.
   LifeRecord own_;
+  std::map<HostId, LoneCommits> commits_;
   bool reachable_ = false;
   Time checked_at_ = kLongAgo;
   Time next_check_ = kLongAgo;

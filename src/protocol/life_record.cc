@@ -37,6 +37,8 @@ LifeRecord parse_life(json in) {
     record.left = Evidence{record.life, disk, take(in, "stopped_at")};
     for (const json& vm : take(in, "suspects")) record.left->suspects.push_back({from_hex(vm)});
   }
+  const json commits = take_or(in, "commits", json::object());
+  for (const auto& [vm, at] : commits.items()) record.commits[{from_hex(vm)}] = {{at.at(0)}, at.at(1)};
   record.unknown = stored_json::to_unknown(in);
   return record;
 }
@@ -65,6 +67,8 @@ std::string encode_life(const LifeRecord& record) {
            {"lost", record.lost},
            {"version", record.version}};
   if (record.reached > 0) out["reached"] = record.reached;
+  for (const auto& [vm, at] : record.commits)
+    out["commits"][to_hex(vm.value)] = json::array({at.generation.value, at.number});
   if (record.left) {
     out["stopped_at"] = record.left->position;
     out["suspects"] = json::array();

@@ -1,6 +1,7 @@
 // The lease store's record of a host's newest life, and the seal that says whether its records may be used.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "protocol/ports/evidence.h"
@@ -16,6 +17,10 @@ using Era = Id<struct EraTag>;
 constexpr uint64_t first_serial(Era era) { return era.value << 32; }
 constexpr Era era_of(uint64_t serial) { return {std::max<uint64_t>(serial >> 32, 1)}; }
 
+// For each of some VMs, a checkpoint that was committed while one of its members was behind. No third disk
+// would show its loss.
+using LoneCommits = std::map<VmId, Position>;
+
 struct LifeRecord {
   // The host's disk notes each serial once it is stored, so a lower one shows that the store went back.
   uint64_t serial = 0;
@@ -30,6 +35,7 @@ struct LifeRecord {
   Version version = kUnstatedVersion;  // The newest that this life's daemon has.
   std::string unknown;                 // The fields of later versions (stored_json.h).
   uint64_t reached = 0;  // A position that the disk's store has had. Only an old copy opens at a lower one.
+  LoneCommits commits;   // Of this host's primaries, in this life or an earlier one, and on any disk.
 
   // It counts as a new life, so a daemon that is in fact running has no vote, and exits.
   LifeRecord declared_lost() const;

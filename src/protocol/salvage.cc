@@ -17,7 +17,8 @@ std::string defect(const Member& member, VmId vm, const std::map<HostId, HostRep
   if (!report->second.trouble.empty()) return report->second.trouble;
   const ReplicaStatus* replica = replica_in(report->second, vm);
   if (replica == nullptr || replica->id != member.replica) return "its replica was lost";
-  return replica->copying ? "its replica is damaged, or half copied" : "";
+  if (!replica->copying) return "";
+  return fmt::format("its replica, at checkpoint {}, is damaged, or half copied", replica->vouches_for);
 }
 
 bool holds_majority(const HostReport& report, const VmRecord& record) {
@@ -30,6 +31,37 @@ bool holds_majority(const HostReport& report, const VmRecord& record) {
   });
 }
 
+// A majority answers, but has gone back. The host that found that out has the freshest of its logs.
+std::optional<Salvage> plan_after_lost_commit(const VmRecord& record,
+                                              const std::map<HostId, HostReport>& reports) {
+  const auto report = reports.find(record.holder);
+  const ReplicaStatus* replica = report == reports.end() ? nullptr : replica_in(report->second, record.id);
+  if (replica == nullptr || replica->lost_commit == 0) return std::nullopt;
+  Salvage plan{record.holder, *replica, may_have_forked(record, record.holder, *replica)};
+  for (const Member& member : record.members) {
+    if (member.host == plan.survivor) continue;
+    const std::string why = defect(member, record.id, reports);
+    plan.given_up[member.host] =
+        why.empty() ? fmt::format("it lacks checkpoint {}, which was committed", replica->lost_commit) : why;
+  }
+  return plan;
+}
+
+// A forced recovery would give up its log, although every page may yet be found.
+Result<> check_none_is_mending(const VmRecord& record, const std::map<HostId, HostReport>& reports,
+                               const ReplicaStatus& chosen) {
+  for (const auto& [host, report] : reports) {
+    const ReplicaStatus* replica = replica_in(report, record.id);
+    if (replica != nullptr && replica->mending &&
+        std::tie(replica->stamp, replica->vouches_for) > std::tie(chosen.stamp, chosen.vouches_for)) {
+      return fail(Errc::conflict,
+                  "the freshest replica of {} is damaged, and {} is mending it: try again in a minute",
+                  record.name, host);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaStatus& replica) {
@@ -37,6 +69,8 @@ bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaSt
 }
 
 Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
+  if (const auto plan = plan_after_lost_commit(record, reports))
+    return check_none_is_mending(record, reports, plan->replica).map([&] { return *plan; });
   Salvage plan;
   for (const Member& member : record.members) {
     if (std::string why = defect(member, record.id, reports); !why.empty()) plan.given_up[member.host] = why;
@@ -53,6 +87,8 @@ Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, Host
     if (fresher || (replica->freshness() == plan.replica.freshness() && host == record.holder))
       std::tie(plan.survivor, plan.replica) = std::tie(host, *replica);
   }
+  if (const Result<> settled = check_none_is_mending(record, reports, plan.replica); !settled)
+    return pass_on(settled);
   if (!plan.survivor) {
     return fail(Errc::conflict, "no host that answers has a whole replica of {}; import an export of it",
                 record.name);

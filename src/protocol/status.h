@@ -152,6 +152,9 @@ struct ReplicaStatus {
   HostId promised_to;
   std::vector<Seat> members;   // Under that roster. An older host does not say.
   std::vector<Seat> proposed;  // A change of members whose outcome it has not heard.
+  bool mending = false;        // It is damaged, and may yet be whole with all of its log.
+  // Its host's takeover waits for this checkpoint, which was committed and which a quorum lacks.
+  CheckpointNumber lost_commit = 0;
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
 };

@@ -68,7 +68,7 @@ KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
             (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
-            (19, proposed));
+            (19, proposed), (156, mending), (157, lost_commit));
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),

@@ -6,6 +6,7 @@ namespace {
 // The log waits this long for a silent replica, so that a short pause costs no copy.
 constexpr Duration kKeepForSilent = 3s;
 constexpr int kMuchFaster = 8;
+constexpr Duration kBehind = 100ms;  // Well past the wait for a convoy.
 
 }  // namespace
 
@@ -79,6 +80,7 @@ void Group::tick() {
   if (const Feeder* own = followers_.at(context_.self()).feeder.get()) feed_.own_vote = own->vote();
   read_lives();
   release();
+  note_lone_commit();
   for (auto& [host, follower] : followers_) {
     // A replica that restarted, or was made anew, must promise again. A fence renews a lease as well, so it
     // goes only where a renewal would.
@@ -208,6 +210,26 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
   while (feed_.committed < *held) each(++feed_.committed);
   pump();
   while (!awaited_.empty() && awaited_.front().first <= feed_.committed) awaited_.pop_front();
+  note_lone_commit();
+}
+
+// Two disks that go back could undo what the third lacks, so the lease store is told of it. No output waits
+// for that.
+void Group::note_lone_commit() {
+  if (!adopted_) return;
+  const Time now = context_.now();
+  CheckpointNumber shared = feed_.committed;
+  for (const Member& member : record_.members) {
+    const Follower* promised = follower(member);
+    shared = std::min(shared, promised && promised->feeder ? promised->feeder->vote().value_or(0) : 0);
+  }
+  if (unshared_ && shared >= unshared_->first) unshared_.reset();
+  if (!unshared_ && shared < feed_.committed) unshared_ = {feed_.committed, now};
+  if (noted_ != 0 && shared >= noted_) context_.lone_commits.erase(record_.id);
+  if (!unshared_ || now - unshared_->second < kBehind || noted_ == feed_.committed || !settled()) return;
+  noted_ = feed_.committed;
+  context_.lone_commits[record_.id] = {generation(), noted_};
+  context_.on_lone_commit();
 }
 
 void Group::tell_commit() {

@@ -107,6 +107,7 @@ class Group {
   void note_void(const HostId& from, const Seating& stored);
   bool counts(const Member& member) const { return !member.out || pair_knows_void_; }
   void pump();
+  void note_lone_commit();
   void release(const Feeder* spare = nullptr);  // Sends what was held back, to all but that one.
   const Feeder* spare_backup();
   void start_feeding(const HostId& host, Follower& follower);
@@ -145,6 +146,9 @@ class Group {
   std::deque<std::pair<CheckpointNumber, Convoy::Reminder>>
       awaited_;  // Uncommitted, and not sent to the spare.
   Time next_read_ = kLongAgo;
+  // A commit that some member lacks, and since when.
+  std::optional<std::pair<CheckpointNumber, Time>> unshared_;
+  CheckpointNumber noted_ = 0;  // The latest lone commit.
   std::optional<CheckpointNumber> damaged_;
   Lifetime life_;
 };

@@ -44,12 +44,32 @@ Result<std::optional<Journal>> Takeover::advance() {
     enter(Step::wait);
   }
   if (step_ == Step::wait && context_.now() >= leases_end_) return std::move(**loaded_);
+  // No other host could do better, and a forced recovery needs this one to stay.
+  if (lost_commit_ != 0) progress_at_ = context_.now();
   if (stalled()) return fail(Errc::unavailable, "no progress in {}", describe());
   return std::nullopt;
 }
 
-// The freshest log of any quorum has them all.
+// The freshest log of any quorum has them all, unless two disks have gone back.
 bool Takeover::has_every_commit(const Freshness& freshness) const {
+  return is_freshest_of_quorum(freshness) && missed_commit(freshness) == 0;
+}
+
+// One that the lease store knows of, or 0. A later stamp shows that a later takeover has judged it, and an
+// operator may have given it up.
+CheckpointNumber Takeover::missed_commit(const Freshness& freshness) const {
+  const VmRecord& record = group_.record();
+  CheckpointNumber missed = 0;
+  for (const auto& [host, follower] : group_.followers()) {
+    const auto commit = context_.leases.lone_commit(host, record.id);
+    if (commit && commit->generation >= std::max(record.forced, freshness.stamp) &&
+        commit->number > freshness.last)
+      missed = std::max(missed, commit->number);
+  }
+  return missed;
+}
+
+bool Takeover::is_freshest_of_quorum(const Freshness& freshness) const {
   return freshness.whole && is_quorum(members_, [&](const Member& member) {
            const Follower* follower = group_.follower(member);
            if (follower == nullptr || follower->promise->freshness <= freshness)
@@ -60,6 +80,7 @@ bool Takeover::has_every_commit(const Freshness& freshness) const {
 
 void Takeover::choose_log() {
   const Follower& own = group_.followers().at(context_.self());
+  local_.note_lost_commit(lost_commit_ = 0);
   if (!own.promise || !group_.awaited_witnesses().empty()) return;
   if (local_.whole() && has_every_commit(own.promise->freshness)) {
     local_.note(EventKind::fenced, group_.generation());
@@ -67,6 +88,15 @@ void Takeover::choose_log() {
     return enter(Step::settle);
   }
   choose_source();
+  const Freshness& freshness = own.promise->freshness;
+  lost_commit_ = step_ == Step::fence && is_freshest_of_quorum(freshness) ? missed_commit(freshness) : 0;
+  // A fresher member is the better one to go on from, if an operator accepts the loss.
+  for (const Member& member : members_) {
+    const Follower* other = group_.follower(member);
+    if (other != nullptr && other->promise->freshness.whole && other->promise->freshness > freshness)
+      lost_commit_ = 0;
+  }
+  local_.note_lost_commit(lost_commit_);
 }
 
 // The freshest log of all is often that of the last holder, which may have lost the VM because it cannot
@@ -157,6 +187,12 @@ std::string Takeover::describe() const {
         "learning how a change of its members ended: start {0}, or if it will never return, run `keel host "
         "lost {0}`",
         awaited.front());
+  }
+  if (lost_commit_ != 0) {
+    return fmt::format(
+        "checkpoint {} was committed, and no replica that answers has it: bring back a disk that has, or run "
+        "`keel vm recover`",
+        lost_commit_);
   }
   constexpr std::array kSteps{"fencing a majority of replicas", "fetching the freshest log",
                               "bringing a majority of replicas up to date", "reading the VM's state",

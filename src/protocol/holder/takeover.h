@@ -12,6 +12,9 @@ class Takeover {
   Takeover(Context& context, Replica& local, Group& group, Warmup& warmup, Duration patience,
            std::function<void()> wake);
 
+  Takeover(const Takeover&) = delete;
+  ~Takeover() { local_.note_lost_commit(0); }
+
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
   std::string describe() const;
@@ -22,6 +25,8 @@ class Takeover {
   void choose_log();
   void choose_source();
   bool has_every_commit(const Freshness& freshness) const;
+  bool is_freshest_of_quorum(const Freshness& freshness) const;
+  CheckpointNumber missed_commit(const Freshness& freshness) const;
   void fetch();
   bool source_lost() const;
   void settle();
@@ -36,6 +41,7 @@ class Takeover {
   Duration patience_;
   std::function<void()> wake_;
   Step step_ = Step::fence;
+  CheckpointNumber lost_commit_ = 0;  // It was committed, and the quorum that has answered lacks it.
   uint64_t progress_ = 0;
   Time began_;
   std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kBetweenNews = 500ms;
 constexpr Duration kBetweenPositions = 5s;
+constexpr int kPromptWrites = 4;  // So that a VM that is seldom asked has each commit noted at once.
+constexpr Duration kAllRecordsKnown = 1min;
 constexpr const char* kStarting = "waiting for the lease store, to begin this host's new life";
 
 }  // namespace
@@ -25,6 +27,10 @@ Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
   context_.leases.expect(noted ? identity_.boots : recovered.replicas.empty() ? 0 : 1);
   context_.leases.on_checked = [this] { on_checked(); };
   context_.leases.vet = std::bind_front(&Lives::check_owner, this);
+  context_.on_lone_commit = lifetime_.guard([this] {
+    new_commits_ = true;
+    write_if_due();
+  });
   // Recovery has already dropped the damaged part, so the old id must not outlive this start.
   if (!damage_.empty()) {
     context_.disk = identity_.id = {context_.ports.clock.random()};
@@ -173,7 +179,9 @@ void Lives::register_after(const LifeRecord& before) {
                 .revision = before.revision,
                 .version = own_versions().newest,
                 .unknown = before.unknown,
-                .reached = before.disk == identity_.id ? before.reached : 0};
+                .reached = before.disk == identity_.id ? before.reached : 0,
+                .commits = before.commits};
+  context_.lone_commits = before.commits;
   write();
 }
 
@@ -181,18 +189,38 @@ void Lives::tick() {
   context_.leases.tick();
   probe_disk();
   note_position();
-  if (context_.now() < next_write_) return;
+  write_if_due();
+}
+
+void Lives::write_if_due() {
+  const Time now = context_.now();
+  if (now < next_write_) return;
   const bool leaving = stage_ == Stage::stopping && !hooks_.writing();
-  const bool due = news_ && context_.now() >= next_news_;
+  const bool due = (news_ && now >= next_news_) ||
+                   (new_commits_ && commits_paid_until_ < now + (kPromptWrites - 1) * kBetweenNews);
   if (!unwritten_ && (leaving || (stage_ == Stage::living && due)) && context_.leases.in_service()) {
     news_ = false;
     unwritten_ = record_;
     ++unwritten_->serial;
+    if (std::exchange(new_commits_, false))
+      commits_paid_until_ = std::max(commits_paid_until_, now) + kBetweenNews;
+    forget_old_commits();
+    unwritten_->commits = context_.lone_commits;
     // An older release would keep it for another disk.
     if (context_.level() >= kSixthLevel) unwritten_->reached = std::max(record_.reached, positions_.front());
     if (leaving) unwritten_->left = context_.evidence();
   }
   if (unwritten_) write();
+}
+
+// A takeover reads only the records of a VM's own hosts.
+void Lives::forget_old_commits() {
+  if (context_.lone_commits.empty() || context_.now() < began_at_ + kAllRecordsKnown) return;
+  std::set<VmId> own;
+  for (const VmRecord& record : context_.directory.all()) {
+    if (!record.goal.deleted && record.involves(context_.self())) own.insert(record.id);
+  }
+  std::erase_if(context_.lone_commits, [&](const auto& commit) { return !own.contains(commit.first); });
 }
 
 // While a member is out, commits are on two disks alone, and only the lease store could show that both were
@@ -265,6 +293,7 @@ void Lives::on_written(const LifeRecord& now) {
 void Lives::begin() {
   stage_ = Stage::living;
   context_.life = record_.life;
+  began_at_ = context_.now();
   ++introductions_;
   context_.trouble.clear();
   hooks_.began(inherited_);

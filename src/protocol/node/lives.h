@@ -52,6 +52,8 @@ class Lives {
   std::string sign_of_loss(const LifeRecord& before) const;
   void probe_disk();
   void note_position();
+  void write_if_due();
+  void forget_old_commits();
   void write();
   void on_written(const LifeRecord& now);
   void begin();
@@ -76,6 +78,9 @@ class Lives {
   Time next_write_ = kLongAgo;
   Time next_news_ = kLongAgo;
   Time next_probe_ = kLongAgo;
+  bool new_commits_ = false;
+  Time commits_paid_until_ = kLongAgo;  // Each write for them costs kBetweenNews, and a few may be owed.
+  Time began_at_ = kLongAgo;
   uint64_t position_seen_ = 0;
   Time next_position_ = kLongAgo;
   std::array<uint64_t, 2> positions_{};  // The store's, at the last two looks.

@@ -84,8 +84,10 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
       .revision = old.revision};
   NewVm loaded = vm;  // A host that has just started knows the level only now.
   loaded.record_program(context.level());
+  creating_[record.id] = done;
   add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded,
-                        [this, done](const Result<VmRecord>& created) {
+                        [this, done, id = record.id](const Result<VmRecord>& created) {
+                          creating_.erase(id);
                           if (created) call_witnesses(context, *created);
                           done(created);
                         });
@@ -138,9 +140,14 @@ void Node::Parts::excuse_stall(Time now) {
 }
 
 void Node::Parts::remove_unwanted() {
+  std::vector<Callback<VmRecord>> refused;
   std::erase_if(vms, [&](const auto& entry) {
     Vm& vm = *entry.second;
-    if (!vm.removable()) return false;
+    // No record is written before the program is stored, so its creator can safely try another host.
+    const bool stuck = vm.replica().seeding() && context.disk_stalled();
+    if (!vm.removable() && !stuck) return false;
+    if (auto creation = creating_.extract(entry.first); creation && stuck)
+      refused.push_back(std::move(creation.mapped()));
     vm.replica().note(EventKind::replica_removed, vm.replica().meta().promised);
     if (!vm.replica().suspect()) dropped_.push_back({vm.replica().meta().name, vm.replica().id()});
     context.activities.erase(entry.first);
@@ -154,6 +161,8 @@ void Node::Parts::remove_unwanted() {
     std::erase_if(by_name, [&](const auto& named) { return named.second == &vm; });
     return true;
   });
+  for (const Callback<VmRecord>& done : refused)
+    done(fail(Errc::unavailable, "the disk of {} has stalled", context.self()));
 }
 
 void Node::Parts::on_record(const std::string& name) {

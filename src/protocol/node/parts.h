@@ -51,6 +51,7 @@ class Node::Parts {
   void excuse_stall(Time now);
   void remove_unwanted();
 
+  std::map<VmId, Callback<VmRecord>> creating_;
   Time ticked_at_;
   Era era_;  // Of the records in the directory.
   bool just_beat_ = false;

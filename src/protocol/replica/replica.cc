@@ -24,7 +24,11 @@ void Replica::seed(Generation generation, Bytes image, std::function<void()> don
   save();
   log_.push(Checkpoint::seal({Generation{}, 1}, std::move(image), {}), context_.now());
   context_.ports.store.append(meta_.vm, log_.at(1), track_write());
-  when_durable(std::move(done));
+  seeding_ = true;
+  when_durable([this, done = std::move(done)] {
+    seeding_ = false;
+    done();
+  });
 }
 
 void Replica::begin_life(bool suspect) {
@@ -172,6 +176,8 @@ ReplicaStatus Replica::status() const {
                        applied_,   !whole(), {},   freshness().last, meta_.sizes, suspect()};
   status.members = meta_.members;
   status.proposed = meta_.seating.newcomers;
+  status.mending = !whole() && !beyond_mending();
+  status.lost_commit = lost_commit_;
   return status;
 }
 

@@ -81,10 +81,13 @@ class Replica {
   // The checkpoint that a read of the images would find, unless they may hold parts of later ones too.
   std::optional<CheckpointNumber> images_will_hold() const;
   uint64_t work_done() const { return work_done_; }  // Rises whenever the disk finishes something.
+  bool seeding() const { return seeding_; }          // `seed` is not done.
   bool writing() const { return !writes_.empty(); }
   // How long the oldest unfinished write to the log has waited.
   Duration backlog(Time now) const { return writes_.empty() ? Duration{} : now - writes_.front().started; }
   ReplicaStatus status() const;
+  // For its status: this host's takeover cannot find this checkpoint. 0 for none.
+  void note_lost_commit(CheckpointNumber number) { lost_commit_ = number; }
 
   void note(EventKind kind, Generation generation, std::string detail = {}) const;
 
@@ -128,6 +131,7 @@ class Replica {
   Context& context_;
   ReplicaMeta meta_;
   bool knows_promise_ = true;
+  bool seeding_ = false;
   Log log_;
   CheckpointNumber durable_ = 0;
   CheckpointNumber committed_ = 0;
@@ -159,6 +163,7 @@ class Replica {
   uint64_t pass_ = 0;           // The latest copy.
   uint64_t declined_pass_ = 0;  // The latest that was meant for damage which mending might remove.
   bool filling_ = false;
+  CheckpointNumber lost_commit_ = 0;
   std::optional<CheckpointNumber> whole_at_;  // Once all its pages have come.
 
   Lifetime life_;

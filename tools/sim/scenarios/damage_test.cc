@@ -1,4 +1,5 @@
 // Pages that rot or cannot be read, on more hosts than a copy could make up for.
+#include "protocol/salvage.h"
 #include "sim/scenarios/rot.h"
 #include "sim/scenarios/scenario.h"
 #include "storage/segments/survey.h"
@@ -58,39 +59,86 @@ TEST_F(Damage, TwoReplicasWithDifferentBadPagesMendEachOther) {
   EXPECT_EQ(count(EventKind::cleared, &A) + count(EventKind::cleared, &B), 2);
 }
 
+TEST_F(Damage, AForcedRecoveryWaitsForAFresherReplicaThatIsBeingMended) {
+  const auto plan = [&] {
+    const VmRecord record = vm().record();
+    return plan_salvage(record, {{B.name, B.node().report()}, {C.name, C.node().report()}});
+  };
+  C.crash();
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  const auto unmended = drop(a<PagesFound>());
+  rot_a_page(B, vm().record().id);
+  A.lose_power();
+  C.start();
+  wait(5s);
+  ASSERT_FALSE(plan()) << "it would go on from " << plan()->survivor.value;
+  EXPECT_NE(plan().error().message.find("is mending it"), std::string::npos);
+  wait(1min);
+  ASSERT_TRUE(plan()) << "one that cannot be mended holds nothing up";
+  EXPECT_EQ(plan()->survivor, C.name);
+  lift(unmended);
+  expect_resumes_with(confirmed);
+}
+
 // Whether the hosts also restart, which leaves their images at different checkpoints.
-class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {};
+class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {
+ protected:
+  auto leaves_of(Host& host) {
+    return storage::segments::survey(*host.disk.files, 0)->replays.at(vm().record().id).leaves->places;
+  }
+
+  void SetUp() override {
+    Damage::SetUp();
+    for (int tries = 0; leaves_of(A).size() < 2 || leaves_of(B).size() < 2; ++tries) {
+      ASSERT_LT(tries, 500);
+      ASSERT_TRUE(answered(settle({&A}, 250), kPromptly));
+      wait(kPromptly);
+    }
+    C.lose_power();
+  }
+
+  void rot(Host& host, const storage::segments::Extents& copy) {
+    const auto data = host.disk.files->open(storage::segments::kDataName, storage::Access::write).value();
+    ASSERT_TRUE(data->write_durably(copy.at(0).address, "rot"));
+    host.node().replica_damaged(vm().record().id, "rot");
+  }
+
+  void restart_if_asked() {
+    for (Host* host : {&A, &B}) {
+      if (!GetParam()) break;
+      host->crash();
+      host->start();
+    }
+  }
+};
+
+TEST_P(DamagedLeaves, ThatAreTheSameOnBothReplicasCostNothing) {
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  wait(kPromptly);
+  for (Host* host : {&A, &B}) {
+    for (const auto& [number, place] : leaves_of(*host)) rot(*host, place.extents);
+  }
+  restart_if_asked();
+  expect_resumes_with(confirmed);
+}
 
 TEST_P(DamagedLeaves, OfTwoReplicasAreMendedFromEachOther) {
-  using namespace storage;
-  const VmId id = vm().record().id;
-  const auto leaves_of = [&](Host& host) {
-    return segments::survey(*host.disk.files, 0)->replays.at(id).leaves->places;
-  };
-  for (int tries = 0; leaves_of(A).size() < 2 || leaves_of(B).size() < 2; ++tries) {
-    ASSERT_LT(tries, 500);
-    ASSERT_TRUE(answered(settle({&A}, 250), kPromptly));
-    wait(kPromptly);
-  }
-  C.lose_power();
   const Request& confirmed = settle({&A});
   ASSERT_TRUE(answered(confirmed, kPromptly));
   wait(kPromptly);
   const auto unmended = drop(a<PagesFound>());
   for (Host* host : {&A, &B}) {
     const auto places = leaves_of(*host);
-    const uint64_t address = (host == &A ? *places.begin() : *places.rbegin()).second.extents.at(0).address;
-    const auto data = host->disk.files->open(segments::kDataName, Access::write).value();
-    ASSERT_TRUE(data->write_durably(address, "rot"));
-    host->node().replica_damaged(id, "rot");
+    const auto& place = (host == &A ? *places.begin() : *places.rbegin()).second;
+    rot(*host, place.extents);
+    rot(*host, place.mirror);
   }
   wait(kPromptly);
   lift(unmended);
-  for (Host* host : {&A, &B}) {
-    if (!GetParam()) break;
-    host->crash();
-    host->start();
-  }
+  restart_if_asked();
   expect_resumes_with(confirmed);
 }
 

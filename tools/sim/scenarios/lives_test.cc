@@ -428,6 +428,7 @@ TEST_F(Lives, OneReplicaDoesNotGoOnAloneThoughBothOthersAreGone) {
 class NotAdopted : public Lives, public testing::WithParamInterface<bool> {};
 
 TEST_P(NotAdopted, IsRebuiltByCopy) {
+  world.leases.cut_off.insert(A.name);  // Or the lease store would know of the commits.
   const auto cut = drop(touching(C));
   const auto a_moment_ago = B.disk.files->copy();
   for (int left = GetParam() ? 5 : 1; left > 0; --left) {
@@ -438,6 +439,7 @@ TEST_P(NotAdopted, IsRebuiltByCopy) {
   vm().doomed = true;
   const CheckpointNumber not_adopted = tip(A).number;
   A.lose_power();
+  world.leases.heal();
   B.put_back(a_moment_ago, true);
   B.start();
   lift(cut);
