@@ -39,6 +39,22 @@ def test_large_replies_wait_for_the_level_and_a_new_kernel(old):
     assert (error(old, 16000), error(old, 20000)) == (None, "too-large")
 
 
+@open_bug("upgrade-step-4-misses-stopped-vms")
+def test_a_vm_that_was_stopped_through_the_upgrade_is_marked(tmp_path, program):  # noqa: F811
+    directory, released = tmp_path / "prod", released_build("0.2.0")
+    write_folders(released / "bin/keel", directory)
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+            name = Service(site.cluster, program, *OPTIONS).name
+            site.cluster.keel("vm", "stop", name)
+        with Site.open(directory, BUILD) as site:
+            site.start_all()
+            assert site.cluster.wait_for_vm(name, lambda vm: vm["state"] == "stopped")["old_kernel"]
+    finally:
+        erase_data(directory)
+
+
 @open_bug("an old kernel answers 200 to other fields under a number that it has used")
 def test_an_old_kernel_does_not_vouch_for_a_swap_that_was_not_made(old):
     assert old.json(path="/many?count=5000&at_once=64").keys() == {"200", "409"}
