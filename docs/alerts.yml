@@ -71,6 +71,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No host can use the lease store. Running VMs go on, but none can fail over."
+      - alert: KeelLeaseStoreMemberDown
+        expr: min(keel_lease_store_members_down) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} of etcd's members are silent or have a fault. Without a majority of them, no VM can fail over. See `keel status`."
       - alert: KeelLeaseStoreAlarm
         expr: max(keel_lease_store_alarm) > 0
         labels: {severity: page}

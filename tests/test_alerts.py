@@ -156,6 +156,11 @@ def the_lease_store_dies(c):
     c.dev("kill", *c.lease_members[:2])
 
 
+@fault("KeelLeaseStoreMemberDown")
+def one_member_of_the_lease_store_dies(c):
+    c.dev("kill", c.lease_members[0])
+
+
 @fault("KeelLeaseStoreAlarm")
 def the_lease_store_runs_out_of_space(c):
     for member in c.lease_members:

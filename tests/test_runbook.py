@@ -179,15 +179,18 @@ def test_renewing_certificates_and_replacing_the_authority(site):
     assert undisturbed(cluster, teller)
 
     # The client gets what the runbook says that it needs, ahead of each round.
-    first, rest = SECTIONS["Replacing the authority"][0].split("mv prod previous")
-    functions = first.split("keel init")[0]
+    block = SECTIONS["Replacing the authority"][0]
     with Teller(cluster, "teller", name="first") as first_round:
-        site.shell(first)
-    cluster.tls = tls_context(site.folder / "next")
+        site.shell(block.split("round 2")[0])
+    cluster.tls = tls_context(site.folder / "replacing/new")
     cluster.tls.load_verify_locations(site.folder / "both.pem")
     with Teller(cluster, "teller", name="later") as later_rounds:
-        site.shell(functions + "mv prod previous" + rest)
+        with pytest.raises(CommandFailed) as stopped:
+            site.shell('ssh() { [[ $2 != *"restart keel@bank" ]] || return 255; bash -ec "$2"; }\n' + block)
+        assert stopped.value.code == 255
+        site.shell(block)
         later_rounds.wait_for_progress()
+    (site.folder / "previous").symlink_to(next(site.folder.glob("replaced-*/old")))
     assert tally(cluster, teller, first_round, later_rounds).exactly_once()
     assert not cluster.events(kind="claimed", detail="failover")
     with pytest.raises(CommandFailed):
@@ -226,7 +229,87 @@ def test_replacing_two_of_five_members(site):
 def test_replacing_the_authority_begins_although_the_first_operator_is_revoked(site):
     site.shell("keel cert issue ana --operator --dir prod\n"
                "keel --profile prod/clients/ana/profile.toml cert revoke operator:operator")
-    site.shell("hosts=h1\n" + SECTIONS["Replacing the authority"][0].split("mv prod previous")[0])
+    site.shell("hosts=h1\n" + SECTIONS["Replacing the authority"][0].split("round 2")[0])
+
+
+def test_each_replacement_makes_a_new_authority_wherever_it_is_stopped(site):
+    """Only the folders matter here. Each try fails one command later, until one gets through."""
+    block = re.sub(r"roll_out\(\) \{.*?\n\}", "roll_out() { cat prod/servers/h1/ca.pem >> trusted; }",
+                   SECTIONS["Replacing the authority"][0], flags=re.S)
+    seen = [(site.folder / "prod/ca.pem").read_text()]
+    for _ in range(3):
+        (site.folder / "trusted").write_text("")
+        for commands in range(1, 200):
+            with suppress(CommandFailed):
+                site.shell(f"set -T; trap '((++n < {commands})) || exit 255' DEBUG\n{block}")
+                break
+        new = (site.folder / "prod/authority/certificate.pem").read_text()
+        assert new not in seen and (site.folder / "prod/servers/lease1/ca.pem").read_text() == new
+        assert not (site.folder / "trusted").read_text().replace(new, "").replace(seen[-1], "")
+        seen.append(new)
+
+
+def test_certificates_are_renewed_after_a_members_has_expired(site):
+    site.shell("""cd /etc/keel/lease1
+        openssl x509 -in certificate.pem -x509toreq -copy_extensions copyall -signkey key.pem -out request
+        touch index; echo 01 > serial
+        printf '%s\\n' '[ca]' default_ca=d '[d]' database=index serial=serial new_certs_dir=. policy=p \\
+          default_md=default copy_extensions=copyall '[p]' > ca.cnf
+        openssl ca -batch -notext -preserveDN -config ca.cnf -in request -out certificate.pem \\
+          -cert ca.pem -keyfile $SITE/prod/authority/key.pem -enddate $(date -ud '8 seconds' +%y%m%d%H%M%SZ)
+        cd $SITE
+        restart_member lease1
+        while etcd_at lease1 --command-timeout 1s endpoint health; do sleep 0.5; done""")
+    site.follow("Renewing certificates")
+    site.cluster.keel("vm", "move", "teller")
+
+
+def test_a_restart_leaves_a_cordon_in_place_even_at_the_second_try(site):
+    site.cluster.keel("host", "cordon", "h5")
+    for host in ("h4", "h5"):
+        with pytest.raises(CommandFailed):
+            site.shell(f"ssh() {{ return 255; }}\nrestart_host {host}")
+        site.shell(f"restart_host {host}")
+    assert site.cluster.keel("status")["hosts"]["inactive"] == [{"host": "h5", "mode": "cordoned"}]
+
+
+def test_a_member_that_has_lost_its_data_does_not_start_as_new(site):
+    site.shell("await_members")
+    site.signal(signal.SIGKILL, "lease1", "lease2")
+    site.destroy("lease3")
+    with pytest.raises(CommandFailed, match="lease3 has lost its data"):
+        site.shell("timeout 5 /etc/keel/lease3/run")
+    site.shell("systemctl restart keel@lease1; systemctl restart keel@lease2")
+    for _ in range(2):  # The second time, its `rejoin` is still running.
+        site.shell(SECTIONS["Replacing a lease store member"][0].rsplit("for member", 1)[0])
+    site.follow("Replacing a lease store member")
+    assert site.shell("etcd_at lease3 member list").count(", started,") == 3
+
+
+def test_restoring_the_lease_store_on_new_machines(site):
+    site.follow("Restoring the lease store")
+    site.destroy(*MEMBERS)
+    site.shell("rm -r /etc/keel/lease2 /etc/keel/lease3")
+    site.shell(SECTIONS["Restoring the lease store"][1].replace("/var/lib/keel", "/var/lib/keel/new-$member"))
+    site.follow("Restoring the lease store", 2)
+    site.cluster.wait_until_protected("teller")
+    site.cluster.keel("vm", "move", "teller")
+    assert all((site.folder / f"units/keel@{member}.enabled").exists() for member in MEMBERS)
+
+
+def test_status_notices_a_member_with_other_data(site):
+    site.shell("""etcd_at lease1 snapshot save lease1.db
+        for n in $(seq 20); do etcd_at lease2 put other $n; done
+        etcd_at lease2 snapshot save lease2.db; cp lease2.db lease3.db""")
+    site.destroy(*MEMBERS)
+    site.shell("for m in $members; do /etc/keel/$m/restore $PWD/$m.db apart; systemctl start keel@$m; done\n"
+               "await_members")
+    assert "other" not in site.shell("etcd_at lease1 get other")
+
+    def named():
+        members = site.cluster.get("/v1/status")["lease_store"]["members"]
+        return [member["address"] for member in members if "data differs" in member["problem"]]
+    assert wait_for(named, "a member to be named") == ["127.0.8.11:2379"]
 
 
 def test_encrypting_a_machine_that_is_in_use(site):

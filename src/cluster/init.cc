@@ -81,6 +81,8 @@ class ServerWriter {
     fs::path folder = servers_ / member.name;
     fs::path data = state(member.name) / "data";
     KEEL_TRY(certify(authority_, folder, {member.name, Role::etcd}, addresses));
+    // The mark that `run` leaves here is of use only if it can outlast the data.
+    if (!spec_.state_dir.empty()) KEEL_TRY(make_directory(folder / "marks"));
     KEEL_TRY(write_script(folder / "run", etcd_script(spec_, member, data)));
     KEEL_TRY(write_script(folder / "restore", etcd_restore_script(spec_, member, data)));
     return write_script(folder / "rejoin", etcd_rejoin_script(spec_, member, data));

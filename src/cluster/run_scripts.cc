@@ -18,9 +18,18 @@ cd "$(dirname "$0")"
 // ends.
 constexpr std::string_view kEtcd = R"sh(export GOMAXPROCS=4
 ca=$PWD/ca.pem certificate=$PWD/certificate.pem key=$PWD/key.pem
+used=$PWD/marks/used
 # etcd puts its sockets in the working folder. Everybody reaches it through the gate, and each ends with the other.
 mkdir -p {state}
 cd {state}
+# etcd would start as new unless a peer answers at that moment, and then vote as if it had promised nothing.
+if [ -e "$used" ] && [ ! -d {data}/member/wal ] && [ "${{1-}} ${{2-}}" != "--initial-cluster-state existing" ]; then
+  echo "{name} has lost its data. Mount its volume, or see the runbook: Replacing a lease store member" >&2
+  exit 1
+fi
+if [ -d "${{used%/*}}" ] && [ ! -e "$used" ]; then
+  {{ until [ -d {data}/member/wal ]; do kill -0 $$; sleep 0.05; done; sync {data}/member {data} .; touch "$used"; sync "${{used%/*}}"; }} &
+fi
 # A folder can be newer than its machine's package, as after going back to an older release.
 if keeld --help | grep -q etcd-gate; then
   rm -f etcd-$$:0 etcd-$$:1

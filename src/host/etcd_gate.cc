@@ -10,6 +10,7 @@
 
 #include "api/revocation_time.h"
 #include "base/lifetime.h"
+#include "host/api/deadline.h"
 #include "host/gate_census.h"
 #include "host/revocation_file.h"
 #include "lease/etcd_lease_store.h"
@@ -24,6 +25,7 @@ namespace keel::host {
 namespace {
 
 constexpr Duration kPoll = 250ms;
+constexpr Duration kReload = 1s;
 constexpr Duration kLongestRead = 2s;  // The lease store's client gives up then.
 constexpr Duration kLookAgain = 5ms;
 constexpr Duration kPortWait = 2s;  // The last gate ends just after its etcd.
@@ -138,6 +140,7 @@ class Gate {
     remove_old_sockets();
     store_ = EtcdLeaseStore::start(executor_, tls_, {{private_socket(options_.etcd_socket)}});
     poll();
+    keep_certificates_fresh();
     return {};
   }
 
@@ -194,6 +197,15 @@ class Gate {
       if (read || open_until_ != kLongAgo)
         open_until_ = asked_at + kRevocationsTrusted + (read ? Duration() : kLongestRead);
       poller_.at(asked_at + kPoll, [this] { poll(); });
+    });
+  }
+
+  // As etcd does. Nobody restarts a member that fails its health check, as one with an expired certificate
+  // does. Files that are half installed change nothing.
+  void keep_certificates_fresh() {
+    run_after(disk_.executor(), kReload, [this] {
+      if (const Result<> read = tls_.reload(); !read) spdlog::debug("certificates: {}", read.error().message);
+      keep_certificates_fresh();
     });
   }
 

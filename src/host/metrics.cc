@@ -96,6 +96,8 @@ void add_condition(Registry& out, const Readings& readings) {
   put(gauges(out, "keel_lease_store_ok", "1 if the lease store answers."), {}, readings.lease_store_ok);
   put(gauges(out, "keel_lease_store_alarm", "1 if etcd has raised an alarm."), {},
       readings.lease_store_alarmed);
+  put(gauges(out, "keel_lease_store_members_down", "Members of etcd that are silent or have a fault."), {},
+      readings.lease_members_down);
   put(gauges(out, "keel_lease_seconds", "The longest lease that this host asks of another."), {},
       to_ms(readings.pulse.longest) / 1000);
   put(gauges(out, "keel_peers_without_beats", "Hosts that answer over TCP but not over UDP."), {},

@@ -16,6 +16,7 @@ struct Readings {
   bool ready = false;
   bool lease_store_ok = false;
   bool lease_store_alarmed = false;
+  size_t lease_members_down = 0;
   bool lease_store_needs_rebuild = false;
   size_t replicas_out = 0;  // Of the VMs held here.
   size_t unexplained_vms = 0;

@@ -25,12 +25,20 @@ bool matches(const etcd::TxnResponse& response, const etcd::TxnRequest& request)
                             });
 }
 
-void describe(EtcdMember& member, const Result<std::string>& answer) {
+// Gives the member's revision, or 0 if it has no leader to compare it by.
+int64_t describe(EtcdMember& member, const Result<std::string>& answer) {
   etcd::StatusResponse status;
   member.answers = answer && status.ParseFromString(*answer);
   member.leader = status.leader() != 0 && status.leader() == status.header().member_id();
   member.problem = answer ? fmt::format("{}", fmt::join(status.errors(), "; ")) : answer.error().message;
   member.alarmed = member.answers && member.problem.find("alarm:") != std::string::npos;
+  return status.leader() != 0 ? status.header().revision() : 0;
+}
+
+std::string read_through_leader() {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_range()->set_key("/keel/");
+  return request.SerializeAsString();
 }
 
 }  // namespace
@@ -113,11 +121,34 @@ void EtcdClient::members(std::function<void(std::vector<EtcdMember>)> done) {
     forget(id);
     done(*found);
   };
+  // A member that seems behind may only be late. But a read waits until it has applied all that was
+  // committed, so if it is behind even then, it has made something else of the same log.
+  const auto revisions = std::make_shared<std::vector<int64_t>>(channels_.size());
+  const auto compare = [=, this, &pending] {
+    const int64_t newest = std::ranges::max(*revisions);
+    for (size_t member = 0; member < channels_.size(); ++member) {
+      if (revisions->at(member) == 0 || revisions->at(member) == newest) continue;
+      const auto take = [=](const Result<std::string>& answer) {
+        etcd::TxnResponse read;
+        if (answer && read.ParseFromString(*answer) && read.header().revision() < newest) {
+          found->at(member).problem = fmt::format(
+              "its data differs from another member's: revision {} against {}. Restore the lease store",
+              read.header().revision(), newest);
+        }
+        if (--*waiting == 0) report();
+      };
+      ++*waiting;
+      pending.attempts.emplace_back(
+          member,
+          channels_[member].call({"/etcdserverpb.KV/Txn", read_through_leader(), kRequireLeader}, take));
+    }
+    if (*waiting == 0) report();
+  };
   for (size_t member = 0; member < channels_.size(); ++member) {
     found->push_back({.address = channels_[member].address(), .problem = "it does not answer"});
     const auto take = [=](const Result<std::string>& answer) {
-      describe(found->at(member), answer);
-      if (--*waiting == 0) report();
+      revisions->at(member) = describe(found->at(member), answer);
+      if (--*waiting == 0) compare();
     };
     pending.attempts.emplace_back(member, channels_[member].call({"/etcdserverpb.Maintenance/Status"}, take));
   }

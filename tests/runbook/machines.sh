@@ -18,6 +18,8 @@ systemd-run() { launch "$2" "${*: -1}"; }
 
 systemctl() {
   local unit=${*: -1} pid
+  unit=${unit%\*}
+  [[ $1 != enable ]] || touch "$SITE/units/$unit.enabled"
   pid=$(cat "$SITE/units/$unit.pid" 2>/dev/null) || pid=
   case $1 in
     start | enable) launch "$unit" "$SITE/etc/${unit#keel@}/run" ;;

@@ -45,10 +45,14 @@ void ready(const Services& services, const Exchange& exchange) {
   verdict ? health(services, exchange) : exchange.refuse(verdict.error());
 }
 
-void serve_metrics(const Services& services, const Exchange& exchange, bool lease_store_ok, bool alarmed) {
+void serve_metrics(const Services& services, const Exchange& exchange, bool lease_store_ok,
+                   const std::vector<EtcdMember>& members) {
+  const size_t down =
+      std::ranges::count_if(members, [](const EtcdMember& one) { return !one.problem.empty(); });
   Readings readings{.report = services.node.report(),
                     .lease_store_ok = lease_store_ok,
-                    .lease_store_alarmed = alarmed,
+                    .lease_store_alarmed = std::ranges::any_of(members, &EtcdMember::alarmed),
+                    .lease_members_down = down,
                     .lease_store_needs_rebuild = services.node.lease_store_is_old(),
                     .unexplained_vms = services.control.unexplained_vms(),
                     .vms_with_hosts_down = services.control.vms_with_hosts_down(),
@@ -76,7 +80,7 @@ void metrics(const Services& services, const Exchange& exchange) {
     // A store that is out of space still answers reads. Asking each member also shows its certificate.
     services.leases.members(
         [&services, exchange, ok = usable.has_value()](const std::vector<EtcdMember>& members) {
-          serve_metrics(services, exchange, ok, std::ranges::any_of(members, &EtcdMember::alarmed));
+          serve_metrics(services, exchange, ok, members);
         });
   };
   services.node.check_lease_store(with_deadline<void>(services.core, kStoreWait, kStoreIsLate, read));
