@@ -24,3 +24,7 @@ It was tried to put off `exit_group` until the other threads had heard. A Go ser
 and Java stops its threads before it exits. So that was taken out. To hold swaps until the exit would starve every shutdown that needs one.
 
 **Tests.** `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`, as `lingering`, and `test_a_held_swap_is_not_made_for_a_thread_that_has_stopped_for_good`. The case `unhurried` is expected to fail.
+
+**Found afterwards** by the tester `books`, a model, with `last-payments`. Any watch on a caller's socket counted as waiting, and Go adds every socket to `epoll` from its start. So the forms of a Go service that never
+read its answers were parked and dropped: six in its books, one at the bank. An edge-triggered `epoll` now counts only once the caller has tried to read. A runtime that waits so without trying, as Tokio may, has its swap made, as under 0.3.0.
+The `unheeding` case of `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books` shows it.

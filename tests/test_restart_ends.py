@@ -66,7 +66,7 @@ def slow_bank(c):
 
 
 @pytest.mark.parametrize("manner", [
-    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent", "lingering",
+    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent", "lingering", "unheeding",
     pytest.param("unhurried", marks=open_bug("calls-after-sigterm-are-held-and-then-paid, with close=900")),
     pytest.param("sleepy", marks=open_bug("held-swaps-are-paid-behind-the-books, with a long first pause"))])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):

@@ -32,6 +32,8 @@ class Epoll final : public File {
       return -ELOOP;
     Item& item = known ? items_.at(key) : add(key, file);
     item.event = event;
+    // Go adds every socket so, from its start.
+    item.changes.standing = (event.events & EPOLLET) != 0 || (event.events & EPOLLIN) == 0;
     item.armed = true;
     queue(item);
     return 0;

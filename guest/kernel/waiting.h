@@ -12,6 +12,7 @@
 // So a handler must change nothing before it blocks, or else note its progress in `current_call()`.
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <functional>
@@ -26,12 +27,13 @@ using SizeNotKept = boost::intrusive::constant_time_size<false>;
 // Hears of one queue's events, until either is destroyed.
 struct Watch : boost::intrusive::list_base_hook<AutoUnlink> {
   std::function<void(uint32_t events)> on_change;  // It must not destroy a Watch.
+  bool standing = false;                           // It is there whether or not anything waits for input.
 };
 
 class WaitQueue {
  public:
   void add(Watch& watch) { watches_.push_back(watch); }
-  bool is_watched() const { return !watches_.empty(); }
+  bool is_awaited() const { return !std::ranges::all_of(watches_, &Watch::standing); }
   // For a file, `events` are the bits of poll that may have become true.
   void wake(uint32_t events = UINT32_MAX) {
     for (Watch& watch : watches_) watch.on_change(events);

@@ -5,6 +5,7 @@
 // /pay?forgetful never try again. /pay?lingering has it start more payments at SIGTERM, and exit a moment later.
 // /pay?sleepy is like hesitant, with a minute.
 // /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
+// /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
 package main
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -60,6 +62,18 @@ func pay(ledger *os.File) {
 	fmt.Fprintln(ledger, number)
 }
 
+func post(ledger *os.File) {
+	outlet, _ := url.Parse(os.Getenv("KEEL_OUTLET_URL"))
+	number := fmt.Sprint(numbers.Add(1))
+	form := url.Values{"number": {number}, "key": {fmt.Sprint(time.Now().UnixNano(), number)}, "value": {"paid"}}.Encode()
+	link, err := net.Dial("tcp", outlet.Host)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Fprintf(link, "POST %s HTTP/1.1\r\nHost: outlet\r\nContent-Length: %d\r\n\r\n%s", outlet.Path, len(form), form)
+	fmt.Fprintln(ledger, number)
+}
+
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
@@ -88,6 +102,12 @@ func main() {
 						go pay(ledger)
 					}
 					time.Sleep(100 * time.Millisecond)
+					os.Exit(0)
+				} else if r.URL.RawQuery == "unheeding" {
+					for more := 0; more < 5; more++ {
+						post(ledger)
+					}
+					time.Sleep(20 * time.Millisecond)
 					os.Exit(0)
 				} else if r.URL.RawQuery == "unhurried" {
 					time.Sleep(2 * time.Second)

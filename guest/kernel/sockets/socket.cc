@@ -243,6 +243,7 @@ int64_t Socket::probe() {
   if (error_ != 0) return -take_error();
   if (read_shut_) return 0;
   if (!connected()) return -ENOTCONN;
+  if (peer_ != nullptr) peer_->peer_missed_ = true;
   if (peer_ != nullptr && (flags & O_NONBLOCK) == 0 && !std::exchange(peer_->peer_waits_, true))
     peer_->changed.wake(0);
   return -EAGAIN;
@@ -288,7 +289,7 @@ int64_t Socket::write_more(std::string_view bytes) {
   }
   if (room() == 0) return -EAGAIN;
   bytes = bytes.substr(0, room());
-  peer_waits_ = false;
+  peer_waits_ = peer_missed_ = false;
   peer_->received_.push(bytes);
   peer_->changed.wake(POLLIN);
   return std::ssize(bytes);

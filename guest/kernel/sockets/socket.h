@@ -76,9 +76,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool peer_has_read_all() const { return peer_ != nullptr && peer_->received_.empty(); }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
-  bool peer_watched() const {
-    return peer_ != nullptr && peer_->changed.is_watched();
-  }  // By a wait or epoll.
+  // It has tried to read and has got nothing since, or it waits in a poll.
+  bool peer_wants_data() const { return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited()); }
 
   // Woken when a socket begins to listen, or has room for another connection.
   static WaitQueue& listeners_changed();
@@ -124,6 +123,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.
   bool peer_aborted_ = false;
   bool peer_waits_ = false;
+  bool peer_missed_ = false;
   bool polled_ = false;  // While it waited to be accepted.
 };
 

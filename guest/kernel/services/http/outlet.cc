@@ -109,7 +109,7 @@ bool restart_holds_swaps() { return call_runner(vm::KernelCall::holds_swaps) == 
 // One that has written more behind its form may only be waiting for room to write.
 bool waits_for_unsent(const Client& client) {
   const Socket& socket = *client.connection->socket;
-  return client.form && !(client.swap && client.swap->sent) && socket.peer_watched() &&
+  return client.form && !(client.swap && client.swap->sent) && socket.peer_wants_data() &&
          socket.unread().empty();
 }
 
