@@ -14,3 +14,5 @@
 which programs are new. It now asks every service in the file for a sign, and probes one that has none, so it needs no history. A reply that is an error no longer counts. It costs a pruning one rehearsal for each quiet group.
 
 **Tests.** `test_nothing_is_pruned_on_the_strength_of_a_release_that_nothing_has_tried`, `test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has_tried` and `test_a_service_that_skips_the_rehearsal_is_probed_before_pruning`, in tests/test_rollouts.py.
+
+The tester `books`, a model, then showed with `prune-beside-a-stopped-service` that a service whose VMs were all stopped needed no sign. Now it stops the pruning: `test_nothing_is_pruned_beside_a_service_that_is_stopped`.

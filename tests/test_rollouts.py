@@ -384,6 +384,14 @@ def test_nothing_is_pruned_on_the_strength_of_a_created_service_that_nothing_has
     assert c.call("GET", "/v1/vms/old").status == 404
 
 
+def test_nothing_is_pruned_beside_a_service_that_is_stopped(c, declare):
+    c.create_vm("old")
+    c.keel("apply", file := declare("panics", count=1), watch=0)
+    c.keel("vm", "stop", "shop-1")
+    assert refusal(c, "apply", file, yes=True, watch=0.2, prune="name=old")[0] == UNKNOWN
+    assert c.vm("old")["state"] == "running"
+
+
 def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare):
     c.keel("apply", declare(count=1, up_after_s=0), watch=0)
     c.create_vm("old")

@@ -136,6 +136,13 @@ Result<> check_all(const Plan& plan, Watch& watch) {
 // It asks this of every service, since an earlier command may have started one and left no trace of that.
 Result<> may_prune(Crew& crew, const Plan& plan, const Watch& watch) {
   if (plan.those(&Step::deletes).empty()) return {};
+  if (const Step* stopped = watch.stopped_service()) {
+    return fail(
+        Errc::unknown,
+        "nothing was deleted, because {} is stopped, and so has not shown that it serves. Start it, or "
+        "add --watch 0 to delete regardless",
+        stopped->name);
+  }
   std::set<const Declaration*> groups;
   auto quiet = watch.unproven();
   std::erase_if(quiet, [&](const Step* step) { return !groups.insert(step->declared).second; });

@@ -86,6 +86,18 @@ std::vector<const Step*> Watch::unproven() const {
   return steps;
 }
 
+const Step* Watch::stopped_service() const {
+  std::set<const Declaration*> running;
+  for (const auto& [name, vm] : vms_) {
+    if (vm.stage == Stage::serves) running.insert(vm.step->declared);
+  }
+  for (const auto& [name, vm] : vms_) {
+    if (watch_ > Duration{} && vm.step->declared->spec.http_port != 0 && !running.contains(vm.step->declared))
+      return vm.step;
+  }
+  return nullptr;
+}
+
 Result<> Watch::run() {
   if (vms_.empty()) return {};
   for (auto& [name, vm] : vms_) vm.enter(vm.stage == Stage::serves ? Stage::answering : Stage::starting);

@@ -43,6 +43,8 @@ class Watch {
   // The services that are not to be relied on: they run and have no health path, and no VM of their group has
   // passed a probe or answered a request well. None if nothing is to be watched.
   std::vector<const Step*> unproven() const;
+  // A service of which no VM runs, if there is one and anything is to be watched.
+  const Step* stopped_service() const;
   void has_passed_probe(const Declaration& declared) { probed_.insert(&declared); }
 
  private:
