@@ -35,3 +35,6 @@ A quiet connection's request waits about 50 ms and a round trip, once for each V
 `Disaster.ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName` and `Disaster.ARequestThatALinkDelaysDoesNotRunAfterItsClientIsForgotten`. In tests/test_calls.py,
 `test_a_request_whose_caller_has_left_does_not_run_in_the_next_vm_of_its_name`, `test_a_closed_request_that_a_link_delivers_late_does_not_run_in_the_next_vm_of_its_name`
 and `test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away`.
+
+**Found afterwards** by the tester `crowds`, a model, with `forgets-starve-other-clients`. Any forget began a new era, so a loop of them kept every other client of a distant host out for as long as it ran.
+The primary now knows which of 1,024 groups of names each forget was in, and only a request of that group goes round again. `Disaster.ForgettingOtherClientsHoldsNoRequestUp` shows it.

@@ -22,3 +22,6 @@ Up to two writes to the lease store when a guest exits with a swap open, or such
 
 ## Test
 `test_a_stopped_vm_is_not_deleted_with_swaps_that_a_hung_bank_has_yet_to_fail` and `test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary`, in tests/test_calls.py.
+
+The tester `crowds`, a model, showed with `owing-vm-is-deleted-through-an-old-host` that a host of 0.3.0 leaves the record's note out, which read as "owes nothing". Through such a host any paused VM now needs the option:
+`test_a_paused_vm_is_not_deleted_on_the_word_of_a_host_that_cannot_say_what_it_owes`.

@@ -59,8 +59,9 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
   };
   const auto untold = [](const Json& now) {
     const Json& goal = now.at("goal");
+    // A host of 0.3.0 or earlier does not say whether a paused VM owes any.
     return now.value("streams", Json::array()).empty() && goal.is_object() &&
-           (!goal.value("run", true) || goal.value("owes_swaps", false));
+           (!goal.value("run", true) || goal.value("owes_swaps", now.at("state") == "paused"));
   };
   if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;

@@ -80,11 +80,11 @@ void Activity::issued(uint64_t id, const std::string& outlet, const std::string&
   Sighting* seen = cause_ ? at(*cause_) : nullptr;
   if (seen == nullptr) return;
   by_swap_[id] = {*cause_, seen->swaps.size()};
+  const uint64_t number = SwapId::unpack(id).number;
+  const bool alone = in_order && open_requests == (seen->replied ? 0 : 1);
+  ties_.push_back({seen->client, seen->number, seen->owner, outlet, number, key, alone});
   if (seen->swaps.size() == kSwapsEach) return void(++seen->more_swaps);
-  seen->swaps.push_back({step_of(*cause_), outlet, SwapId::unpack(id).number, key,
-                         in_order && open_requests == (seen->replied ? 0 : 1)});
-  const Sighting::Swap& swap = seen->swaps.back();
-  ties_.push_back({seen->client, seen->number, seen->owner, outlet, swap.number, key, swap.alone});
+  seen->swaps.push_back({step_of(*cause_), outlet, number, key, alone});
 }
 
 std::optional<ServiceError> Activity::replied(const GuestReply& reply) {

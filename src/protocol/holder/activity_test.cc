@@ -51,6 +51,14 @@ TEST_F(Activities, AnAbandonedRequestGetsNoOthersSwapAndAServicesTieIsNeverCerta
   EXPECT_FALSE(seen(3).swaps.at(0).alone);
 }
 
+TEST_F(Activities, SwapsThatTheTimelineOnlyCountsAreStillTied) {
+  activity.open_epoch(1, now);
+  take(1);
+  for (uint64_t swap = 1; swap <= 20; ++swap) activity.issued(swap, "default", "key", 1);
+  EXPECT_EQ(seen(1).more_swaps, 4);
+  EXPECT_EQ(activity.take_ties().size(), 20);
+}
+
 TEST_F(Activities, WhatADeposedPrimaryHadNotCommittedNeverIs) {
   activity.open_epoch(5, now);
   take(1);

@@ -22,6 +22,9 @@ std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
                      stuck_requests, timing::kSubmit / 1s);
 }
 
+// Names share these, so that any number of forgets takes little memory.
+uint64_t group_of(const std::string& client) { return hash64(client) % 1024; }
+
 void recall_open_requests(Activity& activity, const DeviceState& state) {
   std::map<std::tuple<std::string, uint64_t, uint64_t>, uint64_t> tickets;
   for (const auto& [ticket, taken] : state.open) {
@@ -94,7 +97,9 @@ void Primary::count_leased_time() {
 }
 
 void Primary::cut(Bytes changes, Haste haste) {
-  ties::add(journal_, activity_.take_ties());
+  // A holder of an earlier release would note no refusal, and the swap would pass for applied.
+  if (auto made = activity_.take_ties(); context_.level() >= kSixthLevel)
+    ties::add(journal_, std::move(made));
   group_.append(std::move(changes), journal_.take_changes(), haste);
   pacer_.cut();
   after_commit(streams_.release());
@@ -209,10 +214,15 @@ void Primary::assign_client(const std::string& client, const std::string& owner,
   commit_change(inbox_.assign_client(client, owner), std::move(done));
 }
 
+bool Primary::may_have_forgotten(const std::string& client, uint64_t since) const {
+  const auto last = last_forgets_.find(group_of(client));
+  return last != last_forgets_.end() && last->second > since;
+}
+
 void Primary::forget_client(const std::string& client, Callback<> done) {
   Result<> removed = inbox_.remove_client(client);
   if (removed) {
-    ++forgets_;
+    last_forgets_[group_of(client)] = ++forgets_;
     ties::forget(journal_, client);
   }
   commit_change(std::move(removed), std::move(done));

@@ -163,11 +163,14 @@ void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* rec
   if (call.sent_to == generation) return;
   if (!call.origin) {
     const VmId vm = record != nullptr ? record->id : VmId{};
-    if (!has_heard_caller(id, call, era_of(call.submission.vm, vm, generation, primary.forgets()))) return;
+    const Era& era = era_of(call.submission.vm, vm, generation, std::nullopt);
+    if (primary.may_have_forgotten(call.submission.client, era.forgets))
+      era_of(call.submission.vm, vm, generation, primary.forgets());
+    if (!has_heard_caller(id, call, era)) return;
   } else if (call.forgets && call.tries == 0) {
     // The link between the hosts may have held it back.
     if (call.expected < generation && record != nullptr) return decline(id, *record);
-    if (call.expected == generation && call.forgets != primary.forgets()) {
+    if (call.expected == generation && primary.may_have_forgotten(call.submission.client, *call.forgets)) {
       context_.send(call.origin->first, Declined{call.origin->second, generation, primary.forgets()});
       return void(remove(id));
     }

@@ -29,9 +29,9 @@ class Router {
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
 
-  // A time in which a VM has forgotten no client, and has not been made again. The inbox knows a repeat only
-  // within one, so a request runs only if its caller was still there when this host learned of the present
-  // one.
+  // A time in which a VM has forgotten no client that this host has served, and has not been made again. The
+  // inbox knows a repeat only within one, so a request runs only if its caller was still there when this host
+  // learned of the present one.
   struct Era {
     VmId vm;
     Generation generation;

@@ -685,6 +685,20 @@ TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunInTheNextVmOfItsName) {
   lift(quiet);
 }
 
+TEST_F(Disaster, ForgettingOtherClientsHoldsNoRequestUp) {
+  const auto name = [](int index) { return fmt::format("old{}", index); };
+  constexpr int kNames = 200;
+  for (int i = 0; i < kNames; ++i)
+    A.node().assign_client("vm", name(i), "client:old", [](const Result<>&) {});
+  wait(1s);
+  world.network.impair(E.index, {.delay = 20ms});
+  const Request& request = settle({&E});
+  int forgotten = 0;
+  for (; forgotten < kNames && !answered(request, 10ms); ++forgotten)
+    A.node().forget_client("vm", name(forgotten), [](const Result<>& done) { EXPECT_TRUE(done); });
+  EXPECT_LT(forgotten, 30);
+}
+
 TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunAfterItsClientIsForgotten) {
   const Request& first = settle({&E});
   ASSERT_TRUE(answered(first, kPromised));
