@@ -7,7 +7,7 @@ Read out of the promises by the tester `journal`, a model. **It is open for comm
 **What is noticed.**
 - *Positions.* Each write of a host's record in the lease store carries a position that its store had 5 to 10 s before, and while one of its VMs has a member out the host writes every 5 s. A disk that opens at a lower position takes a new id.
   The delay keeps a copy of a moment ago a suspect, which can still help a quorum.
-- *Lone commits.* Once a member has lacked a commit for 100 ms, the holder notes each commit's number in its host's record, at once or within 500 ms. The note outlives restarts and the disk. A takeover reads those records anyway, and adopts no log that is shorter.
+- *Lone commits.* Once a member is out of touch, or has lacked a commit for 100 ms, the holder notes each commit's number in its host's record, at once or within 500 ms. The note outlives restarts and the disk. A takeover reads those records anyway, and adopts no log that is shorter.
   It then stays, says so, and lets `vm recover` go on from its replica. A note names a commit and not a disk, so one old disk costs nothing more, and a note is never wrong.
 - *Outlets.* A service that has a swap which the VM lacks halts it.
 

@@ -226,7 +226,9 @@ void Group::note_lone_commit() {
   if (unshared_ && shared >= unshared_->first) unshared_.reset();
   if (!unshared_ && shared < feed_.committed) unshared_ = {feed_.committed, now};
   if (noted_ != 0 && shared >= noted_) context_.lone_commits.erase(record_.id);
-  if (!unshared_ || now - unshared_->second < kBehind || noted_ == feed_.committed || !settled()) return;
+  if (!unshared_ || noted_ == feed_.committed || !settled()) return;
+  const bool all_in_touch = std::ranges::all_of(record_.members, std::bind_front(&Group::votes, this));
+  if (all_in_touch && now - unshared_->second < kBehind) return;
   noted_ = feed_.committed;
   context_.lone_commits[record_.id] = {generation(), noted_};
   context_.on_lone_commit();
