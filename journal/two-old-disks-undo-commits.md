@@ -7,7 +7,7 @@ Read out of the promises by the tester `journal`, a model. **It is open for comm
 **What is noticed.**
 - *Positions.* Each write of a host's record in the lease store carries a position that its store had 5 to 10 s before, and while one of its VMs has a member out the host writes every 5 s. A disk that opens at a lower position takes a new id.
   The delay keeps a copy of a moment ago a suspect, which can still help a quorum.
-- *Lone commits.* Once a member is out of touch, or has lacked a commit for 100 ms, the holder notes each commit's number in its host's record, at once or within 500 ms. The note outlives restarts and the disk. A takeover reads those records anyway, and adopts no log that is shorter.
+- *Lone commits.* Once a member is out of touch, or has lacked a commit for 100 ms, the holder notes the number of each commit that has output in its host's record, at once or within 500 ms. The note outlives restarts and the disk. A takeover reads those records anyway, and adopts no log that is shorter.
   It then stays, says so, and lets `vm recover` go on from its replica. A note names a commit and not a disk, so one old disk costs nothing more, and a note is never wrong.
 - *Outlets.* A service that has a swap which the VM lacks halts it.
 
@@ -19,7 +19,7 @@ With one host away that is the lease store, and a running VM is promised to need
 
 Only the client knows. Its next request has a higher number, but so has that of a client that gave one up, which is allowed. To show more it would have to send back a checkpoint's number, which no released client does.
 
-**Cost.** Up to two writes a second to the lease store, and as many small synced writes, for each host that commits while a member is behind. Positions need level 6, since an older release would carry one over to another disk. An older release keeps the notes and ignores them.
+**Cost.** Up to two writes a second to the lease store, and as many small synced writes, for each host that commits output while a member is behind. Positions need level 6, since an older release would carry one over to another disk. An older release keeps the notes and ignores them.
 
 **Tests.** In tests/test_old_disks.py, `test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed` and `test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent`.
 `test_two_old_disks_and_a_laggard_do_not_undo_a_reply` now has the lease store down, and is expected to fail.

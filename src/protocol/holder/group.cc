@@ -155,6 +155,7 @@ void Group::start_feeding(const HostId& host, Follower& follower) {
 void Group::append(Bytes guest, Bytes devices, Haste haste) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
+  if (haste != Haste::none) last_output_ = position.number;
   if (!held_from_) held_from_ = position.number;
   if (!context_.convoy.has_company(record_.id) || log_.bytes_after(*held_from_ - 1) >= Convoy::kMostHeld)
     haste = Haste::all;
@@ -218,18 +219,19 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
 void Group::note_lone_commit() {
   if (!adopted_) return;
   const Time now = context_.now();
-  CheckpointNumber shared = feed_.committed;
+  const CheckpointNumber confirmed = std::min(feed_.committed, last_output_);
+  CheckpointNumber shared = confirmed;
   for (const Member& member : record_.members) {
     const Follower* promised = follower(member);
     shared = std::min(shared, promised && promised->feeder ? promised->feeder->vote().value_or(0) : 0);
   }
   if (unshared_ && shared >= unshared_->first) unshared_.reset();
-  if (!unshared_ && shared < feed_.committed) unshared_ = {feed_.committed, now};
+  if (!unshared_ && shared < confirmed) unshared_ = {confirmed, now};
   if (noted_ != 0 && shared >= noted_) context_.lone_commits.erase(record_.id);
-  if (!unshared_ || noted_ == feed_.committed || !settled()) return;
+  if (!unshared_ || noted_ == confirmed || !settled()) return;
   const bool all_in_touch = std::ranges::all_of(record_.members, std::bind_front(&Group::votes, this));
   if (all_in_touch && now - unshared_->second < kBehind) return;
-  noted_ = feed_.committed;
+  noted_ = confirmed;
   context_.lone_commits[record_.id] = {generation(), noted_};
   context_.on_lone_commit();
 }

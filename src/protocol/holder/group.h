@@ -148,7 +148,8 @@ class Group {
   Time next_read_ = kLongAgo;
   // A commit that some member lacks, and since when.
   std::optional<std::pair<CheckpointNumber, Time>> unshared_;
-  CheckpointNumber noted_ = 0;  // The latest lone commit.
+  CheckpointNumber last_output_ = 0;  // Nobody would miss a later checkpoint.
+  CheckpointNumber noted_ = 0;        // The latest lone commit.
   std::optional<CheckpointNumber> damaged_;
   Lifetime life_;
 };
