@@ -8,12 +8,13 @@ import subprocess
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPSConnection
 
 import pytest
 
 from harness import BUILD, CommandFailed, keel, wait_for
+from open_bugs import open_bug
 from test_api import documented_routes
 from test_services import Service, program  # noqa: F401
 
@@ -450,6 +451,23 @@ def test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away(c)
     assert [link.getresponse().status for link in staying.values()] == [200, 200]
     time.sleep(3)  # TCP tries again within this.
     assert c.send("teller", "count") == "settled 2 refused 0"
+
+
+@open_bug("a-stopped-vm-is-deleted-when-its-state-is-unknown, with an exit while the lease store is down")
+def test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_deleted(c):
+    hosts = ["h1", "h2", "h3"]
+    c.create_vm("job", guest="starter", hosts=hosts)
+    c.dev("kill", "bank")
+    store = c.dev("kill", "lease-store")["fault"]
+    c.send("job", "do swap=owed")
+    c.send("job", "then exit=0")
+    c.wait_for_vm("job", lambda vm: vm["state"] == "exited" and vm["swaps_issued"] == 1, via=["h1"])
+    c.dev("kill", *hosts)
+    c.dev("heal", store)
+    c.wait_for_vm("job", lambda vm: vm["state"] == "paused")
+    with suppress(CommandFailed):
+        c.keel("vm", "delete", "job")
+    assert c.call("GET", "/v1/vms/job").status == 200
 
 
 def test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary(c):

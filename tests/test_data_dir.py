@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
+from open_bugs import open_bug
 
 MEMBERS = ["h1", "h2", "h3"]
 SECONDS_TO_NOTICE = 10
@@ -169,6 +170,18 @@ def test_a_vm_on_the_bare_folders_and_one_on_the_late_volumes_both_go_on(start_c
     assert cluster.send("meanwhile", "digest 0 2000", patience=20) == digest
     cluster.wait_until_protected("meanwhile")
     assert not cluster.events(kind="replica_damaged")
+
+
+@open_bug("late-mount-sets-the-real-store-aside, with the volume mounted at the next start")
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_vm_on_the_bare_folders_goes_on_when_its_hosts_start_with_their_volumes(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    confirmed = int(cluster.send("vm", "count"))
+    cluster.dev("kill", *MEMBERS)
+    for host in MEMBERS:
+        restart_with_mounts(cluster, host, "mkdir volume; mount --no-canonicalize --bind volume data")
+    assert int(cluster.send("vm", "count", patience=5)) == confirmed + 1
 
 
 @pytest.mark.network_faults  # For its user namespace.
