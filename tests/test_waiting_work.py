@@ -304,6 +304,20 @@ def test_such_requests_get_in_soon_although_a_timer_ticks(shared_cluster, progra
     all_get_in_soon(service, crowd_of, 100)
 
 
+@pytest.mark.parametrize("earlier", [8, pytest.param(0, marks=open_bug(
+    "long-polls-hold-up-payments, until the first poll has ended"))])
+def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier):
+    with crowd_of(service) as crowd:
+        assert all(map(body_of, [crowd.send(n + 1, b"", "?path=/swap?idle_ms=2000") for n in range(earlier)]))
+        for number in range(11, 19):
+            crowd.send(number, b"", "?path=/swap?idle_ms=14000")
+        open_requests(service, 8)
+        try:
+            assert crowd.send(19, b"", "?path=/swap").result(6)[0] == 200
+        finally:
+            service.cluster.keel("vm", "delete", service.name)
+
+
 @open_bug("a-dead-outlet-holds-up-payments-to-another, once those for the dead one fill the memory")
 def test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds(
         cluster, london, program, crowd_of):  # noqa: F811

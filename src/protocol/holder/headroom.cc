@@ -23,7 +23,8 @@ constexpr Duration kPatience = 1s;
 // Requests that are open for this long are taken to have what they need. Without some such time, those that
 // wait for a later one of their own kind would wait for ever.
 constexpr Duration kParked = 15s;
-// A program that keeps timers is never dormant. After so long with no reply, it is taken to have no sleepers.
+// A program that keeps timers is never dormant. After so long with no reply to a silent request, it is taken
+// to have no sleepers.
 constexpr Duration kStuck = 30s;
 constexpr uint64_t kOutOfTurnShare = 8;  // Of the bound.
 constexpr uint64_t kLeastOutOfTurn = 2;
@@ -52,7 +53,7 @@ void Headroom::reset() {
   window_full_ = false;
   open_since_.clear();
   silent_.clear();
-  parked_ = 0;
+  parked_ = vouched_ = 0;
   free_.reset();
 }
 
@@ -64,6 +65,7 @@ void Headroom::observe(const Sample& sample, Time now) {
     measure_.spent = std::max(measure_.spent + *free_, free) - free;
   free_ = free;
 
+  note_ended(now);
   watch_silence(sample.dormant, now);
   if (sample.replies > 0) replied_at_ = now;
   if (sample.replies > 0 || !moved_at_) moved_at_ = now;
@@ -93,14 +95,32 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
   return std::max({measure_.dearest, measure_.highest, measure_.spent / std::max(payers, kFew)});
 }
 
+// A long poll looks like a handler that will wake and take much memory, until it ends. If half of the memory
+// has stayed free by then, twice as many fit. Requests that only waited for a bank say nothing of this.
+void Headroom::note_ended(Time now) {
+  const auto is_stalled = [&](const auto& each) { return now - each.second.since >= kPatience; };
+  if (2 * *free_ < memory_bytes_ || std::ranges::any_of(oldest_swaps_, is_stalled)) doubted_at_ = now;
+  if (doubted_at_ == now || now - silent_ended_at_ >= kParked) vouched_ = 0;
+  const uint64_t most = 2 * open_since_.size();
+  std::erase_if(open_since_, [&](const auto& each) {
+    const auto& [ticket, since] = each;
+    if (journal_.state().open.contains(ticket)) return false;
+    if (now - since < kPatience) return true;
+    silent_ended_at_ = now;
+    if (since > doubted_at_ && now - since < kParked && vouched_ < most) ++vouched_;
+    return true;
+  });
+}
+
 void Headroom::watch_silence(bool dormant, Time now) {
   const DeviceState& state = journal_.state();
-  std::erase_if(open_since_, [&](const auto& each) { return !state.open.contains(each.first); });
+  oldest_since_ = now;
   silent_.clear();
   parked_ = 0;
   for (const uint64_t ticket : std::views::keys(state.open)) {
     Time& since = open_since_.try_emplace(ticket, now).first->second;
     if (dormant) since = std::min(since, now - kParked);
+    oldest_since_ = std::min(oldest_since_, since);
     const Duration age = now - since;
     if (age >= kPatience) silent_.push_back(ticket);
     if (age >= kParked) ++parked_;
@@ -130,6 +150,7 @@ std::optional<uint64_t> Headroom::swaps_at_stalled_outlets(Time now) const {
 }
 
 bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
+  memory_bytes_ = memory_bytes;
   window_full_ = false;
   if (demand.alone) {
     moved_at_ = now;
@@ -145,12 +166,13 @@ bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
     window_ = std::max(window_, std::min(2 * taken, bound / 2));
     if (!stalled_swaps) window_ = std::max(window_, taken + 1);
   }
-  const bool stuck = oldest_swaps_.empty() && std::min(demand.waited, now - replied_at_) >= kStuck;
-  const uint64_t parked = stuck ? silent_.size() : parked_;
+  const bool stuck = oldest_swaps_.empty() &&
+                     std::min({demand.waited, now - oldest_since_, now - silent_ended_at_}) >= kStuck;
+  const uint64_t parked = stuck ? silent_.size() : std::min<uint64_t>(silent_.size(), parked_ + vouched_);
   // Requests at a dead outlet must not hold up those for another. If all are dead, more would only wait too.
   const uint64_t at_rest = stalled_swaps ? std::max(parked, std::min(*stalled_swaps, taken)) : 0;
   // A heap that the program has kept must not shut out the request that others wait for.
-  if (parked_ > 0 && oldest_swaps_.empty() && now - replied_at_ >= kParked)
+  if (stuck || (parked_ > 0 && oldest_swaps_.empty() && now - replied_at_ >= kParked))
     measure_.dearest = measure_.highest = 0;
 
   const uint64_t count = demand.requests;
@@ -158,7 +180,8 @@ bool Headroom::admits(const Demand& demand, uint64_t memory_bytes, Time now) {
   if (at_work > bound) return false;
   // Each of these may be about to take its share, and a collector as much again. One part stays spare.
   const uint64_t unseen = std::min(demand.before_swap, at_work);
-  if (at_work > kFew && !stuck && (unseen + 1) * 2 * kRequestShare > *free_) return false;
+  const bool only_waiters = stuck && now - replied_at_ >= kPatience;
+  if (at_work > kFew && !only_waiters && (unseen + 1) * 2 * kRequestShare > *free_) return false;
   window_full_ = at_work > std::max(window_, 2 * at_rest);
   const uint64_t paid = std::max(measure_.paid(), at_rest);
   const uint64_t lenient = count <= paid ? count : count - at_work;

@@ -6,7 +6,8 @@
 // a collector room to double its heap. Replies say nothing sure of later requests, so they never widen it
 // past a bound that follows from the VM's memory alone, and those that have yet to reach a swap must be
 // covered by what is really free. Silence says even less: a handler may be asleep, with its memory yet to
-// take. But a dormant program has no sleepers, so its requests are at rest and make way for more.
+// take. But a dormant program has no sleepers, so its requests are at rest and make way for more. So do
+// long polls, once some have ended and shown that they take little.
 // journal/waiting-work.md and journal/sleeping-handlers-ended-a-service.md have the reasons.
 #pragma once
 
@@ -55,6 +56,7 @@ class Headroom {
   };
 
   uint64_t cost_each(uint64_t payers) const;
+  void note_ended(Time now);
   void watch_silence(bool dormant, Time now);
   // Nothing if all the program's outlets are stalled.
   std::optional<uint64_t> swaps_at_stalled_outlets(Time now) const;
@@ -67,8 +69,13 @@ class Headroom {
   std::map<uint64_t, Time> open_since_;  // By ticket. Set back for those that are known to be at rest.
   std::map<std::string, OldestSwap> oldest_swaps_;  // By outlet, for those that have one open.
   std::vector<uint64_t> silent_;
-  uint64_t parked_ = 0;  // Of the silent requests, those that are too old to be at work.
+  uint64_t parked_ = 0;   // Of the silent requests, those that are too old to be at work.
+  uint64_t vouched_ = 0;  // So many silent requests are at rest, since as many have ended cheaply.
+  Time doubted_at_{};     // The last time that memory was short, or an outlet stalled.
   Time replied_at_{};
+  Time silent_ended_at_{};
+  Time oldest_since_{};        // Of the open requests.
+  uint64_t memory_bytes_ = 0;  // As `admits` was last told.
   std::optional<uint64_t> free_;
   Time crowded_at_{};             // When over half of the peak was last open.
   std::optional<Time> moved_at_;  // The last reply or widening, or the last time that no reply was due.

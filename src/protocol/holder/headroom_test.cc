@@ -37,6 +37,28 @@ class HeadroomTest : public testing::Test {
     }
     return served;
   }
+  // A request that came out of turn, and is answered at once.
+  void answer_a_health_check() {
+    journal_.record(device::Taken{.ticket = --last_check_});
+    observe();
+    journal_.record(device::Replied{last_check_});
+    observe(1);
+  }
+  // Clients whose requests stay open for 10 s in a default VM, and make no swap. Gives how many got in.
+  uint64_t long_polls(uint64_t clients, uint64_t free_mib_at_end = 48) {
+    memory_mib_ = 64;
+    free_mib_ = 48;
+    at_swaps_ = 0;
+    for (int second = 0; second < 10; ++second, now_ += 1s) {
+      offer(clients);
+      answer_a_health_check();
+    }
+    const uint64_t served = open();
+    free_mib_ = free_mib_at_end;
+    reply_to_all();
+    now_ += 20ms;
+    return served;
+  }
   void open_a_swap() { journal_.record(device::Issued{}); }
 
   Journal journal_;
@@ -48,6 +70,7 @@ class HeadroomTest : public testing::Test {
   Duration waited_{};
   uint64_t taken_ = 0;
   uint64_t replied_ = 0;
+  uint64_t last_check_ = UINT64_MAX;
   Time now_ = Time(1h);
 };
 
@@ -142,6 +165,43 @@ TEST_F(HeadroomTest, AProgramWithTimersGetsItsCrowdOnceItHasBeenStuckForLong) {
   journal_.record(device::Replied{++replied_});
   observe(1);
   EXPECT_EQ(offer(), 111);
+}
+
+TEST_F(HeadroomTest, AHealthCheckDoesNotKeepAStuckCrowdOut) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  for (; waited_ < 36s; waited_ += 1s, now_ += 1s) {
+    answer_a_health_check();
+    EXPECT_LE(offer(60), waited_ < 30s ? 16 : 60);
+  }
+  EXPECT_EQ(open(), 60);
+}
+
+TEST_F(HeadroomTest, ALongQueueOfQuickRequestsIsNotStuck) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  waited_ = 60s;
+  EXPECT_EQ(rounds(1000, 100), 8);
+  for (int second = 0; second < 15; ++second, now_ += 1s) EXPECT_EQ(offer(), 8) << "these may be sleepers";
+}
+
+TEST_F(HeadroomTest, LongPollsThatHaveEndedCheaplyLeaveRoomForOtherRequests) {
+  ASSERT_EQ(long_polls(8), 8);
+  ASSERT_EQ(offer(8), 8);
+  now_ += 1s;
+  EXPECT_EQ(offer(), 16);
+}
+
+TEST_F(HeadroomTest, CheapLongPollsDoubleInEachRoundAndAreForgottenOnceTheyStop) {
+  for (const uint64_t served : {8, 16, 32, 60, 60}) EXPECT_EQ(long_polls(60), served);
+  now_ += 15s;
+  EXPECT_EQ(long_polls(60), 8);
+}
+
+TEST_F(HeadroomTest, SleepersThatTakeMuchMemoryVouchForNoOthers) {
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(long_polls(60, 24), 8);
 }
 
 TEST_F(HeadroomTest, RequestsThatHaveYetToReachASwapNeedMemoryThatIsReallyFree) {
