@@ -16,3 +16,7 @@ That costs time, where the other mistake pays twice.
 so no rule on what a program does can serve both.
 
 **Tests.** `test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again`, whose second case is expected to fail, and `test_a_server_that_is_slow_to_stop_runs_again`.
+
+**Found afterwards** by the tester `books`, a model. With `a-job-that-goes-on-paying-runs-again`, a failover or a stop late in the grace began the second anew, and the job paid twice. An exit on any machine but the one that
+sent the signal now counts as late: `test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again`.
+`a-periodic-worker-stays-down` shows the cost above, and that `keel apply` then says that all is well. That is open: `test_a_worker_that_takes_no_requests_and_is_slow_to_stop_runs_again` is expected to fail.

@@ -89,6 +89,17 @@ def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_b
     started(c, "restart", "forgetful", program="/payer")
 
 
+def test_a_service_that_was_stopped_just_after_it_gave_a_call_up_is_restarted(c, slow_bank, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(c, "create", "gave-up", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
+            program="/payer")
+    assert c.call("PUT", "/v1/vms/gave-up/inbox/desk/1?path=/pay?once").status == 200
+    c.wait_for_vm("gave-up", lambda now: now["swaps_answered"] == 1)
+    time.sleep(1)  # For the guest to take the outcome.
+    c.keel("vm", "stop", "gave-up")
+    started(c, "restart", "gave-up", program="/payer")
+
+
 @pytest.mark.parametrize("end", ["grace=0", "grace=1", "outgrow"])
 def test_a_killed_program_leaves_no_robust_mutex_locked(c, end, tmp_path):
     vm = "locks-" + end.replace("=", "-")
@@ -239,6 +250,29 @@ def test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again(c
     started(c, "restart", vm, "--")
     c.keel("vm", "restart", vm, back=True)
     assert c.vm(vm)["state"] == "exited" and c.vm(vm)["swaps_issued"] == 1
+
+
+def test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again(c):
+    started(c, "create", "resumed", "--up-after", 0.1, "--", "handle-term", "swap=bonus", "sleep=600000",
+            "swap=signalled", "sleep=2000", "swap=last", "exit=0")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(start, c, "restart", "resumed", "--")
+        c.wait_for_vm("resumed", lambda now: now["swaps_issued"] == 2)
+        time.sleep(1.5)
+        c.keel("vm", "stop", "resumed")
+        c.keel("vm", "start", "resumed")
+    assert c.send("resumed", "count") == "1"
+    c.keel("vm", "restart", "resumed", back=True)
+    assert c.vm("resumed")["state"] == "exited" and c.vm("resumed")["swaps_issued"] == 3
+
+
+@open_bug("a-periodic-worker-stays-down")
+def test_a_worker_that_takes_no_requests_and_is_slow_to_stop_runs_again(c):
+    started(c, "create", "worker", "--up-after", 0.1, "--restart", "on-failure", "--", "handle-term",
+            "swap=round", "sleep=600000", "sleep=1500", "exit=0")
+    started(c, "restart", "worker", "--")
+    c.keel("vm", "restart", "worker", back=True)
+    assert c.vm("worker")["state"] == "running"
 
 
 def test_a_server_that_is_slow_to_stop_runs_again(c):

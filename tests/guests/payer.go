@@ -6,6 +6,7 @@
 // /pay?sleepy is like hesitant, with a minute.
 // /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
 // /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
+// /pay?once has it make one payment, and give that call up.
 package main
 
 import (
@@ -77,6 +78,11 @@ func post(ledger *os.File) {
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	http.HandleFunc("/pay", func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == "once" {
+			manner, patience = "forgetful", 20*time.Millisecond
+			pay(ledger)
+			return
+		}
 		if manner = r.URL.RawQuery; manner == "impatient" || manner == "forgetful" {
 			patience = 20 * time.Millisecond
 		} else if r.URL.RawQuery == "hesitant" {

@@ -92,6 +92,7 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
 
 void Primary::start_machine() {
   launched_at_ = leased_;
+  if (in_phase(RestartPhase::stopping)) ++restart_->stopping_machines;
   started_.reset();
   own_time_at_files_ = {};
   clock_ = {};
@@ -247,10 +248,11 @@ void Primary::record_epoch(Epoch& epoch) {
 }
 
 // A program that has seen the signal may have exited because of it, or regardless. A job that is run again
-// pays again, so one that looks like a job and took its time counts as finished. This machine sent the
-// signal.
+// pays again, so one that looks like a job and took its time counts as finished. Only the machine that sent
+// the signal can show that it did not.
 bool Primary::worked_on_after_term() const {
-  return vitals_.only_swaps && machine_->own_time().value_or(Duration{}) >= kPromptExit &&
+  return vitals_.only_swaps &&
+         (restart_->stopping_machines > 1 || machine_->own_time().value_or(Duration{}) >= kPromptExit) &&
          restart_policy::of(program()->environment) != restart_policy::kAlways;
 }
 

@@ -171,6 +171,7 @@ void Primary::resume_restart() {
   restart_ = std::make_unique<Restart>();
   static_cast<RestartProgress&>(*restart_) = std::move(*progress);
   restart_->since = restart_->heard_outlet = leased_;
+  if (restart_->phase == stopping) restart_->stopping_machines = 1;
   if (interim) record_progress();
 }
 
@@ -361,7 +362,9 @@ bool Primary::awaits_outcome() const {
   if (state.exit) return false;
   // After SIGTERM the restart cannot be refused, so the wait for a caller must end.
   const std::optional<Duration> held = restart_->holds_swaps_since;
-  if (vitals_.expects_caller && !(in_phase(stopping) && held && leased_ - *held >= restart_->finish_within))
+  // Nor can any come back while the VM is stopped.
+  if (vitals_.expects_caller && group_.record().goal.run &&
+      !(in_phase(stopping) && held && leased_ - *held >= restart_->finish_within))
     return true;
   if (!serves_http() && state.open.empty()) {
     const auto is_past = [&](const auto& first) { return state.stream(first.first).learned >= first.second; };
