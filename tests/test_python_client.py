@@ -20,6 +20,7 @@ import keel_client
 from harness import BUILD, keel, wait_for
 from keel_client import (Busy, Client, Conflict, Forbidden, Invalid, JournalError, NotFound, OutcomeUnknown,
                          Profile, TooLarge, TooOld, Unavailable)
+from open_bugs import open_bug
 
 
 def settled_at_bank(cluster):
@@ -345,6 +346,38 @@ def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):
     for future in [inbox.submit("x", timeout=2) for _ in range(64)]:
         future.exception()
     assert 4 <= len(asked) <= 16
+
+
+RECEIPTS = """
+#include <keel/guest.h>
+static struct keel_event e;
+static char receipt[1000000];
+static uint64_t tickets[128];
+int main(void) {
+  for (;;) {
+    if (keel_wait(&e, KEEL_FOREVER) <= 0) continue;
+    if (e.type != KEEL_REQUEST) keel_reply(tickets[e.number % 128], receipt, sizeof receipt);
+    else if (e.size == 0) keel_reply(e.ticket, "ok", 2);
+    else tickets[keel_swap(e.data, e.size, 0, 0, e.data, e.size) % 128] = e.ticket;
+  }
+}
+"""
+
+
+@open_bug("large-replies-from-a-slower-service")
+def test_large_replies_that_follow_a_small_one_outlive_a_failover(start_cluster, tmp_path):
+    subprocess.run(["cc", "-static", "-I", Path(__file__).parent.parent / "include", "-xc", "-", "-o",
+                    tmp_path / "receipts"], input=RECEIPTS, text=True, check=True)
+    cluster = start_cluster(stand_ins=True)
+    cluster.keel("vm", "create", "till", "--program", tmp_path / "receipts")
+    primary = cluster.wait_until_protected("till")["primary"]
+    with Client(cluster.profile) as client:
+        inbox = client.inbox("till", "a")
+        inbox.send("")
+        sent = [inbox.submit(str(number)) for number in range(64)]
+        sent[0].exception()
+        cluster.dev("kill", primary)
+        assert [error for future in sent if (error := future.exception())] == []
 
 
 def test_the_timeout_counts_behind_requests_that_wait_for_large_replies(scripted):
