@@ -28,6 +28,18 @@ bool is_quorum(const std::vector<Member>& members, const Standings& standing) {
   return counted < members.size() && (counted_present == counted || counted_trusted > 0);
 }
 
+std::vector<HostId> awaited_members(const std::vector<Member>& members, const Standings& standing) {
+  if (is_quorum(members, standing)) return {};
+  std::vector<HostId> absent;
+  size_t present = 0;
+  for (const Member& member : members) {
+    if (standing(member) == Standing::absent) absent.push_back(member.host);
+    if (standing(member) >= Standing::suspect) ++present;
+  }
+  if (2 * present <= members.size()) absent.clear();
+  return absent;
+}
+
 bool same_replicas(const std::vector<Member>& some, const std::vector<Member>& others) {
   return std::ranges::equal(some, others, {}, &Member::replica, &Member::replica);
 }

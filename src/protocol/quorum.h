@@ -21,6 +21,9 @@ using Standings = std::function<Standing(const Member&)>;
 // without whose grant no earlier holder has a lease.
 bool is_quorum(const std::vector<Member>& members, const Standings& standing);
 
+// The absent ones, if the others are a majority and yet no quorum.
+std::vector<HostId> awaited_members(const std::vector<Member>& members, const Standings& standing);
+
 bool same_replicas(const std::vector<Member>& some, const std::vector<Member>& others);  // Whoever is out.
 
 }  // namespace keel

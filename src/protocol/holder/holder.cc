@@ -25,6 +25,7 @@ void Holder::tick() {
     primary_->tick();
     note_changes();
     if (!leaving_ || !leaving_->claim) membership_.advance(false);
+    if (claim_open()) membership_.stand_by();
     if (!leaving_ && !outbid_since_ && !membership_.changing()) {
       recruiter_.advance();
       record_debt();
@@ -104,7 +105,9 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
     }
   }
   const auto held_up = [&](const std::string& outlet) { return primary_->streams().held_up(outlet); };
-  if (!links_in_doubt && (!primary_ || std::ranges::none_of(primary_->streams().in_use(), held_up))) return;
+  if (!links_in_doubt && !no_store_since_ &&
+      (!primary_ || std::ranges::none_of(primary_->streams().in_use(), held_up)))
+    return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
 }
 

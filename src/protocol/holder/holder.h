@@ -46,6 +46,7 @@ class Holder {
   void on_promise();
   bool has_lease() { return lease_lost_for() < Duration{}; }
   VmStatus status();
+  std::vector<HostId> awaited() const { return takeover_ ? takeover_->awaited() : std::vector<HostId>{}; }
 
  private:
   struct Leaving {
@@ -64,6 +65,7 @@ class Holder {
   std::optional<Leaving> reason_to_leave();
   std::optional<HostId> best_backup(const std::function<bool(const HostId&)>& suits) const;
   std::optional<HostId> backup_with_outlet();
+  std::optional<HostId> backup_with_lease_store();
   std::optional<HostId> next_backup() const;
   std::optional<HostId> backup_with_faster_disk();
   std::optional<HostId> backup_missed_while_stuck() const;
@@ -97,6 +99,7 @@ class Holder {
   Time record_debt_after_ = kLongAgo;
   std::optional<Time> outbid_since_;  // The record has a later generation, whose holder has fenced nothing.
   std::optional<Time> no_outlet_since_;  // A backup reaches the external service, and this host does not.
+  std::optional<Time> no_store_since_;   // Likewise for the lease store, while the members need a change.
   std::optional<Time> slow_since_;
   std::optional<Time> links_slow_since_;
   Time links_doubted_at_ = kLongAgo;

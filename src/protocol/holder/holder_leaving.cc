@@ -16,6 +16,8 @@ constexpr Duration kLastCheckpoint = 500ms;
 constexpr Duration kOwnDiskLag = 500ms;
 constexpr Duration kSlowDisk = 1s;
 constexpr Duration kNoOutlet = 1500ms;
+// When the lease store itself goes or returns, one host may notice this much before another.
+constexpr Duration kNoStore = 3s;
 // The backups are asked to make a claim that has been unanswered for this long.
 constexpr Duration kClaimOverdue = 250ms;
 constexpr Duration kOwnDiskStuck = 1500ms;
@@ -196,6 +198,32 @@ std::optional<HostId> Holder::backup_with_outlet() {
   return backup && context_.now() - *no_outlet_since_ > kNoOutlet ? backup : std::nullopt;
 }
 
+// Only a holder marks a member out or replaces it, and both take the lease store.
+std::optional<HostId> Holder::backup_with_lease_store() {
+  const VmRecord& record = group_.record();
+  const auto needs_mark = [&](const Member& member) {
+    return !member.out && group_.state_of(member.host) == ReplicaState::unreachable;
+  };
+  const auto needs_seat = [&](const HostId& host) { return record.member_on(host) == nullptr; };
+  const auto has_store = [&](const HostId& host) { return context_.peers[host].lease_store_reachable; };
+  const bool stuck = !context_.leases.reachable() && record.goal.primary != context_.self() &&
+                     (std::ranges::any_of(record.members, needs_mark) ||
+                      std::ranges::any_of(record.goal.hosts, needs_seat)) &&
+                     best_backup(has_store);
+  no_store_since_ = stuck ? std::optional(no_store_since_.value_or(context_.now())) : std::nullopt;
+  if (!stuck || context_.now() - *no_store_since_ < kNoStore) return std::nullopt;
+  // One that lacks an outlet would hand the VM straight back.
+  const auto reaches = [&](const HostId& host, const std::string& outlet) {
+    return std::ranges::count(context_.peers[host].reachable_outlets, outlet) > 0;
+  };
+  return best_backup([&](const HostId& host) {
+    return has_store(host) &&
+           std::ranges::all_of(primary_->streams().in_use(), [&](const std::string& outlet) {
+             return reaches(host, outlet) || !reaches(context_.self(), outlet);
+           });
+  });
+}
+
 // The members take turns, so that a VM reaches the only one that can run it.
 std::optional<HostId> Holder::next_backup() const {
   std::vector<Member> members = group_.record().members;
@@ -240,6 +268,8 @@ std::optional<Holder::Leaving> Holder::reason_to_leave() {
   if (const auto heir = backup_with_faster_disk()) return Leaving{*heir, "this host's disk is slow"};
   if (const auto heir = backup_with_outlet())
     return Leaving{*heir, "this host cannot reach the external service"};
+  if (const auto heir = backup_with_lease_store())
+    return Leaving{*heir, "its members need a change, and this host cannot reach the lease store"};
   return std::nullopt;
 }
 

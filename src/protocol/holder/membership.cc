@@ -24,8 +24,20 @@ bool unmarks(const std::vector<Member>& before, const std::vector<Member>& after
 
 }  // namespace
 
+// A pending change of who the members are would change which pair must know of the void.
+void Membership::stand_by() {
+  const Time now = context_.now();
+  const std::vector<Member>& members = group_.record().members;
+  const auto out = std::ranges::find_if(members, &Member::out);
+  const bool back =
+      out != members.end() && group_.votes(*out) && (!change_ || unmarks(members, change_->members));
+  back_since_ = back ? std::optional(back_since_.value_or(now)) : std::nullopt;
+  if (back && now - *back_since_ > kPatience) group_.void_mark();
+}
+
 void Membership::advance(bool taking_over) {
   const Time now = context_.now();
+  back_since_.reset();
   // The swap names a revision, so any later record decides it.
   if (change_ && group_.record().revision != change_->before.revision) end_change();
   if (change_ && change_->sent && now - change_->began > kPatience &&

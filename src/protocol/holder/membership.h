@@ -18,6 +18,8 @@ class Membership {
 
   // Until the takeover is over, it changes only a seat that is out.
   void advance(bool taking_over);
+  // In place of `advance`, while a claim for an heir has the record's next revision.
+  void stand_by();
   bool changing() const { return change_.has_value(); }
 
  private:
@@ -46,6 +48,7 @@ class Membership {
   Time next_try_ = kLongAgo;
   std::optional<Time> unreachable_since_;  // One backup has been, while the other two members voted.
   std::optional<Time> fitter_since_;       // Another host has been fitter for the seat of a stand-in.
+  std::optional<Time> back_since_;         // The member that is out votes, and no swap can unmark it.
   Time store_answered_ = kLongAgo;
   uint64_t failed_checks_ = 0;  // Of the store, in a row.
   Lifetime life_;

@@ -181,6 +181,16 @@ bool Takeover::others_could_do_better() const {
   });
 }
 
+// The watchdog has claimed by the record, and only the promises show that its mark is void.
+std::vector<HostId> Takeover::awaited() const {
+  if (step_ != Step::fence) return {};
+  auto hosts = awaited_members(members_, [this](const Member& member) { return group_.standing(member); });
+  std::erase_if(hosts, [this](const HostId& host) {
+    return host == context_.self() || !context_.peers[host].silent(context_.now());
+  });
+  return hosts;
+}
+
 std::string Takeover::describe() const {
   if (const auto awaited = group_.awaited_witnesses(); step_ == Step::fence && !awaited.empty()) {
     return fmt::format(

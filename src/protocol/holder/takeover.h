@@ -18,6 +18,7 @@ class Takeover {
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
   std::string describe() const;
+  std::vector<HostId> awaited() const;  // Silent hosts without which those that have promised are no quorum.
 
  private:
   enum class Step : uint8_t { fence, fetch, settle, load, wait };

@@ -7,6 +7,8 @@ constexpr Duration kPing = 300ms;
 constexpr Duration kPromptDisk = 250ms;
 constexpr size_t kBallast = 9 * KiB;
 constexpr Duration kHeldUp = 350ms;
+// A link that loses packets is often quick for half a second, and must not then pass for a good one.
+constexpr Duration kWorstHolds = 3s;
 constexpr Duration kStoreTestEvery = 150ms;
 constexpr Duration kStoreTestHolds = 500ms;
 constexpr const char* kNeverWritten = "/keel/never-written";
@@ -128,6 +130,9 @@ void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool 
     if (stalled) peer.link.excuse();
     if (!beats) peer.link.end_heartbeats();
     peer.link.sample(now);
+    if (Worst& worst = worst_[host];
+        checked && (peer.link.delay(now) >= worst.delay || now - worst.at > kWorstHolds))
+      worst = {peer.link.delay(now), now};
     if (beats) peer.link.heartbeat_sent(sent_at_);  // As its answer will have it.
     if (checked || !peer.silent(now)) sound(host, checked);
     if (beats) context_.paths[host].note_round_trip(peer.link.round_trip());
@@ -175,7 +180,8 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
     if (checked_at_.insert_or_assign(host, context_.now()).second) {
       sound(host, true);
     } else if (context_.now() - link.echoed_at() < flow::kAbsent) {
-      answer.delays.push_back({host, std::max(link.delay(context_.now()), link.usual())});
+      answer.delays.push_back(
+          {host, std::max({link.delay(context_.now()), link.usual(), worst_[host].delay})});
     }
   }
   const bool timely = newest && !held_up(from, heartbeat.mine, heartbeat.sent_at);
@@ -231,8 +237,10 @@ void Heartbeats::ping(const std::string& outlet, bool asked) {
   if (!pings.unanswered_since) pings.unanswered_since = pings.sent_at;
   context_.ports.outlets.named(outlet).ping(life_.guard([this, &pings, asked](const Result<>& answered) {
     pings.next = context_.now() + (asked ? kPing : Duration{});
-    if (answered) pings.unanswered_since.reset();
-    if (answered) pings.answered = context_.now();
+    if (!answered) return;
+    pings.unanswered_since.reset();
+    pings.answered = context_.now();
+    pings.took = pings.answered - pings.sent_at;
   }));
 }
 
@@ -242,7 +250,8 @@ bool Heartbeats::reaches(const std::string& outlet) {
   const auto heard = context_.outlet_heard_at.find(outlet);
   // A holder on a bad link may get only one answer, so the first goes by the routine pings.
   const Pings& pings = pings_[outlet];
-  const bool awaited = pings.unanswered_since && context_.now() - *pings.unanswered_since >= kPing;
+  const bool awaited =
+      pings.unanswered_since && context_.now() - *pings.unanswered_since >= kPing + pings.took;
   return context_.now() - pings.answered < (awaited ? 3 * kPing : timing::kProbe + kPing) ||
          (heard != context_.outlet_heard_at.end() && context_.now() - heard->second < kPing);
 }

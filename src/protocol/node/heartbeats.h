@@ -26,6 +26,7 @@ class Heartbeats {
     Time answered = kLongAgo;
     std::optional<Time> unanswered_since;
     Time sent_at = kLongAgo;
+    Duration took{};  // The last that was answered.
   };
 
   // The least by which this host's clock was ahead of a heartbeat's time as it came.
@@ -33,6 +34,11 @@ class Heartbeats {
     Life life;
     Duration least{};
     Time noted_at;
+  };
+
+  struct Worst {
+    Duration delay{};
+    Time at = kLongAgo;
   };
 
   // Whether the message is from the newest life of its sender's host.
@@ -54,6 +60,7 @@ class Heartbeats {
   bool disk_prompt_ = true;
   std::map<std::string, Pings> pings_;  // By outlet.
   std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
+  std::map<HostId, Worst> worst_;       // The longest recent wait for each, while a holder was asking.
   std::map<HostId, Time> greeted_at_;
   Time store_doubted_at_ = kLongAgo;   // When a holder last seemed about to need this host to claim.
   Time store_writable_at_ = kLongAgo;  // When the latest test that the lease store passed began.

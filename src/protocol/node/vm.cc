@@ -181,10 +181,18 @@ void Vm::on(const HostId& from, const Fetch& fetch) {
 }
 
 ReplicaStatus Vm::replica_status() const {
+  const auto wait_for = [](const HostId& host) {
+    return fmt::format(
+        "a host has restarted, and only {0} can show that its disk is not an old copy: start {0}, or if it "
+        "will never return, run `keel host lost {0}`",
+        host);
+  };
   ReplicaStatus status = replica_.status();
   status.roster = replica_.meta().seating.roster;
   status.run_change = replica_.meta().run_change;
   status.promised_to = replica_.meta().promised_to;
+  if (holder_) status.awaited = holder_->awaited();
+  if (!status.awaited.empty()) status.waiting = wait_for(status.awaited.front());
   if (holder_ || !watchdog_.holder_silent()) return status;
   if (const VmRecord* known = record()) {
     status.awaited = watchdog_.awaited(*known);
@@ -208,11 +216,7 @@ ReplicaStatus Vm::replica_status() const {
         "its creation waits for the replica on {}: if that is lost, delete the VM and create it again",
         known->holder);
   } else if (!status.awaited.empty()) {
-    status.waiting = fmt::format(
-        "a host has restarted, and only {0} can show that its disk is not an old copy: start {0}, or if it "
-        "will "
-        "never return, run `keel host lost {0}`",
-        status.awaited.front());
+    status.waiting = wait_for(status.awaited.front());
   } else {
     status.waiting = "its holder is silent, and no majority of its replicas answers and agrees";
   }

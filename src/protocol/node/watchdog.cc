@@ -91,15 +91,7 @@ bool Watchdog::only_suspects_answer(const VmRecord& record) const {
 }
 
 std::vector<HostId> Watchdog::awaited(const VmRecord& record) const {
-  if (is_quorum(record.members, std::bind_front(&Watchdog::standing, this))) return {};
-  std::vector<HostId> absent;
-  size_t present = 0;
-  for (const Member& member : record.members) {
-    if (standing(member) == Standing::absent) absent.push_back(member.host);
-    if (standing(member) >= Standing::suspect) ++present;
-  }
-  if (2 * present <= record.members.size()) absent.clear();
-  return absent;
+  return awaited_members(record.members, std::bind_front(&Watchdog::standing, this));
 }
 
 bool Watchdog::should_claim(const VmRecord& record) {

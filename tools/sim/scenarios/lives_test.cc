@@ -588,6 +588,35 @@ TEST_F(VoidMark, OneThatOutlivesItsHolderDoesNotVoidALaterMark) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+TEST_F(VoidMark, AHandOverThatWaitsForTheLeaseStoreDoesNotPreventIt) {
+  const auto cut = drop(touching(C));
+  ASSERT_EQ(await(EventKind::member_out), &A);
+  world.leases.down = true;
+  world.bank.cut_off = {A.name};
+  settle({&A});
+  wait(8s);
+  world.bank.cut_off.clear();
+  lift(cut);
+  wait(2s);
+  B.lose_power();
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(VoidMark, ATakeoverThatItHoldsUpNamesTheHost) {
+  const Request& confirmed = commit_without_b();
+  C.lose_power();
+  reboot(A);
+  world.leases.heal();
+  world.network.heal();
+  EXPECT_FALSE(answered(settle({&B}), 5s));
+  Host& claimant = holder();
+  EXPECT_EQ(replica_on(claimant).awaited, std::vector{C.name});
+  EXPECT_NE(replica_on(claimant).waiting.find("keel host lost " + C.name.value), std::string::npos);
+  C.start();
+  expect_resumes_with(confirmed);
+}
+
 TEST_F(Lives, NoMemberIsMarkedOutWhileTheLeaseStoreIsDown) {
   world.leases.down = true;
   for (const Host* host : {&B, &C, &B}) {

@@ -215,6 +215,14 @@ TEST_F(LargeWrites, LinksThatAreAllAsNarrowMoveNothing) {
   EXPECT_EQ(recover(), "");
 }
 
+// The case a-slow-backup-falls-behind-and-the-failover-waits, which the tester `distance`, a model, found.
+TEST_F(LargeWrites, DISABLED_ASlowBackupWithoutASpareIsNotLeftBehind) {
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB});
+  for (const Duration end = world.sim.now() + 30s; world.sim.now() < end;) answered(settle({&B}, 50), 30s);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 class SmallLog : public Scenario {
  protected:
   SmallLog() : Scenario(setup(), {4096, 4096}) {}
@@ -288,6 +296,25 @@ TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForACopy) {
+  choose_spares(world, "vm");
+  for (int i = 0; i < 12; ++i) answered(write_much(), kPromised);
+  for (Host& host : world.hosts) world.network.cap(host.index, 1 * MiB);
+  C.lose_power();
+  within(kPromised, [&] { return vm().record().member_on(D.name) != nullptr; });
+  A.lose_power();
+  const Request& request = settle({&B});
+  answered(request, 60s);
+  EXPECT_LT(request.took(), kPromised);
+}
+
+TEST_F(Sickness, LinksThatAllLosePacketsMoveNothing) {
+  for (Host& host : world.hosts) world.network.impair(host.index, {.loss = 0.08});
+  for (int i = 0; i < 300; ++i, wait(100ms)) settle({&B});
+  EXPECT_EQ(count(EventKind::deposed), 0);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Sickness, LinksThatAreAllSlowMoveNothing) {
   for (Duration delay = 20ms; delay < 320ms; delay += 10ms, wait(500ms)) {
     world.network.weather.delay = delay;
@@ -349,6 +376,19 @@ TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
     lost->lose_power();
     EXPECT_TRUE(protected_within(12s, *lost)) << lost->name.value;
   }
+}
+
+TEST_F(SicknessUnderControl, APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMustBeReplaced) {
+  world.leases.cut_off.insert(A.name);
+  wait(10s);
+  EXPECT_EQ(generation(), 1);
+  C.lose_power();
+  ASSERT_TRUE(
+      within(world.setup.repair_after + 20s, [&] { return vm().record().member_on(C.name) == nullptr; }));
+  EXPECT_EQ(&holder(), &B);
+  EXPECT_EQ(generation(), 2);
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(recover(), "");
 }
 
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {

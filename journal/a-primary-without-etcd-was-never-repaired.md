@@ -1,0 +1,16 @@
+# A VM whose primary was cut from etcd was never repaired
+
+Found by the tester `audit`, a model. Case: `no-repair-while-the-primary-lacks-etcd`.
+
+**How it showed.** The primary was cut from etcd, and later a backup died. After 73 s the VM still had two replicas, and the controller had changed the destination every 6 s.
+
+**Cause.** Only the holder marks or replaces a member, and both need the lease store. That was no reason to hand over. The newcomer's life could not be read either, which the controller took for a dead link.
+
+**Fix.** A holder that has lacked the store for 3 s, while a member needs a mark or a host of the goal needs a seat, hands over to a current backup that reaches the store. The backup records the claim.
+It must reach the outlets that the holder does, or it would hand the VM straight back.
+
+**Cost.** One hand-over, and the mark comes 3 s later than otherwise.
+
+**What is left.** If no backup reaches both the store and those outlets, the VM stays unrepaired and the destination still changes.
+
+**Test.** `SicknessUnderControl.APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMustBeReplaced`.
