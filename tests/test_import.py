@@ -216,7 +216,7 @@ def test_an_import_outlives_its_primary_and_its_command(cluster, tmp_path):
 
     def images():
         replicas = c.keel("replica", "show", "copy")["replicas"]
-        return all(one["stable"] for one in replicas) and {
+        return all(one.get("stable") for one in replicas) and {
             (one["digests"]["memory"], one["digests"]["disk"]) for one in replicas}
 
     assert wait_for(images, "stable replicas") == {(digests["memory"], digests["disk"])}

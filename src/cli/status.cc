@@ -92,7 +92,7 @@ std::string status_text(const Json& status) {
     notes.push_back({word(host.at("host")), word(host.at("mode"))});
   Rows members;
   for (const Json& member : status.at("lease_store").at("members")) {
-    if (member.at("answers") == true && member.at("problem") != "")
+    if (member.at("answers") == true && !is_blank(member.at("problem")))
       members.push_back({"etcd at " + word(member.at("address")), word(member.at("problem"))});
   }
   Rows problems;

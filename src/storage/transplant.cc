@@ -40,7 +40,7 @@ class Transplanter {
     const std::vector<RecoveredReplica>& all = from_.recovered.replicas;
     const auto replica = std::ranges::find(all, vm, [](const auto& each) { return each.meta.vm; });
     if (replica == all.end() || replica->meta.copying_over) return fail(Errc::corrupt, "it is damaged");
-    if (const Result<> copied = copy(*replica); !copied) {
+    if (Result<> copied = copy(*replica); !copied) {
       std::ignore = wait([&](auto done) { to_.store->remove(vm, done); });
       return copied;
     }
