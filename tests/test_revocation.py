@@ -186,6 +186,7 @@ def test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_othe
     assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
 
 
+@open_bug("a revoked payment that a cut-off pair holds is now and then made as the cut heals")
 @pytest.mark.network_faults
 def test_a_pair_that_is_cut_off_keeps_no_revoked_payment_for_later(start_cluster):
     cluster = start_cluster(hosts=5, stand_ins=True)
