@@ -102,7 +102,6 @@ def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster.wait_until_protected("new", timeout=5)
 
 
-@open_bug("create-never-ends-beside-hung-disk, if the disk has only just hung")
 def test_a_create_does_not_wait_for_a_disk_that_has_just_hung(start):
     cluster = start(hosts=4)
     for name, hosts in (("second", ["h2", "h1", "h3"]), ("third", ["h3", "h1", "h2"])):
