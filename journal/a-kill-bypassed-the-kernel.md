@@ -14,7 +14,7 @@ touches a new page and only two frames are free, which the kernel needs for this
 **Cost.** A kill takes one more start of a runner, and waits while the outlets take the backlog. A program is killed for memory two frames sooner.
 
 **What is left.** `--finish-within` must end a program beside a dead outlet, so it gives up after 2 s of silence, or 30 s in all, and the backlog is lost. To keep that would need every holder to allow any number of open swaps.
-And if the memory runs out inside a system call, the kernel is in the middle of something and cannot run.
+[A later fix](memory-ran-out-inside-a-system-call.md) covers memory that runs out inside a system call.
 
 **Tests.** `test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room`, `test_no_swap_is_dropped_for_want_of_room_or_at_the_end` as `greedy`, and `test_a_killed_program_leaves_no_robust_mutex_locked`.
 `test_a_kill_beside_a_silent_bank_keeps_the_swaps_that_wait_for_room` is expected to fail.

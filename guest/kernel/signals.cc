@@ -275,7 +275,13 @@ const Calls kCalls{
     {SYS_tgkill, handler<sys_tgkill>},
 };
 
-const AtStart kAtStart([] { call_runner(vm::KernelCall::set_signaller, &handler<sys_kill>); });
+// An exit may come in the middle of a call that never goes on. So the end must not use the volume.
+int64_t on_runners_call(const vm::SystemCall& call) {
+  if (call.number == SYS_exit_group) end_with(current_thread(), SIGKILL, false);
+  return handler<sys_kill>(call);
+}
+
+const AtStart kAtStart([] { call_runner(vm::KernelCall::set_signaller, &on_runners_call); });
 
 }  // namespace
 

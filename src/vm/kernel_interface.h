@@ -47,6 +47,7 @@ enum class KernelCall : uint32_t {
   take_abandoned,
   // (function). Names the handler of kill, an int64_t(const SystemCall&). To send a signal, the runner makes
   // `run_thread` or `idle` a jump to it. It returns 0, which to their callers means that nothing happened.
+  // From kFirstToSeeToEnd on, a jump with exit_group kills the program at once, from within any system call.
   set_signaller = 0x140,
   // (). The program listens on its port, and so is up.
   serving,

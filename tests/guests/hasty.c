@@ -6,6 +6,10 @@
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
+// /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
+// /pipes/COUNT leaves the kernel's own buffers to touch it.
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
@@ -13,6 +17,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <unistd.h>
 
 static int post_swaps(int first, int count, int value_size) {
@@ -44,6 +49,34 @@ static void* post_and_freeze(void* unused) {
   char response[256];
   if (read(post_swaps(1, 1, 1), response, sizeof response) > 0) pause();
   return unused;
+}
+
+// A buffer doubles as it grows, and its second half takes memory only when it is filled.
+static void fill_pipes(const char* zeros) {
+  const int half = 500000;
+  int ends[4][2];
+  for (int i = 0; i < 4; ++i) {
+    if (pipe(ends[i]) != 0 || fcntl(ends[i][1], F_SETPIPE_SZ, 1 << 20) < 0) abort();
+    if (write(ends[i][1], zeros, half) != half || write(ends[i][1], zeros, 1) != 1) abort();
+  }
+  for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
+  for (int i = 0; i < 4 && write(ends[i][1], zeros, half - 1) > 0;) ++i;
+  abort();
+}
+
+static void outgrow(const char* kind) {
+  const size_t size = (size_t)1 << 30;
+  char* const memory =
+      mmap(NULL, 2 * size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (strcmp(kind, "greedy") == 0) memset(memory, 1, size);
+  if (strcmp(kind, "read") == 0 && read(open("/dev/zero", O_RDONLY), memory, size) != 0) abort();
+  if (strcmp(kind, "draw") == 0 && getrandom(memory, size, 0) != 0) abort();
+  if (strcmp(kind, "remap") == 0) {
+    mremap(memset(memory, 1, 7 << 20), size, size, MREMAP_MAYMOVE | MREMAP_FIXED, memory + size);
+    abort();
+  }
+  if (strcmp(kind, "pipes") == 0) fill_pipes(memory);
+  munmap(memory, 2 * size);
 }
 
 int main(void) {
@@ -96,11 +129,7 @@ int main(void) {
     }
     if (strcmp(kind, "last") == 0) return 0;
     if (strcmp(kind, "fatal") == 0) abort();
-    if (strcmp(kind, "greedy") == 0) {
-      const size_t size = (size_t)1 << 30;
-      memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), 1,
-             size);
-    }
+    outgrow(kind);
     close(client);
   }
 }

@@ -104,10 +104,12 @@ static void start_with(char* step) {
   if (strcmp(step, "ignore-term") == 0) signal(SIGTERM, SIG_IGN);
   if (strcmp(step, "handle-term") == 0) signal(SIGTERM, do_nothing);
   if (strcmp(step, "lock") == 0) lock_file();
-  if (strcmp(step, "outgrow") == 0) {
+  if (is(step, "outgrow")) {
     const size_t size = (size_t)1 << 30;
-    memset(mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0), 1,
-           size);
+    char* const memory =
+        mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (strcmp(step, "outgrow=read") == 0 && read(open("/dev/zero", O_RDONLY), memory, size) != 0) abort();
+    memset(memory, 1, size);
   }
   if (is(step, "watch-term=")) watch_for_term(is(value, "=signalfd"));
   if (strcmp(step, "abort") == 0) abort();

@@ -26,7 +26,9 @@ void be_killed_first() {
 
 class Runner {
  public:
-  explicit Runner(Guest& guest) : guest_(guest) {}
+  explicit Runner(Guest& guest) : guest_(guest) {
+    guest.memory.withholds_frames = [this](uint32_t place) { return takes_last_frames(place); };
+  }
 
   [[noreturn]] void run() {
     Cpu::interrupt();  // So that the scheduler waits for the first lease.
@@ -48,17 +50,21 @@ class Runner {
     guest_.note("the guest ran out of memory: no page is free for address %#lx", address);
   }
 
+  // Wherever a kernel uses its program's memory, it is ready to fail. Amid its own it may be in `malloc`.
+  bool kernel_can_end_at(uint32_t place) const {
+    return guest_.kernel_sees_to_end() && guest_.state.killed == 0 && !kKernelPages.contains(place);
+  }
+
   // A kernel needs these to see to its program's end.
-  bool takes_last_frames(uint64_t address) const {
+  bool takes_last_frames(uint32_t place) const {
     const AddressSpace& space = guest_.memory.space();
     const uint32_t reserve = guest_.reserved_frames();
     // The count of free pages spares most faults the search.
-    return space.free_pages() < 2 * reserve * space.frame_size() && kernel_.thread_running() &&
-           guest_.kernel_sees_to_end() && !space.image_page(page_of(address)) &&
+    return space.free_pages() < 2 * reserve * space.frame_size() && kernel_can_end_at(place) &&
            !space.has_frames(reserve / kShareForEnd + 1);
   }
 
-  void step() {
+  void step() try {
     system_calls_.finish();
     scheduler_.yield();
     kernel_.check_turn();
@@ -78,6 +84,10 @@ class Runner {
         return on_crash(trap);
     }
     guest_.state.call = {};
+  } catch (const OutOfMemory& error) {
+    if (!kernel_can_end_at(page_of(error.address))) throw;
+    note_no_memory(error.address);
+    termination_.kill_at_once();
   }
 
   void on_call(const Trap& trap) {
@@ -109,11 +119,6 @@ class Runner {
       trap.signal = SIGSEGV;
       trap.code = mapped ? SEGV_ACCERR : SEGV_MAPERR;
       on_crash(trap);
-    } else if (takes_last_frames(trap.address)) {
-      note_no_memory(trap.address);
-      guest_.state.killed = 1;
-      trap.signal = SIGKILL;
-      kernel_.stop_thread(Stop::fault, trap);
     } else if (trap.access() == PROT_WRITE) {
       memory.writable(trap.address, 1);
     } else {

@@ -85,7 +85,7 @@ void Memory::note_crowding() {
 
 uint32_t Memory::lend(uint32_t place) {
   const PageRun known_zeros = space_.untouched();
-  const auto frame = space_.lend(place);
+  const auto frame = withholds_frames && withholds_frames(place) ? std::nullopt : space_.lend(place);
   if (!frame) throw OutOfMemory{address_of(place)};
   const PageRun places = space_.frame_around(place);
   pager_.load_zeros(*frame, places.first);

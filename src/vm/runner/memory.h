@@ -6,7 +6,7 @@
 
 namespace keel::vm {
 
-// Thrown when a sparse page is touched and no frame is free. That is the end of the guest.
+// Thrown when a sparse page is touched and no frame can be had. That is the end of the program.
 struct OutOfMemory {
   uint64_t address;
 };
@@ -28,6 +28,9 @@ class Memory {
   Memory(const Image& image, AddressSpace& space, Tracker tracker);
   // For when the page table has been read.
   void start();
+
+  // Says of a page that needs a frame whether those that are left are kept for others.
+  std::function<bool(uint32_t place)> withholds_frames;
 
   const AddressSpace& space() const { return space_; }
   // `access` is one of PROT_READ, PROT_WRITE and PROT_EXEC.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kGuestPid = 1;
 constexpr uint64_t kBelowFrames = 2 * KiB;  // The handler has read its arguments before it goes this deep.
+constexpr uint64_t kStackAlignment = 16;
 
 using CallTable = std::array<uint64_t, 512>;
 
@@ -58,6 +59,18 @@ bool Termination::replaces_call() {
   registers.rdi = arguments;
   registers.rip = signaller;
   return true;
+}
+
+void Termination::kill_at_once() {
+  guest_.state.killed = 1;
+  if (kernel_.thread_running()) return kernel_.stop_thread(Stop::fault, {.signal = SIGKILL});
+  Registers& registers = guest_.registers;
+  const uint64_t arguments = (registers.rsp - kBelowFrames) / kStackAlignment * kStackAlignment;
+  if (system_calls_.put(arguments, SystemCall{SYS_exit_group}) != 0) return guest_.exit(0, SIGKILL);
+  guest_.state.call = {};
+  registers.rdi = arguments;
+  registers.rsp = arguments - sizeof(uint64_t);  // As after a call, which never returns.
+  registers.rip = guest_.state.signaller;
 }
 
 // The first kernel names no signaller, and where its functions are depends on who compiled it. Its table of

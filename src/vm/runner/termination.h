@@ -1,4 +1,5 @@
-// Sends a restart's SIGTERM or SIGKILL to the program, whichever kernel it has.
+// Sends a restart's SIGTERM or SIGKILL to the program, whichever kernel it has, and kills one that lacks
+// memory.
 #pragma once
 
 #include "vm/runner/kernel_host.h"
@@ -14,6 +15,8 @@ class Termination {
   void begin();
   // For each call through the gate. True if the signal has taken that call's place.
   bool replaces_call();
+  // For a kernel that sees to its program's end. It drops any system call that it is in.
+  void kill_at_once();
 
  private:
   bool due() const {
