@@ -21,4 +21,7 @@ the only safe number is one at a time, and then requests that wait for each othe
 Two other ways were dropped unbuilt. A thread that is held when no page is free keeps Go's one processor or Python's lock, so no other request could finish and free any.
 Going back to the last checkpoint would meet the same requests, since those that have paid must stay.
 
+**A failed attempt.** With a share of 16 MiB, and 1 request in place of the first 8, requests of 16 MiB no longer ended the service. But that only moves the line.
+The test's 96 requests took 35 s, and `test_a_request_passes_long_polls_of_its_path` failed even after earlier polls. So it was undone.
+
 **Tests.** That test, and `test_very_dear_requests_amid_cheap_ones_do_not_end_a_service`. With 16 MiB a request, the second shows what is left and is expected to fail.
