@@ -28,3 +28,5 @@ and Java stops its threads before it exits. So that was taken out. To hold swaps
 **Found afterwards** by the tester `books`, a model, with `last-payments`. Any watch on a caller's socket counted as waiting, and Go adds every socket to `epoll` from its start. So the forms of a Go service that never
 read its answers were parked and dropped: six in its books, one at the bank. An edge-triggered `epoll` now counts only once the caller has tried to read. A runtime that waits so without trying, as Tokio may, has its swap made, as under 0.3.0.
 The `unheeding` case of `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books` shows it.
+
+The two early bytes [now go only to a JVM](a-caller-got-one-byte.md), and [a caller like Tokio is asked](a-caller-that-had-not-read-was-paid.md) whether it waits.

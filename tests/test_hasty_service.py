@@ -75,6 +75,22 @@ def test_a_held_swap_is_not_made_for_a_thread_that_has_stopped_for_good(cluster,
     expect_swaps(service, 1)
 
 
+@pytest.mark.parametrize("kind", [
+    "single", pytest.param("java", marks=open_bug("a Java caller that reads once gets only the first byte"))])
+def test_a_thread_that_waits_out_the_hold_gets_its_response_in_one_read(shared_cluster, program, kind):
+    service = Service(shared_cluster, program)
+    service.ask(path=f"/{kind}/0")
+    service.restart()
+    assert service.swaps_issued() == 3
+
+
+def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_cluster, program):
+    service = Service(shared_cluster, program)
+    service.ask(path="/edge/0")
+    service.restart()
+    assert service.swaps_issued() == 1
+
+
 def test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room(cluster, program):
     service = Service(cluster, program)
     cluster.bank("behave", reply_ms=[300, 301])

@@ -50,6 +50,7 @@ class Epoll final : public File {
       const uint32_t events = item.events();
       if (events == 0) continue;
       out[count++].write({events, item.event.data});
+      item.false_alarm = false;
       item.armed = (item.event.events & EPOLLONESHOT) == 0;
       if (item.armed && (item.event.events & EPOLLET) == 0) again.push_back(item);
     }
@@ -69,10 +70,14 @@ class Epoll final : public File {
     File* file = nullptr;  // Null once it is closed.
     epoll_event event{};
     bool armed = false;
+    bool false_alarm = false;
     Watch changes;
     Watch closing;
 
-    uint32_t events() const { return file != nullptr && armed ? events_among(*file, event.events) : 0; }
+    uint32_t events() const {
+      if (file == nullptr || !armed) return 0;
+      return events_among(*file, event.events) | (false_alarm ? event.events & EPOLLIN : 0);
+    }
   };
   using Items = boost::intrusive::list<Item, SizeNotKept>;
 
@@ -82,7 +87,8 @@ class Epoll final : public File {
     item.key = key;
     item.file = &file;
     item.changes.on_change = [this, &item](uint32_t events) {
-      if ((events & (item.event.events | POLLHUP | POLLERR)) != 0) queue(item);
+      if (events == kFalseAlarm) item.false_alarm = (item.event.events & EPOLLET) != 0;
+      if (item.false_alarm || (events & (item.event.events | POLLHUP | POLLERR)) != 0) queue(item);
     };
     item.closing.on_change = [this, &item](uint32_t) {
       item.file = nullptr;

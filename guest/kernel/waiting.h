@@ -30,6 +30,9 @@ struct Watch : boost::intrusive::list_base_hook<AutoUnlink> {
   bool standing = false;                           // It is there whether or not anything waits for input.
 };
 
+// For `wake`, in place of the bits of poll: only an edge-triggered epoll heeds it, and reports input.
+inline constexpr uint32_t kFalseAlarm = 1U << 24;
+
 class WaitQueue {
  public:
   void add(Watch& watch) { watches_.push_back(watch); }

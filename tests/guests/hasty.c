@@ -3,11 +3,12 @@
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
 // aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
 // /frozen/COUNT posts one, and another at SIGTERM from a thread that then gets no further than one read.
-// /spent/COUNT posts on two connections, uses up the memory, and aborts.
-// /random/COUNT gives them random numbers, and waits for every 500th outcome.
-// /full/COUNT first uses up the memory, and then waits for every 50th outcome.
-// /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
-// /pipes/COUNT leaves the kernel's own buffers to touch it.
+// /single/COUNT does the same, but its thread posts a third if that read has the whole head. So does
+// /java/COUNT. /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a
+// moment. /spent/COUNT posts on two connections, uses up the memory, and aborts. /random/COUNT gives them
+// random numbers, and waits for every 500th outcome. /full/COUNT first uses up the memory, and then waits for
+// every 50th outcome. /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside
+// a system call. /pipes/COUNT leaves the kernel's own buffers to touch it.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -16,7 +17,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/random.h>
 #include <unistd.h>
 
@@ -79,6 +82,26 @@ static void outgrow(const char* kind) {
   munmap(memory, 2 * size);
 }
 
+static void* post_and_read_once(void* unused) {
+  char response[256] = "";
+  if (read(post_swaps(1, 1, 1), response, sizeof response - 1) > 0 && strstr(response, "\r\n\r\n"))
+    close(post_swaps(2, 1, 1));
+  return unused;
+}
+
+// It tries no read until epoll says that there is input.
+static void post_and_await_edge(void) {
+  const int outlet = post_swaps(1, 1, 1);
+  const int epoll = epoll_create1(0);
+  struct epoll_event event = {EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET};
+  if (fcntl(outlet, F_SETFL, O_NONBLOCK) != 0 || epoll_ctl(epoll, EPOLL_CTL_ADD, outlet, &event) != 0)
+    abort();
+  char response[256];
+  while (epoll_wait(epoll, &event, 1, 100) == 1) {
+    if ((event.events & EPOLLIN) && read(outlet, response, sizeof response) >= 0) abort();
+  }
+}
+
 int main(void) {
   const struct sockaddr_in address = {AF_INET, htons(8080)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -94,8 +117,13 @@ int main(void) {
     char kind[8] = "";
     sscanf(request, "POST /%7[a-z]/%d", kind, &count);
     const int freezes = strcmp(kind, "frozen") == 0;
-    if (freezes && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
-    if (freezes || strcmp(kind, "term") == 0) {
+    const int java = strcmp(kind, "java") == 0;
+    const int single = java || strcmp(kind, "single") == 0;
+    const int edge = strcmp(kind, "edge") == 0;
+    const int pays_twice = freezes || single || edge;
+    if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
+    if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
+    if (pays_twice || strcmp(kind, "term") == 0) {
       sigset_t term;
       sigemptyset(&term);
       sigaddset(&term, SIGTERM);
@@ -104,6 +132,8 @@ int main(void) {
       sigwaitinfo(&term, NULL);
       pthread_t thread;
       if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
+      if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
+      if (edge) post_and_await_edge();
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }

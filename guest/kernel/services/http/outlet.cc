@@ -2,7 +2,7 @@
 //
 // From a restart's SIGTERM on, the program may end at any time, and its threads may stop for good long before
 // that. So a form whose caller waits for it under the restart's hold is *parked*: it is no swap yet, and
-// becomes one only if, after the hold, that caller shows that it could still hear the outcome.
+// becomes one only if, after the hold, that caller could still hear the outcome.
 #include <boost/url/parse.hpp>
 #include <list>
 
@@ -35,6 +35,7 @@ struct Client {
   bool closing = false;
   bool asked_before_term = false;
   bool parked = false;
+  bool alarmed = false;
   size_t sent_ahead = 0;  // Of kStartOfResponse.
 };
 using Clients = std::list<Client>;
@@ -47,7 +48,7 @@ std::map<std::string, SwapBook*> books_by_path;
 
 void next_request(Client& client, bool closing) {
   client.closing = closing;
-  client.told_to_continue = client.parked = false;
+  client.told_to_continue = client.parked = client.alarmed = false;
   client.sent_ahead = 0;
   client.connection->next_message();
   client.form.reset();
@@ -106,6 +107,14 @@ void take_request(Client& client) {
 
 bool restart_holds_swaps() { return call_runner(vm::KernelCall::holds_swaps) == 1; }
 
+// Under an edge-triggered epoll, a caller may wait without having tried to read, and then looks like one that
+// will never read. A false alarm makes it try.
+void ask_whether_caller_waits(Client& client) {
+  Socket& socket = *client.connection->socket;
+  if (!(client.swap && client.swap->sent) && !socket.peer_wants_data() && restart_holds_swaps())
+    socket.alarm_peer();
+}
+
 // One that has written more behind its form may only be waiting for room to write.
 bool waits_for_unsent(const Client& client) {
   const Socket& socket = *client.connection->socket;
@@ -113,9 +122,16 @@ bool waits_for_unsent(const Client& client) {
          socket.unread().empty();
 }
 
-// A runtime may stop its other threads long before it exits, as Java's does.
+// A JVM stops its other threads long before it exits, and this is the one that does so.
+bool may_stop_threads() {
+  return std::ranges::any_of(all_threads(), [](const auto& entry) {
+    return std::string_view(entry.second->name.data()) == "VM Thread";
+  });
+}
+
+// To ask spoils the response for a caller that takes it in one read, so no other runtime is asked.
 bool caller_still_runs(Client& client) {
-  if (all_threads().size() == 1) return true;
+  if (client.sent_ahead == 0 && !may_stop_threads()) return true;
   if (!client.connection->socket->peer_has_read_all()) return false;
   if (client.sent_ahead == kStartOfResponse.size()) return true;
   client.connection->queue(kStartOfResponse.substr(client.sent_ahead, 1));
@@ -167,6 +183,7 @@ bool advance(Clients::iterator client) {
   }
   client->waiting.emplace(client->swap ? client->swap->decided : client->book->room,
                           [&connection] { connection.reaction.soon(); });
+  ask_whether_caller_waits(*client);
   // A program that keeps timing out while the service is down must not fill the VM with connections.
   if (connection.socket->peer_closed()) go_on_without_caller(*client);
   return true;
@@ -187,6 +204,8 @@ void accept_clients() {
 void park_waiting_callers() {
   if (!restart_holds_swaps()) return;
   for (Client& client : clients) {
+    // It may have joined its epoll only after it wrote.
+    if (client.form && !std::exchange(client.alarmed, true)) ask_whether_caller_waits(client);
     if (!waits_for_unsent(client)) continue;
     if (client.swap) client.swap->awaited = true;
     if (!std::exchange(client.parked, true)) client.connection->reaction.soon();
