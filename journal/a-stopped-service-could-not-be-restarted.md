@@ -13,4 +13,4 @@ No caller is awaited while the VM is stopped. The same tester's `one-retry-block
 giving calls up always has a caller away.
 
 ## Test
-`test_a_service_that_was_stopped_just_after_it_gave_a_call_up_is_restarted` in tests/test_restart_ends.py.
+The fix [lost payments, and was undone](a-stopped-service-lost-a-payment.md), with its test. The other case is [mended](one-retry-blocked-restarts.md).

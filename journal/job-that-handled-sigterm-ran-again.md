@@ -19,4 +19,4 @@ so no rule on what a program does can serve both.
 
 **Found afterwards** by the tester `books`, a model. With `a-job-that-goes-on-paying-runs-again`, a failover or a stop late in the grace began the second anew, and the job paid twice. An exit on any machine but the one that
 sent the signal now counts as late: `test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again`.
-`a-periodic-worker-stays-down` shows the cost above, and that `keel apply` then says that all is well. That is open: `test_a_worker_that_takes_no_requests_and_is_slow_to_stop_runs_again` is expected to fail.
+`a-periodic-worker-stays-down` shows the cost above, and that `keel apply` then says that all is well. [A later change](a-worker-stayed-down-unreported.md) took the second out, and has the commands say so.

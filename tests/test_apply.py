@@ -243,6 +243,28 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
 
 
+@pytest.mark.parametrize("policy", ["on-failure", "always"])
+def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, policy):
+    def file(other, memory=16):
+        args = ["handle-term", f"swap={other}", "sleep=600000", "exit=0"]
+        worker = declare(name="busy", program="starter", args=args, restart=policy, up_after_s=0.1,
+                         memory=memory).read_text()
+        path = declare(name="other", program="starter", args=[other])
+        path.write_text(worker + path.read_text())
+        return path
+
+    c.keel("apply", file("say=1"), watch=0)
+    code, message = refusal(c, "apply", file("abort"), yes=True, watch=0)
+    if policy == "always":
+        assert code == REFUSED and c.vm("busy")["state"] == "running"
+        return
+    assert code == 1 and "do not run: busy" in message and "Every VM" not in message
+    assert (c.vm("busy")["state"], c.vm("busy")["swaps_issued"]) == ("exited", 2)
+    c.keel("apply", file("say=2"), yes=True, watch=0)
+    code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
+    assert code == 1 and "do not run: busy" in message
+
+
 def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):
     def pay(payee, swaps):
         file = declare(name="job", program="starter", args=[f"swap={payee}", "exit=0"])

@@ -17,6 +17,7 @@ from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
 CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
+IN_DOUBT = "cannot tell whether it had finished"
 
 
 @pytest.fixture(scope="module")
@@ -80,16 +81,16 @@ def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, s
     assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")
 
 
-def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_bank, tmp_path):
+@pytest.mark.parametrize("manner", ["forgetful", "lapsed"])
+def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_bank, manner, tmp_path):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", "forgetful", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
-            program="/payer")
-    assert c.call("PUT", "/v1/vms/forgetful/inbox/desk/1?path=/pay?forgetful").status == 200
-    c.wait_for_vm("forgetful", lambda now: now["swaps_issued"] > 20)
-    started(c, "restart", "forgetful", program="/payer")
+    started(c, "create", manner, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
+    assert c.call("PUT", f"/v1/vms/{manner}/inbox/desk/1?path=/pay?{manner}").status == 200
+    c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", manner, program="/payer")
 
 
-def test_a_service_that_was_stopped_just_after_it_gave_a_call_up_is_restarted(c, slow_bank, tmp_path):
+def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, slow_bank, tmp_path):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", "gave-up", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
             program="/payer")
@@ -97,6 +98,11 @@ def test_a_service_that_was_stopped_just_after_it_gave_a_call_up_is_restarted(c,
     c.wait_for_vm("gave-up", lambda now: now["swaps_answered"] == 1)
     time.sleep(1)  # For the guest to take the outcome.
     c.keel("vm", "stop", "gave-up")
+    for _ in range(2):
+        refused = start(c, "restart", "gave-up", "--timeout", 3, program="/payer")
+        assert refused.returncode != 0 and "it must be started" in refused.stderr
+        c.keel("vm", "move", "gave-up")
+    c.keel("vm", "start", "gave-up")
     started(c, "restart", "gave-up", program="/payer")
 
 
@@ -240,16 +246,21 @@ def test_a_job_that_ignores_sigterm_and_finishes_in_its_grace_does_not_run_again
     assert vm["swaps_issued"] == 1
 
 
-@pytest.mark.parametrize("work_left_ms", [
-    1500, pytest.param(0, marks=open_bug("a job that happens to finish just after its SIGTERM runs again"))])
-def test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again(c, work_left_ms):
+def goes_back_in_doubt(c, vm):
+    back = keel(c, "vm", "restart", vm, "--back")
+    return back.returncode == REFUSED and IN_DOUBT in back.stderr and c.vm(vm)["state"] == "exited"
+
+
+@pytest.mark.parametrize("work_left_ms, first", [
+    (1500, "say=1"), (0, "say=1"),
+    pytest.param(1, "await-request", marks=open_bug("a job that has waited for a request runs again"))])
+def test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again(c, work_left_ms, first):
     vm = f"handler-{work_left_ms}"
     # The signal ends the first sleep.
-    started(c, "create", vm, "--up-after", 0.1, "--", "handle-term", "swap=bonus", "sleep=600000",
+    started(c, "create", vm, "--up-after", 0.1, "--", first, "handle-term", "swap=bonus", "sleep=600000",
             f"sleep={work_left_ms}", "exit=0")
     started(c, "restart", vm, "--")
-    c.keel("vm", "restart", vm, back=True)
-    assert c.vm(vm)["state"] == "exited" and c.vm(vm)["swaps_issued"] == 1
+    assert goes_back_in_doubt(c, vm) and c.vm(vm)["swaps_issued"] == 1
 
 
 def test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again(c):
@@ -262,17 +273,17 @@ def test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again(
         c.keel("vm", "stop", "resumed")
         c.keel("vm", "start", "resumed")
     assert c.send("resumed", "count") == "1"
-    c.keel("vm", "restart", "resumed", back=True)
-    assert c.vm("resumed")["state"] == "exited" and c.vm("resumed")["swaps_issued"] == 3
+    assert goes_back_in_doubt(c, "resumed") and c.vm("resumed")["swaps_issued"] == 3
 
 
-@open_bug("a-periodic-worker-stays-down")
-def test_a_worker_that_takes_no_requests_and_is_slow_to_stop_runs_again(c):
-    started(c, "create", "worker", "--up-after", 0.1, "--restart", "on-failure", "--", "handle-term",
-            "swap=round", "sleep=600000", "sleep=1500", "exit=0")
-    started(c, "restart", "worker", "--")
-    c.keel("vm", "restart", "worker", back=True)
-    assert c.vm("worker")["state"] == "running"
+def test_a_worker_that_a_failed_restart_leaves_in_doubt_is_reported_and_can_be_run(c):
+    started(c, "create", "worker", "--up-after", 0.1, "--disk", 1, "--", "handle-term", "swap=round",
+            "sleep=600000", "note=1", "exit=0")
+    failed = start(c, "restart", "worker", "--up-after", 5, "--", "abort-on-block=1")
+    assert failed.returncode == REFUSED and IN_DOUBT in failed.stderr
+    assert IN_DOUBT in c.vm("worker")["reason"]
+    started(c, "restart", "worker", "--up-after", 0.1)
+    assert c.wait_for_vm("worker", lambda vm: vm["swaps_issued"] == 2)["state"] == "running"
 
 
 def test_a_server_that_is_slow_to_stop_runs_again(c):
@@ -284,7 +295,7 @@ def test_a_server_that_is_slow_to_stop_runs_again(c):
 
 @pytest.mark.parametrize("way", ["signalfd", "sigpending"])
 def test_a_server_that_sees_sigterm_without_taking_it_runs_again(c, way):
-    started(c, "create", way, "--up-after", 0.1, "--", "swap=opened", f"watch-term={way}")
+    started(c, "create", way, "--up-after", 0.1, "--", "await-request", "swap=opened", f"watch-term={way}")
     started(c, "restart", way, "--")
     c.keel("vm", "restart", way, back=True)
     assert c.wait_for_vm(way, lambda vm: vm["swaps_issued"] == 2)["state"] == "running"

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/apply/vm_json.h"
 #include "cli/health.h"
 #include "cli/root_sender.h"
 #include "cli/run.h"
@@ -112,6 +113,7 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
     if (const Json why = now.value("restart_failure", Json()); options.judges_restart && !why.is_null())
       return fail(Errc::conflict, "{} was started, but its restart failed: {}", options.spec.name,
                   printable(why.get<std::string>()));
+    if (loaded && may_be_unfinished(now)) return fail(Errc::conflict, "{}", describe_state(now));
     if (state == "exited" && (!loaded || now.at("exit") != Json{{"code", 0}, {"signal", 0}}) &&
         wanted == "running") {
       return guest_has_ended(api, now);

@@ -6,6 +6,7 @@
 // /pay?sleepy is like hesitant, with a minute.
 // /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
 // /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
+// /pay?lapsed has it send one form again, and then be forgetful.
 // /pay?once has it make one payment, and give that call up.
 package main
 
@@ -82,6 +83,11 @@ func main() {
 			manner, patience = "forgetful", 20*time.Millisecond
 			pay(ledger)
 			return
+		}
+		if r.URL.RawQuery == "lapsed" {
+			patience = 20 * time.Millisecond
+			pay(ledger)
+			r.URL.RawQuery = "forgetful"
 		}
 		if manner = r.URL.RawQuery; manner == "impatient" || manner == "forgetful" {
 			patience = 20 * time.Millisecond

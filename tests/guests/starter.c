@@ -81,6 +81,8 @@ static void start_with(char* step) {
   const char* value = strchr(step, '=');
   const long number = value ? strtol(value + 1, NULL, 10) : 0;
   if (is(step, "sleep=")) usleep(number * 1000);
+  static struct keel_event event;
+  if (strcmp(step, "await-request") == 0) keel_wait(&event, 1000000);
   if (is(step, "exit=")) exit((int)number);
   if (is(step, "fill=")) {
     unsigned long* volatile words = malloc(number << 20);

@@ -10,6 +10,7 @@
 #include "cli/root_sender.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
+#include "protocol/devices/releases.h"
 #include "protocol/program.h"
 #include "protocol/version.h"
 
@@ -84,7 +85,10 @@ class Rollout {
     }
     if (!result && result.error().code != Errc::conflict) return result;
     watch_.forget_owners();
-    return for_each("finishing", marked(), &Rollout::finish).and_then([&] { return result; });
+    return for_each("finishing", marked(), &Rollout::finish).and_then([&]() -> Result<> {
+      if (in_doubt_.empty()) return result;
+      return fail(Errc::io, "{}{}", result ? "the rollout is done" : result.error().message, doubts());
+    });
   }
 
  private:
@@ -170,8 +174,9 @@ class Rollout {
                           .and_then([&] { return watch(); });
       if (!done) return done;
       fmt::print(stderr, "{} of {} VMs {} their new program\n", next - steps.begin(), steps.size(),
-                 not_run_.empty() ? "run" : "have");
+                 not_run_.empty() && in_doubt_.empty() ? "run" : "have");
     }
+    std::erase_if(not_run_, [this](const std::string& name) { return in_doubt_.contains(name); });
     if (!not_run_.empty()) {
       fmt::print(stderr, "keel: not run again, because the job finished in a rollout that went back: {}\n",
                  some_of(not_run_));
@@ -285,8 +290,21 @@ class Rollout {
   // Another command may have come and gone while the restart was on its way.
   Result<> mend_mark(ApiClient& api, const Step& step) {
     return api.get(vm_target(step.name)).and_then([&](const Json& now) {
+      note_doubt(step, now);
       return Mark::on(now) ? Result<>() : set_mark(api, step.name, mark_of(step));
     });
+  }
+
+  void note_doubt(const Step& step, const Json& now) {
+    const std::lock_guard lock(mutex_);
+    in_doubt_.erase(step.name);
+    if (may_be_unfinished(now)) in_doubt_.insert(step.name);
+  }
+
+  std::string doubts() const {
+    if (in_doubt_.empty()) return "";
+    return fmt::format("\nThese VMs do not run: {}. Each exited with 0 {}", some_of(in_doubt_),
+                       kMayBeUnfinished);
   }
 
   tl::unexpected<Error> blame(const Step& step, const Error& error) {
@@ -328,8 +346,9 @@ class Rollout {
         .and_then([this] { return for_each("finishing", marked(), &Rollout::finish); })
         .and_then([this]() -> Result<> {
           if (!left_.empty())
-            return fail(Errc::io, "the rollout failed at {}\nThese VMs could not go back: {}", failure_,
-                        some_of(left_));
+            return fail(Errc::io, "the rollout failed at {}\nThese VMs could not go back: {}{}", failure_,
+                        some_of(left_), doubts());
+          if (!in_doubt_.empty()) return fail(Errc::io, "the rollout failed at {}{}", failure_, doubts());
           return fail(Errc::conflict,
                       "the rollout failed at {}\nEvery VM that was up runs the release that it had before",
                       failure_);
@@ -346,6 +365,7 @@ class Rollout {
     const Result<Json> now = settled_vm(api, step.name);
     if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
     if (now->at("id") != step.id() || !Mark::on(*now)) return {};
+    note_doubt(step, *now);
     std::optional<uint64_t> expected = mark_of(step).release;
     if (changed_.contains(&step)) expected = watch_.judged_release(step);
     if (!failure_.empty()) expected = left_on_.at(&step);
@@ -365,6 +385,7 @@ class Rollout {
   std::set<const Step*> changed_;    // By this command, or by one that it goes on from.
   std::set<const Declaration*> probed_;
   std::set<std::string> not_run_;
+  std::set<std::string> in_doubt_;           // They have exited, and may not have finished.
   std::string failure_;                      // The first of a new program.
   std::map<const Step*, uint64_t> left_on_;  // Each VM's release after going back.
   std::vector<std::string> left_;            // VMs that could not go back, and why.

@@ -4,6 +4,7 @@
 
 #include "cli/cli.h"
 #include "cli/text.h"
+#include "protocol/devices/releases.h"
 
 namespace keel::cli {
 namespace {
@@ -24,6 +25,10 @@ bool is_finished_job(const Json& vm) {
   const Json& program = vm.at("program");
   return !vm.at("exit").is_null() && !has_exited_badly(vm) &&
          (program.is_null() || program.value("http", Json()).is_null());
+}
+
+bool may_be_unfinished(const Json& vm) {
+  return word(vm.at("reason")).find(kMayBeUnfinished) != std::string::npos;
 }
 
 bool is_up(const Json& vm) { return vm.at("program").is_null() || vm.at("program").at("up"); }

@@ -9,7 +9,7 @@ namespace keel {
 KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
 KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
 KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable),
-            (6, knows_root), (50, finished), (112, withdrawn));
+            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt));
 KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));

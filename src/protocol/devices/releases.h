@@ -22,10 +22,18 @@ struct Release {
       false;  // It was a job that had done its work when it was replaced, so going back must not run it.
   bool withdrawn =
       false;  // Such a job, which a failed rollout then took back. A retry must not run it either.
+  // It exited with 0 after a restart's SIGTERM: as a job that had finished, or as a worker that stopped. Of
+  // the current release: it has not run since.
+  bool in_doubt = false;
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }
 };
+
+// Part of the reason of a VM whose current release is `in_doubt`.
+inline constexpr const char* kMayBeUnfinished =
+    "after a restart's SIGTERM, and was not run again, because Keel cannot tell whether it had finished. "
+    "`keel vm restart` with its program runs it, and the policy `always` spares a worker this";
 
 struct Releases {
   std::optional<Release> current;  // Nothing if the VM's program is not recorded at all.

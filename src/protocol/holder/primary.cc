@@ -315,6 +315,8 @@ void Primary::describe(VmStatus& status) const {
                                                          : "starting its old release afresh");
   }
   if (state.exit) {
+    if (const auto current = releases().current; current && current->in_doubt)
+      return set(VmState::exited, fmt::format("the guest {} {}", to_string(*state.exit), kMayBeUnfinished));
     const std::string next = policy_restarts() ? "; its policy will restart it" + policy_.trouble : "";
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }

@@ -81,11 +81,10 @@ class Primary {
     bool awaits_outlet = false;  // The old program has SIGTERM, and a swap that gets no answer.
     // One that awaited either. It goes on unless this one passes its rehearsal, and no guest runs until then.
     std::unique_ptr<Restart> earlier;
-    bool probes = false;        // As in RestartRequest.
-    bool pauses_old = false;    // For a second rehearsal, since its writes outran the first one's disk.
-    int stopping_machines = 0;  // That have run the old program in its grace, or may have.
-    uint64_t answered = 0;      // Swaps.
-    Duration heard_outlet{};    // By `leased_`, like the next two.
+    bool probes = false;      // As in RestartRequest.
+    bool pauses_old = false;  // For a second rehearsal, since its writes outran the first one's disk.
+    uint64_t answered = 0;    // Swaps.
+    Duration heard_outlet{};  // By `leased_`, like the next two.
     Duration saw_open_swap{};
     std::optional<Duration> holds_swaps_since;  // In the present phase.
     // For `finishing`.
@@ -149,7 +148,7 @@ class Primary {
   MachineStart machine_start(const OutletNames& outlets) const;
   void start_machine();
   void note_vitals();
-  bool worked_on_after_term() const;
+  bool may_be_a_job() const;
 
   // primary_restart.cc
   bool keeps_releases() const;

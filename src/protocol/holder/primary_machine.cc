@@ -1,6 +1,7 @@
 // How a primary drives its machine, and checks what an untrusted guest claims to have done.
 #include <csignal>
 
+#include "protocol/devices/absent_caller.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
@@ -17,8 +18,6 @@ constexpr int kRunnerTries = 3;
 constexpr Duration kRunnerStart = 1200ms;
 // Enough to keep a service busy for an epoch. The rest wait where another owner's can pass them.
 constexpr size_t kMostUnaccepted = 64;
-
-constexpr Duration kPromptExit = 1s;  // After a SIGTERM.
 
 Haste haste_of(const Epoch& epoch) {
   if (epoch.last) return Haste::all;
@@ -92,7 +91,6 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
 
 void Primary::start_machine() {
   launched_at_ = leased_;
-  if (in_phase(RestartPhase::stopping)) ++restart_->stopping_machines;
   started_.reset();
   own_time_at_files_ = {};
   clock_ = {};
@@ -236,24 +234,20 @@ void Primary::record_epoch(Epoch& epoch) {
     journal_.record(device::Starting{});
   // A job that has run to its end in its grace must not be run again if the restart is taken back.
   if (epoch.exit == GuestExit{} && in_phase(RestartPhase::stopping) && !serves_http() &&
-      (vitals_.took_no_term || worked_on_after_term())) {
-    if (!vitals_.took_no_term) {
-      journal_.record(device::Printed{
-          "keel: the program went on after SIGTERM and exited with 0, so it counts as a finished job\n"});
-    }
+      (vitals_.took_no_term || may_be_a_job())) {
+    if (auto& old = restart_->before.current) old->in_doubt = !vitals_.took_no_term;
     restart_->old_exit = epoch.exit;
     record_progress();
   }
+  if (epoch.last && vitals_.expects_caller != absent_caller::in(journal_.state()))
+    journal_.record(absent_caller::as_event(vitals_.expects_caller));
   if (epoch.exit) record_exit(*epoch.exit);
 }
 
-// A program that has seen the signal may have exited because of it, or regardless. A job that is run again
-// pays again, so one that looks like a job and took its time counts as finished. Only the machine that sent
-// the signal can show that it did not.
-bool Primary::worked_on_after_term() const {
-  return vitals_.only_swaps &&
-         (restart_->stopping_machines > 1 || machine_->own_time().value_or(Duration{}) >= kPromptExit) &&
-         restart_policy::of(program()->environment) != restart_policy::kAlways;
+// A program that has seen the signal may have exited because of it, or regardless, and nothing that it does
+// shows which. A job that is run again pays again, so the operator is left to decide.
+bool Primary::may_be_a_job() const {
+  return vitals_.only_swaps && restart_policy::of(program()->environment) != restart_policy::kAlways;
 }
 
 void Primary::record_exit(GuestExit exit) {
@@ -264,6 +258,7 @@ void Primary::record_exit(GuestExit exit) {
                 fmt::format("code {}, signal {}", exit.code, exit.signal));
   }
   inbox_.abandon_open();
+  if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));
   journal_.record(device::Ended{exit});
 }
 

@@ -8,6 +8,7 @@
 // - A phase is committed together with what it changes, so a later holder goes on from it.
 // - The result is committed too, so a repeat gets it from any later holder.
 #include "base/growth.h"
+#include "protocol/devices/absent_caller.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/holder/primary.h"
 #include "protocol/http_guest.h"
@@ -154,7 +155,8 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
                  .up_after = with.up_after,
                  .start_within = with.start_within,
                  .knows_root = with.files || (all.current && all.current->knows_root),
-                 .finished = request.once && finished};
+                 .finished = request.once && finished,
+                 .in_doubt = finished && (same ? all.current : all.previous)->in_doubt};
 }
 
 void Primary::resume_restart() {
@@ -171,7 +173,6 @@ void Primary::resume_restart() {
   restart_ = std::make_unique<Restart>();
   static_cast<RestartProgress&>(*restart_) = std::move(*progress);
   restart_->since = restart_->heard_outlet = leased_;
-  if (restart_->phase == stopping) restart_->stopping_machines = 1;
   if (interim) record_progress();
 }
 
@@ -362,8 +363,7 @@ bool Primary::awaits_outcome() const {
   if (state.exit) return false;
   // After SIGTERM the restart cannot be refused, so the wait for a caller must end.
   const std::optional<Duration> held = restart_->holds_swaps_since;
-  // Nor can any come back while the VM is stopped.
-  if (vitals_.expects_caller && group_.record().goal.run &&
+  if ((machine_ ? vitals_.expects_caller : absent_caller::in(state)) &&
       !(in_phase(stopping) && held && leased_ - *held >= restart_->finish_within))
     return true;
   if (!serves_http() && state.open.empty()) {
@@ -413,7 +413,8 @@ Result<> Primary::may_stop_program() const {
     return fail(
         Errc::busy,
         "the old program waits for the outcome of a swap, and was left as it is. Try again once it has "
-        "that, or end it regardless with `--finish-within`");
+        "that{}, or end it regardless with `--finish-within`",
+        group_.record().goal.run ? "" : ", for which it must be started");
   }
   // A stopped guest keeps its open requests for when it is started.
   if (restart_->spares_requests && (has_requests_to_finish() || !journal_.state().open.empty()))
@@ -488,8 +489,10 @@ void Primary::stop_old_program() {
     if (!kill_program(at_once ? "" : fmt::format("did not end within {:g} s of SIGTERM", seconds))) return;
   }
   restart.awaits_start = restart.awaits_outlet = false;
-  if (const auto& old = restart.before.current; restart.once && old && old->number == restart.next.number)
+  if (const auto& old = restart.before.current; restart.once && old && old->number == restart.next.number) {
     restart.next.finished = is_finished_job(*old, restart.old_exit);
+    restart.next.in_doubt = old->in_doubt;
+  }
   enter(staging);
 }
 
@@ -530,6 +533,7 @@ void Primary::stage() {
         all.previous->withdrawn = all.previous->finished && restart.once && goes_back;
       }
       all.current = restart.next;
+      all.current->in_doubt = restart.next.finished && restart.next.in_doubt;
       all.current->finished = all.current->withdrawn = false;
       all.last_number = std::max(all.last_number, restart.next.number);
       journal_.record(as_event(all));
@@ -691,8 +695,10 @@ void Primary::await_old_release() {
         fail(Errc::conflict, "the old program was started afresh, and {} too. {}", *why, restart.failure));
   if (restart.failure.empty())
     return settle_restart(fail(Errc::unavailable, "the VM's primary changed"), false);
-  settle_restart(
-      keeps_old_program((restart.old_exit ? "" : "it was started afresh, because ") + restart.failure));
+  std::string fate = restart.old_exit ? "" : "it was started afresh, because ";
+  if (restart.old_exit && restart.before.current && restart.before.current->in_doubt)
+    fate = fmt::format("it exited {}. The restart failed because ", kMayBeUnfinished);
+  settle_restart(keeps_old_program(fate + restart.failure));
 }
 
 // For a restart that has not touched the old program. Only the new one's own failure is final.

@@ -1,0 +1,15 @@
+// Vitals::expects_caller as of the guest's last epoch. A later holder of a stopped VM has no runner to ask.
+#pragma once
+
+#include "protocol/devices/state.h"
+
+namespace keel::absent_caller {
+
+inline constexpr uint32_t kKind = 159;
+
+inline bool in(const DeviceState& state) { return state.extensions.contains({kKind, ""}); }
+
+// The value is a message whose first field is true.
+inline device::Extension as_event(bool absent) { return {kKind, "", absent ? "\x08\x01" : ""}; }
+
+}  // namespace keel::absent_caller
