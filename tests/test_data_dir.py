@@ -145,7 +145,7 @@ def test_volumes_that_are_mounted_late_keep_their_stores(start_cluster):
     assert tally(cluster, teller, later).exactly_once()
     cluster.wait_until_protected("meanwhile")
     for host in MEMBERS:
-        shell(cluster, host, "! ls -d volume/set-aside-*")
+        shell(cluster, host, "test $(ls volume/key-* | wc -l) = 2 && ! ls -d volume/set-aside-*")
 
 
 @pytest.mark.network_faults  # For its user namespace.
@@ -170,6 +170,35 @@ def test_a_vm_on_the_bare_folders_and_one_on_the_late_volumes_both_go_on(start_c
     assert cluster.send("meanwhile", "digest 0 2000", patience=20) == digest
     cluster.wait_until_protected("meanwhile")
     assert not cluster.events(kind="replica_damaged")
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_replica_that_did_not_fit_is_moved_when_the_volume_is_mounted_again(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    confirmed = int(cluster.send("vm", "count"))
+    cluster.dev("kill", *MEMBERS)
+    to_volume = "mkdir volume; mount -t tmpfs -o size=200m keel volume; mv data/* volume"
+    on_hosts = [restart_with_mounts(cluster, host, to_volume) for host in MEMBERS]
+    cluster.create_vm("meanwhile", guest="probe", memory_mib=16, hosts=MEMBERS)
+    cluster.send("meanwhile", "scribble 0 2000 1 4096 1")
+    digest = cluster.send("meanwhile", "digest 0 2000")
+
+    def on_all(command):
+        lives = {host: len(cluster.events(kind="host_ready", host=host)) for host in MEMBERS}
+        for on_host in on_hosts:
+            on_host(command)
+        wait_for(lambda: all(len(cluster.events(kind="host_ready", host=host)) > lives[host]
+                             for host in MEMBERS), "new lives", 30)
+    mount = "mount --no-canonicalize --bind volume data"
+    on_all(f"fallocate -l $(($(df -B1 --output=avail volume | tail -1) - 4000000)) volume/ballast; {mount}")
+    for host in MEMBERS:
+        shell(cluster, host, "grep -q 'meanwhile stays under the mount' output.log")
+    on_all("rm volume/ballast; umount --no-canonicalize --lazy data")
+    assert cluster.send("meanwhile", "digest 0 2000", patience=20) == digest
+    on_all(mount)
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+    assert cluster.send("meanwhile", "digest 0 2000", timeout=10) == digest
 
 
 @open_bug("late-mount-sets-the-real-store-aside, with the volume mounted at the next start")

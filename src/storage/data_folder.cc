@@ -284,7 +284,7 @@ Result<std::string> DataFolder::mend() {
     held_.clear();
     // An unmount is how an operator reaches what had to stay under the mount, and must not empty the volume.
     const bool goes_back = folder_ == left_;
-    left_ = before;
+    left_ = goes_back ? std::nullopt : std::optional(before);
     const std::string moved = goes_back ? "" : bring_replicas_along();
     covered_.reset();
     served_.clear();

@@ -81,7 +81,7 @@ class DataFolder final : public FileSystem {
   const std::string owner_;
   std::shared_ptr<FileSystem> files_;
   Inode folder_;
-  std::optional<Inode> left_;            // The folder of the store that last gave way.
+  std::optional<Inode> left_;  // The folder of the store that gave way, until the path is back there.
   std::shared_ptr<FileSystem> covered_;  // While a change of the path is being mended: where this store lies,
   std::map<VmId, Progress> served_;      // and the replicas of it that VMs had filled.
   std::mutex mutex_;                     // Guards `held_`, and is never held while waiting for the disk.
