@@ -273,6 +273,17 @@ def test_a_restart_leaves_a_cordon_in_place_even_at_the_second_try(site):
     assert site.cluster.keel("status")["hosts"]["inactive"] == [{"host": "h5", "mode": "cordoned"}]
 
 
+def test_a_restart_keeps_a_removal_and_a_cordon_that_came_after_a_failed_try(site):
+    site.cluster.keel("host", "drain", "h5", replicas=True)
+    for failure in ("return 255", "kill $BASHPID"):
+        with pytest.raises(CommandFailed):
+            site.shell(f"ssh() {{ {failure}; }}\n(restart_host h4)")
+    site.cluster.keel("host", "cordon", "h4")
+    site.shell("restart_host h4; restart_host h5")
+    assert site.cluster.keel("status")["hosts"]["inactive"] == [
+        {"host": "h4", "mode": "cordoned"}, {"host": "h5", "mode": "removing"}]
+
+
 def test_a_member_that_has_lost_its_data_does_not_start_as_new(site):
     site.shell("await_members")
     site.signal(signal.SIGKILL, "lease1", "lease2")
