@@ -10,6 +10,6 @@ Read out of the code by a fixer, a model, as what was left of [a damaged index](
 
 **Cost.** One field, and up to a minute more of a pause when the page is nowhere. A host of 0.3.0 mends nothing and is not waited for.
 
-**What is left.** A sole survivor with a bad page is not recovered: that page exists nowhere, and the guest could not run without it.
+**What is left.** [A sole survivor with a bad page](recover-waited-for-a-damaged-survivor.md) is not recovered: that page exists nowhere, and the guest could not run without it.
 
 **Test.** `Damage.AForcedRecoveryWaitsForAFresherReplicaThatIsBeingMended`.

@@ -72,6 +72,41 @@ def test_an_export_that_meets_rot_waits_for_the_mending_and_succeeds(start_clust
     assert cluster.events(kind="replica_damaged", host="h1")
 
 
+def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
+    cluster.send("vm", "scribble 0 100 1 4096 1")
+    data = Path(cluster.servers["h1"]["data"]) / "data"
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    before = data.read_bytes()
+    cluster.send("vm", "write 0 0 100")
+    wait_for(lambda: replicas_are_equal(cluster, "vm"), "the images")
+    written = changed_blocks(before, data.read_bytes())
+    digest = cluster.send("vm", "digest 0 100")
+
+    def flip():
+        with data.open("r+b") as file:
+            at = written[len(written) // 2] + 2000
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+    cluster.dev("kill", "h2", "h3", wipe=True)
+    cluster.wait_for_vm("vm", lambda vm: vm["state"] == "paused", via=["h1"])
+    with ThreadPoolExecutor() as pool:
+        recovery = pool.submit(cluster.keel, "vm", "recover", "vm", accept_loss=True, timeout=60)
+        wait_for(lambda: cluster.events(kind="claimed", detail="forced"), "the force")
+        flip()
+        cluster.call("GET", "/v1/hosts/h1/replicas/vm", via=["h1"], patience=30)  # It reads every page.
+        with pytest.raises(CommandFailed, match="only replica is damaged.*import an export") as refusal:
+            recovery.result()
+    assert refusal.value.code == 3
+    with pytest.raises(CommandFailed, match="is damaged"):
+        cluster.keel("vm", "recover", "vm", accept_loss=True)
+
+    flip()
+    cluster.dev("heal")
+    assert cluster.send("vm", "read 0 100 100") == "0"
+    assert cluster.send("vm", "digest 100 100") == digest
+
+
 def test_a_host_whose_disk_has_stalled_still_stops(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=MEMBERS)

@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <deque>
 #include <random>
+#include <set>
 
 #include "api/errors.h"
 #include "net/tcp_health.h"
@@ -100,6 +101,13 @@ class ApiClient::Session {
   // The next call goes to another host, if any answers.
   void shun_front() {
     if (!choose(1)) leave_front();
+  }
+
+  void prefer(const std::set<HostId>& preferred) {
+    std::ranges::stable_partition(order_, [&](const Address& address) {
+      return std::ranges::any_of(
+          hosts_, [&](const auto& host) { return host.second == address && preferred.contains(host.first); });
+    });
   }
 
   void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
@@ -271,6 +279,16 @@ Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view r
 }
 
 void ApiClient::change_host() { session_->shun_front(); }
+
+void ApiClient::prefer_newest_hosts() {
+  const Result<Json> listed = get("/v1/hosts");
+  if (!listed) return;
+  std::map<uint64_t, std::set<HostId>> by_version;
+  for (const Json& host : listed->at("hosts")) {
+    if (host.at("up")) by_version[host.value("wire_version", uint64_t{0})].insert({host.at("name")});
+  }
+  if (by_version.size() > 1) session_->prefer(by_version.rbegin()->second);
+}
 
 Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
 

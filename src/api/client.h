@@ -64,6 +64,8 @@ class ApiClient {
 
   // Leaves the host that has been answering, as when it lacks the lease store.
   void change_host();
+  // The next calls go to a host of the newest release, if the profile lists one that is up.
+  void prefer_newest_hosts();
 
   Result<Json> get(std::string target);
   Result<Json> json(std::string method, std::string target);

@@ -2,6 +2,7 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/devices/import.h"
+#include "protocol/salvage.h"
 
 namespace keel::cli {
 namespace {
@@ -34,6 +35,7 @@ std::string describe_loss(const Json& plan) {
 
 Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/recover";
+  api.prefer_newest_hosts();  // An older one cannot read all that newer ones report of their replicas.
   const Result<Json> plan = api.get(target);
   if (!plan) return pass_on(plan);
   if (!options.accept_loss) {
@@ -50,6 +52,8 @@ Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
       return fail(Errc::conflict, "{}\nExport it and import it: the import lists the swaps that it lacks",
                   describe_state(now));
     }
+    if (word(now.at("reason")).find(kOnlyReplicaDamaged) != std::string::npos)
+      return fail(Errc::conflict, "{}", describe_state(now));
     const bool starting = now.at("state") == "starting" && now.at("reason") != kImportUnfinished;
     if (starting || !now.at("protected")) return describe_state(now);
     return now.at("stream_checked") ? Pending(kDone)

@@ -8,6 +8,9 @@
 
 namespace keel {
 
+// In the reason of a VM whose survivor turned out to be so after the force.
+inline constexpr std::string_view kOnlyReplicaDamaged = "its only replica is damaged";
+
 struct Salvage {
   HostId survivor;
   ReplicaStatus replica;

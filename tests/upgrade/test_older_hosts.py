@@ -1,10 +1,15 @@
 """What a host of 0.3.0 cannot know is not guessed."""
 
 import itertools
+import os
+import shutil
+import signal
+import time
 
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
+from harness.cluster import run
 from upgrade.servers import H1, H2, H3, H4, HOSTS
 from upgrade.test_rolling import site  # noqa: F401
 
@@ -36,3 +41,35 @@ def test_no_swap_is_kept_for_a_trace_while_an_older_host_could_miss_its_refusal(
     assert kept() == []
     site.cluster.keel("host", "raise-level")
     wait_for(kept, "the level to reach the primary")
+
+
+def test_an_older_host_is_not_asked_whether_a_vm_needs_force(site):  # noqa: F811
+    cluster = site.cluster
+    for host in (H1, H2, H3):
+        site.stop(host)
+        site.installed[host] = BUILD
+        site.start(host)
+        assert site.await_start(host)
+    cluster.create_vm("vm", guest="counter", hosts=[H1, H2, H3])
+    site.crash(H3, H4)
+    cluster.send("vm", "count", via=[H1])
+    for host in (H1, H2):
+        os.killpg(site.processes[host].pid, signal.SIGSTOP)
+        run("cp", "-a", site.folder(host) / "data", site.folder(host) / "old")
+        os.killpg(site.processes[host].pid, signal.SIGCONT)
+    cluster.send("vm", "count", via=[H1])
+    time.sleep(1)  # For etcd to hear of that commit.
+    site.crash(H1, H2)
+    for host in (H1, H2):
+        shutil.rmtree(site.folder(host) / "data")
+        (site.folder(host) / "old").rename(site.folder(host) / "data")
+    site.start(*HOSTS)
+    assert all(site.await_start(host) for host in HOSTS)
+    cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"], via=[H1])
+
+    for _ in range(30):  # The command draws its first host.
+        with pytest.raises(CommandFailed) as refusal:
+            cluster.keel("vm", "recover", "vm")
+        assert "needs no force" not in str(refusal.value)
+    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    assert cluster.send("vm", "count")

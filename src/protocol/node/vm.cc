@@ -1,6 +1,8 @@
 // A VM's part in messages and ticks.
 #include "protocol/node/vm.h"
 
+#include "protocol/salvage.h"
+
 namespace keel {
 namespace {
 
@@ -88,11 +90,11 @@ bool Vm::at_rest(Time now) const {
 void Vm::watch() {
   const VmRecord* known = record();
   if (known == nullptr || unwanted() || !replica_.votes()) return refresh_record();
-  // The only copy of the program is damaged. The VM has not run, and its creator was never told that it
-  // would.
-  if (!replica_.whole() && !known->forced &&
-      known->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
-    if (replica_.beyond_mending() && !swapping_ && context_.now() >= next_read_) bury(*known);
+  // The only copy is damaged, so no takeover could finish. Unless it was forced, the VM has not run, and its
+  // creator was never told that it would.
+  if (!replica_.whole() && known->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
+    if (!known->forced && replica_.beyond_mending() && !swapping_ && context_.now() >= next_read_)
+      bury(*known);
     return;
   }
   watchdog_.tick(*known);
@@ -200,6 +202,10 @@ ReplicaStatus Vm::replica_status() const {
   }
   if (!context_.trouble.empty()) {
     status.waiting = context_.trouble;
+  } else if (const VmRecord* forced = record();
+             forced != nullptr && forced->forced && !replica_.whole() &&
+             forced->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
+    status.waiting = fmt::format("{}: unless the disk reads again, import an export", kOnlyReplicaDamaged);
   } else if (!store_trouble_.empty() && (watchdog_.has_quorum() || record() == nullptr)) {
     status.waiting = store_trouble_;
   } else if (status.outdated_record) {
