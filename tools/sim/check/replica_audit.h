@@ -20,7 +20,10 @@ class ReplicaAudit {
 
   // Calls on the store, and their completions.
   void saved(const ReplicaMeta& meta);
-  bool has_void_mark() const { return latest_seating_.mark_is_void; }
+  // A void from under an earlier roster was about other members.
+  bool has_void_mark(uint64_t roster) const {
+    return latest_seating_.mark_is_void && latest_seating_.roster >= roster;
+  }
   void appending(Position position) { tip_ = position; }
   void appended(Position position);
   void cutting(CheckpointNumber last_kept);

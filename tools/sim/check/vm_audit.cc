@@ -20,7 +20,7 @@ void VmAudit::recorded(const VmRecord& record) {
   }
   if (record.members != record_.members) {
     if (!memberships_.empty() && !record_in_doubt_) memberships_.back().until = sim_.now();
-    memberships_.push_back({record.members});
+    memberships_.push_back({record.members, record.roster});
   }
   record_ = record;
   check_recoverable();
@@ -29,7 +29,7 @@ void VmAudit::recorded(const VmRecord& record) {
 void VmAudit::store_rebuilt() {
   record_in_doubt_ = false;
   for (Membership& membership : memberships_) membership.until = std::min(membership.until, sim_.now());
-  memberships_.push_back({record_.members});
+  memberships_.push_back({record_.members, record_.roster});
 }
 
 void VmAudit::appending(const HostId& host, const Checkpoint& checkpoint,
@@ -193,8 +193,8 @@ bool VmAudit::stored_on_majority(Position position, size_t least_copies) {
   const Duration cut_at = lineage_.find(position)->at;
   return std::any_of(memberships_.rbegin(), memberships_.rend(), [&](const Membership& membership) {
     const bool voided = std::ranges::all_of(membership.members, [&](const Member& member) {
-      return member.out || replica(member.host).has_void_mark() ||
-             replica(clone_of(member.host)).has_void_mark();
+      return member.out || replica(member.host).has_void_mark(membership.roster) ||
+             replica(clone_of(member.host)).has_void_mark(membership.roster);
     });
     const auto copies =
         static_cast<size_t>(std::ranges::count_if(membership.members, [&](const Member& member) {

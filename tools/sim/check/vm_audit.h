@@ -66,6 +66,7 @@ class VmAudit {
  private:
   struct Membership {
     std::vector<Member> members;
+    uint64_t roster = 0;
     Duration until = Duration::max();
   };
 

@@ -556,6 +556,18 @@ TEST_F(VoidMark, TwoGoodReplicasGoOnWithoutTheLeaseStore) {
   expect_resumes_with(confirmed);
 }
 
+TEST_F(VoidMark, TheMemberCountsOnlyOnceBothOthersHaveStoredTheVoid) {
+  const auto cut = drop(touching(C));
+  ASSERT_EQ(await(EventKind::member_out), &A);
+  world.leases.down = true;
+  drop(to(B) & a<Fence>());
+  lift(cut);
+  wait(1s);
+  drop(touching(B));
+  EXPECT_FALSE(answered(settle({&A}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(VoidMark, TheMemberThatMissedACommitDoesNotGoOnWithAnOldDisk) {
   const Request& confirmed = commit_without_b();
   A.lose_power();

@@ -411,6 +411,29 @@ TEST_F(OvertakenRebuild, FailsIfThatHappensAfterTheHostsLastAnswers) {
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 
+// Every host has confirmed that it holds still, so only the store can tell.
+TEST_F(OvertakenRebuild, WritesNothingIfItWakesAfterTheHostsLastAnswers) {
+  restore(world.leases.snapshot());
+  int answers = 0;
+  const auto late = hold(from(D) & to(E) & [&](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr &&
+           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt") && ++answers > 1;
+  });
+  E.rebuild({}, [this](const Result<Rebuilt>& result) { first = result; });
+  ASSERT_TRUE(within(10s, [&] { return answers > 1; }));
+  wait(50ms);
+  E.freeze();
+  lift(late);
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({.lost = {E.name}}, done); }));
+  ASSERT_TRUE(answered(settle({&A}), kPromised));
+  const VmRecord resumed = vm().record();
+  E.wake();
+  ASSERT_TRUE(within(20s, [&] { return first.has_value(); }));
+  EXPECT_FALSE(*first);
+  EXPECT_EQ(vm().record().revision, resumed.revision);
+  EXPECT_TRUE(answered(settle({&A}), kPromptly));
+}
+
 TEST_F(Restored, AVmThatWasStoppedSinceStaysStopped) {
   const auto snapshot = world.leases.snapshot();
   operate.set_running("vm", false);

@@ -110,7 +110,8 @@ class BadLink : public Sickness, public testing::WithParamInterface<Impairment> 
 };
 INSTANTIATE_TEST_SUITE_P(Each, BadLink,
                          testing::Values(Impairment{.delay = 400ms}, Impairment{.delay = 700ms},
-                                         Impairment{.loss = 0.35}, Impairment{.largest = 1500}));
+                                         Impairment{.loss = 0.35}, Impairment{.largest = 1500},
+                                         Impairment{.loss = 0.54}, Impairment{.loss = 0.73}));
 
 TEST_P(BadLink, ThePrimaryLetsGoInTimeAndOnce) {
   world.network.impair(A.index, GetParam());
@@ -437,6 +438,21 @@ TEST_F(SicknessUnderControl, ARepairGivesUpAHostThatThePrimaryCannotReach) {
 }
 
 TEST_F(SicknessUnderControl, AMoveGivesUpAHostThatThePrimaryCannotReach) {
+  for (Host* destination : {&B, &C, &D, &E}) {
+    if (destination->control().leading()) continue;
+    const auto cut = drop((from(A) & to(*destination)) | (from(*destination) & to(A)));
+    wait(1s);
+    Host& asked = destination == &B ? C : B;  // Either end of the cut would refuse at once.
+    asked.run([&] { asked.control().move("vm", destination->name, [](const auto&) {}); });
+    ASSERT_TRUE(within(1s, [&] { return vm().record().goal.primary.has_value(); }));
+    EXPECT_TRUE(within(8s, [&] { return !vm().record().goal.primary; })) << destination->name.value;
+    EXPECT_EQ(generation(), 1);
+    lift(cut);
+    wait(5s);
+  }
+}
+
+TEST_F(SicknessUnderControl, AMoveGivesUpAHostThatThePrimaryCannotFence) {
   Host& destination = D.control().leading() ? E : D;
   // The controller goes on hearing both, even if it is on A.
   drop(((from(A) & to(destination)) | (from(destination) & to(A))) & (a<Fence>() | a<Promise>()));
