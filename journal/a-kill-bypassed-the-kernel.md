@@ -18,3 +18,7 @@ touches a new page and only two frames are free, which the kernel needs for this
 
 **Tests.** `test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room`, `test_no_swap_is_dropped_for_want_of_room_or_at_the_end` as `greedy`, and `test_a_killed_program_leaves_no_robust_mutex_locked`.
 `test_a_kill_beside_a_silent_bank_keeps_the_swaps_that_wait_for_room` is expected to fail.
+
+**Why the host cannot take the whole backlog.** The kill must end the program while the outlet takes nothing, and the next program overwrites its memory. So the backlog would have to go into the VM's state image, which every release fixes at 64 MiB.
+A backlog may fill a sixteenth of the memory, which is 128 MiB in a VM of 2 GiB, and more lies unread in its connections. A higher limit on open swaps would move the loss and not end it, and was not tried.
+Without `--finish-within` the restart waits, and nothing is lost.

@@ -30,3 +30,7 @@ read its answers were parked and dropped: six in its books, one at the bank. An 
 The `unheeding` case of `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books` shows it.
 
 The two early bytes [now go only to a JVM](a-caller-got-one-byte.md), and [a caller like Tokio is asked](a-caller-that-had-not-read-was-paid.md) whether it waits.
+
+**Why no rule closes `unhurried`.** Take two programs that post a form after SIGTERM and wait. One exits only when it has the outcome. The other exits at a moment of its own, which may fall between the sending and its booking.
+Until that moment they make the same calls. So a kernel that sends the first one's swap sends the other's, and one that holds it fails every shutdown that needs a swap. A sent swap cannot be taken back,
+and putting the exit off was tried, above. To stop the guest's clock while a swap is open would cover an exit by a timer, but none after a computation. It was not tried.

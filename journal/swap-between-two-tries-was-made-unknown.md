@@ -18,3 +18,6 @@ is refused, and needs `--finish-within`. A held form that is sent twice and then
 **What is left.** A pause of over 4 s, and four times any before it, looks like a caller that has left for good. No bounded wait can tell them apart.
 
 **Tests.** `test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books`, as `hesitant` and `persistent`, and `test_a_service_that_never_comes_back_for_its_outcomes_is_restarted`. The case `sleepy` is expected to fail.
+
+**Why no rule closes `sleepy`.** For its first minute it makes the calls of `forgetful`: its swaps are sent, and their callers leave. Only its own memory says that it will come back. Whatever a restart does in that minute,
+it does to both. To refuse would be safe, but nothing would ever end the refusal of `forgetful`, whose swaps the manual lets go on without their callers.

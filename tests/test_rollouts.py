@@ -305,6 +305,14 @@ def test_the_old_file_takes_back_an_interrupted_rollout_that_hangs(c, declare):
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
 
 
+def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
+    c.keel("apply", declare(count=1), watch=0)
+    kill_apply_at_its_first_vm(c, declare("panics", count=1))
+    as_bad = declare(env={"FLAW": "panics", "KEY": "1"}, count=1)
+    assert refusal(c, "apply", as_bad, yes=True, watch=0.2)[0] == REFUSED
+    assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
+
+
 def test_a_health_path_that_waits_behind_a_silent_bank_condemns_no_release(c, declare):
     c.keel("apply", declare(count=1, health="/health"), watch=0)
     kill_apply_at_its_first_vm(c, file := declare("harmless", count=1, health="/health"))

@@ -144,9 +144,31 @@ class Rollout {
                     mark);
     }
     Result<> watched = watch.run();
-    if (watch.culprit() == nullptr) return watched;
-    fmt::print(stderr, "keel: taking back the interrupted rollout, because of {}\n", watch.complaint());
+    if (watched) watched = for_each("probing", untried_among(steps), &Rollout::probe_present);
+    const std::string why = watch.culprit() != nullptr ? watch.complaint() : std::exchange(failure_, {});
+    if (why.empty()) return watched;
+    fmt::print(stderr, "keel: taking back the interrupted rollout, because of {}\n", why);
     return for_each("going back", steps, &Rollout::withdraw);
+  }
+
+  // One running service of each group whose present release has no health path and has answered nothing well.
+  std::vector<const Step*> untried_among(std::vector<const Step*> steps) const {
+    std::set<const Declaration*> tried;
+    for (const Step* step : steps) {
+      if (const LatestReplies replies = latest_replies(step->now); replies.count > replies.errors)
+        tried.insert(step->declared);
+    }
+    std::erase_if(steps, [&](const Step* step) {
+      const VmSpec spec = as_it_runs(step->now).spec;
+      return options_.watch_s == 0 || spec.http_port == 0 || spec.health ||
+             step->now.at("state") != "running" || !tried.insert(step->declared).second;
+    });
+    return steps;
+  }
+
+  Result<> probe_present(ApiClient& api, const Step& step) {
+    const Result<> answer = probe_release(api, step.name, release_of(step.now));
+    return answer ? answer : judge_probe(api, step, answer.error());
   }
 
   Result<> withdraw(ApiClient& api, const Step& step) {
@@ -217,11 +239,15 @@ class Rollout {
       watch_.has_passed_probe(*step.declared);
       return {};
     }
-    if (may_pass(answer.error())) return pass_on(answer);
-    if (!answer.error().message.starts_with(kFailsProbe)) return {};
+    return judge_probe(api, step, answer.error());
+  }
+
+  Result<> judge_probe(ApiClient& api, const Step& step, const Error& error) {
+    if (may_pass(error)) return tl::unexpected(error);
+    if (!error.message.starts_with(kFailsProbe)) return {};
     const Result<> old = probe_release(api, step.name, mark_of(step).release);
     if (!old) return may_pass(old.error()) ? Result<>(pass_on(old)) : Result<>();
-    return blame(step, {Errc::conflict, answer.error().message + ", but not with the old release"});
+    return blame(step, {Errc::conflict, error.message + ", but not with the old release"});
   }
 
   RestartOptions restart_options(const Step& step) const {
