@@ -14,4 +14,4 @@ A deadline on epochs was rejected: a guest that is idle, or starved by its neigh
 
 **Test.** `test_a_runner_that_a_debugger_holds_does_not_keep_its_vm`.
 
-**Still open.** A runner that waits for a page counts as sound, so a disk whose reads hang while its writes work still silences the guest. The freezer of cgroup version 1 defers the kill too.
+**Still open.** The freezer of cgroup version 1 defers the kill. A runner that waits for a page counts as sound, so [hung reads](hung-reads-silenced-a-guest.md) have a rule of their own.

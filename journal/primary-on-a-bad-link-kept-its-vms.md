@@ -26,6 +26,4 @@ A primary over 250 ms from both backups, which are near each other, does not kee
 **Tests.** `BadLink.*`, `Sickness.AQuietPrimaryWhoseLargePacketsVanishLetsGo`, `AQuietVmLeavesAHungDisk`, `NorDoesItWaitForAnHeirThatIsCutFromTheLeaseStoreToo`,
 `StandIn.APrimaryOnASlowDiskHandsOverAndHoldsNothingBack` and `test_a_primary_behind_a_slow_link_lets_go`. For the opposite, `LinksThatAreAllSlowMoveNothing` and `DataThatStopsForAllMovesNothing`.
 
-Heavy loss and narrow links needed [more](a-lossy-primary-let-go-too-late.md).
-
-**Still open.** The test of a disk is a write, so one whose reads alone hang goes unnoticed. Neither the simulator nor the imitated disk can cause that, so it has no test.
+Heavy loss and narrow links needed [more](a-lossy-primary-let-go-too-late.md). So did [a disk whose reads alone hang](hung-reads-silenced-a-guest.md).

@@ -95,13 +95,20 @@ ImageServer::~ImageServer() {
   thread_.join();
 }
 
+Duration ImageServer::read_wait() const {
+  const Time now = Time::clock::now();
+  return now - std::min(now, read_began_.load());
+}
+
 void ImageServer::serve(const ReadPages& read, const ImageSizes& sizes) {
   for (PagesWanted wanted; !closing_;) {
     desk_->wait_out(PageDesk::kRunners, wanted.in_a_row != 0);
     if (closing_) return;
     wanted = desk_->wanted;
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler may not read the original again.
+    read_began_ = Time::clock::now();
     desk_->given = answer(wanted, read, sizes, desk_->pages.data());
+    read_began_ = Time::max();
     desk_->pass(PageDesk::kRunners);
   }
 }

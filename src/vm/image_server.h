@@ -24,11 +24,14 @@ class ImageServer {
   ImageServer& operator=(const ImageServer&) = delete;
   ~ImageServer();  // For when the runner is gone. It waits for a read that is under way.
 
+  Duration read_wait() const;  // The age of the read that is under way, if any.
+
  private:
   void serve(const ReadPages& read, const ImageSizes& sizes);
 
   const std::shared_ptr<PageDesk> desk_;
   std::atomic<bool> closing_ = false;
+  std::atomic<Time> read_began_ = Time::max();
   std::thread thread_;
 };
 

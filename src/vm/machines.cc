@@ -113,6 +113,8 @@ class RunnerMachine final : public Machine {
 
   bool is_idle() const override { return link_ != nullptr && link_->is_idle(); }
 
+  Duration read_wait() const override { return images_ ? images_->read_wait() : Duration{}; }
+
   void hold_swaps(bool hold) override {
     if (link_) link_->hold_swaps(hold);
   }

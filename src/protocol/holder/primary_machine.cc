@@ -16,6 +16,8 @@ namespace {
 // Both leave time for that within a failover's 3 s.
 constexpr int kRunnerTries = 3;
 constexpr Duration kRunnerStart = 1200ms;
+// A disk's reads can hang while its writes work. A busy one gives a few pages long before this.
+constexpr Duration kLongestRead = 1500ms;
 // Enough to keep a service busy for an epoch. The rest wait where another owner's can pass them.
 constexpr size_t kMostUnaccepted = 64;
 
@@ -76,7 +78,8 @@ bool Primary::images_ready() {
 }
 
 bool Primary::cannot_run() const {
-  if (!should_run() || (machine_ && started_)) return false;
+  if (!should_run()) return false;
+  if (machine_ && started_) return machine_->read_wait() > kLongestRead;
   return failures_ >= kRunnerTries || (machine_ && leased_ - launched_at_ > kRunnerStart);
 }
 

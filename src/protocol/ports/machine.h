@@ -127,7 +127,8 @@ class Machine {
   // How long the guest has run, or slept of its own will. Nothing if the machine cannot tell that from the
   // time for which its host has kept it waiting.
   virtual std::optional<Duration> own_time() const { return {}; }
-  virtual bool is_idle() const { return true; }  // It sleeps, and an input would wake it.
+  virtual bool is_idle() const { return true; }      // It sleeps, and an input would wake it.
+  virtual Duration read_wait() const { return {}; }  // How long one read of its images has been under way.
   // While this is set, a service's new swaps wait in its kernel, as they do when too many are open.
   virtual void hold_swaps(bool /*hold*/) {}
 };
