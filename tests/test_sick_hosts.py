@@ -6,7 +6,9 @@ import os
 import resource
 import signal
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from threading import Event, Thread
 
 import pytest
 from open_bugs import open_bug
@@ -19,6 +21,8 @@ from harness.processes import children_of
 MEMBERS = ["h1", "h2", "h3"]
 PROMISED_S = 3
 PTRACE_INTERRUPT = 0x4207
+PTRACE_SYSCALL = 24
+SYS_PREAD = "17"
 
 pytestmark = pytest.mark.network_faults
 
@@ -78,6 +82,48 @@ def test_a_runner_that_a_debugger_holds_does_not_keep_its_vm(start):
             pass
 
 
+@contextmanager
+def next_read_hung(thread):
+    """Holds the thread as it enters its next pread. The daemon's other threads go on."""
+    ptrace = ctypes.CDLL(None).ptrace
+    seized, held, over = Event(), Event(), Event()
+
+    def trace():  # The thread is let go when its tracer ends.
+        assert ptrace(PTRACE_SEIZE, thread, 0, 0) == ptrace(PTRACE_INTERRUPT, thread, 0, 0) == 0
+        seized.set()
+        while not over.is_set() and not held.is_set():
+            if os.waitpid(thread, WAIT_ALL | os.WNOHANG)[0] == 0:
+                time.sleep(0.001)
+            elif Path(f"/proc/{thread}/syscall").read_text().split()[0] == SYS_PREAD:
+                held.set()
+            else:
+                ptrace(PTRACE_SYSCALL, thread, 0, 0)
+        over.wait()
+    tracer = Thread(target=trace)
+    tracer.start()
+    try:
+        assert seized.wait(PROMISED_S)
+        yield held
+    finally:
+        over.set()
+        tracer.join()
+
+
+def test_a_primary_whose_reads_hang_lets_go(start_cluster):
+    cluster = start_cluster(hosts=3, stand_ins=True)
+    cluster.create_vm("reader", guest="probe", memory_mib=16, disk_mib=1, hosts=MEMBERS)
+    cluster.send("reader", "scribble 0 512 1 4096 1")
+    digest = cluster.send("reader", "digest 0 512")
+    cluster.keel("vm", "move", "reader", to="h2")  # Where the guest's pages are only on the disk.
+    cluster.wait_until_protected("reader")
+    daemon = cluster.server("h2")["pid"]
+    thread, = (int(name.parent.name) for pid in (daemon, *children_of(daemon))
+               for name in Path(f"/proc/{pid}/task").glob("*/comm") if name.read_text() == "keel-pages\n")
+    with next_read_hung(thread) as held:
+        assert cluster.send("reader", "digest 0 512", via=["h1"], timeout=PROMISED_S) == digest
+        assert held.is_set()
+
+
 def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
     cluster = start(hosts=6, racks=3)
     groups = [os.getpgid(cluster.server(host)["pid"]) for host in ("h1", "h4")]
@@ -91,6 +137,13 @@ def test_a_rack_that_is_lost_during_a_change_of_members_is_not_awaited(start):
         os.killpg(group, signal.SIGSTOP)
     cluster.dev("kill", "r1")
     assert pays(cluster, "h2", "h3")
+
+
+def test_a_move_that_is_given_up_says_so(start):
+    cluster = start(hosts=4)
+    cluster.dev("slow-disk", "h4", mib_per_s=0)  # Which it takes seconds to notice.
+    with pytest.raises(CommandFailed, match="given up because h4 was out of reach"):
+        cluster.keel("vm", "move", "teller", to="h4")
 
 
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):

@@ -19,7 +19,9 @@ Pending follow(const Json& vm, const Json& destination) {
       vm.at("state") == "running" || vm.at("state") == "stopped" || vm.at("state") == "exited";
   if (vm.at("primary") == destination) return steady ? Pending(kDone) : describe_state(vm);
   if (vm.at("goal").at("primary") != destination) {
-    return fail(Errc::conflict, "the move to {} was cancelled, or overtaken by a failover; {}",
+    return fail(Errc::conflict,
+                "the move to {0} was cancelled, overtaken by a failover, or given up because {0} was out of "
+                "reach, full or being drained; {1}",
                 word(destination), describe_state(vm));
   }
   for (const Json& replica : vm.at("replicas")) {
