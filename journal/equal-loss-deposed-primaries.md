@@ -10,8 +10,7 @@ A holder goes by how its own links have been for a while, but by the last half s
 
 ## Fix
 A backup reports its longest wait of the last 3 s. In one run of the case no primary then let go, and two lost their leases.
-The second case is open, and has no test: a holder's own queue on full links passes the bar for a narrow link, and its VMs go round the hosts. Two
-scenarios failed to show it. Taking that bar away would leave a primary on a narrow link silent again.
+The second case had [another cause](own-load-passed-for-a-bad-link.md).
 
 ## Test
 `Sickness.LinksThatAllLosePacketsMoveNothing`, which was not run without the fix.
