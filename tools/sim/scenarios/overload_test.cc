@@ -114,6 +114,24 @@ TEST_F(Overload, AQuietVmStaysQuickBesideWritersOnSlowDisks) {
   EXPECT_LT(to_ms(slowest_answer_in(5s)), 150);
 }
 
+// The case own-load-is-taken-for-a-bad-link-again, which the tester `distance`, a model, found.
+TEST_F(Overload, APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
+  for (int i = 0; i < 8; ++i) launch(fmt::format("writer{}", i), {A.name, B.name, C.name}, {4096, 4096});
+  for (Host& host : world.hosts) world.network.cap(host.index, 512 * KiB);
+  world.habits.pages = 8;
+  wait(10s);
+  EXPECT_EQ(count(EventKind::deposed), 0);
+}
+
+TEST_F(Overload, AWriterDoesNotOutrunASlowBackupThatHasNoSpare) {
+  launch_writers(1);
+  world.habits.pages = 32;
+  C.disk.queue = disk_of(512 * KiB);
+  for (const Duration end = world.sim.now() + 20s; world.sim.now() < end;)
+    ASSERT_TRUE(answered(clients.send("writer0", {.kind = Order::Kind::settle}, {&B}), kPromised));
+  EXPECT_LT(to_ms(outage_after_losing(A)), to_ms(kPromised));
+}
+
 TEST_F(Overload, AQuietVmStaysQuickWhileACopyGoesToItsSlowDisks) {
   launch("large", {D.name, E.name, A.name}, {4096, 32});
   world.habits.places = 4096;
