@@ -12,8 +12,11 @@ The tester `witness`, a model, found that one primary on a slow link then made e
 **A destination that the primary cannot reach** was never given up. That was often the controller that had just resigned. After 5 s the repair now goes to another host.
 So does a create, and a move is given up (`AMoveGivesUpAHostThatThePrimaryCannotReach`, `ACreateGivesUpAHostThatThePrimaryCannotReach`). A copy that an operator or rebalancing began is given up too.
 
-**Still open.** Such a controller's successor repairs some 17 s late, while a stand-in protects the VM. To ask the primary through another host would end that, but new goals would have to reach it
-by the same way, and that was not built. And a create waits for a primary whose disk hung in the last 3 s, since only that host has the program. `sim.open.ARepairDoesNotWaitForAnotherController` and
-`test_a_create_does_not_wait_for_a_disk_that_has_just_hung` are expected to fail.
+**Such a controller's successor repaired some 17 s late.** The controller now asks a silent holder again through a backup that hears it, as surveys of large fleets already go through relays.
+It uses only the VMs' states from that answer. The host still counts as away, or a controller that is cut from its own VM's backup would not replace it. A backup passes each announced record on to the holder.
+That costs a second survey, of up to 300 ms, in a round with such a holder, and up to two more messages for each announcement. A backup of 0.3.0 passes on no record.
+Two tests of resigning now drop the primary's report on every way, since one cut link no longer hides it.
 
-**Tests.** `SicknessUnderControl.ARepairGivesUpAHostThatThePrimaryCannotReach`, `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `AControllerCutFromAPrimaryMakesWay`, `APrimaryThatNoControllerHearsHoldsUpNoOtherRepair`, `test_a_spare_stands_in_for_a_second_lost_backup`.
+**Still open.** A create waits for a primary whose disk hung in the last 3 s, since only that host has the program. `test_a_create_does_not_wait_for_a_disk_that_has_just_hung` is expected to fail.
+
+**Tests.** `SicknessUnderControl.ARepairGivesUpAHostThatThePrimaryCannotReach`, `SicknessUnderControl.ASecondLostBackupGetsAStandInToo`, `ARepairDoesNotWaitForAnotherController`, `AControllerCutFromAPrimaryMakesWay`, `APrimaryThatNoControllerHearsHoldsUpNoOtherRepair`, `test_a_spare_stands_in_for_a_second_lost_backup`.

@@ -22,6 +22,15 @@ struct Repairs {
   bool heard = false;   // It hears the holder of some other VM that lacks a host.
 };
 
+// A backup that answered, and still hears the VM's holder.
+const Member* go_between(const Fleet& fleet, const VmRecord& vm) {
+  const auto found = std::ranges::find_if(vm.members, [&](const Member& member) {
+    const ReplicaStatus* replica = fleet.replica(vm, member);
+    return replica != nullptr && replica->waiting.empty();
+  });
+  return found == vm.members.end() ? nullptr : &*found;
+}
+
 Repairs repairs_of(const Fleet& fleet) {
   const auto is_up = [&](const HostId& name) {
     return fleet.host(name) != nullptr && fleet.host(name)->up();
@@ -31,12 +40,9 @@ Repairs repairs_of(const Fleet& fleet) {
     const FleetHost* holder = fleet.host(vm->holder);
     const auto serves = [&](const HostId& name) { return name == vm->holder || is_up(name); };
     if (vm->goal.deleted || holder == nullptr || std::ranges::all_of(vm->goal.hosts, serves)) continue;
-    const auto hears_it = [&](const Member& member) {
-      const ReplicaStatus* replica = fleet.replica(*vm, member);
-      return replica != nullptr && replica->waiting.empty();
-    };
-    repairs.heard = repairs.heard || holder->report;
-    repairs.missed = repairs.missed || (!holder->report && std::ranges::any_of(vm->members, hears_it));
+    const bool heard = holder->report || fleet.status(*vm) != nullptr;
+    repairs.heard = repairs.heard || heard;
+    repairs.missed = repairs.missed || (!heard && go_between(fleet, *vm) != nullptr);
   }
   return repairs;
 }
@@ -108,17 +114,38 @@ void Controller::start_round() {
   reading_ = true;
   in_round_.swap(for_next_round_);
   reader_.read(every_host, lifetime_.guard([this](const Result<FleetView>& read) {
-    if (!read) return give_up_round(read.error());
-    const FleetView& fleet = *read;
-    const bool filling =
-        std::ranges::any_of(fleet->hosts, [](auto& host) { return host.second.record.filling; });
-    const bool silent = std::ranges::any_of(fleet->hosts, [](auto& host) { return !host.second.report; });
-    list_if(filling, kPinKeyPrefix, [this, fleet, silent](const std::vector<Entry>& pins) {
-      list_if(silent, kLifeKeyPrefix, [this, fleet, pins](const std::vector<Entry>& lives) {
-        finish_round(fleet, read_pins(*fleet, pins), lost_hosts(lives));
-      });
-    });
+    read ? ask_through_backups(*read) : give_up_round(read.error());
   }));
+}
+
+// A repair goes by the holder's word. Its host still counts as away, and so is given nothing new.
+void Controller::ask_through_backups(const FleetView& fleet) {
+  std::map<HostId, HostId> relays;
+  for (const auto& vm : fleet->vms) {
+    const FleetHost* holder = fleet->host(vm->holder);
+    if (vm->goal.deleted || holder == nullptr || holder->report) continue;
+    const Member* backup = go_between(*fleet, *vm);
+    if (backup != nullptr && backup->host != config_.self.name) relays[vm->holder] = backup->host;
+  }
+  if (relays.empty()) return list_and_finish(fleet);
+  node_.survey_through(relays, kFleetSurveyWait,
+                       lifetime_.guard([this, fleet](std::map<HostId, HostReport>&& reports) {
+                         const auto fuller = std::make_shared<Fleet>(*fleet);
+                         for (auto& [name, report] : reports)
+                           fuller->hosts.at(name).relayed = std::move(report.vms);
+                         list_and_finish(fuller);
+                       }));
+}
+
+void Controller::list_and_finish(const FleetView& fleet) {
+  const bool filling =
+      std::ranges::any_of(fleet->hosts, [](auto& host) { return host.second.record.filling; });
+  const bool silent = std::ranges::any_of(fleet->hosts, [](auto& host) { return !host.second.report; });
+  list_if(filling, kPinKeyPrefix, [this, fleet, silent](const std::vector<Entry>& pins) {
+    list_if(silent, kLifeKeyPrefix, [this, fleet, pins](const std::vector<Entry>& lives) {
+      finish_round(fleet, read_pins(*fleet, pins), lost_hosts(lives));
+    });
+  });
 }
 
 void Controller::list_if(bool needed, std::string_view prefix,

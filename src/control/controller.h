@@ -34,6 +34,8 @@ class Controller {
 
   void check_hosts();
   void start_round();
+  void ask_through_backups(const FleetView& fleet);
+  void list_and_finish(const FleetView& fleet);
   void list_if(bool needed, std::string_view prefix, std::function<void(const std::vector<Entry>&)> use);
   void give_up_round(const Error& error);
   void finish_round(const FleetView& fleet, const Pins& pins, const std::set<HostId>& lost);

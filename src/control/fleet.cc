@@ -35,9 +35,10 @@ const VmRecord* Fleet::vm(const std::string& name) const {
 
 const VmStatus* Fleet::status(const VmRecord& vm) const {
   const FleetHost* holder = host(vm.holder);
-  if (holder == nullptr || !holder->report) return nullptr;
-  const auto found = std::ranges::find(holder->report->vms, vm.id, &VmStatus::id);
-  return found == holder->report->vms.end() ? nullptr : &*found;
+  if (holder == nullptr) return nullptr;
+  const std::vector<VmStatus>& held = holder->report ? holder->report->vms : holder->relayed;
+  const auto found = std::ranges::find(held, vm.id, &VmStatus::id);
+  return found == held.end() ? nullptr : &*found;
 }
 
 bool Fleet::current(const VmRecord& vm, const HostId& host) const {

@@ -14,6 +14,7 @@ namespace keel {
 struct FleetHost {
   HostRecord record;
   std::optional<HostReport> report;  // Nothing if it did not answer.
+  std::vector<VmStatus> relayed;     // What it then said of its VMs through one of their backups.
 
   bool up() const { return report && report->trouble.empty() && !report->disk_stalled; }
   // Whether it may be given a primary or a replica.

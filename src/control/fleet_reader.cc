@@ -5,7 +5,6 @@
 namespace keel {
 namespace {
 
-constexpr Duration kSurveyWait = 300ms;
 constexpr size_t kDecodedInATick = 512;
 constexpr size_t kMaxWaiting = 1024;
 
@@ -95,7 +94,7 @@ void FleetReader::survey(const Fleet& records, const Caller& caller) {
   std::set<HostId> asked = caller.scope(records);
   std::erase_if(asked, [&](const HostId& name) { return records.host(name) == nullptr; });
   const auto fleet = std::make_shared<Fleet>(records);
-  node_.survey({asked.begin(), asked.end()}, {}, kSurveyWait,
+  node_.survey({asked.begin(), asked.end()}, {}, kFleetSurveyWait,
                lifetime_.guard([fleet, done = caller.done](std::map<HostId, HostReport>&& reports) {
                  for (auto& [name, report] : reports) fleet->hosts.at(name).report = std::move(report);
                  done(fleet);

@@ -9,6 +9,8 @@
 
 namespace keel {
 
+inline constexpr Duration kFleetSurveyWait = 300ms;
+
 using FleetView = std::shared_ptr<const Fleet>;
 
 // Given the records, chooses the hosts to survey. The rest look silent. A command asks only those that it

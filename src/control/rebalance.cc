@@ -54,7 +54,9 @@ Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer) {
     }
     const auto pin = pins.find(vm->name);
     const bool pinned = pin != pins.end() && pin->second == vm->holder;
-    if (!pinned && status->fully_protected && status->state != VmState::halted) movable.push_back(vm);
+    if (!pinned && fleet.host(vm->holder)->report && status->fully_protected &&
+        status->state != VmState::halted)
+      movable.push_back(vm);
   }
 
   Rebalancing result;

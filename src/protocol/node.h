@@ -68,6 +68,9 @@ class Node {
   // holds still for a rebuild.
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
               std::function<void(std::map<HostId, HostReport>)> done, bool when_held = false);
+  // The same, of hosts that this one may not reach. Each is asked through the host that it maps to.
+  void survey_through(const std::map<HostId, HostId>& relays, Duration wait,
+                      std::function<void(std::map<HostId, HostReport>)> done);
   // The newest record that this host has seen, if any. For when the lease store is down.
   const VmRecord* known_record(const std::string& name) const;
   // The lease store, less the VMs' records of one that has gone back (guarded_store.h).

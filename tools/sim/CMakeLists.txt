@@ -19,7 +19,9 @@ set_tests_properties(sim.seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
 # Known issues, and so expected to fail.
 foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForABackupThatHasJustSlowed
-              AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController)
+              AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind
+              AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining
+              AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
   add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})
   set_tests_properties(sim.open.${issue} PROPERTIES WILL_FAIL TRUE)
 endforeach()

@@ -119,6 +119,10 @@ void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, 
   parts_->surveys.start(hosts, only_vm, wait, std::move(done), when_held);
 }
 
+void Node::survey_through(const std::map<HostId, HostId>& relays, Duration wait, Surveys::Done done) {
+  parts_->surveys.start_through(relays, wait, std::move(done));
+}
+
 const VmRecord* Node::known_record(const std::string& name) const {
   return parts_->context.directory.find(name);
 }

@@ -28,6 +28,14 @@ void call_witnesses(Context& context, const VmRecord& record) {
   for (const HostId& host : hosts | std::views::take(kWitnesses)) context.send(host, Witness{});
 }
 
+// Whoever has changed a goal, as the controller does, may be cut from the holder that is to pursue it.
+void pass_to_holder(Context& context, const HostId& from, const Announce& announce) {
+  const VmRecord& record = announce.record;
+  if (from != record.holder && record.holder != context.self() &&
+      record.member_on(context.self()) != nullptr && !context.peers[record.holder].silent(context.now()))
+    context.send(record.holder, announce);
+}
+
 }  // namespace
 
 Node::Parts::Parts(NodeConfig config, Ports ports, Recovered recovered)
@@ -228,7 +236,10 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  },
                  [&](Witness&) { lives.note_news(); },
                  [&](Where& m) { context.directory.compare(from, m); },
-                 [&](Announce& m) { context.directory.learn(m.record); },
+                 [&](Announce& m) {
+                   pass_to_holder(context, from, m);
+                   context.directory.learn(m.record);
+                 },
                  [&](OneOf<Submit, Submitted, Restarting, Remind, Missing, Declined> auto& m) {
                    router.on(from, std::move(m));
                  },

@@ -33,6 +33,16 @@ class Surveys {
     }
   }
 
+  void start_through(const std::map<HostId, HostId>& relays, Duration wait, Done done) {
+    if (relays.empty()) return done({});
+    Open& open = open_[++last_call_];
+    open = {{last_call_, {}, context_.self()}, {}, {}, {}, context_.now() + wait, std::move(done)};
+    for (const auto& [host, relay] : relays) {
+      open.awaited.insert(host);
+      context_.send(relay, Survey{last_call_, {}, context_.self(), {host}});
+    }
+  }
+
   void on(const HostId& from, const Survey& survey, std::optional<HostReport> report) {
     Survey onward = survey;
     onward.others.clear();

@@ -309,6 +309,39 @@ TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForACopy) {
   EXPECT_LT(request.took(), kPromised);
 }
 
+TEST_F(LargeWrites, DISABLED_APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow) {
+  world.leases.latency = 1s;
+  wait(2s);
+  world.network.cap(A.index, 64 * KiB);
+  EXPECT_TRUE(answered(write_much(), kPromised + 2 * world.leases.latency));
+}
+
+TEST_F(Sickness, DISABLED_AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
+  world.leases.rule = [&](const HostId&, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    if (record && std::ranges::any_of(record->members, &Member::out)) world.leases.down = true;
+    return world.leases.down ? Fate::drop : Fate::pass;
+  };
+  const auto away = drop(touching(C));
+  ASSERT_TRUE(within(kPromised, [&] { return world.leases.down; }));
+  lift(away);
+  wait(3s);
+  B.lose_power();
+  EXPECT_TRUE(answered(settle({&A}), kPromised));
+}
+
+TEST_F(Sickness, DISABLED_AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
+  world.leases.rule = [&](const HostId&, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    if (!record || record->member_on(D.name) == nullptr) return Fate::pass;
+    world.sim.after(0ns, [&] { A.lose_power(), D.lose_power(); });
+    return Fate::drop;
+  };
+  operate.set_hosts("vm", {A.name, B.name, D.name});
+  ASSERT_TRUE(within(10s, [&] { return !D.up(); }));
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
 TEST_F(Sickness, LinksThatAllLosePacketsMoveNothing) {
   for (Host& host : world.hosts) world.network.impair(host.index, {.loss = 0.08});
   for (int i = 0; i < 300; ++i, wait(100ms)) settle({&B});
@@ -333,6 +366,13 @@ TEST_F(Sickness, DataThatStopsForAllMovesNothing) {
     lift(stopped);
   }
   EXPECT_EQ(generation(), 1);
+}
+
+// By whichever way it comes.
+Match report_of(const Host& host) {
+  return [&host](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr && packet.as<Surveyed>()->host == host.name;
+  };
 }
 
 class SicknessUnderControl : public Sickness {
@@ -392,6 +432,13 @@ TEST_F(SicknessUnderControl, APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMus
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(SicknessUnderControl, DISABLED_AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank) {
+  world.leases.cut_off = {A.name};
+  world.bank.cut_off = {B.name};
+  C.lose_power();
+  EXPECT_TRUE(protected_within(world.setup.repair_after + 20s, C));
+}
+
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
   // The controller has no part in the VM, and the lost host none in any other.
@@ -399,11 +446,12 @@ TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
   if (!apart) launch("other", {D.name, E.name, (&controller == &A ? B : A).name});
   Host& primary = apart ? A : D;
   drop((from(primary) & to(controller)) | (from(controller) & to(primary)));
+  drop(report_of(primary) & to(controller));
   (apart ? C : E).lose_power();
   EXPECT_TRUE(within(15s, [&] { return !controller.control().leading(); }));
 }
 
-TEST_F(SicknessUnderControl, DISABLED_ARepairDoesNotWaitForAnotherController) {
+TEST_F(SicknessUnderControl, ARepairDoesNotWaitForAnotherController) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
   std::vector<Host*> others{&A, &B, &C, &D, &E};
   std::erase(others, &controller);
@@ -414,6 +462,9 @@ TEST_F(SicknessUnderControl, DISABLED_ARepairDoesNotWaitForAnotherController) {
     return std::ranges::count(vm("other").record().goal.hosts, others[2]->name) == 0;
   };
   EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 5s));
+  // The holder has heard of the new goal, too.
+  EXPECT_TRUE(within(kPromised, [&] { return vm("other").record().member_on(others[2]->name) == nullptr; }));
+  EXPECT_TRUE(controller.control().leading());
 }
 
 TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {
@@ -424,7 +475,7 @@ TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {
   for (Host* host : {others[2], others[3]}) host->disk.files->set_full(true);
   wait(5s);
   launch("stuck", {controller.name, others[0]->name, others[1]->name});
-  drop(from(*others[2]) & to(controller) & a<Surveyed>());
+  drop(report_of(*others[2]) & to(controller));
   others[0]->lose_power();
   EXPECT_TRUE(within(world.setup.repair_after + 25s, [&] { return !controller.control().leading(); }));
 }
