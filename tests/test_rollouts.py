@@ -305,6 +305,15 @@ def test_the_old_file_takes_back_an_interrupted_rollout_that_hangs(c, declare):
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
 
 
+def test_the_old_file_takes_back_an_interrupted_overwrite(c, declare, program):
+    files = {"shop": program.read_bytes(), "fee": b"5"}
+    c.keel("apply", good := declare(files=files, count=1), watch=0)
+    ask(c, "shop-1", "/write?6")
+    kill_apply_at_its_first_vm(c, declare("panics", files | {"fee": b"7"}, overwrite=["/app/fee"], count=1))
+    c.keel("apply", good, yes=True, watch=0.2)
+    assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee=6 TOKEN= KEY=", {})
+
+
 def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("panics", count=1))

@@ -69,6 +69,11 @@ Result<bool> has_other_files(ApiClient& api, Step& step) {
   const std::optional<RootOptions> options = step.root_options();
   if (!options) return false;
   const Result<RootCheck> check = check_root(api, step.name, *declared.root, *options);
+  // An interrupted rollout may go back first, and the root is compared again before it is sent.
+  if (const auto mark = Mark::on(step.now); mark && !check && check.error().code == Errc::conflict) {
+    if (mark->release == 0 || mark->is_release_of(step.now)) step.obstacle = check.error().message;
+    return true;
+  }
   // A host that is yet to be upgraded cannot compare files.
   if (!check) return check.error().code == Errc::not_found ? Result<bool>(true) : pass_on(check);
   if (!check->conflicts.empty()) step.obstacle = conflict_message(check->conflicts);
