@@ -13,3 +13,6 @@ Suspected by a developer, a model, from reading [an earlier fix](held-calls-were
 **Cost.** That read fails with `EAGAIN`, which a caller on Linux must expect too.
 
 **Test.** `test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading`. Tokio itself was not run.
+
+**Found afterwards** by the tester `apply`, a model, with `edge-triggered-caller`: the same with a socket that blocks, where no false alarm can be given. Its `epoll` asked for input alone, which no runtime that adds
+every socket is known to do. That now counts as waiting, and gets no alarm. The test's case `input` shows it.

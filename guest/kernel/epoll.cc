@@ -32,8 +32,9 @@ class Epoll final : public File {
       return -ELOOP;
     Item& item = known ? items_.at(key) : add(key, file);
     item.event = event;
-    // Go adds every socket so, from its start.
-    item.changes.standing = (event.events & EPOLLET) != 0 || (event.events & EPOLLIN) == 0;
+    // Go, Tokio and Asio add every socket from its start, edge-triggered and for more than input.
+    const bool for_life = (event.events & EPOLLET) != 0 && (event.events & (EPOLLOUT | EPOLLPRI)) != 0;
+    item.changes.standing = for_life || (event.events & EPOLLIN) == 0;
     item.armed = true;
     queue(item);
     return 0;

@@ -3,12 +3,14 @@
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
 // aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
 // /frozen/COUNT posts one, and another at SIGTERM from a thread that then gets no further than one read.
-// /single/COUNT does the same, but its thread posts a third if that read has the whole head. So does
-// /java/COUNT. /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a
-// moment. /spent/COUNT posts on two connections, uses up the memory, and aborts. /random/COUNT gives them
-// random numbers, and waits for every 500th outcome. /full/COUNT first uses up the memory, and then waits for
-// every 50th outcome. /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside
-// a system call. /pipes/COUNT leaves the kernel's own buffers to touch it.
+// /single/COUNT and /java/COUNT do the same, but the thread posts a third if that read has the whole head.
+// /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a moment.
+// /spent/COUNT posts on two connections, uses up the memory, and aborts.
+// /input/COUNT is like /edge, but waits for input alone, on a socket that blocks.
+// /random/COUNT gives them random numbers, and waits for every 500th outcome.
+// /full/COUNT first uses up the memory, and then waits for every 50th outcome.
+// /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
+// /pipes/COUNT leaves the kernel's own buffers to touch it.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -90,11 +92,12 @@ static void* post_and_read_once(void* unused) {
 }
 
 // It tries no read until epoll says that there is input.
-static void post_and_await_edge(void) {
+static void post_and_await_edge(int alone) {
   const int outlet = post_swaps(1, 1, 1);
   const int epoll = epoll_create1(0);
-  struct epoll_event event = {EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET};
-  if (fcntl(outlet, F_SETFL, O_NONBLOCK) != 0 || epoll_ctl(epoll, EPOLL_CTL_ADD, outlet, &event) != 0)
+  struct epoll_event event = {EPOLLIN | EPOLLET | (alone ? 0 : EPOLLOUT | EPOLLRDHUP)};
+  if (fcntl(outlet, F_SETFL, alone ? 0 : O_NONBLOCK) != 0 ||
+      epoll_ctl(epoll, EPOLL_CTL_ADD, outlet, &event) != 0)
     abort();
   char response[256];
   while (epoll_wait(epoll, &event, 1, 100) == 1) {
@@ -119,7 +122,8 @@ int main(void) {
     const int freezes = strcmp(kind, "frozen") == 0;
     const int java = strcmp(kind, "java") == 0;
     const int single = java || strcmp(kind, "single") == 0;
-    const int edge = strcmp(kind, "edge") == 0;
+    const int alone = strcmp(kind, "input") == 0;
+    const int edge = alone || strcmp(kind, "edge") == 0;
     const int pays_twice = freezes || single || edge;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
@@ -133,7 +137,7 @@ int main(void) {
       pthread_t thread;
       if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
-      if (edge) post_and_await_edge();
+      if (edge) post_and_await_edge(alone);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }
