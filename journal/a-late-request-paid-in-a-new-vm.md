@@ -38,3 +38,15 @@ and `test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away`.
 
 **Found afterwards** by the tester `crowds`, a model, with `forgets-starve-other-clients`. Any forget began a new era, so a loop of them kept every other client of a distant host out for as long as it ran.
 The primary now knows which of 1,024 groups of names each forget was in, and only a request of that group goes round again. `Disaster.ForgettingOtherClientsHoldsNoRequestUp` shows it.
+
+## A primary of 0.3.0
+It reports no forgets, so a new host in front of it probes every connection that has been quiet for 200 ms. That costs such a request about 50 ms, until that primary is upgraded.
+A request that is delayed *between* the two hosts is already on its way to released code, which runs whatever arrives. No later release can change that.
+`test_a_late_request_does_not_run_again_after_an_old_primary_forgets` in tests/upgrade/test_older_hosts.py has both hops, and the second is expected to fail.
+
+## Why the proxy stays
+Take two runs in which a request crosses a proxy just after a forget. In one it was sent before, and its caller has closed, but the close is still on the link. In the other a caller has just sent it, and waits.
+The host gets the same bytes at the same times, and the proxy's kernel answers each probe. A plain client sends nothing while it waits: TLS lets it put off its answer to a key update until its next write.
+So the host runs both or refuses both, and the second is what a forget is for. Refusing once, so that a live caller comes again, would turn sound requests away after every forget and failover, and
+shows nothing where the proxy ends TLS. Only the request can tell the two apart, as `Keel-Vm-Id` does for a VM that is made again.
+`test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_client_is_forgotten` in tests/test_calls.py is expected to fail.

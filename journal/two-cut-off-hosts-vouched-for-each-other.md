@@ -8,7 +8,7 @@ Found by the tester `repeats`, a model. Case: `two-hosts-cut-off-together-serve-
 
 **Fix.** Without the store a host needs a majority: of the hosts of the VM in question, or of all hosts. It asks them when a request comes. A VM that runs has such a
 majority, so it still serves. The command makes sure that each majority has a host that knows, and exits with 5 where it cannot: two hosts of a VM cannot tell a cut from the loss
-of all the others. A second check at the primary was the other idea. It does nothing when the primary is one of the pair or runs 0.3.0, and needs a new field.
+of all the others. A second check at the primary was the other idea. It does nothing when the primary is one of the pair or runs 0.3.0, and needs a new field. [It was added later](a-revoked-payment-was-made-as-a-cut-healed.md).
 
 **Why the rest stays.** Take two runs in which two of a VM's hosts hear nobody else from some moment on. In one, all other servers have died. In the other they are cut off, and take a revocation. The two hosts get the same messages in both.
 In the first they must serve, for however long: a running VM needs only two replicas and no lease store. So they serve in the second. The same holds for most hosts. A list that expires without the lease store

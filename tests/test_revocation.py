@@ -18,8 +18,9 @@ from harness.api import Api, tls_context
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
 from open_bugs import open_bug
+from test_calls import dropping
 
-REFUSED = 3
+REFUSED, UNKNOWN = 3, 5
 
 
 def issue(cluster, name, **options):
@@ -127,7 +128,9 @@ def test_without_the_lease_store_commands_find_a_host_that_has_only_just_joined(
     assert '"h4"' in run(BUILD / "bin/keel", "--json", "--profile", profile, "events", "--host", "h4")
 
     cluster.dev("kill", "h4")
-    assert keel("--profile", profile, "cert", "revoke", "client:west")["hosts_down"] == ["h4"]
+    with pytest.raises(CommandFailed, match="h4 does not, and the lease store") as unsure:
+        keel("--profile", profile, "cert", "revoke", "client:west")  # The two may only be cut off, together.
+    assert unsure.value.code == UNKNOWN
     assert keel("--profile", profile, "audit")["silent_hosts"] == ["h4"]
     cluster.dev("restart", "lease-store", "h4")
 
@@ -186,7 +189,6 @@ def test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_othe
     assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
 
 
-@open_bug("a revoked payment that a cut-off pair holds is now and then made as the cut heals")
 @pytest.mark.network_faults
 def test_a_pair_that_is_cut_off_keeps_no_revoked_payment_for_later(start_cluster):
     cluster = start_cluster(hosts=5, stand_ins=True)
@@ -206,6 +208,47 @@ def test_a_pair_that_is_cut_off_keeps_no_revoked_payment_for_later(start_cluster
     assert cluster.send("teller", "count", via=["h4"]) == "settled 0 refused 0"
 
 
+@pytest.mark.network_faults
+def test_a_pair_that_has_heard_of_few_hosts_gets_no_revoked_payment_past_the_primary(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    east = issue(cluster, "east")
+    cluster.dev("kill", "h2", "h3")
+    for host in ("h2", "h3"):
+        cluster.keel("host", "remove", host)
+    for host in ("h4", "h5"):
+        wait_for(lambda: len(cluster.get("/v1/hosts", via=[host])["hosts"]) == 3, "two hosts to be forgotten")
+    cluster.dev("partition", "h4", "h5", from_=["h2", "h3", "lease-store"])
+    cluster.dev("restart", "h2", "h3")
+    target = "/v1/vms/teller?memory_mib=16&hosts=h1,h2,h3"
+    created = cluster.call("PUT", target, (BUILD / "guests/settle").read_bytes(), via=["h1"], patience=30)
+    assert created.status == 201
+    cluster.wait_until_protected("teller", via=["h1"])
+    assert status(cluster, east, "h4", "PUT", "/v1/vms/teller/inbox/east/1") == 200
+
+    # Only the way to h1's API, by which they would hear of it, is cut.
+    address, port = cluster.servers["h1"]["address"].split(":")
+    pair = ", ".join(cluster.servers[host]["address"].split(":")[0] for host in ("h4", "h5"))
+    with dropping("wall", f"ip saddr {{ {pair} }} ip daddr {address} tcp dport {port}"):
+        assert cluster.call("POST", "/v1/revocations?holder=client:east", via=["h1"]).status == 200
+        time.sleep(3.2)
+        link = HTTPSConnection(cluster.servers["h4"]["address"], context=tls_context(east), timeout=30)
+        with closing(link):
+            link.request("PUT", "/v1/vms/teller/inbox/east/2", b"settle stolen paid")
+            assert link.getresponse().status in (403, 503)
+    assert cluster.send("teller", "count", via=["h1"]) == "settled 0 refused 0"
+
+
+def test_the_command_does_not_succeed_while_any_two_hosts_are_silent(start_cluster):
+    """They may have heard of only one other."""
+    cluster = start_cluster(hosts=5)
+    wait_for(lambda: len(cluster.get("/v1/hosts")["hosts"]) == 5, "the hosts to meet")
+    cluster.dev("kill", "h4", "h5")
+    with pytest.raises(CommandFailed, match="vouch for each other") as unsure:
+        cluster.keel("cert", "revoke", "client:east")
+    assert unsure.value.code == UNKNOWN
+    cluster.dev("restart", "h4", "h5")
+
+
 def test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revocation(start_cluster):
     cluster = start_cluster(hosts=5, stand_ins=True)
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
@@ -220,7 +263,7 @@ def test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revoc
     wait_for(lambda: cluster.get("/v1/vms/teller")["protected"], "the replicas")
 
     cluster.dev("kill", "h1", "h2")
-    with pytest.raises(CommandFailed, match="two hosts of teller"):
+    with pytest.raises(CommandFailed, match="h1, h2 do not"):
         cluster.keel("cert", "revoke", "client:east")
     cluster.dev("restart", "h1", "h2")
 

@@ -21,37 +21,47 @@ struct Options {
   WaitOptions wait;
 };
 
-// etcd's gates and the banks answer no question about it, and have learnt of it in that time.
+// etcd's gates and the banks do not say what they know, and have learnt of it in that time.
 bool calls_other_servers(const std::string& holder) {
   const Role role = parse_holder(holder)->role;
   return role == Role::host || role == Role::etcd || role == Role::operator_;
 }
 
-// Silent hosts may only be cut off. A majority of them, or of one VM's, would vouch for each other.
-Result<> check_minority(ApiClient& api, const std::set<std::string>& down, size_t hosts) {
-  if (down.size() < 2) return {};
-  const auto unsure = [&](const std::string& which) {
-    return fail(
-        Errc::unknown,
-        "the revocation is in force on every host that answers. {} do not, and {}: if they still run, "
-        "they accept the certificate until they reach the others",
-        some_of(down), which);
-  };
-  if (2 * down.size() > hosts) return unsure("are most of the hosts");
-  const Result<Json> listed = api.get("/v1/vms");
-  if (!listed) return unsure("may be most of a VM's hosts");
-  for (const Json& vm : listed->at("vms")) {
-    const auto silent = [&](const Json& replica) { return down.contains(replica.at("host")); };
-    if (std::ranges::count_if(vm.at("replicas"), silent) >= 2)
-      return unsure(fmt::format("include two hosts of {}", word(vm.at("name"))));
+// Whether a host that knows of the revocation finds all that it knows in the lease store.
+Result<bool> is_stored(EveryHost& hosts) {
+  bool stored = false;
+  for (const auto& [host, address] : hosts.addresses()) {
+    if (hosts.down.contains(host)) continue;
+    hosts.ask(host, "/revocations?stored=1", 2s, [&](const Result<std::string>& body) {
+      const Result<Json> answer = body.and_then(parse_json);
+      stored = stored || (answer && answer->value("stored", false));
+    });
   }
-  return {};
+  return hosts.wait().map([&] { return stored; });
 }
 
-// A member with no gate takes any key that the authority has signed.
-Result<> check_gates(EveryHost& hosts) {
+// Silent hosts may only be cut off, and so may the lease store. Two may be most of a VM's hosts, or of all
+// that they have heard of so far, and nobody else can tell which those are.
+Result<> check_silent(const std::set<std::string>& down, bool stored) {
+  if (down.empty() || (down.size() == 1 && stored)) return {};
+  if (down.size() == 1) {
+    return fail(
+        Errc::unknown,
+        "the revocation is in force on every host that answers. {} does not, and the lease store is not "
+        "known to have it: if those two still reach each other, that host accepts the certificate",
+        some_of(down));
+  }
+  return fail(Errc::unknown,
+              "the revocation is in force on every host that answers. {} do not: if they still run, they may "
+              "vouch for each other and accept the certificate until they reach the others",
+              some_of(down));
+}
+
+// A member with no gate takes any key that the authority has signed, and so does an old bank.
+Result<> check_other_servers(EveryHost& hosts, const std::string& holder) {
   bool told = false;
   std::set<std::string> bare;
+  std::set<std::string> old_banks;
   for (const auto& [host, address] : hosts.addresses()) {
     if (hosts.down.contains(host)) continue;
     hosts.ask(host, "/revocations?gates=1", 5s, [&](const Result<std::string>& body) {
@@ -61,9 +71,16 @@ Result<> check_gates(EveryHost& hosts) {
       for (const auto& [member, gated] : answer->at("gates").items()) {
         if (gated == false) bare.insert(member);
       }
+      for (const Json& bank : answer->value("old_banks", Json::array())) old_banks.insert(word(bank));
     });
   }
   if (Result<> answered = hosts.wait(); !answered) return answered;
+  if (!old_banks.empty() && parse_holder(holder)->role != Role::etcd) {
+    return fail(Errc::unknown,
+                "the revocation is in force on every host that answers, but the bank at {} is of an earlier "
+                "release, and accepts the certificate: finish the runbook's rolling upgrade",
+                some_of(old_banks));
+  }
   if (told && bare.empty()) return {};
   return fail(Errc::unknown,
               "the revocation is in force on every host that answers, but {}. A member with no gate accepts "
@@ -101,9 +118,9 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
   std::set<std::string>& down = (*hosts)->down;
   std::set<std::string> unsure = (*hosts)->up;
   unsure.insert(down.begin(), down.end());
-  const size_t host_count = unsure.size();
   const Time spread_at = steady_now() + kSpreading;
   std::optional<Time> all_know_at;
+  bool stored = false;
   const auto look = [&]() -> Pending {
     for (const std::string& host : unsure) {
       (*hosts)->ask(host, "/revocations", 2s, [&, host](const Result<std::string>& body) {
@@ -119,15 +136,23 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
     if (const Result<> answered = (*hosts)->wait(); !answered) return pass_on(answered);
     if (!unsure.empty()) return "not yet in force on " + some_of(unsure);
     all_know_at = all_know_at.value_or(steady_now());
+    if (down.size() == 1 && !stored) {
+      const Result<bool> found = is_stored(**hosts);
+      if (!found) return pass_on(found);
+      stored = *found;
+      if (stored) all_know_at = steady_now();
+    }
     if (down.empty() && steady_now() < spread_at && calls_other_servers(revocation.at("holder")))
       return "waiting for etcd and the bank to learn of it";
     if (down.empty() || steady_now() > *all_know_at + kRevocationsTrusted) return kDone;
     return fmt::format("waiting until {} can no longer go by an older list", some_of(down));
   };
   return wait_for(wait, look)
-      .and_then([&] { return check_minority(api, down, host_count); })
-      .and_then(
-          [&] { return calls_other_servers(revocation.at("holder")) ? check_gates(**hosts) : Result<>(); })
+      .and_then([&] { return check_silent(down, stored); })
+      .and_then([&] {
+        const std::string holder = revocation.at("holder");
+        return calls_other_servers(holder) ? check_other_servers(**hosts, holder) : Result<>();
+      })
       .map([&] { return down; });
 }
 

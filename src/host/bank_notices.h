@@ -1,9 +1,13 @@
 // Tells the banks that trust the cluster's authority which of their callers are revoked.
 #pragma once
 
+#include "api/json.h"
 #include "host/services.h"
 
 namespace keel::host {
+
+// Gives the addresses at which a keel-bank answers that is too old to heed revocations. On the core thread.
+void ask_for_old_banks(const Services& services, Duration patience, const std::function<void(Json)>& done);
 
 // For the core thread.
 class BankNotices {

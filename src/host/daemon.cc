@@ -192,6 +192,10 @@ class Daemon : Observer {
     const auto receive = [this](const HostId& from, Message message) {
       addresses_->notice(message);
       if (const HostRecord* host = addresses_->find(from)) beats_->notice(from, host->peer_address, message);
+      if (const auto* submit = std::get_if<Submit>(&message)) {
+        if (const Result<> valid = check_sender(tls_.revocations(), submit->submission); !valid)
+          return addresses_->send(from, Submitted{submit->call, valid.error()});
+      }
       node_->receive(from, std::move(message));
     };
     Result<std::unique_ptr<PeerNetwork>> peers;

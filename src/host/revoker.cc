@@ -62,16 +62,36 @@ bool allowed_while_behind(const ApiRoute& route, const HttpRequest& request) {
 
 void list(const Services& services, const Exchange& exchange) {
   Json all = Json::array();
-  for (const Revocation& revocation : services.tls.revocations().list()) all.push_back(json_of(revocation));
+  const std::set<Revocation> known = services.tls.revocations().list();
+  for (const Revocation& revocation : known) all.push_back(json_of(revocation));
+  const Result<uint64_t> with_store = exchange.number("stored", 0);
+  if (!with_store) return exchange.refuse(with_store.error());
+  if (*with_store != 0) {
+    const auto reply = [exchange, all, digest = digest_of(known)](const Result<Entry>& stored) {
+      exchange.reply({{"revocations", all}, {"stored", stored && stored->value == digest}});
+    };
+    return services.leases.get(kRevokedDigestKey,
+                               with_deadline<Entry>(services.core, kPoll, kStoreIsLate, reply));
+  }
   const Result<uint64_t> with_gates = exchange.number("gates", 0);
   if (!with_gates) return exchange.refuse(with_gates.error());
   if (*with_gates == 0) return exchange.reply({{"revocations", std::move(all)}});
-  ask_for_gates(services, 2s, [exchange, all](Json gates) {
-    exchange.reply({{"revocations", all}, {"gates", std::move(gates)}});
+  ask_for_gates(services, 2s, [&services, exchange, all](const Json& gates) {
+    ask_for_old_banks(services, 2s, [exchange, all, gates](const Json& banks) {
+      exchange.reply({{"revocations", all}, {"gates", gates}, {"old_banks", banks}});
+    });
   });
 }
 
 }  // namespace
+
+Result<> check_sender(const Revocations& revoked, const Submission& submission) {
+  Result<Identity> sender = parse_holder(submission.owner);
+  if (!sender || submission.serial.empty()) return {};
+  sender->serial = submission.serial;
+  sender->issued_ns = submission.issued_ns;
+  return revoked.check(*sender);
+}
 
 Revoker::Revoker(const Services& services, Executor disk)
     : services_(services),
@@ -103,7 +123,7 @@ void Revoker::add_routes(Router& router) {
               {},
               Access::hosts,
               kMostRevokedBytes});
-  router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list), {"gates"}});
+  router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list), {"gates", "stored"}});
 }
 
 void Revoker::admit(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {

@@ -7,7 +7,8 @@
 //
 // A host that has not compared them with the store lately may have missed one, whether it was down, frozen or
 // cut off. It then takes a request only if it has lately compared them with most of that VM's hosts, or with
-// most of all hosts. `keel cert revoke` succeeds only if every such majority has a host that knows.
+// most of all hosts. It goes by the hosts that it has heard of, so any two can be such a majority, and
+// `keel cert revoke` succeeds only if at most one is silent, and the store then has the revocation.
 #pragma once
 
 #include <atomic>
@@ -19,6 +20,9 @@
 #include "host/services.h"
 
 namespace keel::host {
+
+// For a request that another host passes on. That host may have missed a revocation.
+Result<> check_sender(const Revocations& revoked, const Submission& submission);
 
 // For the core thread.
 class Revoker {

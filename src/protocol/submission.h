@@ -25,6 +25,9 @@ struct Submission {
   std::string owner;  // From the certificate that the client showed to the first host.
   VmId vm_id;         // If given, no other VM of that name runs it.
   std::string tag;    // If given, the same number with another tag is another request.
+  // Of that certificate, so that the primary can tell whether it is revoked. An older host gives neither.
+  std::string serial;
+  int64_t issued_ns = 0;
 };
 
 // What the host that took a request can learn of its sender. Without these, the sender counts as present.

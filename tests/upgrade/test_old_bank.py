@@ -5,11 +5,9 @@ from contextlib import closing
 
 from harness import BUILD, CommandFailed
 from harness.api import Api, tls_context
-from open_bugs import open_bug
 from upgrade.servers import ADDRESSES, H4, Site, erase_data, released_build, write_folders
 
 
-@open_bug("cert revoke exits 0 beside a bank that is still on 0.3.0")
 def test_a_revocation_does_not_succeed_while_the_bank_takes_the_key(tmp_path):
     directory = tmp_path / "prod"
     write_folders(BUILD / "bin/keel", directory)

@@ -10,6 +10,8 @@ import pytest
 
 from harness import BUILD, CommandFailed, wait_for
 from harness.cluster import run
+from open_bugs import open_bug
+from test_calls import connect, dropping, once
 from upgrade.servers import H1, H2, H3, H4, HOSTS
 from upgrade.test_rolling import site  # noqa: F401
 
@@ -23,6 +25,32 @@ def test_a_paused_vm_is_not_deleted_on_the_word_of_a_host_that_cannot_say_what_i
     with pytest.raises(CommandFailed, match="--accept-loss"):
         site.cluster.keel("vm", "delete", "teller")
     site.start(H1, H2, H3)
+
+
+@pytest.mark.network_faults
+@pytest.mark.parametrize("hop", ["to the first host", pytest.param("to the primary", marks=open_bug(
+    "a-held-request-pays-again-in-a-new-vm, after a forget at a primary of 0.3.0"))])
+def test_a_late_request_does_not_run_again_after_an_old_primary_forgets(site, hop):  # noqa: F811
+    c = site.cluster
+    site.stop(H4)
+    site.installed[H4] = BUILD
+    site.start(H4)
+    assert site.await_start(H4)
+    c.create_vm("teller", hosts=[H1, H2, H3])
+    assert once(c, H4, "PUT", "/v1/vms/teller/inbox/other/1", b"count")[0] == 200
+    link = connect(c, H4)
+    port = link.sock.getsockname()[1]
+    late = f"tcp sport {port}" if hop == "to the first host" else "ip saddr 127.0.9.4 ip daddr 127.0.9.1"
+    request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
+    with dropping("close", f"tcp sport {port} tcp flags fin"):
+        with dropping("wall", late):
+            link.request(*request)
+            time.sleep(0.3)
+            link.close()
+            assert once(c, H2, *request)[0] == 200
+            assert once(c, H1, "DELETE", "/v1/vms/teller/inbox/branch")[0] == 200
+        time.sleep(2)  # TCP tries again within this.
+    assert c.send("teller", "count") == "settled 1 refused 0"
 
 
 def test_no_swap_is_kept_for_a_trace_while_an_older_host_could_miss_its_refusal(site):  # noqa: F811

@@ -23,6 +23,14 @@ Result<> read_headers(const HttpFields& headers, Submission& submission) {
   return fail(Errc::invalid, "a VM's id is 16 hexadecimal digits");
 }
 
+// A primary older than 0.4.0 may have forgotten the client at any time, so no earlier sign of the caller
+// counts.
+bool hides_forgets(const Services& services, const std::string& vm) {
+  const VmRecord* record = services.node.known_record(vm);
+  const HostRecord* primary = record != nullptr ? services.addresses.find(record->holder) : nullptr;
+  return primary != nullptr && primary->version < kSixthLevel;
+}
+
 void submit(const Services& services, const Exchange& exchange) {
   // By now its name may have been forgotten, or its VM replaced. One that is merely late is safe to run.
   if (const Result<> wanted = exchange.request().unread_for < kStall ? Result<>() : exchange.still_wanted();
@@ -44,8 +52,10 @@ void submit(const Services& services, const Exchange& exchange) {
   }
 
   const Time began = steady_now();
-  Submission submission{names.vm, names.client, *number, http_guest::wrap(request),
-                        exchange.request().caller.holder()};
+  const Identity& caller = exchange.request().caller;
+  Submission submission{names.vm, names.client, *number, http_guest::wrap(request), caller.holder()};
+  submission.serial = caller.serial;
+  submission.issued_ns = caller.issued_ns;
   if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
     return exchange.refuse(read.error());
   const auto reply = [&services, exchange, began](Result<Answer> answer) {
@@ -62,8 +72,9 @@ void submit(const Services& services, const Exchange& exchange) {
     services.metrics.inbox_answered(steady_now() - began);
   };
   const HttpRequest& sent = exchange.request();
+  const Time sent_after = hides_forgets(services, names.vm) ? kLongAgo : sent.sent_after;
   services.node.submit(std::move(submission), reply,
-                       {sent.caller_has_left, sent.sent_after, sent.prompt_until, sent.probe_caller});
+                       {sent.caller_has_left, sent_after, sent.prompt_until, sent.probe_caller});
 }
 
 void identify(const Services& services, const Exchange& exchange) {
