@@ -731,6 +731,7 @@ paths:
       summary: The revocations that are in force on a host
       parameters:
         - {name: gates, in: query, description: 1 also asks whether each etcd member has a gate, schema: {type: integer}}
+        - {name: stored, in: query, description: 1 asks instead whether the lease store has the same list, schema: {type: integer}}
       responses:
         "200":
           description: By holder
@@ -741,6 +742,8 @@ paths:
                 properties:
                   revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
                   gates: {type: object, description: By address. Null for a member that does not answer}
+                  old_banks: {type: array, items: {type: string}, description: "With gates, the addresses of banks that are too old to heed revocations"}
+                  stored: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/audit:
     get:
@@ -962,7 +965,6 @@ components:
             hosts: {$ref: "#/components/schemas/Names"}
             primary: {type: [string, "null"]}
             run: {type: boolean}
-            owes_swaps: {type: boolean, description: "As its primary last noted, the guest has exited and an outlet has yet to answer a swap"}
     Host:
       type: object
       required: [name, rack, mode]

@@ -25,3 +25,8 @@ Up to two writes to the lease store when a guest exits with a swap open, or such
 
 The tester `crowds`, a model, showed with `owing-vm-is-deleted-through-an-old-host` that a host of 0.3.0 leaves the record's note out, which read as "owes nothing". Through such a host any paused VM now needs the option:
 `test_a_paused_vm_is_not_deleted_on_the_word_of_a_host_that_cannot_say_what_it_owes`.
+
+## The note is gone
+It could not cover a guest that exits while the lease store is down: with its hosts gone too, the record and every answer are the same as for a VM that was running. So any VM with no primary
+now needs `--accept-loss`, and `owes_swaps` is deleted. That also covers a holder of 0.3.0. It costs the option, after 3 s, for a paused VM that owes nothing. A full disk is still freed that way.
+`test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_deleted` shows it. The older test no longer expects a paused VM to go without the option.

@@ -4,8 +4,11 @@ import io
 import json
 import os
 import re
+import select
+import socket
 import subprocess
 import tarfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -453,7 +456,43 @@ def test_a_forget_lets_no_closed_request_run_again_and_turns_no_open_one_away(c)
     assert c.send("teller", "count") == "settled 2 refused 0"
 
 
-@open_bug("a-stopped-vm-is-deleted-when-its-state-is-unknown, with an exit while the lease store is down")
+@contextmanager
+def through_a_proxy(c, host):
+    """Gives a connection, and a lock by which its link delays all that it sends."""
+    delay = threading.Lock()
+
+    def relay(listener):
+        address, port = c.servers[host]["address"].split(":")
+        with listener.accept()[0] as near, socket.create_connection((address, int(port))) as far:
+            with suppress(OSError):
+                while data := (ready := select.select([near, far], [], [])[0][0]).recv(65536):
+                    with delay:
+                        (far if ready is near else near).sendall(data)
+            time.sleep(1)  # The close comes later still.
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        pool.submit(relay, listener)
+        with closing(HTTPSConnection(c.servers[host]["address"], context=c.tls, timeout=60)) as link:
+            link.sock = c.tls.wrap_socket(socket.create_connection(listener.getsockname()),
+                                          server_hostname=link.host)
+            link.request("GET", "/healthz")
+            link.getresponse().read()
+            yield link, delay
+
+
+@open_bug("a-closed-request-pays-in-the-next-vm, behind a proxy")
+def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_client_is_forgotten(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
+    with through_a_proxy(c, "h1") as (link, delay), delay:
+        link.request(*request)
+        link.close()
+        assert once(c, "h2", *request)[0] == 200
+        c.keel("vm", "forget", "teller", "branch")
+        time.sleep(0.3)
+    assert c.send("teller", "count") == "settled 1 refused 0"
+
+
 def test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_deleted(c):
     hosts = ["h1", "h2", "h3"]
     c.create_vm("job", guest="starter", hosts=hosts)
@@ -472,19 +511,13 @@ def test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_delete
 
 def test_a_vm_that_has_exited_with_a_swap_is_not_deleted_while_it_has_no_primary(c):
     hosts = ["h1", "h2", "h3"]
-    c.create_vm("running", hosts=hosts)
-    for job in ("paid", "owing"):
-        if job == "owing":
-            c.dev("kill", "bank")
-        c.keel("vm", "create", job, "--program", BUILD / "guests/starter", "--hosts", ",".join(hosts), "--",
-               f"swap={job}", "exit=0")
-        c.wait_for_vm(job, lambda vm: vm["state"] == "exited" and vm["swaps_answered"] == (job == "paid"))
-    time.sleep(1)  # For their primary to note that.
+    c.dev("kill", "bank")
+    c.keel("vm", "create", "owing", "--program", BUILD / "guests/starter", "--hosts", ",".join(hosts), "--",
+           "swap=owing", "exit=0")
+    c.wait_for_vm("owing", lambda vm: vm["state"] == "exited" and vm["swaps_answered"] == 0)
     c.dev("kill", *hosts)
     c.wait_for_vm("owing", lambda vm: vm["state"] == "paused")
     assert "--accept-loss" in failure("--profile", c.profile, "vm", "delete", "owing").message
-    for name in ("running", "paid"):
-        c.keel("vm", "delete", name)
     c.keel("vm", "delete", "owing", "--accept-loss")
 
 

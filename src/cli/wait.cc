@@ -57,11 +57,12 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     }
     return count;
   };
+  // Its record cannot say, since a guest can exit while the lease store is down.
   const auto untold = [](const Json& now) {
     const Json& goal = now.at("goal");
-    // A host of 0.3.0 or earlier does not say whether a paused VM owes any.
+    const Json& state = now.at("state");
     return now.value("streams", Json::array()).empty() && goal.is_object() &&
-           (!goal.value("run", true) || goal.value("owes_swaps", now.at("state") == "paused"));
+           (!goal.value("run", true) || state == "paused" || state == "unknown" || state == "starting");
   };
   if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;

@@ -29,7 +29,6 @@ Goal take_goal(json& in) {
   for (const json& spare : take_or(in, "spares", {})) goal.spares.push_back(take_spare(spare));
   if (in.contains("stand_in")) goal.stand_in = take_spare(take(in, "stand_in"));
   goal.labels = take_or(in, "labels", json::object()).get<Labels>();
-  goal.owes_swaps = take_or(in, "owes_swaps", false);
   return goal;
 }
 
@@ -171,7 +170,6 @@ std::string encode_record(const VmRecord& record) {
   for (const Spare& spare : record.goal.spares) goal["spares"].push_back(spare_json(spare));
   if (record.goal.stand_in) goal["stand_in"] = spare_json(*record.goal.stand_in);
   if (!record.goal.labels.empty()) goal["labels"] = record.goal.labels;
-  if (record.goal.owes_swaps) goal["owes_swaps"] = true;
   json known{{"format", kFormat},
              {"name", record.name},
              {"id", to_hex(record.id.value)},

@@ -54,9 +54,6 @@ struct Goal {
   std::vector<Spare> spares;      // Chosen ahead by the controller, so that the holder never waits for it.
   std::optional<Spare> stand_in;  // The one that the holder has called in.
   Labels labels;                  // Only for operators to choose VMs by.
-  // The guest has exited, and an outlet has yet to answer one of its swaps. The holder notes that here, so
-  // that it is known while the VM has no primary.
-  bool owes_swaps = false;
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);

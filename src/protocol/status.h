@@ -117,7 +117,7 @@ struct VmStatus {
   std::string restarting;          // The phase, if it is.
   uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
   uint64_t stuck_requests = 0;     // and those older than a client's wait.
-  std::optional<bool> old_kernel;  // Nothing until the guest has run on this holder.
+  std::optional<bool> old_kernel;  // Nothing until this holder has looked.
   std::string restart_failure;     // Why the latest restart failed, unless another is under way.
 };
 

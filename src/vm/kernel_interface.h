@@ -78,6 +78,9 @@ inline constexpr uint64_t kBriefly = uint64_t{1} << 40;
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
 inline constexpr uint64_t kKernelVersion = 2;
+inline bool has_old_kernel(const GuestState& state) {
+  return state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion;
+}
 // From this one on, a kernel tells of a SIGTERM, and sends its last swaps and frees its mutexes at the end.
 inline constexpr uint64_t kFirstToSeeToEnd = 2;
 

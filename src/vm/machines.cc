@@ -15,6 +15,7 @@
 #include "base/lifetime.h"
 #include "protocol/program.h"
 #include "vm/image_server.h"
+#include "vm/kernel_interface.h"
 #include "vm/layout.h"
 #include "vm/loader.h"
 #include "vm/runner_link.h"
@@ -347,6 +348,13 @@ class RunnerMachines final : public Machines {
         return GuestClock{state.monotonic_ns, state.wall_ns};
       });
       asio::post(core, [done = std::move(done), clock = std::move(clock)] { done(clock); });
+    });
+  }
+
+  void is_kernel_old(VmId vm, const Callback<bool>& done) override {
+    asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm), done] {
+      const Result<bool> old = images.and_then(read_state).map(has_old_kernel);
+      asio::post(core, [done, old] { done(old); });
     });
   }
 

@@ -39,7 +39,6 @@ def test_large_replies_wait_for_the_level_and_a_new_kernel(old):
     assert (error(old, 16000), error(old, 20000)) == (None, "too-large")
 
 
-@open_bug("upgrade-step-4-misses-stopped-vms")
 def test_a_vm_that_was_stopped_through_the_upgrade_is_marked(tmp_path, program):  # noqa: F811
     directory, released = tmp_path / "prod", released_build("0.2.0")
     write_folders(released / "bin/keel", directory)

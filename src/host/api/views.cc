@@ -112,8 +112,7 @@ void add_record_fields(Json& out, const VmRecord& record) {
   out["labels"] = record.goal.labels;
   out["goal"] = {{"hosts", names_json(record.goal.hosts)},
                  {"primary", name_or_null(record.goal.primary.value_or(HostId{}))},
-                 {"run", record.goal.run},
-                 {"owes_swaps", record.goal.owes_swaps}};
+                 {"run", record.goal.run}};
 }
 
 Json vm_json(const VmView& view, const Overview& overview) {

@@ -26,10 +26,7 @@ void Holder::tick() {
     note_changes();
     if (!leaving_ || !leaving_->claim) membership_.advance(false);
     if (claim_open()) membership_.stand_by();
-    if (!leaving_ && !outbid_since_ && !membership_.changing()) {
-      recruiter_.advance();
-      record_debt();
-    }
+    if (!leaving_ && !outbid_since_ && !membership_.changing()) recruiter_.advance();
     consider_leaving();
   } else {
     membership_.advance(true);
@@ -44,7 +41,7 @@ bool Holder::at_rest() const {
   };
   return protected_ && !paused_ && group_.log().base() == group_.log().last() && !leaving_ &&
          !context_.leaving && !record.goal.primary && !record.goal.stand_in && !membership_.changing() &&
-         debt_is_recorded() && std::ranges::all_of(record.members, wanted);
+         std::ranges::all_of(record.members, wanted);
 }
 
 void Holder::on_promise() {
@@ -109,18 +106,6 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
       (!primary_ || std::ranges::none_of(primary_->streams().in_use(), held_up)))
     return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
-}
-
-void Holder::record_debt() {
-  if (debt_is_recorded() || context_.now() < record_debt_after_ || !has_lease()) return;
-  const VmRecord before = group_.record();
-  VmRecord next = before;
-  next.goal.owes_swaps = !before.goal.owes_swaps;
-  record_debt_after_ = Time::max();
-  context_.directory.swap(next, life_.guard([this, before](const Result<VmRecord>& now) {
-    record_debt_after_ = context_.now() + (now ? timing::kRetry : timing::kLease / 2);
-    if (now && now->id == before.id) context_.directory.announce(before, *now);
-  }));
 }
 
 void Holder::note_changes() {

@@ -60,8 +60,6 @@ class Holder {
 
   Result<> finish_takeover();
   void note_changes();
-  bool debt_is_recorded() const { return group_.record().goal.owes_swaps == primary_->exited_with_swaps(); }
-  void record_debt();
   std::optional<Leaving> reason_to_leave();
   std::optional<HostId> best_backup(const std::function<bool(const HostId&)>& suits) const;
   std::optional<HostId> backup_with_outlet();
@@ -96,7 +94,6 @@ class Holder {
   std::unique_ptr<Primary> primary_;
   std::optional<Leaving> leaving_;
   Time leave_after_ = kLongAgo;
-  Time record_debt_after_ = kLongAgo;
   std::optional<Time> outbid_since_;  // The record has a later generation, whose holder has fenced nothing.
   std::optional<Time> no_outlet_since_;  // A backup reaches the external service, and this host does not.
   std::optional<Time> no_store_since_;   // Likewise for the lease store, while the members need a change.

@@ -179,13 +179,6 @@ void Primary::trace(const Submission& submission, Callback<Fate> done) {
   after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
 }
 
-bool Primary::exited_with_swaps() const {
-  if (!journal_.state().exit) return false;
-  VmStatus status;
-  streams_.describe(status);
-  return status.swaps_answered < status.swaps_issued;
-}
-
 ImageSizes Primary::guest_sizes() const {
   return pinned_sizes(journal_.state()).value_or(local_.meta().sizes);
 }

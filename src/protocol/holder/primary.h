@@ -31,7 +31,6 @@ class Primary {
   }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
-  bool exited_with_swaps() const;  // That an outlet has yet to answer.
   bool leased() const { return context_.now() < group_.lease_deadline(); }
 
   void submit(Submission submission, Callback<std::string> done);
@@ -203,6 +202,7 @@ class Primary {
   bool serves_http() const;
   void give_requests();
   void take_back_requests();
+  void look_at_kernel();
   void on_epoch(Epoch epoch);
   void note_activity(const Epoch& epoch);
   void record_epoch(Epoch& epoch);
@@ -226,7 +226,8 @@ class Primary {
   std::vector<std::function<void()>> awaiting_lease_;
   std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
-  std::optional<bool> old_kernel_;  // As a runner last said.
+  std::optional<bool> old_kernel_;  // As a runner last said, or else the images.
+  std::optional<Lifetime> kernel_reading_;
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;

@@ -35,6 +35,7 @@ void Primary::drive_machine(bool handing_over) {
   if (!handing_over) follow_policy();
   const bool run = should_run() && !handing_over && abandonments_.empty();
   if (!machine_) {
+    if (!run) look_at_kernel();
     if (!run || context_.now() < start_after_ || !images_ready()) return;
     start_machine();
   }

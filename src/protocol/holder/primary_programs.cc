@@ -36,6 +36,17 @@ bool Primary::knows_clock() {
   return clock_ && clock_->clock;
 }
 
+// A guest that is stopped has no runner to say how old its kernel is.
+void Primary::look_at_kernel() {
+  const DeviceState& state = journal_.state();
+  if (old_kernel_ || kernel_reading_ || state.exit || state.import.open || !replicated() || !images_ready())
+    return;
+  context_.ports.machines.is_kernel_old(local_.meta().vm,
+                                        kernel_reading_.emplace().guard([this](const Result<bool>& old) {
+                                          if (old && !old_kernel_) old_kernel_ = *old;
+                                        }));
+}
+
 // Records all that goes with the new memory, and gives the changes to cut.
 Bytes Primary::install(const Program& program, Duration up_after, const Bytes& image, std::string_view why) {
   KEEL_ASSERT(!machine_ && journal_.state().exit && clock_ && clock_->clock);

@@ -194,6 +194,8 @@ class Machines {
 
   // As of the last checkpoint in the local replica's images.
   virtual void read_clock(VmId vm, Callback<GuestClock> done) = 0;
+  // Vitals::old_kernel, likewise. Machines that have no kernels need not answer.
+  virtual void is_kernel_old(VmId /*vm*/, const Callback<bool>& /*done*/) {}
 };
 
 }  // namespace keel

@@ -72,7 +72,7 @@ bool Guest::kernel_sees_to_end() const {
 void Guest::show_vitals() {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
-             .old_kernel = state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion,
+             .old_kernel = has_old_kernel(state),
              .took_no_term = state.took_term == 0 &&
                              (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
              .only_swaps = state.made_swap != 0 && state.awaited_request == 0,
