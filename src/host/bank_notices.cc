@@ -20,6 +20,15 @@ std::vector<Address> trusting_banks(const Services& services) {
   return banks;
 }
 
+std::string revoked_callers(const Services& services) {
+  std::set<Revocation> callers = services.tls.revocations().list();
+  std::erase_if(callers, [](const Revocation& revocation) {
+    const Result<Identity> holder = parse_holder(revocation.holder);
+    return !holder || (holder->role != Role::host && holder->role != Role::operator_);
+  });
+  return lines_of(callers);
+}
+
 void tell(const Services& services, const Address& bank, std::string lines, Duration patience,
           Callback<HttpResponse> done) {
   HttpCall call{.method = "POST",
@@ -38,11 +47,12 @@ void tell(const Services& services, const Address& bank, std::string lines, Dura
 
 void ask_for_old_banks(const Services& services, Duration patience, const std::function<void(Json)>& done) {
   const std::vector<Address> banks = trusting_banks(services);
-  if (banks.empty()) return done(Json::array());
+  const std::string lines = revoked_callers(services);
+  if (banks.empty() || lines.empty()) return done(Json::array());
   const auto old = std::make_shared<Json>(Json::array());
   const auto open = std::make_shared<size_t>(banks.size());
   for (const Address& bank : banks) {
-    tell(services, bank, "", patience, [old, open, bank, done](const Result<HttpResponse>& answer) {
+    tell(services, bank, lines, patience, [old, open, bank, done](const Result<HttpResponse>& answer) {
       if (answer && answer->status == 404 && answer->body.find(kOldRefusal) != std::string::npos)
         old->push_back(to_string(bank));
       if (--*open == 0) done(*old);
@@ -55,12 +65,7 @@ BankNotices::BankNotices(const Services& services) : services_(services), timer_
 }
 
 void BankNotices::send() {
-  std::set<Revocation> callers = services_.tls.revocations().list();
-  std::erase_if(callers, [](const Revocation& revocation) {
-    const Result<Identity> holder = parse_holder(revocation.holder);
-    return !holder || (holder->role != Role::host && holder->role != Role::operator_);
-  });
-  lines_ = lines_of(callers);
+  lines_ = revoked_callers(services_);
   if (!lines_.empty()) tick();
 }
 
