@@ -342,6 +342,13 @@ TEST_F(Sickness, DISABLED_AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(Sickness, DISABLED_AFailoverComesThoughOneBackupIsVeryDistant) {
+  world.network.impair(C.index, {.delay = 400ms});
+  wait(2s);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), 20s));
+}
+
 TEST_F(Sickness, LinksThatAllLosePacketsMoveNothing) {
   for (Host& host : world.hosts) world.network.impair(host.index, {.loss = 0.08});
   for (int i = 0; i < 300; ++i, wait(100ms)) settle({&B});
@@ -512,6 +519,17 @@ TEST_F(SicknessUnderControl, AMoveGivesUpAHostThatThePrimaryCannotFence) {
   EXPECT_TRUE(within(8s, [&] { return !vm().record().goal.primary; }));
   EXPECT_EQ(generation(), 1);
   EXPECT_EQ(recover(), "");
+}
+
+TEST_F(SicknessUnderControl, AControllerGivesUpAMoveToItselfIfThePrimaryCannotReachIt) {
+  Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
+  std::vector<Host*> others{&A, &B, &C, &D, &E};
+  std::erase(others, &controller);
+  launch("other", {others[0]->name, others[1]->name, others[2]->name});
+  drop((from(*others[0]) & to(controller)) | (from(controller) & to(*others[0])));
+  others[3]->run([&] { others[3]->control().move("other", controller.name, [](const auto&) {}); });
+  ASSERT_TRUE(within(1s, [&] { return vm("other").record().goal.primary.has_value(); }));
+  EXPECT_TRUE(within(10s, [&] { return !vm("other").record().goal.primary; }));
 }
 
 TEST_F(SicknessUnderControl, ACreateGivesUpAHostThatThePrimaryCannotReach) {
