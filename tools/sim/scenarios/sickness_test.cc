@@ -51,6 +51,14 @@ TEST_F(Sickness, APrimaryCutFromTheLeaseStoreCanBeMoved) {
   EXPECT_EQ(recover(), "");
 }
 
+// The case stop-is-not-heard, which the tester `record`, a model, found.
+TEST_F(Sickness, APrimaryHearsOfAStopFromAHostThatIsCutFromIt) {
+  drop((from(A) & to(D)) | (from(D) & to(A)));
+  D.node().change_goal(
+      "vm", [](VmRecord record) { return record.goal.run = false, record.goal; }, [](const auto&) {});
+  EXPECT_TRUE(within(kPromised, [&] { return running_on() == nullptr; }));
+}
+
 TEST_F(Sickness, APrimaryThatNoHostCouldRelieveKeepsItsGuest) {
   world.leases.down = true;
   world.bank.cut_off = {A.name};
