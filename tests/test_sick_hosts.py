@@ -146,6 +146,14 @@ def test_a_move_that_is_given_up_says_so(start):
         cluster.keel("vm", "move", "teller", to="h4")
 
 
+def test_commands_leave_a_host_that_is_cut_from_the_primary(start):
+    cluster = start(hosts=4)
+    cluster.dev("partition", "h4", from_=["h1"])
+    for _ in range(4):  # A command picks its host at random.
+        for command in (["move", "--to", "h1"], ["stop"], ["start"], ["move", "--to", "h2"]):
+            cluster.keel("vm", command[0], "teller", *command[1:], timeout=10)
+
+
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster = start()
     cluster.dev("slow-disk", "h4", mib_per_s=0)

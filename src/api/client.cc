@@ -292,6 +292,14 @@ void ApiClient::prefer_newest_hosts() {
 
 Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
 
+Result<Json> ApiClient::get_vm(std::string_view vm) {
+  Result<Json> seen = get(vm_target(vm));
+  if (!seen || seen->value("state", "") != "unknown") return seen;
+  change_host();
+  Result<Json> again = get(vm_target(vm));
+  return again ? again : seen;
+}
+
 Result<Json> ApiClient::json(std::string method, std::string target) {
   return call({.method = std::move(method), .target = std::move(target)}).and_then(body_json);
 }

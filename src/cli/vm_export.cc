@@ -169,7 +169,7 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
 
 Result<Json> describe_for_export(ApiClient& api, const std::string& name) {
   const Result<Json> vm =
-      api.get(vm_target(name)).and_then([&](const Json& first) { return await_primary(api, first); });
+      api.get_vm(name).and_then([&](const Json& first) { return await_primary(api, first); });
   if (!vm) return pass_on(vm);
   if (vm->at("memory_mib").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
   return check_not_replaced(api, *vm).map([&] { return *vm; });

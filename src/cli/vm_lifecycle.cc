@@ -170,7 +170,7 @@ Result<Json> get_with_program(ApiClient& api, const std::string& name) {
   const std::set<std::string> held{"running", "stopped", "exited", "halted"};
   const Time deadline = std::chrono::steady_clock::now() + kFailoverPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
-    Result<Json> vm = api.get(vm_target(name));
+    Result<Json> vm = api.get_vm(name);
     if (!vm || !vm->at("program").is_null() || held.contains(word(vm->at("state")))) return vm;
     if (std::chrono::steady_clock::now() >= deadline)
       return fail(Errc::unavailable, "{}", describe_state(*vm));
@@ -237,7 +237,7 @@ Result<> grow(const Cli& cli, ApiClient& api, const CLI::App& command, const VmS
 
 Result<> remove(const Cli& cli, ApiClient& api, const std::string& name, bool accept_loss) {
   // The id keeps a late repeat from deleting a newer VM of this name.
-  const Result<Json> vm = api.get(vm_target(name));
+  const Result<Json> vm = api.get_vm(name);
   if (!vm) return pass_on(vm);
   if (Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
   const Result<Json> deleted = api.json("DELETE", vm_target(name) + "?id=" + word(vm->at("id")));

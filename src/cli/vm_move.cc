@@ -45,8 +45,15 @@ Result<> move(const Cli& cli, ApiClient& api, const Options& options) {
   // A repeat that let the cluster choose again could move the VM twice.
   const HttpCall call{.method = "POST",
                       .target = options.to.empty() ? target : target + "?to=" + url_escape(options.to)};
-  const Result<Json> recorded =
-      (options.to.empty() ? api.call_once(call) : api.call(call)).and_then(body_json);
+  const auto ask = [&] {
+    return (options.to.empty() ? api.call_once(call) : api.call(call)).and_then(body_json);
+  };
+  Result<Json> recorded = ask();
+  // A host refuses by its own view, and may be cut from the primary or the destination.
+  if (!recorded && recorded.error().code == Errc::conflict) {
+    api.change_host();
+    recorded = ask();
+  }
   if (!recorded) return pass_on(recorded);
   const Json& goal = recorded->at("goal").at("primary");
   const Json destination = goal.is_null() ? recorded->at("primary") : goal;

@@ -159,7 +159,7 @@ std::string vm_text(const Json& vm) {
 }
 
 Result<> show(const Cli& cli, ApiClient& api, const std::string& name) {
-  const Result<Json> vm = api.get(vm_target(name));
+  const Result<Json> vm = api.get_vm(name);
   if (vm) cli.print(*vm, vm_text(*vm));
   if (vm || vm.error().code != Errc::not_found) return vm.map([](const Json&) {});
   const std::vector<std::string> hosts = unexplained_hosts(api, name);

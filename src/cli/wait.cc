@@ -43,7 +43,7 @@ Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions
     last = std::move(vm);
     return check(last);
   };
-  return wait_for(options, [&] { return api.get(vm_target(name)).and_then(look); }).map([&] { return last; });
+  return wait_for(options, [&] { return api.get_vm(name).and_then(look); }).map([&] { return last; });
 }
 
 Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {

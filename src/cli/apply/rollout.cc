@@ -106,7 +106,7 @@ class Rollout {
   }
 
   Result<> take_over(ApiClient& api, const Step& step) {
-    const Result<Json> now = api.get(vm_target(step.name));
+    const Result<Json> now = api.get_vm(step.name);
     if (!now) return pass_on(now);
     const std::optional<Mark> mark = Mark::on(*now);
     return mark ? own(api, step, *mark) : overtaken();
@@ -315,7 +315,7 @@ class Rollout {
 
   // Another command may have come and gone while the restart was on its way.
   Result<> mend_mark(ApiClient& api, const Step& step) {
-    return api.get(vm_target(step.name)).and_then([&](const Json& now) {
+    return api.get_vm(step.name).and_then([&](const Json& now) {
       note_doubt(step, now);
       return Mark::on(now) ? Result<>() : set_mark(api, step.name, mark_of(step));
     });

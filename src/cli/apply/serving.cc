@@ -215,7 +215,7 @@ Pending Watch::wait_or_blame(Vm& vm, Duration patience, const std::string& why) 
 }
 
 bool Watch::waits_for_outlet(Vm& vm) {
-  const Result<Json> now = crew_.api().get(vm_target(vm.step->name));
+  const Result<Json> now = crew_.api().get_vm(vm.step->name);
   if (!now) return true;
   const Json& answered = now->at("swaps_answered");
   const bool stands_still = std::exchange(vm.swaps_answered, answered) == answered;
