@@ -477,7 +477,6 @@ TEST_F(SicknessUnderControl, ARepairDoesNotWaitForAnotherController) {
     return std::ranges::count(vm("other").record().goal.hosts, others[2]->name) == 0;
   };
   EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 5s));
-  // The holder has heard of the new goal, too.
   EXPECT_TRUE(within(kPromised, [&] { return vm("other").record().member_on(others[2]->name) == nullptr; }));
   EXPECT_TRUE(controller.control().leading());
 }
