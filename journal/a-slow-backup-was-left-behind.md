@@ -18,6 +18,8 @@ Simulated seconds of the slowest answer, and of the failover after 20 s, one run
 | 768 KiB/s, 128 | 3.2, 0.7 | 1.7, 4.4 | 2.4, 4.4 |
 | 256 KiB/s, 32 | 2.0, 16.2 | 1.0, 16.4 | 1.3, 16.0 |
 
+On real processes and a busy machine, with 300 blocks a second and 0.5 MiB/s, two failovers took 0.8 and 3.3 s, against 1.1 and 3.5 s before. That shows no gain.
+
 **Cost.** Answers beside such a backup take up to twice as long, about as under 0.3.0.
 
 **Test.** `Overload.AWriterDoesNotOutrunASlowBackupThatHasNoSpare`.
