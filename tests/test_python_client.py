@@ -339,6 +339,16 @@ def test_a_repeat_that_is_too_old_does_not_beat_the_attempt_that_carries_the_rep
     assert b"as scripted" in client.inbox("vm", "a", patience=0.5).send("x", timeout=10)
 
 
+@pytest.mark.parametrize("script, target, waits", [
+    ([SILENCE, 200], "/v1/vms/vm", True), ([503, 200], "/v1/vms/vm", False),
+    ([SILENCE, 200], "/v1/vms/vm/inbox/a/1", False)], ids=str)
+def test_a_call_returns_only_once_no_other_host_can_make_its_change(scripted, script, target, waits):
+    client, _ = scripted(*script)
+    began = time.monotonic()
+    assert client.call("PUT", target, patience=0.3).status == 200
+    assert (time.monotonic() - began >= 3.3) == waits
+
+
 def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):
     client, asked = scripted(SILENCE)
     inbox = client.inbox("vm", "a", patience=100)

@@ -18,6 +18,7 @@ from keel_client.response import Response
 from keel_client.worker import Worker
 
 MOST_IN_FLIGHT = 256  # Each takes a connection, and up to three while hosts are silent.
+CLOSE_WATCH_S = 3  # A host drops a change once its caller has been out of reach for so long.
 
 
 class Client:
@@ -54,6 +55,7 @@ class Client:
         """Any route of the HTTP API. The response's `check` and `json` turn a failure into an error.
 
         Without `repeat` it makes one attempt, as it always does for a restart with no `request` parameter.
+        If a change is answered after an attempt at it went unanswered, it returns 3 s later.
         """
         if not re.fullmatch("GET|PUT|POST|DELETE", method) or not re.fullmatch("/[!-~]*", target):
             raise Invalid(f"{method!r} {target!r} is no request: percent-encode the target")
@@ -61,8 +63,13 @@ class Client:
         if re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(path)):
             repeat = repeat and "request" in parse_qs(query)
         message, deadline = Message(method, target, as_bytes(body)), time.monotonic() + timeout
-        return self._worker.run(lambda: Delivery(
+        response = self._worker.run(lambda: Delivery(
             self._hosts, Trail(), message, patience if repeat else math.inf).run(deadline, repeat))
+        is_request = method == "PUT" and re.match("/v1/vms/[^/]*/inbox/", unquote(path))
+        if response.in_doubt and not is_request:
+            # A host that still has the change may make it until then, which must not be after the next one.
+            time.sleep(CLOSE_WATCH_S)
+        return response
 
     def close(self) -> None:
         """Requests still in flight end with `OutcomeUnknown`."""
