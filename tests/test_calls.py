@@ -141,6 +141,24 @@ def to_api_of(c, host):
 
 
 @pytest.mark.network_faults
+def test_a_host_that_has_answered_a_change_ends_its_earlier_attempt(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    request = ("PUT", "/v1/vms/teller/inbox/branch/1", b"count")
+    assert once(c, "h1", *request)[0] == 200
+    h4 = c.servers["h4"]["address"].partition(":")[0]
+    with closing(connect(c, "h4")) as link:
+        with dropping("wall", f"ip saddr {h4} {to_api_of(c, 'h1')}"):
+            link.request("DELETE", "/v1/vms/teller/inbox/branch")
+            time.sleep(0.1)
+            c.keel("vm", "move", "teller", to="h2")
+            assert link.getresponse().status == 200
+            assert once(c, "h2", *request)[0] == 200
+            c.keel("vm", "move", "teller", to="h1")
+        time.sleep(2)  # After this, the attempt has connected or given up.
+        assert c.get("/v1/vms/teller/inbox")["clients"]
+
+
+@pytest.mark.network_faults
 def test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too(c):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     request = ("PUT", "/v1/vms/teller/inbox/branch/1", b"count")

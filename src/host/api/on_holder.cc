@@ -1,4 +1,6 @@
 // Getting a request answered by a VM's holder, while the VM moves or fails over.
+#include <atomic>
+
 #include "api/client.h"
 #include "api/errors.h"
 #include "host/api/forward.h"
@@ -91,6 +93,10 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
             self->services_.on_core(
                 [self, number, answer = std::move(answer)] { self->on_answer(number, answer); });
           });
+      // A caller that has its answer goes on to other changes, though it may keep the connection.
+      copy.request().caller_has_left = [finished = self->finished_, left = copy.request().caller_has_left] {
+        return *finished || left();
+      };
       self->services_.on_core([self, host, copy] {
         if (const Result<> wanted = copy.still_wanted(); !wanted) return copy.refuse(wanted.error());
         if (host == self->services_.config.name) return self->serve_(copy);
@@ -136,7 +142,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
   void finish(HttpResponse answer) {
     ++turn_;
     awaited_ = false;
-    if (!std::exchange(finished_, true)) exchange_.respond(std::move(answer));
+    if (!finished_->exchange(true)) exchange_.respond(std::move(answer));
   }
 
   const Services& services_;
@@ -151,7 +157,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
   bool awaited_ = false;             // That holder may yet answer.
   Time asked_at_;
   bool in_doubt_ = false;
-  bool finished_ = false;
+  const std::shared_ptr<std::atomic<bool>> finished_ = std::make_shared<std::atomic<bool>>(false);
   Error failure_;
 };
 
