@@ -20,6 +20,7 @@ from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_services import parsed
+from test_waiting_work import stalled_bank
 
 VMS = ["shop-1", "shop-2", "shop-3"]
 
@@ -407,6 +408,30 @@ def test_nothing_is_pruned_beside_a_service_that_is_stopped(c, declare):
     c.keel("vm", "stop", "shop-1")
     assert refusal(c, "apply", file, yes=True, watch=0.2, prune="name=old")[0] == UNKNOWN
     assert c.vm("old")["state"] == "running"
+
+
+def test_nothing_is_pruned_beside_a_stopped_guest_with_no_port(c, tmp_path):
+    c.create_vm("old")
+    c.keel("apply", file := write_vms(tmp_path, name="new", program=str(BUILD / "guests/settle")), watch=0)
+    c.keel("vm", "stop", "new")
+    assert refusal(c, "apply", file, yes=True, watch=0.2, prune="name=old")[0] == UNKNOWN
+    assert c.vm("old")["state"] == "running"
+
+
+@pytest.mark.parametrize("count, code", [(1, REFUSED), (2, 1)])
+def test_a_service_that_was_stopped_while_it_paid_is_refused_at_once(c, declare, count, code):
+    c.keel("apply", declare(count=count), watch=0)
+    with stalled_bank(c):
+        with pytest.raises(TimeoutError):
+            c.call("PUT", f"/v1/vms/shop-1/inbox/a/1?path=/pay?stopped{count}", patience=0.5, timeout=0)
+        c.wait_for_vm("shop-1", lambda vm: vm["swaps_issued"] == 1)
+        c.keel("vm", "stop", "shop-1")
+    status, message = refusal(c, "apply", file := declare("warms up", count=count), yes=True, watch=0)
+    assert status == code and "must be started first" in message
+    assert ("keel.rollout" in c.vm("shop-1")["labels"]) == (count > 1)
+    c.keel("vm", "start", "shop-1")
+    c.keel("apply", file, yes=True, watch=0)
+    assert not c.vm("shop-1")["labels"]
 
 
 def test_a_service_that_skips_the_rehearsal_is_probed_before_pruning(c, declare):

@@ -33,6 +33,13 @@ bool may_pass(const Error& error) {
          error.message == kAlreadyRestarting;
 }
 
+// Only an operator's start lets it finish its work. A guest with the devices may just be waiting for an
+// outlet.
+bool needs_start(const Json& vm, const Error& refusal) {
+  return refusal.code == Errc::busy && vm.at("state") == "stopped" && !vm.at("program").is_null() &&
+         (!vm.at("program").value("http", Json()).is_null() || vm.at("open_requests") > 0);
+}
+
 Result<> for_the_crew(const std::string& vm, const Result<>& result) {
   if (result || result.error().message == kOvertaken) return result;
   const Error& error = result.error();
@@ -288,8 +295,10 @@ class Rollout {
     }
     const Mark mark = mark_of(planned);
     if (mark.release != release_of(step.now)) return overtaken();
-    if (const Result<Json> restarted = restart(api, step); !restarted)
+    if (const Result<Json> restarted = restart(api, step); !restarted) {
+      if (needs_start(step.now, restarted.error())) return stop_at(step, restarted.error().message);
       return may_pass(restarted.error()) ? pass_on(restarted) : blame(step, restarted.error());
+    }
     {
       const std::lock_guard lock(mutex_);
       changed_.insert(&planned);
@@ -339,6 +348,13 @@ class Rollout {
     const std::lock_guard lock(mutex_);
     if (failure_.empty()) failure_ = fmt::format("{}: {}", step.name, printable(why));
     return tl::unexpected(error);
+  }
+
+  // The release is not at fault, so VMs that have it keep it, for the next command to go on from.
+  tl::unexpected<Error> stop_at(const Step& step, const std::string& why) {
+    if (const std::lock_guard lock(mutex_); !changed_.empty())
+      return fail(Errc::io, "{}. The rollout stays unfinished until you repeat the command", why);
+    return blame(step, {Errc::conflict, why});
   }
 
   // It spares no request: a program that is being withdrawn may never answer what it has taken.

@@ -89,11 +89,10 @@ std::vector<const Step*> Watch::unproven() const {
 const Step* Watch::stopped_service() const {
   std::set<const Declaration*> running;
   for (const auto& [name, vm] : vms_) {
-    if (vm.stage == Stage::serves) running.insert(vm.step->declared);
+    if (vm.stage == Stage::serves || vm.has_finished) running.insert(vm.step->declared);
   }
   for (const auto& [name, vm] : vms_) {
-    if (watch_ > Duration{} && vm.step->declared->spec.http_port != 0 && !running.contains(vm.step->declared))
-      return vm.step;
+    if (watch_ > Duration{} && !running.contains(vm.step->declared)) return vm.step;
   }
   return nullptr;
 }
@@ -163,6 +162,7 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   // An operator has stopped it, or it was a job with an end.
   const bool finished =
       now.at("state") == "exited" && !has_exited_badly(now) && vm.step->declared->spec.http_port == 0;
+  vm.has_finished = finished || (vm.step->declared->spec.http_port == 0 && is_finished_job(now));
   if (now.at("state") == "stopped" || finished) return kDone;
   // Its policy may be about to restart it.
   if (!vm.is_new && vm.step->declared->spec.restart != restart_policy::kNever &&

@@ -43,7 +43,7 @@ class Watch {
   // The services that are not to be relied on: they run and have no health path, and no VM of their group has
   // passed a probe or answered a request well. None if nothing is to be watched.
   std::vector<const Step*> unproven() const;
-  // A service of which no VM runs, if there is one and anything is to be watched.
+  // A group of which no VM runs or has finished its job, if there is one and anything is to be watched.
   const Step* stopped_service() const;
   void has_passed_probe(const Declaration& declared) { probed_.insert(&declared); }
 
@@ -67,6 +67,7 @@ class Watch {
     std::optional<uint64_t> release;  // That is being judged.
     bool check_due = false;
     std::optional<std::string> unhealthy;  // Why its health path has not passed in this stage.
+    bool has_finished = false;
     bool has_replied = false;
     bool has_replied_well = false;
     Json swaps_answered;          // When it was last asked.

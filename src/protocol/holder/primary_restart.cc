@@ -409,16 +409,21 @@ bool Primary::settles_swaps() {
 
 // Only Errc::conflict is final.
 Result<> Primary::may_stop_program() const {
+  const bool stopped = !group_.record().goal.run;
   if (restart_->spares_swaps && awaits_outcome()) {
-    return fail(
-        Errc::busy,
-        "the old program waits for the outcome of a swap, and was left as it is. Try again once it has "
-        "that{}, or end it regardless with `--finish-within`",
-        group_.record().goal.run ? "" : ", for which it must be started");
+    if (stopped) {
+      return fail(Errc::busy,
+                  "the VM is stopped, and its program has yet to take the outcome of a swap, so it must be "
+                  "started first. With `--finish-within` it would never learn that outcome");
+    }
+    return fail(Errc::busy,
+                "the old program waits for the outcome of a swap, and was left as it is. Try again once it "
+                "has that, or end it regardless with `--finish-within`");
   }
   // A stopped guest keeps its open requests for when it is started.
   if (restart_->spares_requests && (has_requests_to_finish() || !journal_.state().open.empty()))
-    return fail(Errc::busy, "the old program still has requests open");
+    return fail(Errc::busy, "the old program still has requests open{}",
+                stopped ? ", so the VM must be started first" : "");
   const std::string why = streams_.why_no_room(outlets_in(restart_->next.program.environment));
   return why.empty() ? Result<>() : keeps_old_program(why);
 }
