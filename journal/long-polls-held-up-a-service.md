@@ -17,3 +17,5 @@ Undoing the earlier fix, or trusting every request that is a second old, would e
 [ended a service](sleeping-handlers-ended-a-service.md) with requests paid and unanswered. That is worse than a wait.
 
 **Tests.** `HeadroomTest`, and `test_a_request_passes_long_polls_of_its_path`. With no earlier polls, that shows what is left, and is expected to fail.
+
+**Narrowed since.** The rule [let sleepers end a service](sleepers-passed-for-long-polls.md). A poll now vouches only if no swap was made in its time, so the first case shows again beside steady payments.

@@ -304,11 +304,14 @@ def test_such_requests_get_in_soon_although_a_timer_ticks(shared_cluster, progra
     all_get_in_soon(service, crowd_of, 100)
 
 
-@pytest.mark.parametrize("earlier", [8, pytest.param(0, marks=open_bug(
-    "long-polls-hold-up-payments, until the first poll has ended"))])
-def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier):
+@pytest.mark.parametrize("earlier, payments", [
+    (8, 0), pytest.param(0, 0, marks=open_bug("long-polls-hold-up-payments, until the first poll has ended")),
+    pytest.param(7, 1, marks=open_bug("long-polls-hold-up-payments, if each has had a swap in its time"))])
+def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier, payments):
     with crowd_of(service) as crowd:
-        assert all(map(body_of, [crowd.send(n + 1, b"", "?path=/swap?idle_ms=2000") for n in range(earlier)]))
+        sent = [crowd.send(n + 1, b"", "?path=/swap?idle_ms=2000") for n in range(earlier)]
+        sent += [crowd.send(9, b"number=1&key=k&value=v", "?path=/swap?idle_ms=500") for _ in range(payments)]
+        assert all(map(body_of, sent))
         for number in range(11, 19):
             crowd.send(number, b"", "?path=/swap?idle_ms=14000")
         open_requests(service, 8)

@@ -96,18 +96,23 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
 }
 
 // A long poll looks like a handler that will wake and take much memory, until it ends. If half of the memory
-// has stayed free by then, twice as many fit. Requests that only waited for a bank say nothing of this.
+// has stayed free by then, twice as many fit. But a handler may have held its memory only for a swap, too
+// briefly to be seen until the bank pauses. Whose a swap was is not known, so none may have been made
+// meanwhile.
 void Headroom::note_ended(Time now) {
   const auto is_stalled = [&](const auto& each) { return now - each.second.since >= kPatience; };
   if (2 * *free_ < memory_bytes_ || std::ranges::any_of(oldest_swaps_, is_stalled)) doubted_at_ = now;
   if (doubted_at_ == now || now - silent_ended_at_ >= kParked) vouched_ = 0;
+  uint64_t swaps = 0;
+  for (const auto& stream : std::views::values(journal_.state().streams)) swaps += stream.issued();
+  if (std::exchange(swaps_, swaps) != swaps) swapped_at_ = now;
   const uint64_t most = 2 * open_since_.size();
   std::erase_if(open_since_, [&](const auto& each) {
     const auto& [ticket, since] = each;
     if (journal_.state().open.contains(ticket)) return false;
     if (now - since < kPatience) return true;
     silent_ended_at_ = now;
-    if (since > doubted_at_ && now - since < kParked && vouched_ < most) ++vouched_;
+    if (since > std::max(doubted_at_, swapped_at_) && now - since < kParked && vouched_ < most) ++vouched_;
     return true;
   });
 }

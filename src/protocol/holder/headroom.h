@@ -72,6 +72,8 @@ class Headroom {
   uint64_t parked_ = 0;   // Of the silent requests, those that are too old to be at work.
   uint64_t vouched_ = 0;  // So many silent requests are at rest, since as many have ended cheaply.
   Time doubted_at_{};     // The last time that memory was short, or an outlet stalled.
+  uint64_t swaps_ = 0;    // Issued, in all.
+  Time swapped_at_{};
   Time replied_at_{};
   Time silent_ended_at_{};
   Time oldest_since_{};        // Of the open requests.

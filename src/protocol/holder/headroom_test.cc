@@ -204,6 +204,20 @@ TEST_F(HeadroomTest, SleepersThatTakeMuchMemoryVouchForNoOthers) {
   for (int round = 0; round < 3; ++round) EXPECT_EQ(long_polls(60, 24), 8);
 }
 
+TEST_F(HeadroomTest, SleepersThatMayHaveHeldMemoryForASwapVouchForNoOthers) {
+  memory_mib_ = 64;
+  free_mib_ = 48;
+  at_swaps_ = 0;
+  for (unsigned round = 0; round < 3; ++round) {
+    for (int second = 0; second < 5; ++second, now_ += 1s) ASSERT_EQ(offer(60), 8);
+    open_a_swap();
+    observe();
+    journal_.record(device::Learned{round + 1U});
+    reply_to_all();
+    now_ += 20ms;
+  }
+}
+
 TEST_F(HeadroomTest, RequestsThatHaveYetToReachASwapNeedMemoryThatIsReallyFree) {
   memory_mib_ = 1024;
   ASSERT_EQ(rounds(10, 100), 100);
