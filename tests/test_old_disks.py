@@ -1,6 +1,8 @@
 """A host that returns with an old disk never makes a VM go back."""
 
 import contextlib
+import os
+import signal
 import time
 
 import pytest
@@ -121,6 +123,31 @@ def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(st
     cluster.wait_until_protected("vm")
     cluster.dev("kill", cluster.get("/v1/vms/vm")["primary"])
     assert cluster.send("vm", "count")
+
+
+def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
+    cluster.dev("kill", "h3")
+    cluster.send("vm", "count")
+    old = cluster.dev("snapshot", "h1", "h2")["snapshot"]
+    confirmed = [cluster.send("vm", "count") for _ in range(3)][-1]
+    time.sleep(1)
+    good = cluster.dev("snapshot", "h1")["snapshot"]
+    cluster.dev("kill", "h1", "h2", restore=old)
+    cluster.dev("heal")
+    waiting = cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
+    assert waiting["state"] == "paused"
+    cluster.keel("vm", "export", "vm", tmp_path / "export")
+
+    os.kill(cluster.server("h1")["pid"], signal.SIGTERM)
+    wait_for(lambda: cluster.server("h1")["state"] != "up", "h1 to stop")
+    cluster.dev("kill", "h1", restore=good)
+    cluster.dev("restart", "h1")
+    wait_for(lambda: cluster.events(host="h1", kind="disk_renewed"), "h1 to take its disk for an old one")
+    cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
+    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    assert int(cluster.send("vm", "count")) == int(confirmed) + 1
 
 
 @open_bug("two disks go back unnoticed while the third is behind, before the lease store has heard")

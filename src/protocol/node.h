@@ -86,7 +86,7 @@ class Node {
   // members, which needs nothing more from the caller.
   void create(NewVm vm, Callback<VmRecord> done);
   // Goes on from this host's replica alone, giving up what only the others have. See salvage.h.
-  void force(const VmRecord& seen, Callback<VmRecord> done);
+  void force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck = false);
   // Hands each primary to a current backup, where there is one, and takes no more unless no other host can.
   void leave();
   // Votes no more, and leaves evidence of a clean stop in the lease store.

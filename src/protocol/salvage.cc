@@ -31,20 +31,11 @@ bool holds_majority(const HostReport& report, const VmRecord& record) {
   });
 }
 
-// A majority answers, but has gone back. The host that found that out has the freshest of its logs.
-std::optional<Salvage> plan_after_lost_commit(const VmRecord& record,
-                                              const std::map<HostId, HostReport>& reports) {
+// Not 0 if a majority answers, but has gone back.
+CheckpointNumber lost_commit(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
   const auto report = reports.find(record.holder);
   const ReplicaStatus* replica = report == reports.end() ? nullptr : replica_in(report->second, record.id);
-  if (replica == nullptr || replica->lost_commit == 0) return std::nullopt;
-  Salvage plan{record.holder, *replica, may_have_forked(record, record.holder, *replica)};
-  for (const Member& member : record.members) {
-    if (member.host == plan.survivor) continue;
-    const std::string why = defect(member, record.id, reports);
-    plan.given_up[member.host] =
-        why.empty() ? fmt::format("it lacks checkpoint {}, which was committed", replica->lost_commit) : why;
-  }
-  return plan;
+  return replica == nullptr ? 0 : replica->lost_commit;
 }
 
 // A forced recovery would give up its log, although every page may yet be found.
@@ -69,14 +60,16 @@ bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaSt
 }
 
 Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
-  if (const auto plan = plan_after_lost_commit(record, reports))
-    return check_none_is_mending(record, reports, plan->replica).map([&] { return *plan; });
-  Salvage plan;
+  const CheckpointNumber lost = lost_commit(record, reports);
+  Salvage plan{.holder_is_stuck = lost != 0};
   for (const Member& member : record.members) {
-    if (std::string why = defect(member, record.id, reports); !why.empty()) plan.given_up[member.host] = why;
+    std::string why = defect(member, record.id, reports);
+    if (why.empty() && lost != 0) why = fmt::format("it lacks checkpoint {}, which was committed", lost);
+    if (!why.empty()) plan.given_up[member.host] = why;
   }
   const auto is_held = [&](const auto& report) { return holds_majority(report.second, record); };
-  if (2 * plan.given_up.size() < record.members.size() || std::ranges::any_of(reports, is_held)) {
+  if (2 * plan.given_up.size() < record.members.size() ||
+      (lost == 0 && std::ranges::any_of(reports, is_held))) {
     return fail(Errc::conflict, "a majority of the replicas of {} answer, so it needs no force", record.name);
   }
   for (const auto& [host, report] : reports) {

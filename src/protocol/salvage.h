@@ -15,6 +15,7 @@ struct Salvage {
   HostId survivor;
   ReplicaStatus replica;
   bool in_doubt = false;                   // See `may_have_forked`.
+  bool holder_is_stuck = false;            // It renews its lease, but lacks a commit and so runs no guest.
   std::map<HostId, std::string> given_up;  // The other members, and what is wrong with each.
 };
 

@@ -9,8 +9,8 @@ namespace keel::cli {
 bool has_exited_badly(const Json& vm);
 // Its program has no port, and has ended with code 0.
 bool is_finished_job(const Json& vm);
-bool may_be_unfinished(
-    const Json& vm);  // It counts as such a job, but may be a worker that a restart stopped.
+// It counts as such a job, but may be a worker that a restart stopped.
+bool may_be_unfinished(const Json& vm);
 bool is_up(const Json& vm);
 // Its program is known, and no takeover or restart is under way.
 bool is_settled(const Json& vm);

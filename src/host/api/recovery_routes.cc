@@ -66,7 +66,8 @@ void recover(const Services& services, const Exchange& exchange) {
     }
     with_plan(services, exchange, record, [&services, exchange, record, reply](const Salvage& plan) {
       if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
-      services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)));
+      services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)),
+                          plan.holder_is_stuck);
     });
   };
   services.node.read_record(exchange.names().vm, exchange.then(force));

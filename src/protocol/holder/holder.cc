@@ -127,6 +127,7 @@ VmStatus Holder::status() {
                   .committed = group_.committed(),
                   .replicas = group_.describe()};
   if (takeover_) {
+    if (takeover_->needs_operator()) status.state = VmState::paused;
     status.reason = takeover_->describe();
     return status;
   }

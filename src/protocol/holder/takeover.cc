@@ -200,8 +200,8 @@ std::string Takeover::describe() const {
   }
   if (lost_commit_ != 0) {
     return fmt::format(
-        "checkpoint {} was committed, and no replica that answers has it: bring back a disk that has, or run "
-        "`keel vm recover`",
+        "checkpoint {} was committed, and no replica that answers has it and is trusted: bring back any disk "
+        "that has, and if the VM still waits, run `keel vm recover`",
         lost_commit_);
   }
   constexpr std::array kSteps{"fencing a majority of replicas", "fetching the freshest log",

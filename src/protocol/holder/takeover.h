@@ -18,6 +18,7 @@ class Takeover {
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
   std::string describe() const;
+  bool needs_operator() const { return lost_commit_ != 0; }
   std::vector<HostId> awaited() const;  // Silent hosts without which those that have promised are no quorum.
 
  private:

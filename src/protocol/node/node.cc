@@ -189,10 +189,10 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
       });
 }
 
-void Node::force(const VmRecord& seen, Callback<VmRecord> done) {
+void Node::force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck) {
   Vm* vm = parts_->find(seen.id);
   if (vm == nullptr) return done(fail(Errc::conflict, "this host has no replica of {}", seen.name));
-  vm->force(seen, std::move(done));
+  vm->force(seen, std::move(done), holder_is_stuck);
 }
 
 void Node::leave() { parts_->context.leaving = true; }

@@ -24,7 +24,7 @@ class Vm {
   void create(VmRecord record, Bytes image, Callback<VmRecord> done);
 
   // Makes this replica the only member. `seen` is the record that the operator's decision was about.
-  void force(const VmRecord& seen, Callback<VmRecord> done);
+  void force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck = false);
 
   void tick();
   // Nothing is under way, so most ticks can be left out.

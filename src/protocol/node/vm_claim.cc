@@ -89,12 +89,13 @@ void Vm::bury(VmRecord record) {
 
 // With one member the VM is as it is during its creation: an ordinary takeover adopts the log, and nothing
 // runs or leaves until two more replicas have joined.
-void Vm::force(const VmRecord& seen, Callback<VmRecord> done) {
+void Vm::force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck) {
   if (swapping_ || !replica_.votes() || !replica_.whole() || !seen.involves(context_.self())) {
     return done(fail(Errc::unavailable, "the replica on {} cannot take over just now", context_.self()));
   }
   // A holder that is stuck in its takeover has no guest, and no lease to lose.
-  if (!holder_silent() && (!holder_ || holder_->primary() != nullptr)) {
+  const bool stuck = holder_ ? holder_->primary() == nullptr : holder_is_stuck;
+  if (!stuck && !holder_silent()) {
     return done(fail(Errc::conflict, "the primary of {} had a lease a moment ago", seen.name));
   }
   stop_holding();
