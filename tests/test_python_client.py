@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -219,7 +219,13 @@ LET_IN_LARGE, LARGE_REPLY = b"another such request", b"x" * 16_000
 
 
 @pytest.fixture
-def scripted(teller):
+def given_up():
+    """The requests to a scripted host whose connections have ended unanswered."""
+    return []
+
+
+@pytest.fixture
+def scripted(given_up, teller):
     """scripted(504, 200) gives a client of a host that answers so, and the paths that it was asked."""
     answers, asked = [], []
 
@@ -236,7 +242,9 @@ def scripted(teller):
             answer = answers.pop(0) if answers[1:] else answers[0]
             if answer in (SILENCE, HANG_UP):
                 self.close_connection = True
-                return answer == SILENCE and self.rfile.read()
+                with suppress(OSError):
+                    answer == SILENCE and self.rfile.read()
+                return given_up.append(self.path)
             if answer == SLOW_REFUSAL:
                 time.sleep(0.05)
                 answer = 429
@@ -347,6 +355,13 @@ def test_a_call_returns_only_once_no_other_host_can_make_its_change(scripted, sc
     began = time.monotonic()
     assert client.call("PUT", target, patience=0.3).status == 200
     assert (time.monotonic() - began >= 3.3) == waits
+
+
+def test_an_answered_request_leaves_no_attempt_open_at_a_silent_host(scripted, given_up):
+    """That host would run it again if it woke after the client had been forgotten."""
+    client, _ = scripted(SILENCE, 200)
+    client.inbox("vm", "a", patience=0.3).send("x")
+    wait_for(lambda: given_up, "the first attempt's end", timeout=0.8)
 
 
 def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):

@@ -44,19 +44,18 @@ class Delivery:
     A VM stops taking a number some time after it has answered a later one. So while no attempt can have been
     taken, a message with `overtaken` is not sent once that is true, and `run` raises Stale.
 
-    An attempt that lost the race stays open for `linger` seconds, which may save its connection. A change
-    must have none, since a host that wakes would carry it out after its caller's later ones.
+    An attempt that lost the race is reset, since a host that wakes would carry it out after whatever its
+    caller has done since.
     """
 
     def __init__(self, hosts: Hosts, trail: Trail, message: Message, patience: float,
-                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool, linger: float = 0) -> None:
+                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool) -> None:
         self.hosts = hosts
         self.trail = trail
         self.message = message
         self.patience = patience
         self.in_doubt = in_doubt
         self.overtaken = overtaken
-        self.linger = linger
         self.open: dict[asyncio.Future[Response | Exception], Attempt] = {}
         self.started_at = time.monotonic()
         self.asked_at = 0.0
@@ -177,13 +176,6 @@ class Delivery:
             self.trail.hear(attempt.address)
             self.trail.count_reply(len(response.body))
         response.in_doubt = self.doubt()
-        for asking, other in self.open.items():
-            # One that has not been sent must not start now, after its caller has moved on.
-            if other.sent and self.linger:
-                asyncio.get_running_loop().call_later(self.linger, asking.cancel)
-            else:
-                asking.cancel()
-        self.open = {}
         return response
 
     def note_failure(self, attempt: Attempt, result: Response | Exception) -> float:

@@ -19,7 +19,6 @@ from keel_client.response import Response, considering
 from keel_client.worker import Worker
 
 TIMEOUT_S = 60.0
-LINGER_S = 1
 OUTRUN_POLL_S = 0.005
 FINAL_ERRORS = {error.__name__: error for error in (Abandoned, Conflict, TooOld)}
 
@@ -148,7 +147,7 @@ class Inbox:
         """Raises Stale if it has not run, and needs a new number."""
         message = Message("PUT", f"{self._prefix}{request.number}", request.body, request.vm_id)
         delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before,
-                            overtaken=lambda: request.number < self._highest_answered, linger=LINGER_S)
+                            overtaken=lambda: request.number < self._highest_answered)
         response = await delivery.run(deadline)
         if response.status == HTTPStatus.OK and not sent_before:
             self._identity.confirm(request.vm_id)

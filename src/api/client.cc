@@ -37,7 +37,9 @@ bool settles_number(Errc code) {
 // A refusal speaks only for its own attempt, so it cannot settle an earlier one that went unanswered.
 Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse response) {
   Result<HttpResponse> checked = check_response(std::move(response));
-  if (checked || (call.method == "DELETE" && checked.error().code == Errc::not_found)) return checked;
+  // To the deleter of one VM, that it is gone is success, whichever attempt did it.
+  const bool deletes_vm = call.method == "DELETE" && call.target.find("?id=") != std::string::npos;
+  if (checked || (deletes_vm && checked.error().code == Errc::not_found)) return checked;
   if (is_failed_restart(checked.error()) || (kind == Kind::inbox && settles_number(checked.error().code)))
     return checked;
   return fail(Errc::unknown, "one host took the request and went silent, and then another said: {}",

@@ -117,6 +117,12 @@ TEST_F(ApiClientTest, AnotherRestartInTheWayDoesNotSettleAnUnansweredAttempt) {
   EXPECT_EQ(client.restart_vm({.name = "vm"}, {.timeout = 60s}).error().code, Errc::unknown);
 }
 
+TEST_F(ApiClientTest, ARepeatedForgetThatFindsNoClientMayHaveBeenMade) {
+  refusal_ = {Errc::not_found, "no such client"};
+  ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});
+  EXPECT_EQ(client.json("DELETE", "/v1/vms/vm/inbox/me").error().code, Errc::unknown);
+}
+
 TEST_F(ApiClientTest, OnlyAnUnansweredChangeHasAnUnknownOutcome) {
   ApiClient client = start({Mood::drops_calls, Mood::drops_calls});
   EXPECT_EQ(client.call_once({.method = "POST", .target = "/x"}).error().code, Errc::unknown);
