@@ -2,6 +2,12 @@
 #include "storage/directory.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/magic.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -9,6 +15,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "storage/posix_file_system.h"
 #include "storage/test_host.h"
 
 namespace keel::storage {
@@ -175,6 +182,35 @@ TEST_F(Directory, TheDumpShowsEachReplica) {
   EXPECT_EQ(dump["replicas"][0]["name"], "vm7");
   EXPECT_EQ(dump["replicas"][0]["promised"], 1);
   EXPECT_EQ(dump["replicas"][0]["last"]["number"], 2);
+}
+
+// As a full XFS does, whatever blocks the file has.
+void refuse_fallocate_in_this_thread() {
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSPC),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
+
+TEST_F(Directory, BlocksThatWereReservedBeforeARestartCanBeWrittenOnAFullVolume) {
+  struct statfs volume {};
+  ASSERT_EQ(statfs(root.c_str(), &volume), 0);
+  if (volume.f_type != EXT4_SUPER_MAGIC && volume.f_type != XFS_SUPER_MAGIC) GTEST_SKIP() << "no FIEMAP";
+  const auto files = open_posix_file_system(root).value();
+  auto file = files->open("data", Access::write).value();
+  ASSERT_TRUE(file->reserve(0, MiB));
+  ASSERT_TRUE(file->reserve(2 * MiB, MiB));
+  file = files->open("data", Access::write).value();
+  std::thread([&] {
+    refuse_fallocate_in_this_thread();
+    const std::string blocks(2 * kBlockSize, 'x');
+    EXPECT_TRUE(file->write(kBlockSize, blocks));
+    for (const uint64_t partly_in_the_hole : {MiB - kBlockSize, 2 * MiB - kBlockSize})
+      EXPECT_FALSE(file->write(partly_in_the_hole, blocks));
+  }).join();
 }
 
 }  // namespace

@@ -162,21 +162,7 @@ class PosixFile final : public File {
 
   // A file system that cannot say shares nothing.
   Ranges shared(uint64_t offset, uint64_t size) override {
-    constexpr uint32_t kExtents = 64;
-    alignas(fiemap) std::array<char, sizeof(fiemap) + kExtents * sizeof(fiemap_extent)> buffer{};
-    fiemap& map = *reinterpret_cast<fiemap*>(buffer.data());
-    Ranges ranges;
-    for (const uint64_t end = offset + size; offset < end;) {
-      map.fm_start = offset;
-      map.fm_length = end - offset;
-      map.fm_extent_count = kExtents;
-      if (ioctl(fd_.get(), FS_IOC_FIEMAP, &map) != 0 || map.fm_mapped_extents == 0) break;
-      for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
-        offset = extent.fe_logical + extent.fe_length;
-        if ((extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0) ranges.emplace_back(extent.fe_logical, offset);
-      }
-    }
-    return ranges;
+    return extents(offset, size, FIEMAP_EXTENT_SHARED);
   }
 
   Result<> write_back(uint64_t offset, uint64_t size) override {
@@ -204,6 +190,35 @@ class PosixFile final : public File {
   int descriptor() const override { return fd_.get(); }
 
  private:
+  // Those that have all of `flags`, in order.
+  Ranges extents(uint64_t offset, uint64_t size, uint32_t flags = 0) const {
+    constexpr uint32_t kExtents = 64;
+    alignas(fiemap) std::array<char, sizeof(fiemap) + kExtents * sizeof(fiemap_extent)> buffer{};
+    fiemap& map = *reinterpret_cast<fiemap*>(buffer.data());
+    Ranges ranges;
+    for (const uint64_t end = offset + size; offset < end;) {
+      map.fm_start = offset;
+      map.fm_length = end - offset;
+      map.fm_extent_count = kExtents;
+      if (ioctl(fd_.get(), FS_IOC_FIEMAP, &map) != 0 || map.fm_mapped_extents == 0) break;
+      for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
+        offset = extent.fe_logical + extent.fe_length;
+        if ((extent.fe_flags & flags) == flags) ranges.emplace_back(extent.fe_logical, offset);
+      }
+    }
+    return ranges;
+  }
+
+  // To SEEK_HOLE, a block that was allocated and never written is a hole. Not all file systems list extents.
+  bool has_blocks(off_t offset, off_t size) const {
+    if (lseek(fd_.get(), offset, SEEK_HOLE) > offset + size - off_t{kBlockSize}) return true;
+    uint64_t reached = offset;
+    for (const auto& [from, to] : extents(offset, size)) {
+      if (from <= reached) reached = to;
+    }
+    return std::cmp_greater_equal(reached, offset + size);
+  }
+
   // Left to itself, ext4 finds blocks only when it writes the pages back, and sets none aside for the tree
   // that maps them. A full disk would then fail a sync, which loses data, and not a write, which can wait.
   Result<> allocate(uint64_t first, uint64_t end) {
@@ -217,7 +232,7 @@ class PosixFile final : public File {
     if (TEMP_FAILURE_RETRY(fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, offset, size)) != 0) {
       const auto refused = write_error("make room in", path_);
       // A full XFS refuses even blocks that the file already has.
-      if (lseek(fd_.get(), offset, SEEK_HOLE) <= offset + size - off_t{kBlockSize}) return refused;
+      if (!has_blocks(offset, size)) return refused;
     }
     std::fill(from, to, true);
     return {};
