@@ -28,8 +28,12 @@ def restart_with(cluster, host, wrapper):
 
 
 def restart_with_mounts(cluster, host, mounts):
-    """Returns a function that runs a command where the host's mounts can be seen."""
     restart_with(cluster, host, f"unshare --mount sh -ec '{mounts}; exec \"$@\"' -")
+    return in_mounts_of(cluster, host)
+
+
+def in_mounts_of(cluster, host):
+    """Returns a function that runs a command where the host's mounts can be seen."""
     pid = cluster.server(host)["pid"]
     return lambda command: subprocess.run(
         ["nsenter", f"--target={pid}", "--mount", "--wd", "sh", "-ec", command], check=True)
@@ -214,6 +218,39 @@ def test_a_vm_on_the_bare_folders_goes_on_when_its_hosts_start_with_their_volume
 
 
 @pytest.mark.network_faults  # For its user namespace.
+@pytest.mark.parametrize("copier", [
+    "keel", pytest.param("cp", marks=open_bug("late-mount-over-own-copy, with the operator's copy"))])
+def test_a_store_that_was_copied_to_a_volume_does_not_return_when_that_is_late(start_cluster, copier):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.send("vm", "count")
+    mount = "mount --no-canonicalize --bind volume data"
+    cluster.dev("kill", *MEMBERS)
+    for host in MEMBERS:
+        shell(cluster, host, "cp -a data volume" if copier == "cp" else "mkdir volume")
+    on_hosts = [restart_with_mounts(cluster, host, mount if copier == "cp" else "true") for host in MEMBERS]
+    if copier == "keel":
+        for on_host in on_hosts:
+            on_host(mount)
+        wait_for_new_lives(cluster, MEMBERS)
+    confirmed = [int(cluster.send("vm", "count", patience=20)) for _ in range(3)][-1]
+    cluster.dev("kill", *MEMBERS)
+    for host in MEMBERS:
+        shell(cluster, host, f"sed -i 's/{mount}/true/' run")
+    cluster.dev("restart", *MEMBERS)
+    for host in MEMBERS:
+        cluster.get("/readyz", via=[host])
+    for host in MEMBERS:
+        in_mounts_of(cluster, host)(mount)
+    wait_for(lambda: all(len(cluster.events(kind="disk_failed", host=host)) > (copier == "keel")
+                         for host in MEMBERS), "all to notice")
+    for host in MEMBERS:
+        cluster.get("/readyz", via=[host])
+        assert not list(Path(cluster.servers[host]["data"]).parent.glob("volume/set-aside-*"))
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+
+
+@pytest.mark.network_faults  # For its user namespace.
 def test_what_an_earlier_start_left_in_the_bare_folder_does_not_displace_the_volume(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
@@ -277,7 +314,7 @@ def test_another_hosts_store_that_is_mounted_over_the_folder_is_not_taken_up(sta
     on_h1("mount --no-canonicalize --bind stranger data")
     wait_for(lambda: len(cluster.events(kind="host_ready", host="h1")) > lives, "h1 to return")
     cluster.wait_until_protected("vm")
-    shell(cluster, "h1", "test -s stranger/set-aside-*/key-* && cmp data/key-* stranger/key-*")
+    shell(cluster, "h1", "test -s stranger/set-aside-*/key-* && cmp data/set-aside-*/key-* stranger/key-*")
 
 
 def fill_most_of_a_volume(start_cluster):
@@ -306,6 +343,19 @@ def test_files_are_put_back_where_a_second_copy_does_not_fit(start_cluster, mist
     assert cluster.send("vm", "read 2900 100 100") == "0"
     assert cluster.send("vm", "digest 100 100") == digest
     assert not cluster.events(kind="replica_damaged")
+
+
+@open_bug("remount-needs-double-room")
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_host_returns_when_its_volume_does_though_that_cannot_hold_two_stores(start_cluster):
+    cluster, on_h1 = fill_most_of_a_volume(start_cluster)
+    on_h1("mkdir volume; mount --no-canonicalize --bind data volume; umount --no-canonicalize --lazy data")
+    wait_for(lambda: len(cluster.events(kind="host_ready", host="h1")) == 3, "h1 to use the bare folder")
+    on_h1("mount --no-canonicalize --bind volume data")
+    try:
+        wait_for(lambda: len(cluster.events(kind="host_ready", host="h1")) == 4, "h1 to use the volume", 5)
+    finally:
+        on_h1("rm data/ballast")
 
 
 def test_a_host_does_not_exit_with_the_only_copy_of_its_files(cluster):

@@ -119,6 +119,14 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
   return std::rename(from.c_str(), to.c_str()) == 0 ? Result<>{} : os_error(Errc::io, "rename", from);
 }
 
+// Gives the new subfolder.
+Result<fs::path> move_aside(const fs::path& folder, const std::vector<std::string>& names) {
+  std::string aside = folder / "set-aside-XXXXXX";
+  if (mkdtemp(aside.data()) == nullptr) return os_error(Errc::io, "make", aside);
+  for (const std::string& name : names) KEEL_TRY(move_file(folder / name, fs::path(aside) / name));
+  return aside;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path, std::string owner) {
@@ -149,7 +157,11 @@ Result<> DataFolder::enter() {
   const auto folder = inode_at(path_);
   KEEL_TRY(folder);
   if (files_ && *folder == folder_) return {};
+  DIR* const opened = opendir(path_.c_str());
+  if (opened == nullptr) return os_error(Errc::io, "open", path_);
+  const std::shared_ptr<DIR> directory(opened, closedir);
   return open_posix_file_system(path_).map([&](auto files) {
+    directory_ = directory;
     files_ = std::move(files);
     folder_ = *folder;
   });
@@ -276,12 +288,17 @@ Result<std::string> DataFolder::mend() {
   if (inode_at(path_) != folder_) {
     served_ = stamped_replicas_in(*files_);
     covered_ = files_;
+    if (!origin_) {
+      origin_ = Origin{directory_};
+      for (const auto& [name, held] : held_) origin_->files[name] = held.inode;
+    }
   }
   KEEL_TRY(enter());
   const auto yields = yields_to_newcomer();
   KEEL_TRY(yields);
   if (*yields) {
     held_.clear();
+    origin_.reset();
     // An unmount is how an operator reaches what had to stay under the mount, and must not empty the volume.
     const bool goes_back = folder_ == left_;
     left_ = goes_back ? std::nullopt : std::optional(before);
@@ -321,7 +338,32 @@ Result<std::string> DataFolder::mend() {
   }
   if (put > 0)
     *done += fmt::format("{}put {} files back in {}", done->empty() ? "" : ", and ", put, path_.native());
+  if (const std::optional<Origin> origin = std::exchange(origin_, std::nullopt)) {
+    const auto aside = set_aside_covered(*origin);
+    *done += aside ? *aside : fmt::format("; the old files stay under the mount: {}", aside.error().message);
+  }
   return done;
+}
+
+// A start before the next mount would take the originals for the store, and run VMs from their past. They are
+// not deleted, since what was mounted may not outlast a reboot.
+Result<std::string> DataFolder::set_aside_covered(const Origin& origin) const {
+  const int descriptor = dirfd(origin.directory.get());
+  const fs::path under = fmt::format("/proc/self/fd/{}", descriptor);
+  std::error_code error;
+  const fs::path was = fs::read_symlink(under, error);
+  if (error || was != fs::canonical(path_, error) || inode_at(under) == folder_) return "";
+  std::vector<std::string> names;
+  for (const auto& [name, inode] : origin.files) {
+    const auto held = held_.find(name);
+    if (inode_at(under / name) == inode && (held == held_.end() || held->second.inode != inode))
+      names.push_back(name);
+  }
+  if (names.empty()) return "";
+  const auto aside = move_aside(under, names);
+  KEEL_TRY(aside);
+  if (fsync(descriptor) != 0) return os_error(Errc::io, "sync what is under", path_);
+  return fmt::format("; the old files are in {} under the mount", aside->filename().native());
 }
 
 // A host that starts before its volume is mounted makes a store in the bare folder, and that one must not
@@ -386,11 +428,10 @@ Result<std::string> DataFolder::set_aside_strangers() {
     return own || !is_store_file(name);
   });
   if (names->empty()) return "";
-  std::string aside = path_ / "set-aside-XXXXXX";
-  if (mkdtemp(aside.data()) == nullptr) return os_error(Errc::io, "make", aside);
-  for (const std::string& name : *names) KEEL_TRY(move_file(path_ / name, fs::path(aside) / name));
+  const auto aside = move_aside(path_, *names);
+  KEEL_TRY(aside);
   KEEL_TRY(files_->sync());
-  return fmt::format("moved {} files that cannot be trusted to {}", names->size(), aside);
+  return fmt::format("moved {} files that cannot be trusted to {}", names->size(), aside->native());
 }
 
 // A deleted file keeps its room, and the volume may have none for a second copy. So each part of it is freed

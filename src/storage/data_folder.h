@@ -6,6 +6,8 @@
 // between two stores.
 #pragma once
 
+#include <dirent.h>
+
 #include <filesystem>
 #include <map>
 
@@ -59,6 +61,12 @@ class DataFolder final : public FileSystem {
     std::optional<Time> unreadable_since;
   };
 
+  // Where the files were, before the path came to lead elsewhere.
+  struct Origin {
+    std::shared_ptr<DIR> directory;
+    std::map<std::string, Inode> files;
+  };
+
   DataFolder(std::filesystem::path path, std::string owner)
       : path_(std::move(path)), owner_(std::move(owner)) {}
 
@@ -70,6 +78,7 @@ class DataFolder final : public FileSystem {
   tl::unexpected<Error> displaced(const std::string& name) const;
   Result<> check_contents();
   Result<std::string> set_aside_strangers();
+  Result<std::string> set_aside_covered(const Origin& origin) const;
   Result<> hold_all();
   Result<bool> yields_to_newcomer();
   Result<bool> outranks_newcomer();
@@ -80,6 +89,8 @@ class DataFolder final : public FileSystem {
   const std::filesystem::path path_;
   const std::string owner_;
   std::shared_ptr<FileSystem> files_;
+  std::shared_ptr<DIR> directory_;  // That of `files_`. It leads there even under a mount.
+  std::optional<Origin> origin_;    // Until all files have been put back.
   Inode folder_;
   std::optional<Inode> left_;  // The folder of the store that gave way, until the path is back there.
   std::shared_ptr<FileSystem> covered_;  // While a change of the path is being mended: where this store lies,
