@@ -67,7 +67,7 @@ void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done, const
     if (record.goal.deleted) return fail(Errc::not_found, "there is no VM named {}", record.name);
     return record.goal.primary && record.members.size() >= kReplicas ? abandoned_goal(record) : record.goal;
   };
-  node_.change_goal(vm, cancel, lifetime_.guard(std::move(done)));
+  node_.change_goal(vm, cancel, lifetime_.guard(std::move(done)), /*fences=*/true);
 }
 
 void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done,

@@ -62,8 +62,9 @@ class Node {
   void read_record(const std::string& name, Callback<VmRecord> done);  // From the lease store.
   // Swaps in the goal that `change` gives, and tells the VM's hosts. `change` runs again after a conflict.
   // An unchanged goal writes nothing and only tells them, which is how to repeat a lost announcement.
+  // With `fences` it is written all the same, so that no earlier change that timed out can land after it.
   void change_goal(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
-                   Callback<VmRecord> done);
+                   Callback<VmRecord> done, bool fences = false);
   // Reports from those of `hosts` that answer within `wait`. With `when_held`, a host answers only once it
   // holds still for a rebuild.
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,

@@ -19,7 +19,7 @@ void change_goal(const Services& services, const Exchange& exchange,
   const auto if_wanted = [exchange, change = std::move(change)](const VmRecord& record) {
     return exchange.still_wanted().and_then([&] { return change(record); });
   };
-  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange));
+  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange), /*fences=*/true);
 }
 
 void list(const Services& services, const Exchange& exchange) {

@@ -27,7 +27,7 @@ Result<Goal> checked(const Goal& goal) {
   return goal;
 }
 
-void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& change, int tries,
+void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& change, bool fences, int tries,
                const Callback<VmRecord>& done) {
   if (seen.goal.deleted) {
     directory.announce(seen, seen);
@@ -39,17 +39,17 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   // Only a claim clears a move, and a holder has no need to claim.
   if (goal->primary == seen.holder) goal->primary.reset();
   if (!goal->primary || goal->stopover == goal->primary) goal->stopover.reset();
-  if (*goal == seen.goal) {
+  if (*goal == seen.goal && !fences) {
     directory.announce(seen, seen);
     return done(seen);
   }
   if (tries == 0) return done(fail(Errc::busy, "the record of {} keeps changing; try again", seen.name));
   VmRecord next = seen;
   next.goal = *goal;
-  directory.swap(next, [&directory, seen, next, change, tries, done](const Result<VmRecord>& now) {
+  directory.swap(next, [&directory, seen, next, change, fences, tries, done](const Result<VmRecord>& now) {
     if (!now) return done(now);
     if (now->id != next.id || now->goal != next.goal)
-      return swap_goal(directory, *now, change, tries - 1, done);
+      return swap_goal(directory, *now, change, fences, tries - 1, done);
     directory.announce(seen, *now);
     done(now);
   });
@@ -106,12 +106,12 @@ void Node::read_record(const std::string& name, Callback<VmRecord> done) {
   });
 }
 
-void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRecord> done) {
+void Node::change_goal(const std::string& name, GoalChange change, Callback<VmRecord> done, bool fences) {
   Directory& directory = parts_->context.directory;
-  directory.read(
-      name, [&directory, change = std::move(change), done = std::move(done)](const Result<VmRecord>& seen) {
-        seen ? swap_goal(directory, *seen, change, kGoalTries, done) : done(seen);
-      });
+  directory.read(name, [&directory, fences, change = std::move(change),
+                        done = std::move(done)](const Result<VmRecord>& seen) {
+    seen ? swap_goal(directory, *seen, change, fences, kGoalTries, done) : done(seen);
+  });
 }
 
 void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,

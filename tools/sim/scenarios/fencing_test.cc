@@ -97,6 +97,25 @@ TEST_F(Fencing, TheSwapOfMembersTimesOutAndThenLandsLate) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Fencing, AChangeThatTimedOutDoesNotLandAfterAContraryOneThatChangedNothing) {
+  const auto set_running = [&](bool run) {
+    const auto change = [run](VmRecord record) { return record.goal.run = run, record.goal; };
+    std::optional<bool> made;
+    D.node().change_goal(
+        "vm", change, [&](const Result<VmRecord>& now) { made = now.has_value(); }, true);
+    EXPECT_TRUE(within(10s, [&] { return made.has_value(); }));
+    return made == true;
+  };
+  world.leases.rule = [](const HostId&, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    return record && !record->goal.run ? Fate::hold : Fate::pass;
+  };
+  ASSERT_FALSE(set_running(false));
+  ASSERT_TRUE(set_running(true));
+  world.leases.release();
+  EXPECT_TRUE(vm().record().goal.run);
+}
+
 TEST_F(Fencing, TheBankIsRestoredToAnEarlierState) {
   const size_t backup = world.bank.log().size();
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(answered(settle(), kPromptly));
