@@ -84,7 +84,7 @@ def test_a_thread_that_waits_out_the_hold_gets_its_response_in_one_read(shared_c
     assert service.swaps_issued() == 3
 
 
-@pytest.mark.parametrize("kind", ["edge", "input"])
+@pytest.mark.parametrize("kind", ["edge", "input", "node"])
 def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_cluster, program, kind):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")

@@ -33,8 +33,9 @@ class Epoll final : public File {
     Item& item = known ? items_.at(key) : add(key, file);
     item.event = event;
     // Go, Tokio and Asio add every socket from its start, edge-triggered and for more than input.
-    const bool for_life = (event.events & EPOLLET) != 0 && (event.events & (EPOLLOUT | EPOLLPRI)) != 0;
-    item.changes.standing = for_life || (event.events & EPOLLIN) == 0;
+    // Any level-triggered watch counts as waiting: Node's is still for output until its loop next polls.
+    const bool for_input_alone = (event.events & (EPOLLIN | EPOLLOUT | EPOLLPRI)) == EPOLLIN;
+    item.changes.standing = (event.events & EPOLLET) != 0 && !for_input_alone;
     item.armed = true;
     queue(item);
     return 0;

@@ -7,6 +7,7 @@
 // /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a moment.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /input/COUNT is like /edge, but waits for input alone, on a socket that blocks.
+// /node/COUNT is like /edge, but exits between connecting in epoll and asking that for input.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
@@ -105,6 +106,11 @@ static void post_and_await_edge(int alone) {
   }
 }
 
+static void post_as_node(void) {
+  struct epoll_event event = {EPOLLOUT};
+  if (epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, post_swaps(1, 1, 1), &event) != 0) abort();
+}
+
 int main(void) {
   const struct sockaddr_in address = {AF_INET, htons(8080)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -124,7 +130,8 @@ int main(void) {
     const int single = java || strcmp(kind, "single") == 0;
     const int alone = strcmp(kind, "input") == 0;
     const int edge = alone || strcmp(kind, "edge") == 0;
-    const int pays_twice = freezes || single || edge;
+    const int node = strcmp(kind, "node") == 0;
+    const int pays_twice = freezes || single || edge || node;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -138,6 +145,7 @@ int main(void) {
       if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
       if (edge) post_and_await_edge(alone);
+      if (node) post_as_node();
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }
