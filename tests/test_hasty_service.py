@@ -84,7 +84,8 @@ def test_a_thread_that_waits_out_the_hold_gets_its_response_in_one_read(shared_c
     assert service.swaps_issued() == 3
 
 
-@pytest.mark.parametrize("kind", ["edge", "input", "node"])
+@pytest.mark.parametrize("kind", ["edge", "input", "node", pytest.param("mute", marks=open_bug(
+    "node-is-paid-behind-its-ledger, with an exit between the write and any sign of waiting"))])
 def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_cluster, program, kind):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")

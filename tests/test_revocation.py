@@ -280,6 +280,17 @@ def test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_mea
     assert status(cluster, east, "h1", "PUT", "/v1/vms/teller/inbox/east/1") in (403, 503)
 
 
+@open_bug("a host that is cut off together with the lease store accepts a revoked certificate")
+@pytest.mark.network_faults
+def test_a_host_that_is_cut_off_with_the_lease_store_refuses_what_was_revoked_meanwhile(start_cluster):
+    cluster = start_cluster(hosts=5, stand_ins=True)
+    ana = issue(cluster, "ana", operator=True)
+    cluster.dev("partition", "h4", "lease-store")
+    assert cluster.call("POST", "/v1/revocations?holder=operator:ana", via=["h1"]).status == 200
+    time.sleep(3.2)
+    assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
+
+
 def etcdctl(cluster, member, folder, *arguments):
     return ["etcdctl", "--endpoints", f"https://{cluster.servers[member]['address']}", "--dial-timeout=1s",
             "--command-timeout=1s", "--cacert", folder / "ca.pem", "--cert", folder / "certificate.pem",

@@ -8,6 +8,7 @@
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /input/COUNT is like /edge, but waits for input alone, on a socket that blocks.
 // /node/COUNT is like /edge, but exits between connecting in epoll and asking that for input.
+// /mute/COUNT is like /edge, but exits before it has begun to wait.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
@@ -131,7 +132,8 @@ int main(void) {
     const int alone = strcmp(kind, "input") == 0;
     const int edge = alone || strcmp(kind, "edge") == 0;
     const int node = strcmp(kind, "node") == 0;
-    const int pays_twice = freezes || single || edge || node;
+    const int mute = strcmp(kind, "mute") == 0;
+    const int pays_twice = freezes || single || edge || node || mute;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -146,6 +148,7 @@ int main(void) {
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
       if (edge) post_and_await_edge(alone);
       if (node) post_as_node();
+      if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;
     }

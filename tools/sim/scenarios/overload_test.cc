@@ -123,6 +123,15 @@ TEST_F(Overload, APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
   EXPECT_EQ(count(EventKind::deposed), 0);
 }
 
+// What is left of that case.
+TEST_F(Overload, DISABLED_APrimaryWhoseOwnVmsStallItsLinkKeepsThem) {
+  for (int i = 0; i < 8; ++i) launch(fmt::format("writer{}", i), {A.name, B.name, C.name}, {4096, 4096});
+  for (Host& host : world.hosts) world.network.cap(host.index, 256 * KiB);
+  world.habits.pages = 8;
+  wait(10s);
+  EXPECT_EQ(count(EventKind::deposed), 0);
+}
+
 TEST_F(Overload, AWriterDoesNotOutrunASlowBackupThatHasNoSpare) {
   launch_writers(1);
   world.habits.pages = 32;
