@@ -125,7 +125,9 @@ def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(st
     assert cluster.send("vm", "count")
 
 
-def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path):
+@pytest.mark.parametrize("frozen", [False, pytest.param(True, marks=open_bug(
+    "test_recover: the host of the best replica falls silent between the plan and the consent"))])
+def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h3")
@@ -146,7 +148,13 @@ def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cl
     cluster.dev("restart", "h1")
     wait_for(lambda: cluster.events(host="h1", kind="disk_renewed"), "h1 to take its disk for an old one")
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
-    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    if frozen:
+        assert cluster.get("/v1/vms/vm/recover")["survivor"] == "h1"
+        cluster.dev("pause", "h1")
+        cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+        cluster.dev("resume", "h1")
+    else:
+        cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
 
 

@@ -284,6 +284,23 @@ def test_a_restart_keeps_a_removal_and_a_cordon_that_came_after_a_failed_try(sit
         {"host": "h4", "mode": "cordoned"}, {"host": "h5", "mode": "removing"}]
 
 
+def test_a_restart_whose_output_goes_nowhere_keeps_a_cordon(site):
+    """As when its terminal has closed."""
+    site.cluster.keel("host", "cordon", "h4")
+    with pytest.raises(CommandFailed):
+        site.shell("ssh() { exec > /dev/full; return 255; }\nrestart_host h4")
+    assert site.cluster.keel("status")["hosts"]["inactive"] == [{"host": "h4", "mode": "cordoned"}]
+
+
+def test_ctrl_c_ends_a_loop_of_restarts(site):
+    with pytest.raises(CommandFailed) as ended:
+        site.shell("""set +e
+            ssh() { echo "reached $1"; kill -INT $$ $BASHPID; }
+            for host in h4 h5; do restart_host $host; done; exit 1""")
+    assert "reached h4" in str(ended.value) and "reached h5" not in str(ended.value)
+    assert site.cluster.keel("status")["hosts"]["inactive"] == []
+
+
 def test_a_member_that_has_lost_its_data_does_not_start_as_new(site):
     site.shell("await_members")
     site.signal(signal.SIGKILL, "lease1", "lease2")

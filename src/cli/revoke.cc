@@ -7,6 +7,7 @@
 #include "cli/wait.h"
 #include "net/certificates.h"
 #include "net/timer.h"
+#include "protocol/version.h"
 
 namespace keel::cli {
 namespace {
@@ -54,6 +55,21 @@ Result<> check_silent(const std::set<std::string>& down, bool stored) {
   return fail(Errc::unknown,
               "the revocation is in force on every host that answers. {} do not: if they still run, they may "
               "vouch for each other and accept the certificate until they reach the others",
+              some_of(down));
+}
+
+// Before 0.4.0 a host trusted its list however long it was cut off.
+Result<> check_upgraded(ApiClient& api, const std::set<std::string>& down) {
+  if (down.empty()) return {};
+  const Result<Json> listed = api.get("/v1/hosts");
+  const auto is_upgraded = [&](const Json& host) {
+    return down.contains(host.at("name")) && host.value("wire_version", uint64_t{0}) >= kSixthLevel;
+  };
+  if (listed && std::cmp_equal(std::ranges::count_if(listed->at("hosts"), is_upgraded), down.size()))
+    return {};
+  return fail(Errc::unknown,
+              "the revocation is in force on every host that answers. {} does not, and is not known to be "
+              "upgraded: if it still runs, it accepts the certificate until it reaches the others",
               some_of(down));
 }
 
@@ -149,6 +165,7 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
   };
   return wait_for(wait, look)
       .and_then([&] { return check_silent(down, stored); })
+      .and_then([&] { return check_upgraded(api, down); })
       .and_then([&] {
         const std::string holder = revocation.at("holder");
         return calls_other_servers(holder) ? check_other_servers(**hosts, holder) : Result<>();

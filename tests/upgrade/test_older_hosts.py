@@ -101,3 +101,17 @@ def test_an_older_host_is_not_asked_whether_a_vm_needs_force(site):  # noqa: F81
         assert "needs no force" not in str(refusal.value)
     cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert cluster.send("vm", "count")
+
+
+def test_a_revocation_does_not_succeed_beside_a_silent_older_host(site):  # noqa: F811
+    """It may only be cut off, and would then go on by its old list."""
+    for host in (H1, H2, H3):
+        site.stop(host)
+        site.installed[host] = BUILD
+        site.start(host)
+        assert site.await_start(host)
+    site.stop(H4)
+    with pytest.raises(CommandFailed, match="is not known to be upgraded") as unsure:
+        site.cluster.keel("cert", "revoke", "client:east")
+    assert unsure.value.code == 5
+    site.start(H4)
