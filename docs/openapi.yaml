@@ -401,6 +401,7 @@ paths:
     get:
       operationId: planRecovery
       summary: What a forced recovery would keep and give up
+      parameters: [{name: Keel-Loss-Accepted, in: header, description: Refuse a plan that loses more than the last one shown, schema: {type: string, enum: ["true"]}}]
       responses:
         "200":
           description: The plan. Nothing was done
@@ -416,7 +417,7 @@ paths:
                   checkpoint: {type: integer}
                   in_doubt: {type: boolean}
                   given_up: {type: array, items: {type: object, properties: {host: {type: string}, why: {type: string}}}}
-        "409": {$ref: "#/components/responses/Error", description: "It needs no force, or has no whole replica"}
+        "409": {$ref: "#/components/responses/Error", description: "It needs no force, has no whole replica, or would lose more than was accepted"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: recoverVm

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import wait_for
+from harness import CommandFailed, wait_for
 from harness.load import VMS, Load
 from open_bugs import open_bug
 
@@ -125,8 +125,7 @@ def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(st
     assert cluster.send("vm", "count")
 
 
-@pytest.mark.parametrize("frozen", [False, pytest.param(True, marks=open_bug(
-    "test_recover: the host of the best replica falls silent between the plan and the consent"))])
+@pytest.mark.parametrize("frozen", ["never", "for a while", "for good"])
 def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
@@ -148,13 +147,22 @@ def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cl
     cluster.dev("restart", "h1")
     wait_for(lambda: cluster.events(host="h1", kind="disk_renewed"), "h1 to take its disk for an old one")
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
-    if frozen:
-        assert cluster.get("/v1/vms/vm/recover")["survivor"] == "h1"
+    if frozen != "never":
+        assert cluster.get("/v1/vms/vm/recover", via=["h1"])["survivor"] == "h1"
         cluster.dev("pause", "h1")
-        cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+        for _ in range(2):  # A repeat is no consent.
+            with pytest.raises(CommandFailed, match="lose more than the last plan showed"):
+                cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+        force = f"/v1/vms/vm/recover?generation={cluster.vm('vm', via=['h2'])['generation']}"
+        assert b"lose more than the last plan showed" in cluster.call("POST", force, via=["h2"]).body
+        if frozen == "for good":
+            assert cluster.get("/v1/vms/vm/recover", via=["h3"])["survivor"] == "h2"
+            cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+            return
         cluster.dev("resume", "h1")
-    else:
-        cluster.keel("vm", "recover", "vm", accept_loss=True)
+        wait_for(lambda: all(b'"survivor":"h1"' in cluster.call("GET", "/v1/vms/vm/recover", via=[host]).body
+                             for host in cluster.hosts), "h1 to answer")
+    cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
 
 

@@ -36,7 +36,9 @@ std::string describe_loss(const Json& plan) {
 Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/recover";
   api.prefer_newest_hosts();  // An older one cannot read all that newer ones report of their replicas.
-  const Result<Json> plan = api.get(target);
+  HttpCall ask{.target = target};
+  if (options.accept_loss) ask.headers = {{kAcceptedHeader, "true"}};
+  const Result<Json> plan = api.call(ask).and_then(body_json);
   if (!plan) return pass_on(plan);
   if (!options.accept_loss) {
     cli.print(*plan, describe_loss(*plan) +

@@ -9,6 +9,7 @@ namespace keel::host {
 namespace {
 
 constexpr Duration kSurveyWait = 1s;
+constexpr const char* kShownKeyPrefix = "/keel/recoveries/";
 
 void with_plan(const Services& services, const Exchange& exchange, const VmRecord& record,
                const std::function<void(const Salvage&)>& use) {
@@ -46,10 +47,56 @@ Json plan_json(const VmRecord& record, const Salvage& plan) {
           {"given_up", std::move(given_up)}};
 }
 
+Json note_of(const VmRecord& record, const Salvage& plan) {
+  return {{"format", 1},
+          {"id", to_hex(record.id.value)},
+          {"survivor", plan.survivor.value},
+          {"stamp", plan.replica.stamp.value},
+          {"checkpoint", plan.replica.vouches_for}};
+}
+
+// Generations say nothing here, since hosts go on claiming a VM that they cannot run.
+Result<> check_loses_no_more(const VmRecord& record, const Salvage& plan, const Entry& noted) {
+  if (noted.revision == 0) return {};
+  try {
+    const Json shown = Json::parse(noted.value);
+    const Freshness promised{{shown.at("stamp").get<uint64_t>()}, shown.at("checkpoint"), true};
+    if (shown.at("id") != to_hex(record.id.value) || plan.replica.freshness() >= promised) return {};
+    return fail(Errc::conflict,
+                "{0} would now go on from checkpoint {1} on {2}, and lose more than the last plan showed, "
+                "which had checkpoint {3} on {4}. Bring that replica back, or see the new plan with `keel vm "
+                "recover {0}` and then accept it",
+                record.name, plan.replica.last.number, plan.survivor, promised.last,
+                shown.at("survivor").get<std::string>());
+  } catch (const Json::exception&) {
+    return fail(Errc::conflict, "the last plan cannot be read: see a new one with `keel vm recover {}`",
+                record.name);
+  }
+}
+
+// Consent is to the plan that was last shown, by any host, so the lease store keeps that.
+void note_and_show(const Services& services, const Exchange& exchange, const VmRecord& record,
+                   const Salvage& plan) {
+  const std::string key = kShownKeyPrefix + record.name;
+  const std::string note = note_of(record, plan).dump();
+  const auto written = [=](const Swapped& swapped) {
+    if (swapped.done || swapped.now.value == note) return exchange.reply(plan_json(record, plan));
+    exchange.refuse(fail(Errc::unavailable, "another plan for {} was made meanwhile", record.name));
+  };
+  services.leases.get(key, exchange.then([=, &services](const Entry& noted) {
+    if (noted.value == note) return exchange.reply(plan_json(record, plan));
+    const HttpRequest& request = exchange.request();
+    const bool unread = request.headers.contains(kAcceptedHeader) || request.caller_has_left();
+    const Result<> allowed = unread ? check_loses_no_more(record, plan, noted) : Result<>();
+    if (!allowed) return exchange.refuse(allowed.error());
+    services.leases.swap(key, noted.revision, note, exchange.then(written));
+  }));
+}
+
 void show_plan(const Services& services, const Exchange& exchange) {
   services.node.read_record(exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
     with_plan(services, exchange, record,
-              [=](const Salvage& plan) { exchange.reply(plan_json(record, plan)); });
+              [=, &services](const Salvage& plan) { note_and_show(services, exchange, record, plan); });
   }));
 }
 
@@ -64,11 +111,15 @@ void recover(const Services& services, const Exchange& exchange) {
       return exchange.refuse(
           fail(Errc::conflict, "{} is at generation {}; look again", record.name, record.generation));
     }
-    with_plan(services, exchange, record, [&services, exchange, record, reply](const Salvage& plan) {
-      if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
-      services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)),
-                          plan.holder_is_stuck);
-    });
+    services.leases.get(kShownKeyPrefix + record.name, exchange.then([=, &services](const Entry& noted) {
+      with_plan(services, exchange, record, [=, &services](const Salvage& plan) {
+        const Result<> allowed = check_loses_no_more(record, plan, noted);
+        if (!allowed) return exchange.refuse(allowed.error());
+        if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
+        services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)),
+                            plan.holder_is_stuck);
+      });
+    }));
   };
   services.node.read_record(exchange.names().vm, exchange.then(force));
 }
