@@ -7,7 +7,7 @@ the VM said "fencing a majority of replicas", and its host claimed a new generat
 
 **Cause.** A damaged only member went on with takeovers that it could not finish, and no reason named the damage.
 
-**Fix.** It claims nothing until it is mended. The VM's reason says that its only replica is damaged, and the command exits with 3 on that.
+**Fix.** It claims nothing until it is mended. The VM's reason says that its only replica is damaged, and the command exits with 3 on that, [once it has lasted](recover-gave-up-on-a-passing-read-error.md).
 
 **Cost.** None.
 

@@ -72,7 +72,8 @@ def test_an_export_that_meets_rot_waits_for_the_mending_and_succeeds(start_clust
     assert cluster.events(kind="replica_damaged", host="h1")
 
 
-def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(start_cluster):
+@pytest.mark.parametrize("error", ["lasting", "passing"])
+def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(start_cluster, error):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=1, hosts=MEMBERS)
     cluster.send("vm", "scribble 0 100 1 4096 1")
@@ -91,18 +92,24 @@ def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(star
     cluster.dev("kill", "h2", "h3", wipe=True)
     cluster.wait_for_vm("vm", lambda vm: vm["state"] == "paused", via=["h1"])
     with ThreadPoolExecutor() as pool:
-        recovery = pool.submit(cluster.keel, "vm", "recover", "vm", accept_loss=True, timeout=60)
+        recovery = pool.submit(cluster.keel, "vm", "recover", "vm", accept_loss=True, timeout=100)
         wait_for(lambda: cluster.events(kind="claimed", detail="forced"), "the force")
         flip()
         cluster.call("GET", "/v1/hosts/h1/replicas/vm", via=["h1"], patience=30)  # It reads every page.
-        with pytest.raises(CommandFailed, match="only replica is damaged.*import an export") as refusal:
-            recovery.result()
-    assert refusal.value.code == 3
-    with pytest.raises(CommandFailed, match="is damaged"):
-        cluster.keel("vm", "recover", "vm", accept_loss=True)
-
-    flip()
-    cluster.dev("heal")
+        with pytest.raises(CommandFailed, match="is damaged.*try again"):
+            cluster.keel("vm", "recover", "vm", accept_loss=True)
+        if error == "lasting":
+            with pytest.raises(CommandFailed, match="only replica is damaged.*import an export") as refusal:
+                recovery.result()
+            assert refusal.value.code == 3
+            with pytest.raises(CommandFailed, match="start one that has, or else import an export"):
+                cluster.keel("vm", "recover", "vm", accept_loss=True)
+        else:
+            cluster.wait_for_vm("vm", lambda vm: "its only replica" in vm["reason"], via=["h1"])
+            time.sleep(2)  # For the command to see that too.
+        flip()
+        cluster.dev("heal")
+        assert error == "lasting" or recovery.result()["state"] == "running"
     assert cluster.send("vm", "read 0 100 100") == "0"
     assert cluster.send("vm", "digest 100 100") == digest
 

@@ -83,8 +83,10 @@ Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, Host
   if (const Result<> settled = check_none_is_mending(record, reports, plan.replica); !settled)
     return pass_on(settled);
   if (!plan.survivor) {
-    return fail(Errc::conflict, "no host that answers has a whole replica of {}; import an export of it",
-                record.name);
+    return fail(
+        Errc::conflict,
+        "no host that answers has a whole replica of {}: start one that has, or else import an export",
+        record.name);
   }
   plan.given_up.erase(plan.survivor);
   plan.in_doubt = may_have_forked(record, plan.survivor, plan.replica);

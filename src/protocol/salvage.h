@@ -8,7 +8,7 @@
 
 namespace keel {
 
-// In the reason of a VM whose survivor turned out to be so after the force.
+// In the reason of a VM whose survivor turned out to be so after the force, and is beyond mending.
 inline constexpr std::string_view kOnlyReplicaDamaged = "its only replica is damaged";
 // On a request for a plan that no operator will read before it is carried out.
 inline constexpr const char* kAcceptedHeader = "keel-loss-accepted";

@@ -205,7 +205,10 @@ ReplicaStatus Vm::replica_status() const {
   } else if (const VmRecord* forced = record();
              forced != nullptr && forced->forced && !replica_.whole() &&
              forced->members == std::vector<Member>{{context_.self(), replica_.id()}}) {
-    status.waiting = fmt::format("{}: unless the disk reads again, import an export", kOnlyReplicaDamaged);
+    status.waiting =
+        status.mending
+            ? "its only replica is being read again after an error, which has a minute to pass"
+            : fmt::format("{}: unless the disk reads again, import an export", kOnlyReplicaDamaged);
   } else if (!store_trouble_.empty() && (watchdog_.has_quorum() || record() == nullptr)) {
     status.waiting = store_trouble_;
   } else if (status.outdated_record) {
