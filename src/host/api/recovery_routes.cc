@@ -11,28 +11,41 @@ namespace {
 constexpr Duration kSurveyWait = 1s;
 constexpr const char* kShownKeyPrefix = "/keel/recoveries/";
 
+// An older host plans for itself, cannot see that a commit is lost, and would say that no force is needed.
+Result<Salvage> check_survivor_can_act(const Services& services, const VmRecord& record,
+                                       const Salvage& plan) {
+  const HostRecord* host = services.addresses.find(plan.survivor);
+  if (!plan.holder_is_stuck || plan.survivor == record.holder || host == nullptr ||
+      host->version >= kSixthLevel)
+    return plan;
+  return fail(Errc::conflict,
+              "{0} needs force, and its freshest replica is on {1}, whose release cannot do that: restart "
+              "{1} with 0.4.0 or later on the same disk, and try again",
+              record.name, plan.survivor);
+}
+
 void with_plan(const Services& services, const Exchange& exchange, const VmRecord& record,
                const std::function<void(const Salvage&)>& use) {
   // A rebuild that went without a host has left it out of the record.
   std::vector<HostId> hosts = services.addresses.hosts();
   std::ranges::copy_if(record.hosts(), std::back_inserter(hosts),
                        [&](const HostId& host) { return services.addresses.find(host) == nullptr; });
-  services.node.survey(
-      hosts, record.name, kSurveyWait, [exchange, record, use](std::map<HostId, HostReport> reports) {
-        if (has_better_replicas(record, reports)) {
-          return exchange.refuse(
-              fail(Errc::conflict,
-                   "more replicas of {} have returned since the rebuild: run `keel lease-store "
-                   "rebuild` again, which loses less",
-                   record.name));
-        }
-        std::erase_if(reports, [&](const auto& report) { return !record.involves(report.first); });
-        const Result<Salvage> plan = plan_salvage(record, reports);
-        const Overview overview{.reports = reports, .records = {record}};
-        const VmView view = view_vms(overview).front();
-        if (plan || view.awaited().empty()) return exchange.then(use)(plan);
-        exchange.refuse(fail(Errc::conflict, "{} needs no force, as {}", record.name, view.reason()));
-      });
+  services.node.survey(hosts, record.name, kSurveyWait, [=, &services](std::map<HostId, HostReport> reports) {
+    if (has_better_replicas(record, reports)) {
+      return exchange.refuse(
+          fail(Errc::conflict,
+               "more replicas of {} have returned since the rebuild: run `keel lease-store "
+               "rebuild` again, which loses less",
+               record.name));
+    }
+    std::erase_if(reports, [&](const auto& report) { return !record.involves(report.first); });
+    const Result<Salvage> plan = plan_salvage(record, reports);
+    if (plan) return exchange.then(use)(check_survivor_can_act(services, record, *plan));
+    const Overview overview{.reports = reports, .records = {record}};
+    const VmView view = view_vms(overview).front();
+    if (view.awaited().empty()) return exchange.refuse(plan.error());
+    exchange.refuse(fail(Errc::conflict, "{} needs no force, as {}", record.name, view.reason()));
+  });
 }
 
 Json plan_json(const VmRecord& record, const Salvage& plan) {
