@@ -44,7 +44,9 @@ class Import {
  private:
   static Error explain_leftover(Error error) {
     if (error.code == Errc::conflict) return error;  // The same command would meet the same.
-    error.message += "\nThe VM cannot run until it is whole. Run the same command to go on, or delete the VM";
+    error.message +=
+        "\nThe VM cannot run until it is whole. Run the same command to go on, or delete the VM, with "
+        "--accept-loss if it has no primary";
     if (error.code == Errc::unavailable) error.code = Errc::unknown;
     return error;
   }

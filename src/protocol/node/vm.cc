@@ -222,7 +222,8 @@ ReplicaStatus Vm::replica_status() const {
   } else if (const VmRecord* known = record();
              known != nullptr && known->members.size() == 1 && !known->forced) {
     status.waiting = fmt::format(
-        "its creation waits for the replica on {}: if that is lost, delete the VM and create it again",
+        "its creation waits for the replica on {}: if that is lost, delete the VM with --accept-loss and "
+        "create it again",
         known->holder);
   } else if (!status.awaited.empty()) {
     status.waiting = wait_for(status.awaited.front());

@@ -300,7 +300,8 @@ TEST_F(Lives, AVmWhoseOnlyCopyIsLostDuringItsCreationSaysSo) {
   A.wipe();
   A.start();
   wait(3s);
-  EXPECT_NE(D.node().report("new").replicas.at(0).waiting.find("create it again"), std::string::npos);
+  EXPECT_NE(D.node().report("new").replicas.at(0).waiting.find("--accept-loss and create it again"),
+            std::string::npos);
   world.heal();
   operate.revive("new");
   EXPECT_TRUE(within(10s, [&] { return world.fully_protected(vm("new")); }));
