@@ -40,3 +40,6 @@ Each has a test in tests/test_calls.py.
 
 That test then failed now and then, and was right to. The quiet was taken from the kernel's time of the last data sent, which a retransmission renews, and a dead link
 makes the host retransmit its last answer too. It is now counted from when that answer was first written.
+
+**`queued-command-runs-after-later-ones` now fails in its set-up.** Its first forget no longer waits behind the create, so the second finds nothing to forget, and exits with 3.
+A copy that accepts that status gets one payment and one reply.

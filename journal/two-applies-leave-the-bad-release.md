@@ -14,3 +14,5 @@ sets the mark again if it is gone, and no command removes a mark from a release 
 **Cost.** Both commands may exit with 5. A hang takes 30 s to judge. `keel` 0.3.0 does not respect owners.
 
 **Tests.** `test_the_later_of_two_commands_takes_over_with_the_way_back` and `test_the_old_file_takes_back_an_interrupted_rollout_that_hangs` in `tests/test_rollouts.py`.
+
+**The first case now fails in its set-up.** It waits for the bad release to reach the second VM. The probe of `GET /` stops that release at the first, and both VMs end on the good one, with no label.
