@@ -1,15 +1,12 @@
 // How promptly another host answers this one, whatever is wrong between them: delay, loss, or large packets
-// that vanish. Neither heartbeats nor soundings wait for a disk, so load shows only where it fills the link.
+// that vanish. Neither heartbeats nor soundings wait for a disk or behind other flows, so load hardly shows.
 #pragma once
 
 #include <vector>
 
-#include "base/bytes.h"
 #include "protocol/timing.h"
 
 namespace keel {
-
-inline constexpr size_t kSoundingBytes = 9 * KiB;
 
 class Link {
  public:

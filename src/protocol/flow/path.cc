@@ -80,10 +80,8 @@ bool Path::has_room(Time now) const {
 
 void Path::observe(const Flight& flight, Time now) {
   latest_ = now - flight.sent_at;
-  if (flight.load >= kQuietBytes) {
+  if (flight.load >= kQuietBytes)
     each_byte_ = std::chrono::duration<double>(std::max(latest_ - distance_, Duration{})) / flight.load;
-    timed_at_ = now;
-  }
   window_.observe(flight.load, latest_, now, distance_);
 }
 

@@ -57,8 +57,6 @@ class Path {
   Duration delay(Time now) const;
   // How long these bytes would take, at the speed of the latest answer that showed one.
   Duration time_for(uint64_t bytes) const { return std::chrono::ceil<Duration>(each_byte_ * bytes); }
-  // It carries enough to delay other messages, or did so just now.
-  bool loaded(Time now) const { return bytes_ >= kQuietBytes || now - timed_at_ < kStalled; }
   // Nothing at all has been confirmed for too long. A path that is only slow is not stalled.
   bool stalled(Time now) const { return owed_since_ && now - *owed_since_ > kStalled; }
 
@@ -83,7 +81,6 @@ class Path {
   Duration latest_{};
   Duration distance_{};
   std::chrono::duration<double> each_byte_{};
-  Time timed_at_ = kLongAgo;
   std::optional<Time> owed_since_;
   Sender::Line line_;       // By `served_`.
   uint64_t level_ = 0;      // `served_` of the last to get a turn.

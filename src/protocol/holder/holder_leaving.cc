@@ -134,22 +134,12 @@ std::optional<HostId> Holder::backup_with_better_links() {
   if (usual <= bar || now - *links_slow_since_ < kSlowLinkFor ||
       std::ranges::none_of(record.members, still_slow))
     return std::nullopt;
-  // A sounding waits behind this host's own data, as it would behind an heir's. The link's speed shows how
-  // long it would take alone.
-  Duration unloaded = usual;
-  for (const Member& member : record.members) {
-    const flow::Path& path = context_.paths[member.host];
-    // A short distance may be that same queue.
-    if (member.host != context_.self() && path.loaded(now) && path.distance() < kSlowLink &&
-        (usual < kSlowLink || !path.stalled(now)))
-      unloaded = std::min(unloaded, path.time_for(kSoundingBytes));
-  }
   // What a backup said of the other may be old, if this host has not heard that one for long either.
   const auto much_nearer = [&](const Peer& backup, const HostDelay& other) {
     return record.member_on(other.host) != nullptr && other.host != context_.self() &&
            (now - backup.answered < timing::kSilence ||
             now - context_.peers[other.host].heard_at < timing::kLongestLease) &&
-           kMuchNearer * other.delay < unloaded;
+           kMuchNearer * other.delay < usual;
   };
   // It would hand the VM straight back. A takeover does not know yet which outlets the VM uses.
   const auto lacks_an_outlet = [&](const HostId& host) {

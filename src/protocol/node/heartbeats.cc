@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kPing = 300ms;
 constexpr Duration kPromptDisk = 250ms;
+constexpr size_t kBallast = 9 * KiB;
 constexpr Duration kHeldUp = 350ms;
 // A link that loses packets is often quick for half a second, and must not then pass for a good one.
 constexpr Duration kWorstHolds = 3s;
@@ -139,7 +140,7 @@ void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool 
 }
 
 void Heartbeats::sound(const HostId& host, bool eagerly) {
-  static const Bytes ballast(std::string(kSoundingBytes, '\0'));
+  static const Bytes ballast(std::string(kBallast, '\0'));
   const Time now = context_.now();
   if (context_.level() >= kSixthLevel && context_.peers[host].link.sounds(now, eagerly))
     context_.send(host, Sounding{now, false, ballast});
