@@ -10,8 +10,6 @@ The replica took something in each second, so it never counted as stalled.
 
 **A wrong guess.** With 400 ms, a guest whose checkpoints had 800 KiB outran a disk of 2 MiB/s, and the failover in `SlowBackup.ThePrimaryDiesWhileItsDiskIsSlow` took 4.7 s.
 
-**A second one.** 700 ms [left merely slow backups behind](a-slow-backup-was-left-behind.md), so those now hold the guest for up to 1.4 s.
-
-**Cost.** A backup that cannot take one checkpoint in that time falls ever further behind a busy guest, until a stand-in has its seat or it needs a copy.
+**Cost.** A backup that cannot take one checkpoint in 700 ms now falls ever further behind a busy guest, until a stand-in has its seat or it needs a copy.
 
 **Test.** `SmallLog.AVerySlowBackupHoldsUpNoAnswerForLong`.

@@ -18,4 +18,4 @@ the guest back at an eighth of the others' speed, and from then on the guest doe
 Distance now counts from 40 ms, below which the aim has room. `Path.NoDistanceShrinksTheWindowOfAFastLink` tries the whole range, and failed from 110 to 150 ms.
 
 The tester `distance`, a model, showed with `a-slow-backup-falls-behind-and-the-failover-waits` that a backup at 0.5 MiB/s with no spare falls ever further behind: a failover took 8 to 11 s, and 0.3 s under 0.3.0.
-To forgive its backlog only where it has a spare did not help. In one run of each on a busy machine that took 24 s, against 28 s without it and 15 s under 0.3.0. See [what helped](a-slow-backup-was-left-behind.md).
+To forgive its backlog only where it has a spare did not help. In one run of each on a busy machine that took 24 s, against 28 s without it and 15 s under 0.3.0. Nor did [a longer wait](a-slow-backup-was-left-behind.md). It is open: `ASlowBackupWithoutASpareIsNotLeftBehind`.

@@ -21,7 +21,7 @@ add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/
 foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForABackupThatHasJustSlowed
               AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind
               AFailoverComesThoughOneBackupIsVeryDistant APrimaryWhoseOwnVmsStallItsLinkKeepsThem
-              APrimaryWhoseOwnVmsFillItsLinkKeepsThem
+              APrimaryWhoseOwnVmsFillItsLinkKeepsThem AWriterDoesNotOutrunASlowBackupThatHasNoSpare
               AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining
               AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
   add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})

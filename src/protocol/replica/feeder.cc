@@ -11,12 +11,6 @@ constexpr Duration kNudge = 50ms;
 // A very slow replica takes seconds over a single checkpoint, and an answer needs two or three of those.
 constexpr Duration kLongestHold = 700ms;
 
-// A guest pays twice what its checkpoint costs a late replica. To cut that short leaves the replica behind
-// for good, so it is done early only where even the smallest checkpoint costs too much.
-Duration longest_hold(const flow::Path& path) {
-  return path.distance() + path.time_for(flow::kLeastBytes) > kLongestHold ? kLongestHold : 2 * kLongestHold;
-}
-
 uint64_t most_ahead(const Feed& feed) { return feed.context.config.retained_bytes / 8 * 3; }
 
 }  // namespace
@@ -143,7 +137,7 @@ void Feeder::tick() {
   const auto left = credit();
   if (left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes)) held_guest_at_ = now;
   if (!left || left->bytes > 0) had_credit_at_ = now;
-  if (state() == State::stalled || now - had_credit_at_ > longest_hold(sender_.path())) {
+  if (state() == State::stalled || now - had_credit_at_ > kLongestHold) {
     slack_.forgive(feed_.log.bytes_after(taken()));
     had_credit_at_ = now;
   }
