@@ -18,7 +18,8 @@ constexpr Duration kIsolation = 10s;
 constexpr size_t kMaxOrders = 8192;
 
 struct Repairs {
-  bool missed = false;  // A VM's backups hear a holder that the controller does not, so another host might.
+  bool cut = false;     // A VM's backups hear a holder that the controller does not, so another host might.
+  bool missed = false;  // Such a VM lacks a host.
   bool heard = false;   // It hears the holder of some other VM that lacks a host.
 };
 
@@ -39,10 +40,13 @@ Repairs repairs_of(const Fleet& fleet) {
   for (const auto& vm : fleet.vms) {
     const FleetHost* holder = fleet.host(vm->holder);
     const auto serves = [&](const HostId& name) { return name == vm->holder || is_up(name); };
-    if (vm->goal.deleted || holder == nullptr || std::ranges::all_of(vm->goal.hosts, serves)) continue;
-    const bool heard = holder->report || fleet.status(*vm) != nullptr;
-    repairs.heard = repairs.heard || heard;
-    repairs.missed = repairs.missed || (!heard && go_between(fleet, *vm) != nullptr);
+    if (vm->goal.deleted || holder == nullptr) continue;
+    // A relayed report is not enough, since a repair may need that host itself.
+    const bool cut = !holder->report && go_between(fleet, *vm) != nullptr;
+    repairs.cut = repairs.cut || cut;
+    if (std::ranges::all_of(vm->goal.hosts, serves)) continue;
+    repairs.heard = repairs.heard || holder->report;
+    repairs.missed = repairs.missed || cut;
   }
   return repairs;
 }
@@ -186,7 +190,9 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   const size_t heard = std::ranges::count_if(fleet->hosts, [](auto& host) { return !!host.second.report; });
   const bool hears_most = 2 * heard >= fleet->hosts.size();
   const Repairs repairs = repairs_of(*fleet);
-  if (hears_most && !repairs.missed) heard_most_hosts_ = now;
+  // A new goal makes such a VM seem to lack no host, whether or not it can be met.
+  missed_a_repair_ = repairs.missed || (missed_a_repair_ && repairs.cut);
+  if (hears_most && !missed_a_repair_) heard_most_hosts_ = now;
   // A successor times every absence anew, so the repairs that this one can make get their time first.
   const Duration for_repairs = hears_most && repairs.heard ? config_.repair_after + kIsolation : Duration{};
   should_resign_ = now - heard_most_hosts_ > kIsolation + for_repairs;

@@ -66,6 +66,7 @@ class Controller {
   Duration busy_period_{};
   bool busy_ = true;
   Time heard_most_hosts_;
+  bool missed_a_repair_ = false;
   bool should_resign_ = false;
   bool removed_ = false;
   Streaks<VmId> unexplained_;

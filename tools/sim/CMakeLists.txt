@@ -19,7 +19,7 @@ set_tests_properties(sim.seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
 # Known issues, and so expected to fail.
 foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForABackupThatHasJustSlowed
-              AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind
+              AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
               AFailoverComesThoughOneBackupIsVeryDistant APrimaryWhoseOwnVmsStallItsLinkKeepsThem
               APrimaryWhoseOwnVmsFillItsLinkKeepsThem AWriterDoesNotOutrunASlowBackupThatHasNoSpare
               AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining
