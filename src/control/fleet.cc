@@ -51,9 +51,14 @@ bool Fleet::current(const VmRecord& vm, const HostId& host) const {
 
 bool Fleet::would_return(const VmRecord& vm, const HostId& name) const {
   const VmStatus* reported = status(vm);
+  // A holder that is heard only through a backup is taken to reach what any host does.
+  const auto holder_reaches = [&](const std::string& outlet) {
+    if (host(vm.holder)->report) return host(vm.holder)->reaches(outlet);
+    return std::ranges::any_of(hosts, [&](const auto& other) { return other.second.reaches(outlet); });
+  };
   return reported != nullptr && host(name) != nullptr &&
          std::ranges::any_of(reported->streams, [&](const StreamStatus& stream) {
-           return host(name)->lacks(stream.outlet) && host(vm.holder)->reaches(stream.outlet);
+           return host(name)->lacks(stream.outlet) && holder_reaches(stream.outlet);
          });
 }
 

@@ -101,6 +101,23 @@ TEST_F(GoalsTest, ADrainOfASilentHostWaitsUntilTheHeirRuns) {
   EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
 }
 
+TEST_F(GoalsTest, APrimaryHeardThroughABackupGetsNoHeirThatLacksItsOutlet) {
+  Fleet view = fleet.view();
+  FleetHost& holder = view.hosts.at(host(0));
+  holder.relayed = std::exchange(holder.report, {})->vms;
+  holder.relayed.at(0).streams = {{.outlet = "bank"}};
+  view.hosts.at(host(1)).report->outlets = {{"bank", 1min}};
+  view.hosts.at(host(2)).report->outlets = {{"bank", 0s}};
+  EXPECT_EQ(leaving_goal(view, Placer(view), vm)->primary, host(2));
+}
+
+TEST_F(GoalsTest, AHostThatIsCutFromAPrimaryLetsNoMemberStop) {
+  Fleet view = fleet.view();
+  view.hosts.at(host(0)).report.reset();
+  for (const HostId& member : vm.goal.hosts) EXPECT_FALSE(check_ok_to_stop(view, {member}));
+  EXPECT_FALSE(plan_drain(view, host(0), false).progress.finished);
+}
+
 TEST_F(GoalsTest, AVmWithNoRecordHoldsUpADrainAndAStop) {
   Fleet view = fleet.view();
   view.vms.clear();
