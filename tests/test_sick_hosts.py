@@ -6,16 +6,18 @@ import os
 import resource
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import Event, Thread
 
 import pytest
 from open_bugs import open_bug
+from test_calls import failure, profile_of
 from test_leases import PTRACE_SEIZE, WAIT_ALL
 from test_named_outlets import London
 
-from harness import BUILD, CommandFailed, Teller, wait_for
+from harness import BUILD, CommandFailed, Teller, keel, wait_for
 from harness.processes import children_of
 
 MEMBERS = ["h1", "h2", "h3"]
@@ -152,6 +154,25 @@ def test_commands_leave_a_host_that_is_cut_from_the_primary(start):
     for _ in range(4):  # A command picks its host at random.
         for command in (["move", "--to", "h1"], ["stop"], ["start"], ["move", "--to", "h2"]):
             cluster.keel("vm", command[0], "teller", *command[1:], timeout=10)
+
+
+def test_commands_leave_a_backup_that_is_cut_from_the_primary(start):
+    cluster = start(hosts=3)
+    cluster.dev("partition", "h3", from_=["h1"])
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h3"])
+    with ThreadPoolExecutor(12) as pool:  # A command picks its host at random.
+        states = set(pool.map(lambda _: cluster.keel("vm", "show", "teller")["state"], range(12)))
+    assert states == {"running"}
+
+
+def test_a_vm_with_no_primary_is_not_deleted_through_a_host_that_lacks_its_record(start):
+    cluster = start(hosts=5)
+    cluster.dev("partition", "h5", from_=["lease-store"])
+    keel("--profile", profile_of(cluster, "h1"), "vm", "create", "job", program=BUILD / "guests/starter",
+         hosts=",".join(MEMBERS))
+    cluster.dev("kill", "h1", "h2")
+    cluster.wait_for_vm("job", lambda vm: vm["state"] == "paused", via=["h5"])
+    assert "--accept-loss" in failure("--profile", profile_of(cluster, "h5"), "vm", "delete", "job").message
 
 
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):

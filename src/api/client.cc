@@ -46,6 +46,12 @@ Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse r
               checked.error().message);
 }
 
+// A host that is cut from the primary says `unknown`, or `paused` once a backup misses that primary too.
+bool shows_a_primary(const Json& vm) {
+  const std::string state = vm.value("state", "");
+  return state != "unknown" && state != "paused";
+}
+
 // The same `request` in each attempt tells a repeat from a second call with the same program.
 std::string new_request() {
   std::random_device random;
@@ -103,6 +109,12 @@ class ApiClient::Session {
   // The next call goes to another host, if any answers.
   void shun_front() {
     if (!choose(1)) leave_front();
+  }
+
+  // It joins the next race last.
+  void leave_front() {
+    std::ranges::rotate(order_, order_.begin() + 1);
+    chosen_ = false;
   }
 
   void prefer(const std::set<HostId>& preferred) {
@@ -206,11 +218,6 @@ class ApiClient::Session {
     return {};
   }
 
-  void leave_front() {
-    std::ranges::rotate(order_, order_.begin() + 1);
-    chosen_ = false;
-  }
-
   // A slow answer is normal, as when a VM is failing over. A host that also ignores a probe is frozen.
   // One that is cut from the VM's primary answers probes, so with `in_doubt` the next host is asked as well.
   Result<HttpResponse> ask_chosen(const HttpCall& call, Duration suspicion, Duration frozen,
@@ -296,10 +303,11 @@ Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(t
 
 Result<Json> ApiClient::get_vm(std::string_view vm) {
   Result<Json> seen = get(vm_target(vm));
-  if (!seen || seen->value("state", "") != "unknown") return seen;
-  change_host();
+  if (!seen || shows_a_primary(*seen)) return seen;
+  // The others are often all down when a VM is paused, and change_host would wait for them.
+  session_->leave_front();
   Result<Json> again = get(vm_target(vm));
-  return again ? again : seen;
+  return again && (shows_a_primary(*again) || seen->at("state") == "unknown") ? again : seen;
 }
 
 Result<Json> ApiClient::json(std::string method, std::string target) {

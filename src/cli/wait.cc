@@ -61,8 +61,9 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
   const auto untold = [](const Json& now) {
     const Json& goal = now.at("goal");
     const Json& state = now.at("state");
-    return now.value("streams", Json::array()).empty() && goal.is_object() &&
-           (!goal.value("run", true) || state == "paused" || state == "unknown" || state == "starting");
+    const bool stopped = goal.is_object() && !goal.value("run", true);
+    return now.value("streams", Json::array()).empty() &&
+           (stopped || state == "paused" || state == "unknown" || state == "starting");
   };
   if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;
