@@ -13,4 +13,4 @@ No caller is awaited while the VM is stopped. The same tester's `one-retry-block
 giving calls up always has a caller away.
 
 ## Test
-The fix [lost payments, and was undone](a-stopped-service-lost-a-payment.md), with its test. The other case is [mended](one-retry-blocked-restarts.md).
+The fix [lost payments, and was undone](a-stopped-service-lost-a-payment.md), with its test. The other case is [still open](one-retry-blocked-restarts.md).

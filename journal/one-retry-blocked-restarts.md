@@ -6,8 +6,9 @@ Found by the tester `books`, a model. Case: `one-retry-blocks-later-restarts`.
 
 **Cause.** Once any caller had come back, the kernel expected every later one to, and some caller was always away.
 
-**Fix.** The latest evidence counts. If a caller never came, and none has come back since it left, the kernel expects none. That ends with the next return, or once no caller is away.
+**Failed attempt.** The kernel expected no caller if one had never come, and none had come back since it left. That [lost payments](a-payer-that-gave-other-calls-up-was-not-awaited.md), and was undone.
+Until a caller comes back, it looks the same as one that has given up.
 
-**Cost.** A service that is giving calls up, and retries one amid them, can be restarted between that call's tries. One that keeps doing both is still refused, since a restart would make swaps behind its back.
+**Open.** The restart is refused, and nothing is lost. `--finish-within` forces it.
 
-**Test.** `test_a_service_that_never_comes_back_for_its_outcomes_is_restarted`, as `lapsed`.
+**Test.** `test_a_service_that_never_comes_back_for_its_outcomes_is_restarted`, as `lapsed`, is expected to fail.

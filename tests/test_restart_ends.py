@@ -81,13 +81,24 @@ def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, s
     assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")
 
 
-@pytest.mark.parametrize("manner", ["forgetful", "lapsed"])
+@pytest.mark.parametrize("manner", [
+    "forgetful", pytest.param("lapsed", marks=open_bug("one-retry-blocks-later-restarts"))])
 def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_bank, manner, tmp_path):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", manner, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
     assert c.call("PUT", f"/v1/vms/{manner}/inbox/desk/1?path=/pay?{manner}").status == 200
     c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
     started(c, "restart", manner, program="/payer")
+
+
+def test_a_restart_loses_no_retried_payment_beside_calls_that_are_given_up(c, slow_bank, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(c, "create", "mixed", "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
+    c.bank("behave", reply_ms=[700, 701])
+    assert c.call("PUT", "/v1/vms/mixed/inbox/desk/1?path=/pay?mixed", patience=30).status == 200
+    assert start(c, "restart", "mixed", program="/payer").returncode in (0, REFUSED)
+    c.keel("vm", "stop", "mixed")
+    assert len(exported_file(c, "mixed", "/ledger", tmp_path / "export").split()) == 2
 
 
 def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, slow_bank, tmp_path):

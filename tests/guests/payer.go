@@ -7,6 +7,7 @@
 // /pay?unhurried has it exit two seconds after SIGTERM, while its workers go on.
 // /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
 // /pay?lapsed has it send one form again, and then be forgetful.
+// /pay?mixed has it send one form again, keep giving other calls up, and answer amid a second payment.
 // /pay?once has it make one payment, and give that call up.
 package main
 
@@ -82,6 +83,21 @@ func main() {
 		if r.URL.RawQuery == "once" {
 			manner, patience = "forgetful", 20*time.Millisecond
 			pay(ledger)
+			return
+		}
+		if r.URL.RawQuery == "mixed" {
+			patience = 250 * time.Millisecond
+			pay(ledger)
+			go func() {
+				client := http.Client{Timeout: patience}
+				for tick := range time.Tick(time.Second) {
+					client.PostForm(os.Getenv("KEEL_OUTLET_URL"), url.Values{"number": {fmt.Sprint(numbers.Add(1))}, "key": {fmt.Sprint(tick.UnixNano())}, "value": {"seen"}})
+				}
+			}()
+			time.Sleep(5500 * time.Millisecond) // Until the kernel has ceased to expect the first of those.
+			hesitation = 3 * time.Second
+			go pay(ledger)
+			time.Sleep(400 * time.Millisecond)
 			return
 		}
 		if r.URL.RawQuery == "lapsed" {

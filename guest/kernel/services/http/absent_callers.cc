@@ -15,9 +15,7 @@ constexpr int64_t kLongestAfterAnswer = 2 * kSecond;
 
 boost::intrusive::list<Absence, SizeNotKept> absent;  // The oldest first.
 std::optional<int64_t> longest;                       // Of the absences that have ended.
-int64_t last_return = 0;
-// One never came, and none has come back since it left. So those who are away now are not waited for.
-bool gives_calls_up = false;
+bool some_never_came = false;
 int64_t doubts_answer_until = 0;
 bool told = false;
 
@@ -37,8 +35,6 @@ void Absence::begin(bool sent) {
 void Absence::end() {
   if (!since_) return;
   longest = std::max(longest.value_or(0), now() - *since_);
-  last_return = now();
-  gives_calls_up = false;
   since_.reset();
   came_back_ = true;
   unlink();
@@ -62,13 +58,11 @@ void Absence::review() {
   static Timer timer(review);
   const int64_t time = now();
   for (; !absent.empty() && time - *absent.front().since_ >= patience(); absent.pop_front())
-    gives_calls_up = *absent.front().since_ >= last_return;
-  // In a program that has retried, one that never came says nothing of a later spell of timeouts.
-  if (longest && absent.empty()) gives_calls_up = false;
+    some_never_came = true;
   const bool doubts = time < doubts_answer_until;
   timer.set(std::min(absent.empty() ? kNever : *absent.front().since_ + patience(),
                      doubts ? doubts_answer_until : kNever));
-  const bool expects = doubts || (!absent.empty() && !gives_calls_up);
+  const bool expects = doubts || (!absent.empty() && (longest || !some_never_came));
   if (std::exchange(told, expects) != expects) call_runner(vm::KernelCall::expects_caller, expects ? 1 : 0);
 }
 
