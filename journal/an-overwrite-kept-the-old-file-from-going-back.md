@@ -8,6 +8,6 @@ Found by the tester `apply`, a model. Case: `old-file-cannot-take-back-an-overwr
 
 **Fix.** For a VM that an unfinished rollout has changed, that refusal waits. Going back returns the guest's own file, and the root is then compared again.
 
-**Cost.** If the interrupted release serves, the root is still refused, but only in its VM's turn, and the rollout goes back.
+**Cost.** If the interrupted release serves, the root is still refused, but not by `--plan`. At first that [split the group](a-refused-file-split-a-group.md).
 
 **Test.** `test_the_old_file_takes_back_an_interrupted_overwrite`.

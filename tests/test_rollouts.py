@@ -315,6 +315,18 @@ def test_the_old_file_takes_back_an_interrupted_overwrite(c, declare, program):
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee=6 TOKEN= KEY=", {})
 
 
+def test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing(c, declare, program):
+    files = {"shop": program.read_bytes(), "fee": b"5"}
+    c.keel("apply", old := declare(files=files, count=2), watch=0)
+    for vm in VMS[:2]:
+        ask(c, vm, "/write?6")
+    new = declare(files=files | {"fee": b"7"}, overwrite=["/app/fee"], count=2)
+    with running_apply(c, new, "--watch", "2"):
+        c.wait_for_vm("shop-2", lambda vm: vm["program"]["release"] == 2 and not vm["restarting"])
+    assert refusal(c, "apply", old, yes=True, watch=0.2)[0] == REFUSED
+    assert [ask(c, vm) for vm in VMS[:2]] == ["fee=7 TOKEN= KEY="] * 2
+
+
 def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("panics", count=1))

@@ -76,6 +76,7 @@ class Rollout {
     Result<> result = read_level(plan)
                           .and_then([&] { return for_each("taking over", unfinished, &Rollout::take_over); })
                           .and_then([&] { return withdraw_if_failed(unfinished); })
+                          .and_then([&] { return for_each("comparing", unfinished, &Rollout::check_files); })
                           .and_then([&] {
                             // An earlier run may have restarted it, and not have seen it fail.
                             for (const Step* step : unfinished) {
@@ -183,6 +184,17 @@ class Rollout {
         settled_vm(api, step.name).and_then([&](const Json& now) { return start_old(api, step, now); });
     // The new release may be the only thing that can mend it.
     return !back && may_pass(back.error()) ? back : Result<>();
+  }
+
+  // The plan has put this refusal off in case the interrupted rollout went back. In a VM's turn it would take
+  // that VM and the others back to different releases.
+  Result<> check_files(ApiClient& api, const Step& step) {
+    if (step.replaces.empty() || !step.declared->root) return {};
+    const std::optional<RootOptions> options = step.root_options();
+    if (!options) return {};
+    const Result<RootCheck> check = check_root(api, step.name, *step.declared->root, *options);
+    // A host that is yet to be upgraded cannot compare files.
+    return check || check.error().code == Errc::not_found ? Result<>() : pass_on(check);
   }
 
   Result<> replace_all(const Plan& plan) {
