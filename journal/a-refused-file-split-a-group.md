@@ -10,6 +10,7 @@ Found by the tester `guest`, a model. Case: `refused-file-splits-a-group`.
 
 **Cost.** One more comparison for each VM of an unfinished rollout. `--plan` still does not foresee this refusal.
 
-**What is left.** By reading, another failure at the first VM after a good interrupted rollout also takes the others back further than that one. This has not been run.
+**The same elsewhere.** A bad release after a good interrupted rollout split the group too. Now all the marks move to the good release before the first VM is restarted.
+VMs that the interrupted rollout never reached keep their older release, as they had it before the command.
 
-**Test.** `test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing`.
+**Tests.** `test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing` and `test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one`.

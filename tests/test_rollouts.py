@@ -327,6 +327,14 @@ def test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing(c
     assert [ask(c, vm) for vm in VMS[:2]] == ["fee=7 TOKEN= KEY="] * 2
 
 
+def test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one(c, declare):
+    c.keel("apply", declare(count=2), watch=0)
+    with running_apply(c, declare("harmless", count=2), "--watch", "2"):
+        await_flaw(c, "shop-2")
+    assert refusal(c, "apply", declare("panics", count=2), yes=True, watch=0.2)[0] == REFUSED
+    assert [c.vm(vm)["program"]["env"] for vm in VMS[:2]] == [{"FLAW": "harmless"}] * 2
+
+
 def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("panics", count=1))
