@@ -117,6 +117,19 @@ def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, 
     started(c, "restart", "gave-up", program="/payer")
 
 
+def test_a_caller_that_is_away_is_known_if_its_vm_is_stopped_during_a_failover(cluster, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(cluster, "create", "away", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
+            program="/payer")
+    primary = cluster.wait_until_protected("away")["primary"]
+    cluster.bank("behave", reply_ms=[700, 701])
+    assert cluster.call("PUT", "/v1/vms/away/inbox/desk/1?path=/pay?away", patience=30).status == 200
+    cluster.dev("kill", primary)
+    cluster.keel("vm", "stop", "away")
+    refused = start(cluster, "restart", "away", "--timeout", 3, program="/payer")
+    assert refused.returncode != 0 and "it must be started" in refused.stderr
+
+
 @pytest.mark.parametrize("end", ["grace=0", "grace=1", "outgrow"])
 def test_a_killed_program_leaves_no_robust_mutex_locked(c, end, tmp_path):
     vm = "locks-" + end.replace("=", "-")

@@ -126,6 +126,7 @@ struct CutFrame {
   uint16_t exited;
   uint16_t exit_code;
   uint16_t exit_signal;
+  uint32_t expects_caller;
 };
 
 }  // namespace keel::vm

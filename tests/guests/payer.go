@@ -8,6 +8,7 @@
 // /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
 // /pay?lapsed has it send one form again, and then be forgetful.
 // /pay?mixed has it send one form again, keep giving other calls up, and answer amid a second payment.
+// /pay?away has it answer in a long pause between two tries of a payment.
 // /pay?once has it make one payment, and give that call up.
 package main
 
@@ -83,6 +84,14 @@ func main() {
 		if r.URL.RawQuery == "once" {
 			manner, patience = "forgetful", 20*time.Millisecond
 			pay(ledger)
+			return
+		}
+		if r.URL.RawQuery == "away" {
+			patience, hesitation = 250*time.Millisecond, 3*time.Second
+			pay(ledger) // From now on the kernel expects a caller for 12 s.
+			hesitation = time.Minute
+			go pay(ledger)
+			time.Sleep(1500 * time.Millisecond)
 			return
 		}
 		if r.URL.RawQuery == "mixed" {

@@ -1,4 +1,4 @@
-// Vitals::expects_caller as of the guest's last epoch. A later holder of a stopped VM has no runner to ask.
+// Epoch::expects_caller of the guest's latest epoch. A later holder of a stopped VM has no runner to ask.
 #pragma once
 
 #include "protocol/devices/state.h"

@@ -99,6 +99,7 @@ void Primary::start_machine() {
   own_time_at_files_ = {};
   clock_ = {};
   finishing_ = false;
+  vitals_.expects_caller = absent_caller::in(journal_.state());  // Until its runner has resumed.
   secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
   pace_ = {};
@@ -243,8 +244,9 @@ void Primary::record_epoch(Epoch& epoch) {
     restart_->old_exit = epoch.exit;
     record_progress();
   }
-  if (epoch.last && vitals_.expects_caller != absent_caller::in(journal_.state()))
-    journal_.record(absent_caller::as_event(vitals_.expects_caller));
+  // A failure can make any epoch the last.
+  if (epoch.expects_caller != absent_caller::in(journal_.state()))
+    journal_.record(absent_caller::as_event(epoch.expects_caller));
   if (epoch.exit) record_exit(*epoch.exit);
 }
 

@@ -78,6 +78,7 @@ struct Epoch {
   std::vector<Passing> passings;
   bool switching =
       false;  // Its kernel exchanged one release's files for another's, before the program began.
+  bool expects_caller = false;  // As in Vitals, but at the instant of the cut.
 };
 
 // Moves the inputs that an epoch took to the front, in the order in which it took them. False, with nothing

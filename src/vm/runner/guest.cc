@@ -137,7 +137,8 @@ void Guest::cut(bool last) {
   link.send_cut({.last = last,
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,
-                 .exit_signal = state.exit_signal});
+                 .exit_signal = state.exit_signal,
+                 .expects_caller = state.expects_caller != 0});
 }
 
 }  // namespace keel::vm
