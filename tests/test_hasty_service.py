@@ -84,13 +84,22 @@ def test_a_thread_that_waits_out_the_hold_gets_its_response_in_one_read(shared_c
     assert service.swaps_issued() == 3
 
 
-@pytest.mark.parametrize("kind", ["edge", "input", "node", pytest.param("mute", marks=open_bug(
+@pytest.mark.parametrize("kind", ["edge", "input", "nimble", "node", pytest.param("mute", marks=open_bug(
     "node-is-paid-behind-its-ledger, with an exit between the write and any sign of waiting"))])
 def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_cluster, program, kind):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")
     service.restart()
     assert service.swaps_issued() == 1
+
+
+@pytest.mark.parametrize("kind", ["parting", pytest.param("blocked", marks=open_bug(
+    "a parting swap is dropped if its socket blocks, and is in an epoll for input alone"))])
+def test_a_parting_swap_is_made_although_its_socket_is_in_an_epoll(shared_cluster, program, kind):
+    service = Service(shared_cluster, program)
+    service.ask(path=f"/{kind}/0")
+    service.restart()
+    assert service.swaps_issued() == 2
 
 
 def test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room(cluster, program):

@@ -7,6 +7,8 @@
 // /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a moment.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /input/COUNT is like /edge, but waits for input alone, on a socket that blocks.
+// /nimble/COUNT is like /input, but its socket does not block.
+// /parting/COUNT and /blocked/COUNT are like /nimble and /input, but never wait in their epoll.
 // /node/COUNT is like /edge, but exits between connecting in epoll and asking that for input.
 // /mute/COUNT is like /edge, but exits before it has begun to wait.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
@@ -94,15 +96,16 @@ static void* post_and_read_once(void* unused) {
 }
 
 // It tries no read until epoll says that there is input.
-static void post_and_await_edge(int alone) {
+static void post_and_watch_edge(int alone, int blocks, int waits) {
   const int outlet = post_swaps(1, 1, 1);
   const int epoll = epoll_create1(0);
   struct epoll_event event = {EPOLLIN | EPOLLET | (alone ? 0 : EPOLLOUT | EPOLLRDHUP)};
-  if (fcntl(outlet, F_SETFL, alone ? 0 : O_NONBLOCK) != 0 ||
+  if (fcntl(outlet, F_SETFL, blocks ? 0 : O_NONBLOCK) != 0 ||
       epoll_ctl(epoll, EPOLL_CTL_ADD, outlet, &event) != 0)
     abort();
   char response[256];
-  while (epoll_wait(epoll, &event, 1, 100) == 1) {
+  if (!waits) usleep(100000);
+  while (waits && epoll_wait(epoll, &event, 1, 100) == 1) {
     if ((event.events & EPOLLIN) && read(outlet, response, sizeof response) >= 0) abort();
   }
 }
@@ -129,7 +132,9 @@ int main(void) {
     const int freezes = strcmp(kind, "frozen") == 0;
     const int java = strcmp(kind, "java") == 0;
     const int single = java || strcmp(kind, "single") == 0;
-    const int alone = strcmp(kind, "input") == 0;
+    const int blocks = strcmp(kind, "input") == 0 || strcmp(kind, "blocked") == 0;
+    const int parts = strcmp(kind, "parting") == 0 || strcmp(kind, "blocked") == 0;
+    const int alone = blocks || parts || strcmp(kind, "nimble") == 0;
     const int edge = alone || strcmp(kind, "edge") == 0;
     const int node = strcmp(kind, "node") == 0;
     const int mute = strcmp(kind, "mute") == 0;
@@ -146,7 +151,7 @@ int main(void) {
       pthread_t thread;
       if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
-      if (edge) post_and_await_edge(alone);
+      if (edge) post_and_watch_edge(alone, blocks, !parts);
       if (node) post_as_node();
       if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));

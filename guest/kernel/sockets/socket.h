@@ -77,7 +77,9 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
   // It has tried to read and has got nothing since, or it waits in a poll.
-  bool peer_wants_data() const { return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited()); }
+  bool peer_wants_data() const {
+    return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited((peer_->flags & O_NONBLOCK) == 0));
+  }
   // An edge-triggered epoll reports the other end as readable once, unless a read there would block.
   void alarm_peer() {
     if (peer_ != nullptr && (peer_->flags & O_NONBLOCK) != 0) peer_->changed.wake(kFalseAlarm);
