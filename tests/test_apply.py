@@ -261,8 +261,11 @@ def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, d
     assert code == 1 and "do not run: busy" in message and "Every VM" not in message
     assert (c.vm("busy")["state"], c.vm("busy")["swaps_issued"]) == ("exited", 2)
     c.keel("apply", file("say=2"), yes=True, watch=0)
-    code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
-    assert code == 1 and "do not run: busy" in message
+    for _ in range(2):
+        code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
+        assert code == 1 and "do not run: busy" in message
+    c.keel("vm", "stop", "busy")
+    c.keel("apply", file("say=2", memory=32), watch=0)
 
 
 def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):

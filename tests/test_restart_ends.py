@@ -300,6 +300,15 @@ def test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again(
     assert goes_back_in_doubt(c, "resumed") and c.vm("resumed")["swaps_issued"] == 3
 
 
+@open_bug("a-periodic-worker-stays-down")
+def test_a_worker_that_takes_no_requests_runs_again(c):
+    started(c, "create", "periodic", "--up-after", 0.1, "--restart", "on-failure", "--", "handle-term",
+            "swap=round", "sleep=600000", "exit=0")
+    started(c, "restart", "periodic", "--")
+    c.keel("vm", "restart", "periodic", back=True)
+    assert c.vm("periodic")["state"] == "running"
+
+
 def test_a_worker_that_a_failed_restart_leaves_in_doubt_is_reported_and_can_be_run(c):
     started(c, "create", "worker", "--up-after", 0.1, "--disk", 1, "--", "handle-term", "swap=round",
             "sleep=600000", "note=1", "exit=0")

@@ -73,6 +73,7 @@ class Rollout {
   Result<> run(const Plan& plan, const std::function<Result<>()>& then) {
     const auto unfinished =
         plan.those([](const Step& step) { return !step.creates() && !step.deletes() && Mark::on(step.now); });
+    note_earlier_doubts(plan);
     Result<> result = read_level(plan)
                           .and_then([&] { return for_each("taking over", unfinished, &Rollout::take_over); })
                           .and_then([&] { return withdraw_if_failed(unfinished); })
@@ -349,10 +350,20 @@ class Rollout {
     if (may_be_unfinished(now)) in_doubt_.insert(step.name);
   }
 
+  // A repeated command must not call a worker well that the first one left down. An operator who knows it for
+  // a finished job stops its VM.
+  void note_earlier_doubts(const Plan& plan) {
+    for (const Step& step : plan.steps) {
+      if (!step.creates() && !step.deletes() && step.now.at("goal").at("run")) note_doubt(step, step.now);
+    }
+  }
+
   std::string doubts() const {
     if (in_doubt_.empty()) return "";
-    return fmt::format("\nThese VMs do not run: {}. Each exited with 0 {}", some_of(in_doubt_),
-                       kMayBeUnfinished);
+    return fmt::format(
+        "\nThese VMs do not run: {}. Each exited with 0 {}. If it is a job that has finished, `keel vm stop` "
+        "lets the next apply pass",
+        some_of(in_doubt_), kMayBeUnfinished);
   }
 
   tl::unexpected<Error> blame(const Step& step, const Error& error) {
