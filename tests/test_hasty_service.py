@@ -93,6 +93,13 @@ def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_
     assert service.swaps_issued() == 1
 
 
+def test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once(shared_cluster, program):
+    service = Service(shared_cluster, program)
+    service.ask(path="/late/0")
+    service.restart()
+    assert service.swaps_issued() == 1
+
+
 @pytest.mark.parametrize("kind", ["parting", pytest.param("blocked", marks=open_bug(
     "a parting swap is dropped if its socket blocks, and is in an epoll for input alone"))])
 def test_a_parting_swap_is_made_although_its_socket_is_in_an_epoll(shared_cluster, program, kind):

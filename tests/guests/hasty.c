@@ -11,6 +11,7 @@
 // /parting/COUNT and /blocked/COUNT are like /nimble and /input, but never wait in their epoll.
 // /node/COUNT is like /edge, but exits between connecting in epoll and asking that for input.
 // /mute/COUNT is like /edge, but exits before it has begun to wait.
+// /late/COUNT is like /edge, but times out, and then has next to no time left for its second try.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
@@ -115,6 +116,18 @@ static void post_as_node(void) {
   if (epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, post_swaps(1, 1, 1), &event) != 0) abort();
 }
 
+static void post_and_retry_late(void) {
+  int outlet = post_swaps(1, 1, 1);
+  usleep(30000);
+  close(outlet);
+  usleep(10000);
+  outlet = post_swaps(1, 1, 1);
+  char response[256];
+  if (recv(outlet, response, sizeof response, MSG_DONTWAIT) >= 0) abort();
+  close(outlet);
+  usleep(10000);
+}
+
 int main(void) {
   const struct sockaddr_in address = {AF_INET, htons(8080)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -138,7 +151,8 @@ int main(void) {
     const int edge = alone || strcmp(kind, "edge") == 0;
     const int node = strcmp(kind, "node") == 0;
     const int mute = strcmp(kind, "mute") == 0;
-    const int pays_twice = freezes || single || edge || node || mute;
+    const int late = strcmp(kind, "late") == 0;
+    const int pays_twice = freezes || single || edge || node || mute || late;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -153,6 +167,7 @@ int main(void) {
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
       if (edge) post_and_watch_edge(alone, blocks, !parts);
       if (node) post_as_node();
+      if (late) post_and_retry_late();
       if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;

@@ -71,12 +71,13 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   // TCP has finished: both ends have sent their last, or one has reset the connection.
   bool finished() const { return finished_; }
-  // These four tell the kernel's own sockets more than TCP would.
+  // These tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
   bool peer_has_read_all() const { return peer_ != nullptr && peer_->received_.empty(); }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
-  // It has tried to read and has got nothing since, or it waits in a poll.
+  bool peer_missed() const { return peer_missed_; }    // It has tried to read, and has got nothing since.
+  // That, or it waits in a poll.
   bool peer_wants_data() const {
     return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited((peer_->flags & O_NONBLOCK) == 0));
   }

@@ -19,6 +19,7 @@ class Absence : public boost::intrusive::list_base_hook<AutoUnlink> {
   void note_sent();
   // It is between two tries, and has shown by an earlier one that it does not count the swap as made.
   bool keeps_trying() const;
+  bool came_back() const { return came_back_; }
 
   static void note_answer();
 

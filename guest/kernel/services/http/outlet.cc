@@ -71,8 +71,12 @@ void respond(Client& client, std::string response, bool in_step = true) {
 // A form that has been written cannot be refused, since its caller may not wait to hear that.
 void hold_callers_while_full() { listener->hold_connections(std::ranges::any_of(books, &SwapBook::full)); }
 
+// On a busy host, most of a retry's time can be gone before it has written its form.
 bool has_timed_out(const Client& client) {
-  return client.connection->socket->peer_closed() && now() - client.asked_at >= kShortestTimeout;
+  const Socket& socket = *client.connection->socket;
+  if (!socket.peer_closed()) return false;
+  return now() - client.asked_at >= kShortestTimeout ||
+         (socket.peer_missed() && client.book->was_retried(client.form->number));
 }
 
 // The swap goes on, and so do any behind it on the connection.

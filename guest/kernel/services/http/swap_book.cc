@@ -124,6 +124,11 @@ void SwapBook::note_caller_left(uint64_t number) {
     known->second->absence.begin(known->second->sent);
 }
 
+bool SwapBook::was_retried(uint64_t number) const {
+  const auto known = recent_.find(number);
+  return known != recent_.end() && known->second->absence.came_back();
+}
+
 void SwapBook::withdraw_awaited() {
   unsent_.remove_if([this](const SwapForm& form) {
     const auto entry = recent_.find(form.number);

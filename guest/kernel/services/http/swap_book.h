@@ -40,6 +40,7 @@ class SwapBook {
   // For a form whose caller has left. It is kept until there is room, even if the book is `full`.
   void send_when_able(const SwapForm& form);
   void note_caller_left(uint64_t number);
+  bool was_retried(uint64_t number) const;  // Its caller has timed out, and has sent the form again.
   // Forgets the unsent swaps that the program does not count as made. Their numbers are free again.
   void withdraw_awaited();
   void on_outcome(const keel_event& event);
