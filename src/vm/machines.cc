@@ -38,7 +38,8 @@ constexpr size_t kMaxIdleRings = 1000;
 struct Shared {
   asio::any_io_executor core;
   MachineOptions options;
-  asio::thread_pool workers{2};
+  asio::thread_pool workers{2};  // Every running guest needs them, so they never wait for the store.
+  asio::thread_pool readers{2};
   asio::thread_pool reaper{1};  // A large runner takes a tenth of a second to die.
 };
 
@@ -310,6 +311,7 @@ class RunnerMachines final : public Machines {
 
   ~RunnerMachines() override {
     shared_.workers.join();
+    shared_.readers.join();
     shared_.reaper.join();
   }
 
@@ -333,7 +335,7 @@ class RunnerMachines final : public Machines {
 
   void load_again(VmId vm, ImageSizes sizes, const Program& program, std::optional<shelf::Place> executable,
                   Callback<Bytes> done) override {
-    asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm), sizes,
+    asio::post(shared_.readers, [core = shared_.core, images = shared_.options.open_images(vm), sizes,
                                  program, executable, done = std::move(done)]() mutable {
       Result<Bytes> image = images.and_then(
           [&](const ReadPages& read) { return load_from_images(read, sizes, program, executable); });
@@ -342,7 +344,7 @@ class RunnerMachines final : public Machines {
   }
 
   void read_clock(VmId vm, Callback<GuestClock> done) override {
-    asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm),
+    asio::post(shared_.readers, [core = shared_.core, images = shared_.options.open_images(vm),
                                  done = std::move(done)]() mutable {
       Result<GuestClock> clock = images.and_then(read_state).map([](const GuestState& state) {
         return GuestClock{state.monotonic_ns, state.wall_ns};
@@ -352,7 +354,7 @@ class RunnerMachines final : public Machines {
   }
 
   void is_kernel_old(VmId vm, const Callback<bool>& done) override {
-    asio::post(shared_.workers, [core = shared_.core, images = shared_.options.open_images(vm), done] {
+    asio::post(shared_.readers, [core = shared_.core, images = shared_.options.open_images(vm), done] {
       const Result<bool> old = images.and_then(read_state).map(has_old_kernel);
       asio::post(core, [done, old] { done(old); });
     });

@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <future>
 
 #include "base/scheduling.h"
+#include "protocol/program.h"
 #include "vm/layout.h"
 #include "vm/loader.h"
 #include "vm/testing/test_vm.h"
@@ -61,6 +63,23 @@ TEST_F(Starting, AProgramOnTrialReadsBackMoreThanAGuestMayLeaveUnapplied) {
   ASSERT_TRUE(vm.run_until([&] { return replies.contains(last) || vm.failure; }));
   EXPECT_NE(replies[last], "0");
   EXPECT_EQ(replies[last], replies[last - 1]);
+}
+
+TEST_F(Starting, ARunnerStartsWhileReadsOfAnotherVmHang) {
+  constexpr VmId kHung{2};
+  std::promise<void> returns;
+  vm.read_of_other_vms = [returned = returns.get_future().share()](auto&&...) -> Result<uint32_t> {
+    returned.wait();
+    return fail(Errc::io, "the disk timed out");
+  };
+  for (int count = 0; count < 8; ++count) {
+    vm.machines().load_again(kHung, {}, {}, std::nullopt, [](const Result<Bytes>&) {});
+    vm.machines().read_clock(kHung, [](const Result<GuestClock>&) {});
+    vm.machines().is_kernel_old(kHung, [](const Result<bool>&) {});
+  }
+  vm.resume();
+  EXPECT_TRUE(vm.run_until([&] { return vm.started; }, 30s));
+  returns.set_value();
 }
 
 // Nothing, on a kernel that does not tell.

@@ -80,7 +80,8 @@ TestVm::TestVm(const TestVmOptions& options)
                          options.environment);
   KEEL_ASSERT(loaded);
   apply(loaded->view());
-  const auto open_images = [this](VmId) -> Result<ReadPages> {
+  const auto open_images = [this](VmId vm) -> Result<ReadPages> {
+    if (vm != VmId{1}) return read_of_other_vms;
     return [this](Space space, uint32_t first, uint32_t count, const TakePage& take) {
       return (space == Space::memory ? memory : disk).read(first, count, take);
     };

@@ -64,6 +64,7 @@ class TestVm {
   void apply_pending();
   void send_pace();
   pid_t runner_pid() const;  // 0 if there is none.
+  Machines& machines() { return *machines_; }
 
   bool applying = true;
   bool patching = true;  // Otherwise applying leaves the images as they are.
@@ -72,6 +73,7 @@ class TestVm {
   std::function<void(const Epoch&)> on_epoch;
   bool report_up = false;
   std::optional<Bytes> trial;
+  ReadPages read_of_other_vms;
 
   boost::asio::io_context io{1};
   TestImage memory;
