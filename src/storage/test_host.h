@@ -52,6 +52,7 @@ class TestHost {
   void reopen_after_crash();
   void reopen_after_power_loss();
 
+  FakeWorkers& workers() { return *workers_; }
   bool step(Duration patience = 10ms) { return workers_->step(patience); }
   void after(Duration delay, Workers::Task then) { workers_->after(delay, std::move(then)); }
   void settle();  // Until only distant timers are left.

@@ -59,6 +59,15 @@ class Unreadable : public testing::Test, public TestHost {
   std::map<VmId, CheckpointNumber> last;
 };
 
+TEST_F(Unreadable, AWitnessWhoseReadHangsTakesOneThread) {
+  churn();
+  options.scrub_bytes_per_s = KiB;
+  reopen_after_crash();
+  workers().hang(Crew::images);
+  run_timers(300);
+  EXPECT_LE(workers().release(), 4);  // The scrub and the checks of two keys may take one each.
+}
+
 TEST_F(Unreadable, APageIsRefusedFoundByTheScrubAndRepaired) {
   options.scrub_bytes_per_s = MiB;
   reopen_after_crash();

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <random>
+#include <utility>
+#include <vector>
 
 #include "storage/workers.h"
 
@@ -17,11 +21,20 @@ class FakeWorkers final : public Workers {
   explicit FakeWorkers(uint64_t seed) : random_(seed) {}
 
   void run(Crew crew, Task task, Task then) override {
+    if (crew == hung_crew_) return hung_.push_back({std::move(task), std::move(then)});
     const uint64_t line = crew != Crew::background ? kCrews + lines_made_++ : static_cast<uint64_t>(crew);
     lines_[2 * line].emplace_back([this, line, task = std::move(task), then = std::move(then)] {
       task();
       lines_[2 * line + 1].push_back(then);
     });
+  }
+
+  // The crew's tasks wait from now until `release`, which says how many there were.
+  void hang(Crew crew) { hung_crew_ = crew; }
+  size_t release() {
+    const Crew crew = std::exchange(hung_crew_, std::nullopt).value();
+    for (const auto& [task, then] : hung_) run(crew, task, then);
+    return std::exchange(hung_, {}).size();
   }
 
   Time now() override { return Time(now_); }
@@ -51,6 +64,8 @@ class FakeWorkers final : public Workers {
   uint64_t lines_made_ = 0;
   std::multimap<Duration, Task> timers_;
   Duration now_{};
+  std::optional<Crew> hung_crew_;
+  std::vector<std::array<Task, 2>> hung_;
 };
 
 }  // namespace keel::storage

@@ -220,16 +220,17 @@ class SegmentStore final : public DiskStore {
   // A start would take a segment whose witness has rotted for one of another age. Now the file is known to be
   // the store's own, so the next root notes what is there.
   void keep_checking_witnesses(uint64_t from) {
-    disk_.after(kCheckEvery, [this, from] {
-      auto next = pool_.used().lower_bound(from);
-      for (size_t count = 0; count < kCheckedSegments && next != pool_.used().end(); ++count, ++next) {
-        if (next->second.written) check_witnesses(next->first, next->second);
-      }
-      keep_checking_witnesses(next == pool_.used().end() ? 0 : next->first);
-    });
+    disk_.after(kCheckEvery, [this, from] { check_witnesses(from, kCheckedSegments); });
   }
 
-  void check_witnesses(uint64_t number, const Segment& known) {
+  // One segment after another, so that reads that hang take only one thread of the crew.
+  void check_witnesses(uint64_t from, size_t count) {
+    const auto next = std::find_if(pool_.used().lower_bound(from), pool_.used().end(),
+                                   [](const auto& used) { return used.second.written; });
+    if (next == pool_.used().end()) return keep_checking_witnesses(0);
+    const uint64_t number = next->first;
+    if (count == 0) return keep_checking_witnesses(number);
+    const Segment& known = next->second;
     const auto read = [this, number, known]() -> Result<Segment> {
       Segment found = known;
       for (const auto& [address, sum] : {std::pair(number * pool_.segment_size(), &found.first_sum),
@@ -239,19 +240,24 @@ class SegmentStore final : public DiskStore {
       }
       return found;
     };
-    disk_.run(Crew::images, read, [this, number, known](const Segment& found) {
-      const auto witnesses = [](const Segment& of) {
-        return std::tie(of.first_sum, of.last_address, of.last_sum);
-      };
-      const auto now = pool_.used().find(number);
-      if (now == pool_.used().end() || witnesses(now->second) != witnesses(known) ||
-          witnesses(found) == witnesses(known))
-        return;
-      now->second.first_sum = found.first_sum;
-      now->second.last_sum = found.last_sum;
-      sweeper_.sweep_soon();
-      sweeper_.go_on();
+    disk_.run(Crew::images, read, [this, number, known, count](const Segment& found) {
+      note_witnesses(number, known, found);
+      check_witnesses(number + 1, count - 1);
     });
+  }
+
+  void note_witnesses(uint64_t number, const Segment& known, const Segment& found) {
+    const auto witnesses = [](const Segment& of) {
+      return std::tie(of.first_sum, of.last_address, of.last_sum);
+    };
+    const auto now = pool_.used().find(number);
+    if (now == pool_.used().end() || witnesses(now->second) != witnesses(known) ||
+        witnesses(found) == witnesses(known))
+      return;
+    now->second.first_sum = found.first_sum;
+    now->second.last_sum = found.last_sum;
+    sweeper_.sweep_soon();
+    sweeper_.go_on();
   }
 
   // At a random leaf, or a host that restarts more often than a pass takes would never reach its last pages.
