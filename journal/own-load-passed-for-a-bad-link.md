@@ -17,5 +17,6 @@ Links so full that no checkpoint arrives for 1 s still passed for bad ones: in t
 
 **Why it was undone.** The tester `links`, a model, had netem lose 25 to 30% of a primary's packets. A VM that was writing then stayed there, silent for 5 to 18 s. Without the attempt it was handed over within 2.5 s.
 That breaks the promise of 3 s, and is worse than a needless hand-over. The simulator had not shown it, so a next attempt must be tried on real TCP, with a guest that writes.
+A check of the undo, with 300 blocks a second and four tries each, showed less: the VM left after 1.1 to 11.1 s with the attempt, and after 1.1 to 1.4 s without. The longest silences were 2.65 and 1.38 s.
 
 **Tests,** expected to fail. `APrimaryWhoseOwnVmsFillItsLinkKeepsThem` and `APrimaryWhoseOwnVmsStallItsLinkKeepsThem`.
