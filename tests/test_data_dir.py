@@ -250,6 +250,67 @@ def test_a_store_that_was_copied_to_a_volume_does_not_return_when_that_is_late(s
     assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
 
 
+def wait_for_a_life_after(cluster, hosts, command):
+    lives = {host: len(cluster.events(kind="host_ready", host=host)) for host in hosts}
+    for host in hosts:
+        in_mounts_of(cluster, host)(command)
+    wait_for(lambda: all(len(cluster.events(kind="host_ready", host=host)) > lives[host] for host in hosts),
+             "new lives", 30)
+
+
+def start_on_volumes(start_cluster):
+    """Each start of a host mounts its volume first."""
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    for host in MEMBERS:
+        restart_with_mounts(cluster, host, "mkdir -p volume; mount --no-canonicalize --bind volume data")
+        shell(cluster, host, "rm data/*")
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.wait_until_protected("vm")
+    return cluster
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_store_that_was_unmounted_does_not_return_at_the_next_boot(start_cluster):
+    cluster = start_on_volumes(start_cluster)
+    wait_for_a_life_after(cluster, MEMBERS, "umount --no-canonicalize --lazy data")
+    confirmed = int(cluster.send("vm", "count", patience=20))
+    cluster.dev("kill", *MEMBERS)
+    for host in MEMBERS:
+        shell(cluster, host, "! ls volume/key-* && test -s volume/set-aside-*/key-*")
+    cluster.dev("restart", *MEMBERS)
+    for host in MEMBERS:
+        cluster.get("/readyz", via=[host])
+    for host in MEMBERS:
+        in_mounts_of(cluster, host)("umount --no-canonicalize --lazy data")
+    assert int(cluster.send("vm", "count", patience=30)) == confirmed + 1
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_shutdown_that_unmounts_the_volumes_first_leaves_the_stores_on_them(start_cluster):
+    cluster = start_on_volumes(start_cluster)
+    confirmed = int(cluster.send("vm", "count"))
+    for host in MEMBERS:
+        pid = cluster.server(host)["pid"]
+        in_mounts_of(cluster, host)(f"umount --no-canonicalize --lazy data; kill {pid}")
+    wait_for(lambda: all(cluster.server(host)["state"] == "exited" for host in MEMBERS), "all to stop", 30)
+    for host in MEMBERS:
+        shell(cluster, host, "! ls data/key-*")
+    cluster.dev("restart", *MEMBERS)
+    assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+
+
+@pytest.mark.network_faults  # For its user namespace.
+def test_no_store_stays_under_a_mount_on_a_full_disk(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    on_h1 = restart_with_mounts(cluster, "h1", "mkdir disk volume; mount -t tmpfs -o nr_inodes=50 keel disk; "
+                                               "mount --no-canonicalize --bind disk data")
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.wait_until_protected("vm")
+    on_h1("touch $(seq -f disk/ballast%g 50) 2>/dev/null || true")
+    wait_for_a_life_after(cluster, ["h1"], "mount --no-canonicalize --bind volume data")
+    on_h1("! ls disk/key-* && ! ls disk/root-* && test -s disk/_data && cmp disk/_key-* data/key-*")
+
+
 @pytest.mark.network_faults  # For its user namespace.
 def test_what_an_earlier_start_left_in_the_bare_folder_does_not_displace_the_volume(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)

@@ -23,6 +23,7 @@ constexpr uint64_t kPastAnyEnd = uint64_t{1} << 42;
 constexpr size_t kCopyPiece = 256 * KiB;
 constexpr uint64_t kMostUnfreed = 64 * MiB;
 constexpr Duration kLongestPassingError = 1min;
+constexpr Duration kWaitAfterUnmount = 3s;  // For the rest of a shutdown, or for the volume to return.
 // One bad block is rot, which the store's checksums find and repair at less cost. An older copy differs in at
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
@@ -123,8 +124,40 @@ Result<> move_file(const fs::path& from, const fs::path& to) {
 Result<fs::path> move_aside(const fs::path& folder, const std::vector<std::string>& names) {
   std::string aside = folder / "set-aside-XXXXXX";
   if (mkdtemp(aside.data()) == nullptr) return os_error(Errc::io, "make", aside);
-  for (const std::string& name : names) KEEL_TRY(move_file(folder / name, fs::path(aside) / name));
+  for (const std::string& name : names) {
+    if (const auto moved = move_file(folder / name, fs::path(aside) / name); !moved) {
+      rmdir(aside.c_str());  // If it is empty.
+      return pass_on(moved);
+    }
+  }
   return aside;
+}
+
+// For a full disk, where the directory cannot grow. The files that hold nothing of a replica's own make room
+// in it for the longer names.
+Result<> rename_in_place(const fs::path& folder, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (name == "acknowledged" || name.starts_with("snapshot-")) unlink((folder / name).c_str());
+  }
+  for (const std::string& name : names) {
+    std::string unused = "_" + name;
+    for (std::error_code error; fs::exists(folder / unused, error);) unused.insert(0, "_");
+    if (std::rename((folder / name).c_str(), (folder / unused).c_str()) != 0 && errno != ENOENT)
+      return os_error(Errc::io, "rename", name);
+  }
+  return {};
+}
+
+fs::path path_of_directory(DIR& directory) { return fmt::format("/proc/self/fd/{}", dirfd(&directory)); }
+
+// Hides these files from any start, durably, and says where they are. They are not deleted, since the place
+// of the other copy may not outlast a reboot.
+Result<std::string> retire(DIR& directory, const std::vector<std::string>& names) {
+  const fs::path folder = path_of_directory(directory);
+  const auto aside = move_aside(folder, names);
+  if (!aside) KEEL_TRY(rename_in_place(folder, names));
+  if (fsync(dirfd(&directory)) != 0) return os_error(Errc::io, "sync", folder);
+  return aside ? "in " + aside->filename().native() : "named _*";
 }
 
 }  // namespace
@@ -279,7 +312,8 @@ Result<> DataFolder::probe() const {
   return took;
 }
 
-Result<std::string> DataFolder::mend() {
+Result<std::string> DataFolder::mend(const StopsWithin& stops_within) {
+  if (stops_within && origins_.empty() && is_unmounted(*directory_)) stops_within(kWaitAfterUnmount);
   for (const auto& [name, held] : held_) {
     if (!held.file->sync()) held.watch->forget();
   }
@@ -288,17 +322,16 @@ Result<std::string> DataFolder::mend() {
   if (inode_at(path_) != folder_) {
     served_ = stamped_replicas_in(*files_);
     covered_ = files_;
-    if (!origin_) {
-      origin_ = Origin{directory_};
-      for (const auto& [name, held] : held_) origin_->files[name] = held.inode;
-    }
+    Origin& origin = origins_[folder_];
+    origin.directory = directory_;
+    for (const auto& [name, held] : held_) origin.files[name] = held.inode;
   }
   KEEL_TRY(enter());
   const auto yields = yields_to_newcomer();
   KEEL_TRY(yields);
   if (*yields) {
     held_.clear();
-    origin_.reset();
+    origins_.clear();
     // An unmount is how an operator reaches what had to stay under the mount, and must not empty the volume.
     const bool goes_back = folder_ == left_;
     left_ = goes_back ? std::nullopt : std::optional(before);
@@ -338,32 +371,63 @@ Result<std::string> DataFolder::mend() {
   }
   if (put > 0)
     *done += fmt::format("{}put {} files back in {}", done->empty() ? "" : ", and ", put, path_.native());
-  if (const std::optional<Origin> origin = std::exchange(origin_, std::nullopt)) {
-    const auto aside = set_aside_covered(*origin);
-    *done += aside ? *aside : fmt::format("; the old files stay under the mount: {}", aside.error().message);
+  const bool stopping = stops_within && stops_within(0s);
+  for (const auto& [inode, origin] : origins_) {
+    if (inode == folder_) continue;
+    const auto left = leave_one_store(origin, stopping);
+    if (!left) {
+      return fail(Errc::io,
+                  "the store is both in {} and where that led before, and a later start could run VMs from "
+                  "their past; make both places writable: {}",
+                  path_.native(), left.error().message);
+    }
+    *done += *left;
   }
+  origins_.clear();
   return done;
 }
 
-// A start before the next mount would take the originals for the store, and run VMs from their past. They are
-// not deleted, since what was mounted may not outlast a reboot.
-Result<std::string> DataFolder::set_aside_covered(const Origin& origin) const {
-  const int descriptor = dirfd(origin.directory.get());
-  const fs::path under = fmt::format("/proc/self/fd/{}", descriptor);
+// The kernel still gives a directory that has been mounted over the path that it had.
+bool DataFolder::has_our_path(DIR& directory) const {
   std::error_code error;
-  const fs::path was = fs::read_symlink(under, error);
-  if (error || was != fs::canonical(path_, error) || inode_at(under) == folder_) return "";
+  const fs::path was = fs::read_symlink(path_of_directory(directory), error);
+  return !error && was == fs::weakly_canonical(path_, error);
+}
+
+bool DataFolder::is_unmounted(DIR& directory) const {
+  const fs::path self = path_of_directory(directory);
+  std::error_code error;
+  const bool deleted = fs::hard_link_count(self, error) == 0;
+  const auto inode = inode_at(self);
+  return inode && !deleted && !has_our_path(directory) && inode_at(fs::read_symlink(self, error)) != *inode;
+}
+
+// A start with the mounts as they were would take the originals for the store, and run VMs from their past.
+Result<std::string> DataFolder::leave_one_store(const Origin& origin, bool stopping) {
+  const fs::path old = path_of_directory(*origin.directory);
   std::vector<std::string> names;
   for (const auto& [name, inode] : origin.files) {
     const auto held = held_.find(name);
-    if (inode_at(under / name) == inode && (held == held_.end() || held->second.inode != inode))
+    if (inode_at(old / name) == inode && (held == held_.end() || held->second.inode != inode))
       names.push_back(name);
   }
   if (names.empty()) return "";
-  const auto aside = move_aside(under, names);
-  KEEL_TRY(aside);
-  if (fsync(descriptor) != 0) return os_error(Errc::io, "sync what is under", path_);
-  return fmt::format("; the old files are in {} under the mount", aside->filename().native());
+  const bool covered = has_our_path(*origin.directory);
+  const bool unmounted = is_unmounted(*origin.directory);
+  // No boot undoes a plain rename.
+  if (!covered && !unmounted && origin.files.at(names.front()).first == folder_.first) return "";
+
+  // A shutdown has unmounted the volume, and the next boot mounts it. Nothing has run on the copy.
+  if (stopping && unmounted && origins_.size() == 1 && names.size() == origin.files.size() &&
+      names.size() == held_.size()) {
+    return retire(*directory_, names).map([this](const std::string& where) {
+      held_.clear();
+      return fmt::format("; the store stays on the unmounted volume, and these copies are {}", where);
+    });
+  }
+  return retire(*origin.directory, names).map([covered](const std::string& where) {
+    return fmt::format("; the old files are {} {}", where, covered ? "under the mount" : "on their volume");
+  });
 }
 
 // A host that starts before its volume is mounted makes a store in the bare folder, and that one must not

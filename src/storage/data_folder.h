@@ -9,6 +9,7 @@
 #include <dirent.h>
 
 #include <filesystem>
+#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -25,6 +26,9 @@ class DataFolder final : public FileSystem {
     std::string name;
   };
 
+  // Waits at most so long, and tells whether the process is to end. If so, no store may be opened again.
+  using StopsWithin = std::function<bool(Duration)>;
+
   // Makes the directory if need be, and keeps it locked. Errc::conflict if it already is.
   // `owner` is that of the store's settings.
   static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path, std::string owner = {});
@@ -38,7 +42,7 @@ class DataFolder final : public FileSystem {
   // replaced are written back. Whatever stood in their place, and files that others wrote into, are set aside
   // in a subfolder. But another store that has come late to the path is taken in place of this one, and is
   // given the replicas that it lacks. No store may be open. It can be repeated after a failure.
-  Result<std::string> mend();
+  Result<std::string> mend(const StopsWithin& stops_within = {});
   // Whether some file has lost its name, and would go with the process.
   bool has_only_copy();
 
@@ -78,7 +82,9 @@ class DataFolder final : public FileSystem {
   tl::unexpected<Error> displaced(const std::string& name) const;
   Result<> check_contents();
   Result<std::string> set_aside_strangers();
-  Result<std::string> set_aside_covered(const Origin& origin) const;
+  bool has_our_path(DIR& directory) const;
+  bool is_unmounted(DIR& directory) const;
+  Result<std::string> leave_one_store(const Origin& origin, bool stopping);
   Result<> hold_all();
   Result<bool> yields_to_newcomer();
   Result<bool> outranks_newcomer();
@@ -89,8 +95,8 @@ class DataFolder final : public FileSystem {
   const std::filesystem::path path_;
   const std::string owner_;
   std::shared_ptr<FileSystem> files_;
-  std::shared_ptr<DIR> directory_;  // That of `files_`. It leads there even under a mount.
-  std::optional<Origin> origin_;    // Until all files have been put back.
+  std::shared_ptr<DIR> directory_;   // That of `files_`. It leads there even under a mount.
+  std::map<Inode, Origin> origins_;  // Until all files have been put back, and the originals set aside.
   Inode folder_;
   std::optional<Inode> left_;  // The folder of the store that gave way, until the path is back there.
   std::shared_ptr<FileSystem> covered_;  // While a change of the path is being mended: where this store lies,
