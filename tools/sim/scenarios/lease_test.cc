@@ -23,6 +23,14 @@ TEST_F(Lease, TwoClaimantsForOneGeneration) {
   EXPECT_EQ(count(EventKind::resumed), 1);
 }
 
+TEST_F(Lease, DISABLED_AFailoverDoesNotWaitForAClaimantWhoseReadsHang) {
+  for (Host* host : {&B, &C}) host->disk.latency[static_cast<size_t>(storage::Crew::images)] = 1h;
+  A.lose_power();
+  (await(EventKind::claimed) == &B ? C : B).disk.heal(world.sim);
+  EXPECT_TRUE(answered(settle({&D}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Lease, AClaimLandsAfterThePrimaryIsHeardAgain) {
   world.leases.down = true;
   drop(touching(A));
