@@ -546,7 +546,9 @@ paths:
     post:
       operationId: drain
       summary: Move a host's primaries away, and perhaps its replicas
-      parameters: [{name: replicas, in: query, schema: {type: boolean, default: false}}]
+      parameters:
+        - {name: replicas, in: query, schema: {type: boolean, default: false}}
+        - {name: Keel-Follows, in: header, description: Refuse if the drain has been ended, schema: {type: string, enum: ["true"]}}
       responses:
         "200":
           description: What is left

@@ -221,6 +221,18 @@ def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dro
         assert c.vm("teller", via=["h1"])["state"] == "running"
 
 
+@pytest.mark.network_faults
+def test_a_revocation_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c):
+    """It would cover the certificates that have been issued since."""
+    with closing(connect(c, "h4")) as link, dropping("sieve", f"{to_api_of(c, 'h4')} tcp flags & fin == fin"):
+        with dropping("wall", to_api_of(c, "h4")):
+            link.request("POST", "/v1/revocations?holder=client:branch")
+            time.sleep(1)
+            link.close()
+        time.sleep(3)  # TCP tries again within this.
+        assert c.get("/v1/hosts/h4/revocations", ["h4"])["revocations"] == []
+
+
 def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):
     c = shared_cluster
     c.create_vm("restored")

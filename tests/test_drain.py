@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import pytest
@@ -152,3 +153,16 @@ def test_a_controller_that_is_removed_gives_way(cluster):
     cluster.hosts.remove(controller)
     assert controller not in cluster.create_vm("teller")["goal"]["hosts"]
     assert cluster.get("/v1/status")["controller"] != controller
+
+
+def test_a_waiting_drain_does_not_undo_an_uncordon(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)  # So the replica has nowhere to go.
+    cluster.create_vm("vm")
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.keel, "host", "drain", "h3", replicas=True, timeout=20)
+        wait_for(lambda: load(cluster, "mode")["h3"] == "removing", "the drain to begin")
+        time.sleep(1)  # For its first call to be answered.
+        cluster.keel("host", "uncordon", "h3")
+        with pytest.raises(CommandFailed, match="has ended this drain") as ended:
+            drain.result()
+    assert (ended.value.code, load(cluster, "mode")["h3"]) == (3, "active")

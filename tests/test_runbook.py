@@ -301,6 +301,16 @@ def test_ctrl_c_ends_a_loop_of_restarts(site):
     assert site.cluster.keel("status")["hosts"]["inactive"] == []
 
 
+@pytest.mark.parametrize("status", [1, 130])
+def test_restarts_by_hand_end_at_a_command_that_fails_or_catches_ctrl_c(site, status):
+    with pytest.raises(CommandFailed) as ended:
+        site.shell(f"""set +e
+            ssh() {{ echo "reached $1"; return {status}; }}
+            hosts="h4 h5"
+            restart_hosts; exit""")
+    assert "reached h4" in str(ended.value) and "reached h5" not in str(ended.value)
+
+
 def test_a_member_that_has_lost_its_data_does_not_start_as_new(site):
     site.shell("await_members")
     site.signal(signal.SIGKILL, "lease1", "lease2")

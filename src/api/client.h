@@ -115,5 +115,7 @@ inline constexpr const char* kTagHeader = "keel-tag";
 inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
 inline constexpr const char* kGenerationHeader = "keel-generation";
 inline constexpr const char* kVmIdHeader = "keel-vm-id";
+// On a drain's later calls. An older host ignores it, where it would refuse a parameter.
+inline constexpr const char* kFollowsHeader = "keel-follows";
 
 }  // namespace keel

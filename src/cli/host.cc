@@ -56,8 +56,9 @@ Result<> drain(const Cli& cli, ApiClient& api, const Options& options) {
     return progress->at("stuck").empty() ? text : text + "; " + word(progress->at("stuck").front());
   };
   if (!options.wait.no_wait && !progress->at("finished")) {
+    const HttpCall follow{.method = "POST", .target = target, .headers = {{kFollowsHeader, "true"}}};
     Result<> waited = wait_for(options.wait, [&] {
-      return api.json("POST", target).and_then([&](Json now) -> Pending {
+      return api.call(follow).and_then(body_json).and_then([&](Json now) -> Pending {
         progress = std::move(now);
         return progress->at("finished") ? Pending(kDone) : left();
       });

@@ -58,19 +58,22 @@ Result<> check_silent(const std::set<std::string>& down, bool stored) {
               some_of(down));
 }
 
-// Before 0.4.0 a host trusted its list however long it was cut off.
+// Before 0.4.0 a host trusted its list however long it was cut off, and a primary ran whatever was passed on.
 Result<> check_upgraded(ApiClient& api, const std::set<std::string>& down) {
   if (down.empty()) return {};
-  const Result<Json> listed = api.get("/v1/hosts");
-  const auto is_upgraded = [&](const Json& host) {
-    return down.contains(host.at("name")) && host.value("wire_version", uint64_t{0}) >= kSixthLevel;
-  };
-  if (listed && std::cmp_equal(std::ranges::count_if(listed->at("hosts"), is_upgraded), down.size()))
-    return {};
+  std::set<std::string> older = down;
+  if (const Result<Json> listed = api.get("/v1/hosts")) {
+    for (const Json& host : listed->at("hosts")) {
+      const std::string name = host.at("name");
+      older.erase(name);
+      if (host.value("wire_version", uint64_t{0}) < kSixthLevel) older.insert(name);
+    }
+  }
+  if (older.empty()) return {};
   return fail(Errc::unknown,
-              "the revocation is in force on every host that answers. {} does not, and is not known to be "
-              "upgraded: if it still runs, it accepts the certificate until it reaches the others",
-              some_of(down));
+              "the revocation is in force on every host that answers. {} does not, and {} is not known to be "
+              "upgraded: if the silent host still runs, requests that it takes may run too",
+              some_of(down), some_of(older));
 }
 
 // A member with no gate takes any key that the authority has signed, and so does an old bank.

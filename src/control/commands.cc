@@ -45,9 +45,10 @@ void Commands::move(const std::string& vm, const std::optional<HostId>& to, cons
     const auto change = [fleet, to, wanted](const VmRecord& record) {
       return wanted().and_then([&] { return move_goal(*fleet, Placer(*fleet), record, to); });
     };
-    node_.change_goal(vm, change, lifetime_.guard([this, done](const Result<VmRecord>& record) {
+    const auto changed = [this, done](const Result<VmRecord>& record) {
       record ? pin(*record, done) : done(record);
-    }));
+    };
+    node_.change_goal(vm, change, lifetime_.guard(changed), /*fences=*/true);
   });
 }
 
@@ -79,11 +80,22 @@ void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRe
     if (mode != HostMode::cordoned || record.mode == HostMode::active) record.mode = mode;
     return wanted();
   };
-  change_host(leases_, host, change, lifetime_.guard(done));
+  change_host(leases_, host, change, lifetime_.guard(done), /*fences=*/true);
 }
 
 void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done,
                      const Wanted& wanted) {
+  const auto go_on = [this, host, for_removal, done](const Result<HostRecord>& marked) {
+    marked ? follow_drain(host, for_removal, done) : done(pass_on(marked));
+  };
+  set_mode(host, for_removal ? HostMode::removing : HostMode::draining, go_on, wanted);
+}
+
+void Commands::follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
+  const auto check = [for_removal](const HostRecord& record) -> Result<> {
+    if (record.mode == HostMode::removing || (record.mode == HostMode::draining && !for_removal)) return {};
+    return fail(Errc::conflict, "another command has ended this drain of {}", record.name);
+  };
   const auto hand_over = [this, host, for_removal, done](const FleetView& fleet) {
     const Drain drain = plan_drain(*fleet, host, for_removal);
     for (const GoalChange& change : drain.handovers) {
@@ -95,7 +107,7 @@ void Commands::drain(const HostId& host, bool for_removal, const Callback<DrainP
     if (!marked) return done(pass_on(marked));
     for_removal ? with_fleet(every_host, done, hand_over) : with_peers_of({host}, done, hand_over);
   };
-  set_mode(host, for_removal ? HostMode::removing : HostMode::draining, go_on, wanted);
+  change_host(leases_, host, check, lifetime_.guard(go_on));
 }
 
 void Commands::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt) {

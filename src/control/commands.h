@@ -16,6 +16,7 @@ class Commands {
   void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted);
   void set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done, const Wanted& wanted);
   void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done, const Wanted& wanted);
+  void follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
   void ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt = 1);
   void remove_host(const HostId& host, const Callback<>& done, const Wanted& wanted);
 

@@ -173,6 +173,10 @@ void Control::drain(const HostId& host, bool for_removal, const Callback<DrainPr
   parts_->commands.drain(host, for_removal, done, wanted);
 }
 
+void Control::follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done) {
+  parts_->commands.follow_drain(host, for_removal, done);
+}
+
 void Control::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done) {
   parts_->commands.ok_to_stop(hosts, done);
 }

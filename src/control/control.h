@@ -77,10 +77,12 @@ class Control {
   void cordon(const HostId& host, const Callback<HostRecord>& done, const Wanted& wanted = always_wanted);
   void uncordon(const HostId& host, const Callback<HostRecord>& done,
                 const Wanted& wanted = always_wanted);  // Also ends a drain.
-  // Marks the host and asks all its primaries to hand over, without waiting for them. Call it again until
+  // Marks the host and asks all its primaries to hand over, without waiting for them. Follow it until
   // it is finished; the controller finishes it in any case.
   void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done,
              const Wanted& wanted = always_wanted);
+  // The same for a host that is marked already. Refuses if another command has ended the drain.
+  void follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
   // Refuses if stopping all these hosts now would leave any VM without a current majority.
   void ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done);
   // Deletes the record of a host that no VM uses.

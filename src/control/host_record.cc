@@ -35,17 +35,18 @@ HostRecord parse(json in) {
 }
 
 void change_from(LeaseStore& leases, const HostId& name, const Entry& entry, const Change& change,
-                 const Callback<HostRecord>& done) {
+                 const Callback<HostRecord>& done, bool fences) {
   const auto before = entry.revision == 0 ? HostRecord{.name = name} : decode_host(entry);
   if (!before) return done(before);
   HostRecord after = *before;
   if (auto changed = change(after); !changed) return done(pass_on(changed));
-  if (after == *before) return done(after);
+  if (after == *before && !fences) return done(after);
   leases.swap(host_key(name), entry.revision, encode_host(after),
               [&leases, name, change, done](const Result<Swapped>& swapped) {
                 if (!swapped) return done(pass_on(swapped));
                 if (swapped->done) return done(decode_host(swapped->now));
-                change_from(leases, name, swapped->now, change, done);
+                // The write that got in first has fenced the earlier ones.
+                change_from(leases, name, swapped->now, change, done, false);
               });
 }
 
@@ -94,10 +95,10 @@ std::optional<HostId> decode_host_name(const Entry& entry) {
 }
 
 void change_host(LeaseStore& leases, const HostId& name, const Change& change,
-                 const Callback<HostRecord>& done) {
-  leases.get(host_key(name), [&leases, name, change, done](const Result<Entry>& entry) {
+                 const Callback<HostRecord>& done, bool fences) {
+  leases.get(host_key(name), [&leases, name, change, done, fences](const Result<Entry>& entry) {
     if (!entry) return done(pass_on(entry));
-    change_from(leases, name, *entry, change, done);
+    change_from(leases, name, *entry, change, done, fences);
   });
 }
 

@@ -44,8 +44,9 @@ std::string encode_host_name(const HostId& name);
 std::optional<HostId> decode_host_name(const Entry& entry);
 
 // Swaps in the record as `change` leaves it, and runs `change` again after a conflict. A host that the
-// store does not have is given as a record with only a name, at revision 0.
+// store does not have is given as a record with only a name, at revision 0. An unchanged record is written
+// only with `fences`, so that no earlier change that timed out can land after it.
 void change_host(LeaseStore& leases, const HostId& name, const std::function<Result<>(HostRecord&)>& change,
-                 const Callback<HostRecord>& done);
+                 const Callback<HostRecord>& done, bool fences = false);
 
 }  // namespace keel

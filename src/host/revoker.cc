@@ -107,22 +107,18 @@ Revoker::Revoker(const Services& services, Executor disk)
 }
 
 void Revoker::add_routes(Router& router) {
-  const auto on_core_of_this = [this](auto handler) {
-    return [this, handler](const Exchange& exchange) {
-      services_.on_core([this, handler, exchange] {
-        const Result<> timely = may_begin(exchange);
-        timely ? (this->*handler)(exchange) : exchange.refuse(timely.error());
-      });
-    };
+  const auto to_revoke = [this](const Exchange& exchange) {
+    begin_on_core(services_, exchange, [this, exchange] { revoke(exchange); });
   };
-  router.add(
-      {"POST", kRevokeTarget, on_core_of_this(&Revoker::revoke), {"holder", "issued_until_ns", "keep"}});
-  router.add({"POST",
-              kExchangeTarget,
-              on_core_of_this(&Revoker::on_exchange),
-              {},
-              Access::hosts,
-              kMostRevokedBytes});
+  // Each revocation in a list has its time, so a late one does no harm.
+  const auto to_exchange = [this](const Exchange& exchange) {
+    services_.on_core([this, exchange] {
+      const Result<> timely = may_begin(exchange);
+      timely ? on_exchange(exchange) : exchange.refuse(timely.error());
+    });
+  };
+  router.add({"POST", kRevokeTarget, to_revoke, {"holder", "issued_until_ns", "keep"}});
+  router.add({"POST", kExchangeTarget, to_exchange, {}, Access::hosts, kMostRevokedBytes});
   router.add({"GET", "/v1/hosts/{host}/revocations", on_named_host(services_, list), {"gates", "stored"}});
 }
 

@@ -156,9 +156,10 @@ def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(si
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
 
 
-def test_a_revocation_does_not_succeed_beside_a_silent_older_host(site):  # noqa: F811
-    """It may only be cut off, and would then go on by its old list."""
-    for host in (H1, H2, H3):
+@pytest.mark.parametrize("upgraded", [(H1, H2, H3), (H2, H3, H4)], ids=["silent", "primary"])
+def test_a_revocation_does_not_succeed_beside_a_silent_older_host(site, upgraded):  # noqa: F811
+    """It may only be cut off, and would then go on by its old list, or pass requests on to an older primary."""
+    for host in upgraded:
         site.stop(host)
         site.installed[host] = BUILD
         site.start(host)

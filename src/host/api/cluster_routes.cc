@@ -1,4 +1,5 @@
 // The cluster as a whole, and operations on hosts.
+#include "api/client.h"
 #include "control/level.h"
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"
@@ -50,6 +51,8 @@ void drain(const Services& services, const Exchange& exchange) {
                     {"replicas", progress.replicas},
                     {"stuck", progress.stuck}});
   });
+  if (exchange.request().headers.contains(kFollowsHeader))
+    return services.control.follow_drain(exchange.names().host, *replicas, reply);
   services.control.drain(exchange.names().host, *replicas, reply, exchange.wanted());
 }
 

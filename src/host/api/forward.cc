@@ -101,12 +101,12 @@ void begin(const Services& services, const Exchange& exchange, const std::functi
   run_after(services.core, kListen, [=, &services] { begin(services, exchange, work, waited + kListen); });
 }
 
+}  // namespace
+
 void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
   if (exchange.request().method != "GET") exchange.request().watch_caller();
   services.on_core([&services, exchange, work = std::move(work)] { begin(services, exchange, work); });
 }
-
-}  // namespace
 
 Result<> may_begin(const Exchange& exchange) {
   if (exchange.request().method == "GET" || exchange.request().unread_for < kStall)

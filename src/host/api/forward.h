@@ -11,6 +11,8 @@ namespace keel::host {
 inline constexpr Duration kStall = 1s;
 // For each handler of a change, as it starts. A host that wakes may not yet have heard that the caller left.
 Result<> may_begin(const Exchange& exchange);
+// From any thread. Runs `work` once the caller is known to be there, if it may begin.
+void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work);
 
 // Answers the exchange with what `host` answers. A request is passed on once at most. The call ends early if
 // that host falls silent, or if the caller of a change leaves.

@@ -420,6 +420,27 @@ TEST_F(SicknessUnderControl, ADrainPassesOverAHostCutFromTheBank) {
   }
 }
 
+TEST_F(SicknessUnderControl, ADrainAndAMoveThatTimedOutDoNotLandAfterContraryCommands) {
+  int failed = 0, made = 0;
+  const auto note = [&](const auto& result) { ++(result ? made : failed); };
+  world.leases.rule = [](const HostId&, const Entry& proposed) {
+    const auto record = decode_record({proposed.key, proposed.value, 1});
+    const auto host = decode_host({proposed.key, proposed.value, 1});
+    const bool is_late = (record && record->goal.primary) || (host && host->mode == HostMode::removing);
+    return is_late ? Fate::hold : Fate::pass;
+  };
+  D.control().move("vm", B.name, note);
+  D.control().drain(C.name, true, note);
+  ASSERT_TRUE(within(10s, [&] { return failed == 2; }));
+  D.control().move("vm", A.name, note);
+  D.control().uncordon(C.name, note);
+  ASSERT_TRUE(within(10s, [&] { return made == 2; }));
+  world.leases.release();
+  wait(5s);
+  EXPECT_EQ(running_on(), &A);
+  EXPECT_EQ(std::ranges::count(vm().record().goal.hosts, C.name), 1);
+}
+
 TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
   for (Host* lost : {&B, &C}) {
     lost->lose_power();

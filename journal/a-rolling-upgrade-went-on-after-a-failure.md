@@ -1,0 +1,11 @@
+# A rolling upgrade went on after a failure
+
+Found by the tester `clients`, a model. Cases: `failed-upgrade-stops-host-after-host` and `ctrl-c-goes-on-with-the-upgrade`.
+
+**How it showed.** The runbook's loop was run by hand with a package that did not install, and left four of six hosts stopped. Ctrl-C during a drain only skipped that host.
+
+**Cause.** Without `set -e`, a loop goes on after a failure. `keel` catches Ctrl-C and exits with 130, which the shell takes for one.
+
+**Fix.** The runbook's `restart_hosts` returns at the first failure. So does a round of replacing the authority, which then no longer counts as done.
+
+**Test.** `test_restarts_by_hand_end_at_a_command_that_fails_or_catches_ctrl_c`.
