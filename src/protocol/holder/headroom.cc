@@ -102,7 +102,7 @@ uint64_t Headroom::cost_each(uint64_t payers) const {
 void Headroom::note_ended(Time now) {
   const auto is_stalled = [&](const auto& each) { return now - each.second.since >= kPatience; };
   if (2 * *free_ < memory_bytes_ || std::ranges::any_of(oldest_swaps_, is_stalled)) doubted_at_ = now;
-  if (doubted_at_ == now || now - silent_ended_at_ >= kParked) vouched_ = 0;
+  if (doubted_at_ == now || now - poll_ended_at_ >= kParked) vouched_ = 0;
   uint64_t swaps = 0;
   for (const auto& stream : std::views::values(journal_.state().streams)) swaps += stream.issued();
   if (std::exchange(swaps_, swaps) != swaps) swapped_at_ = now;
@@ -112,7 +112,9 @@ void Headroom::note_ended(Time now) {
     if (journal_.state().open.contains(ticket)) return false;
     if (now - since < kPatience) return true;
     silent_ended_at_ = now;
-    if (since > std::max(doubted_at_, swapped_at_) && now - since < kParked && vouched_ < most) ++vouched_;
+    if (since <= std::max(doubted_at_, swapped_at_) || now - since >= kParked) return true;
+    poll_ended_at_ = now;
+    if (vouched_ < most) ++vouched_;
     return true;
   });
 }

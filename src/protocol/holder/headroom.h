@@ -74,6 +74,7 @@ class Headroom {
   Time doubted_at_{};     // The last time that memory was short, or an outlet stalled.
   uint64_t swaps_ = 0;    // Issued, in all.
   Time swapped_at_{};
+  Time poll_ended_at_{};
   Time replied_at_{};
   Time silent_ended_at_{};
   Time oldest_since_{};        // Of the open requests.

@@ -218,6 +218,20 @@ TEST_F(HeadroomTest, SleepersThatMayHaveHeldMemoryForASwapVouchForNoOthers) {
   }
 }
 
+TEST_F(HeadroomTest, SleepersThatPayDoNotKeepThePlacesOfLongPolls) {
+  for (const uint64_t served : {8, 16, 32}) ASSERT_EQ(long_polls(60), served);
+  uint64_t served = 0;
+  for (unsigned round = 0; round < 5; ++round) {
+    for (int second = 0; second < 5; ++second, now_ += 1s) served = offer(60);
+    open_a_swap();
+    observe();
+    journal_.record(device::Learned{round + 1U});
+    reply_to_all();
+    now_ += 20ms;
+  }
+  EXPECT_EQ(served, 8);
+}
+
 TEST_F(HeadroomTest, RequestsThatHaveYetToReachASwapNeedMemoryThatIsReallyFree) {
   memory_mib_ = 1024;
   ASSERT_EQ(rounds(10, 100), 100);
