@@ -30,8 +30,8 @@ def c(start_cluster):
     return start_cluster(stand_ins=True)
 
 
-def connect(c, host):
-    link = HTTPSConnection(c.servers[host]["address"], context=c.tls, timeout=60)
+def connect(c, host, **options):
+    link = HTTPSConnection(c.servers[host]["address"], context=c.tls, timeout=60, **options)
     link.request("GET", "/healthz")
     link.getresponse().read()
     return link
@@ -224,7 +224,8 @@ def test_a_change_that_a_returning_link_delivers_before_its_callers_close_is_dro
 @pytest.mark.network_faults
 def test_a_revocation_that_a_returning_link_delivers_before_its_callers_close_is_dropped(c):
     """It would cover the certificates that have been issued since."""
-    with closing(connect(c, "h4")) as link, dropping("sieve", f"{to_api_of(c, 'h4')} tcp flags & fin == fin"):
+    c.dev("slow-net", "bank", delay_ms=20)  # The caller shares its address.
+    with closing(connect(c, "h4", source_address=(c.servers["bank"]["address"].split(":")[0], 0))) as link:
         with dropping("wall", to_api_of(c, "h4")):
             link.request("POST", "/v1/revocations?holder=client:branch")
             time.sleep(1)
