@@ -12,6 +12,6 @@ Found by the tester `disks`, a model. Case: `hung-reads.py failover`. 0.3.0 has 
 
 **Its cost.** A takeover that is this slow to load costs the other backups one read of the state and one idle runner each. A claimant whose read would have ended just after 800 ms loses the time of one more claim.
 
-**Result.** All six VMs answered within 2.6 s, and the scenarios and 5,000 seeds passed. It was to go in only if every case of a sick host passed too. `known-failover-waits-for-a-copy`, a known issue, did not. So the bug is open.
+**Result.** All six VMs answered within 2.6 s, and the scenarios and 5,000 seeds passed. It was to go in only if every case of a sick host passed too. `known-failover-waits-for-a-copy`, a known issue, did not. `primary-with-a-slow-disk` was once silent for 4.4 s, on cores shared with other tests. The cause is not known, and it did not repeat. The bug is open.
 
 **Test.** `Lease.AFailoverDoesNotWaitForAClaimantWhoseReadsHang`, expected to fail.
