@@ -300,10 +300,10 @@ void Primary::describe(VmStatus& status) const {
     return set(VmState::starting, "its old program waits for an outlet before it ends");
   if (in_phase(RestartPhase::stopping) && restart_->awaits_start)
     return set(VmState::stopped, "its restart goes on once it is started");
-  if (restart_ && restart_->phase >= RestartPhase::stopping) {
+  if (restart_ && (restart_->phase >= RestartPhase::stopping || runs_to_note())) {
     status.exit.reset();
     return set(VmState::starting,
-               restart_->phase == RestartPhase::stopping ? "waiting for its old program to end"
+               restart_->phase <= RestartPhase::stopping ? "waiting for its old program to end"
                : restart_->phase < RestartPhase::failed  ? "waiting for its new program to be up"
                                                          : "starting its old release afresh");
   }

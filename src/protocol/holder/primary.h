@@ -88,6 +88,8 @@ class Primary {
     std::optional<Duration> holds_swaps_since;  // In the present phase.
     // For `finishing`.
     bool outlet_was_silent = false;
+    bool notes_while_stopped = false;  // See `runs_to_note`.
+    bool cannot_note = false;          // That run has failed, or made a swap in spite of the hold.
     std::optional<std::map<std::string, uint64_t>> first_swaps;  // How many each outlet had by then.
     Duration waited_for_outlet{};
     Duration looked_at{};                   // For `stopping`, by `leased_`.
@@ -154,6 +156,10 @@ class Primary {
   bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase == phase; }
   // The old program may run to its end even if the VM is stopped, since its memory can hold confirmed writes.
   bool runs_to_stop() const { return in_phase(RestartPhase::stopping) && !restart_->awaits_start; }
+  // A stop can fall between an outcome and a service's note of it. So it runs on first, with its swaps held.
+  bool runs_to_note() const {
+    return in_phase(RestartPhase::finishing) && restart_->notes_while_stopped && !group_.record().goal.run;
+  }
   bool has_requests_to_finish() const;
   std::pair<uint64_t, uint64_t> count_swaps() const;
   bool awaits_outcome() const;

@@ -66,7 +66,7 @@ void Primary::note_vitals() {
 
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
-  return (group_.record().goal.run || runs_to_stop()) && !state.exit && state.halted.empty() &&
+  return (group_.record().goal.run || runs_to_note() || runs_to_stop()) && !state.exit && state.halted.empty() &&
          !state.import.open && replicated() && !(restart_ && (restart_->earlier || restart_->pauses_old));
 }
 
@@ -274,6 +274,7 @@ void Primary::on_failure(const Error& error) {
   if (error.code == Errc::corrupt) local_.mark_damaged(error.message);
   if (++failures_ > 1) start_after_ = context_.now() + timing::kLease / 2;
   runner_trouble_ = "the runner failed: " + error.message;
+  if (runs_to_note()) restart_->cannot_note = true;
   machine_.reset();
   wake();
 }

@@ -402,14 +402,29 @@ bool Primary::settles_swaps() {
     restart.saw_open_swap = leased_;
     return false;
   }
+  // One that an earlier restart has sent SIGTERM has had its time.
+  if (!group_.record().goal.run && !restart.notes_while_stopped && !restart.stops_for &&
+      (restart.with || !restart.brings_files) && may_stop_program()) {
+    restart.notes_while_stopped = true;
+    restart.saw_open_swap = leased_;
+  }
+  // Its time begins once it has resumed.
+  if (runs_to_note() && leased_ - restart.saw_open_swap < kTimeToNote &&
+      !(machine_ && started_ && has_run_for(*machine_, kLeastTimeToNote, leased_ - *started_, {})))
+    restart.saw_open_swap = leased_;
   if (leased_ - restart.saw_open_swap >= kLeastTimeToNote && machine_ && machine_->is_idle())
     restart.saw_open_swap = leased_ - kTimeToNote;
-  return !should_run() || leased_ - restart.saw_open_swap >= kTimeToNote;
+  return !should_run() || (runs_to_note() && restart.cannot_note) || leased_ - restart.saw_open_swap >= kTimeToNote;
 }
 
 // Only Errc::conflict is final.
 Result<> Primary::may_stop_program() const {
   const bool stopped = !group_.record().goal.run;
+  if (runs_to_note() && restart_->cannot_note) {
+    return fail(Errc::busy,
+                "the VM is stopped, and its program may have yet to note the outcome of a swap, so it must "
+                "be started first. `--finish-within` ends it regardless");
+  }
   if (restart_->spares_swaps && awaits_outcome()) {
     if (stopped) {
       return fail(Errc::busy,
@@ -447,6 +462,7 @@ void Primary::finish_requests() {
   if (at_outlet ? group_.record().goal.run && waited_for_swaps < restart.finish_within
                 : requests_may_finish || !settled)
     return;
+  if (runs_to_note() && !bring_to_rest()) return;  // A refusal would end the hold on its swaps.
   if (const Result<> allowed = may_stop_program(); !allowed)
     return settle_restart(allowed, allowed.error().code == Errc::conflict);
   if (restart.brings_files && !restart.with) {
@@ -509,8 +525,12 @@ bool Primary::is_overdue(Duration limit) {
 
 // A stopped VM makes no swap. So the epoch is dropped, and the program goes on from the one before.
 bool Primary::defers_stop(const Epoch& epoch) {
-  if (!in_phase(stopping) || group_.record().goal.run || epoch.swaps.empty()) return false;
+  if ((!in_phase(stopping) && !runs_to_note()) || group_.record().goal.run || epoch.swaps.empty()) return false;
   machine_.reset();
+  if (runs_to_note()) {
+    restart_->cannot_note = true;
+    return true;
+  }
   if (restart_->kill) {
     restart_->kill->by_kernel = false;
     return true;
