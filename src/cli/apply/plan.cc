@@ -122,6 +122,8 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
         program.at("restart") != restart_policy::kAlways)
       return;
     if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
+    if (step.replaces.empty() && restarts_at_start(step.now))
+      step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
   });
 }
 

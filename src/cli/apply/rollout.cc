@@ -18,6 +18,8 @@ namespace keel::cli {
 namespace {
 
 constexpr size_t kBatches = 10;
+// How hosts of every version say that a restart has not failed, but goes on at the VM's start.
+constexpr std::string_view kAwaitsStart = "the VM is stopped, and its old program needs to make a swap";
 
 // A restart keeps what it is not told to remove.
 void remove_the_rest(VmSpec& spec, const Json& program) {
@@ -216,7 +218,8 @@ class Rollout {
                           .and_then([&] { return for_each("restarting", those, &Rollout::mend_mark); })
                           .and_then([&] { return watch(); });
       if (!done) return done;
-      fmt::print(stderr, "{} of {} VMs {} their new program\n", next - steps.begin(), steps.size(),
+      fmt::print(stderr, "{} of {} VMs {} their new program\n",
+                 next - steps.begin() - std::ssize(await_start_), steps.size(),
                  not_run_.empty() && in_doubt_.empty() ? "run" : "have");
     }
     std::erase_if(not_run_, [this](const std::string& name) { return in_doubt_.contains(name); });
@@ -224,7 +227,12 @@ class Rollout {
       fmt::print(stderr, "keel: not run again, because the job finished in a rollout that went back: {}\n",
                  some_of(not_run_));
     }
-    return {};
+    if (await_start_.empty()) return {};
+    return fail(Errc::io,
+                "these VMs are stopped, and their old programs need to make a swap before they end: {}. Each "
+                "restart goes on at `keel vm start`. The rollout stays unfinished until you repeat the "
+                "command after that",
+                some_of(await_start_));
   }
 
   // A program that no rollout has started need not answer for its past.
@@ -310,6 +318,11 @@ class Rollout {
     const Mark mark = mark_of(planned);
     if (mark.release != release_of(step.now)) return overtaken();
     if (const Result<Json> restarted = restart(api, step); !restarted) {
+      if (restarted.error().message.starts_with(kAwaitsStart)) {
+        const std::lock_guard lock(mutex_);
+        await_start_.insert(step.name);
+        return {};
+      }
       if (needs_start(step.now, restarted.error())) return stop_at(step, restarted.error().message);
       return may_pass(restarted.error()) ? pass_on(restarted) : blame(step, restarted.error());
     }
@@ -386,8 +399,8 @@ class Rollout {
     if (Result<> mine = check_owner(now, name_); !mine) return mine;
     const Mark mark = mark_of(step);
     // New sizes alone make no new release, and the program may have crashed on them.
-    if (mark.down || (mark.is_release_of(now) && !(changed_.contains(&step) && has_exited_badly(now))))
-      return {};
+    const bool disturbed = (changed_.contains(&step) && has_exited_badly(now)) || restarts_at_start(now);
+    if (mark.down || (mark.is_release_of(now) && !disturbed)) return {};
     if (mark.release == 0) return fail(Errc::conflict, "the cluster did not keep its old release");
     return api.restart_back(step.name, mark.release, restart_options(step)).map([](const Json&) {});
   }
@@ -451,6 +464,7 @@ class Rollout {
   std::set<const Step*> changed_;    // By this command, or by one that it goes on from.
   std::set<const Declaration*> probed_;
   std::set<std::string> not_run_;
+  std::set<std::string> await_start_;        // Their restarts go on then.
   std::set<std::string> in_doubt_;           // They have exited, and may not have finished.
   std::string failure_;                      // The first of a new program.
   std::map<const Step*, uint64_t> left_on_;  // Each VM's release after going back.

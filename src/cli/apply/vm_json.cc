@@ -31,6 +31,10 @@ bool may_be_unfinished(const Json& vm) {
   return word(vm.at("reason")).find(kMayBeUnfinished) != std::string::npos;
 }
 
+bool restarts_at_start(const Json& vm) {
+  return vm.at("state") == "stopped" && vm.value("restarting", Json()) == "stopping";
+}
+
 bool is_up(const Json& vm) { return vm.at("program").is_null() || vm.at("program").at("up"); }
 
 bool is_settled(const Json& vm) {

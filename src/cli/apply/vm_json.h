@@ -11,6 +11,8 @@ bool has_exited_badly(const Json& vm);
 bool is_finished_job(const Json& vm);
 // It counts as such a job, but may be a worker that a restart stopped.
 bool may_be_unfinished(const Json& vm);
+// It is stopped, and its start will end its program and load one that the API does not show.
+bool restarts_at_start(const Json& vm);
 bool is_up(const Json& vm);
 // Its program is known, and no takeover or restart is under way.
 bool is_settled(const Json& vm);
