@@ -162,6 +162,7 @@ class Primary {
   }
   bool has_requests_to_finish() const;
   std::pair<uint64_t, uint64_t> count_swaps() const;
+  bool has_open_swaps() const;
   bool awaits_outcome() const;
   bool outlet_is_silent();
   bool holds_swaps() const;
@@ -236,6 +237,7 @@ class Primary {
   std::optional<Lifetime> kernel_reading_;
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
+  std::optional<Duration> resumed_amid_swaps_;  // When the present program last was, by `leased_`.
   bool handing_over_ = false;
   uint64_t forgets_ = 0;
   std::map<uint64_t, uint64_t> last_forgets_;  // By group of names.

@@ -66,8 +66,9 @@ void Primary::note_vitals() {
 
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
-  return (group_.record().goal.run || runs_to_note() || runs_to_stop()) && !state.exit && state.halted.empty() &&
-         !state.import.open && replicated() && !(restart_ && (restart_->earlier || restart_->pauses_old));
+  return (group_.record().goal.run || runs_to_note() || runs_to_stop()) && !state.exit &&
+         state.halted.empty() && !state.import.open && replicated() &&
+         !(restart_ && (restart_->earlier || restart_->pauses_old));
 }
 
 // A machine starts from the image files, so they must hold everything.
@@ -95,6 +96,7 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
 
 void Primary::start_machine() {
   launched_at_ = leased_;
+  if (has_open_swaps() && !journal_.state().up_after) resumed_amid_swaps_ = leased_;
   started_.reset();
   own_time_at_files_ = {};
   clock_ = {};
@@ -264,6 +266,7 @@ void Primary::record_exit(GuestExit exit) {
                 fmt::format("code {}, signal {}", exit.code, exit.signal));
   }
   inbox_.abandon_open();
+  resumed_amid_swaps_.reset();
   if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));
   journal_.record(device::Ended{exit});
 }

@@ -30,6 +30,8 @@ constexpr Duration kSilentOutlet = 500ms;
 // may nap with work in hand.
 constexpr Duration kTimeToNote = 1s;
 constexpr Duration kLeastTimeToNote = 100ms;
+// As long as a kernel awaits a first retry.
+constexpr Duration kTimeToRetry = 4s;
 // Most programs end this soon after SIGTERM, and so have no swap on its way as they do.
 constexpr Duration kTimeToDie = 500ms;
 
@@ -371,6 +373,11 @@ bool Primary::awaits_outcome() const {
     return count_swaps().second > 0 &&
            !(restart_->first_swaps && std::ranges::all_of(*restart_->first_swaps, is_past));
   }
+  return has_open_swaps();
+}
+
+bool Primary::has_open_swaps() const {
+  const DeviceState& state = journal_.state();
   return std::ranges::any_of(state.outlets,
                              [&](const std::string& name) { return !state.stream(name).swaps.empty(); });
 }
@@ -395,6 +402,12 @@ bool Primary::settles_swaps() {
   Restart& restart = *restart_;
   if (!restart.spares_swaps || !serves_http() || count_swaps() == std::pair<uint64_t, uint64_t>())
     return true;
+  // At a resume, a call's outcome and its overdue timeout come together, and its kernel sees no caller leave.
+  if (in_phase(finishing) && group_.record().goal.run && resumed_amid_swaps_ &&
+      leased_ - *resumed_amid_swaps_ < kTimeToRetry) {
+    restart.saw_open_swap = leased_;
+    return false;
+  }
   // None may be open for an instant, between its kernel's taking the outcomes and its own reading of them.
   restart.was_busy = true;
   if (!restart.holds_swaps_since) restart.holds_swaps_since = restart.saw_open_swap = leased_;
@@ -414,7 +427,8 @@ bool Primary::settles_swaps() {
     restart.saw_open_swap = leased_;
   if (leased_ - restart.saw_open_swap >= kLeastTimeToNote && machine_ && machine_->is_idle())
     restart.saw_open_swap = leased_ - kTimeToNote;
-  return !should_run() || (runs_to_note() && restart.cannot_note) || leased_ - restart.saw_open_swap >= kTimeToNote;
+  return !should_run() || (runs_to_note() && restart.cannot_note) ||
+         leased_ - restart.saw_open_swap >= kTimeToNote;
 }
 
 // Only Errc::conflict is final.
@@ -525,7 +539,8 @@ bool Primary::is_overdue(Duration limit) {
 
 // A stopped VM makes no swap. So the epoch is dropped, and the program goes on from the one before.
 bool Primary::defers_stop(const Epoch& epoch) {
-  if ((!in_phase(stopping) && !runs_to_note()) || group_.record().goal.run || epoch.swaps.empty()) return false;
+  if ((!in_phase(stopping) && !runs_to_note()) || group_.record().goal.run || epoch.swaps.empty())
+    return false;
   machine_.reset();
   if (runs_to_note()) {
     restart_->cannot_note = true;
