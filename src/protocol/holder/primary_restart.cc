@@ -28,7 +28,7 @@ constexpr Duration kAwaitRepeat = 3s;
 constexpr Duration kSilentOutlet = 500ms;
 // For a service to note the outcomes that it has been given. The shorter will do once it sleeps: a runtime
 // may nap with work in hand.
-constexpr Duration kTimeToNote = 1s;
+constexpr Duration kTimeToNote = 5s;
 constexpr Duration kLeastTimeToNote = 100ms;
 // As long as a kernel awaits a first retry.
 constexpr Duration kTimeToRetry = 4s;
