@@ -1,0 +1,65 @@
+// A service that is slow to book its payments in /ledger.
+// /pay has it pay without end, and compute a little between each outcome and its line.
+// /work?MS has it pay once, and compute for that long.
+// /retry has it pay once. An outcome that takes over half a second counts as a timeout, and is asked for again.
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+)
+
+func compute(milliseconds int) {
+	for began := time.Now(); time.Since(began) < time.Duration(milliseconds)*time.Millisecond; {
+	}
+}
+
+var life = time.Now().UnixNano()
+
+func post(number int) {
+	form := url.Values{"number": {fmt.Sprint(number)}, "key": {fmt.Sprint(life, number)}, "value": {"paid"}}
+	response, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form)
+	if err != nil {
+		log.Fatal(err)
+	}
+	response.Body.Close()
+}
+
+func main() {
+	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	http.HandleFunc("/pay", func(http.ResponseWriter, *http.Request) {
+		go func() {
+			for number := 1; ; number++ {
+				post(number)
+				for step := 0; step < 80; step++ { // A stop cuts only one step short.
+					compute(1)
+				}
+				fmt.Fprintln(ledger, number)
+			}
+		}()
+	})
+	http.HandleFunc("/work", func(_ http.ResponseWriter, r *http.Request) {
+		milliseconds, _ := strconv.Atoi(r.URL.RawQuery)
+		go func() {
+			post(1)
+			compute(milliseconds)
+			fmt.Fprintln(ledger, 1)
+		}()
+	})
+	http.HandleFunc("/retry", func(http.ResponseWriter, *http.Request) {
+		go func() {
+			began := time.Now()
+			if post(1); time.Since(began) > 500*time.Millisecond {
+				time.Sleep(2 * time.Second)
+				post(1)
+			}
+			fmt.Fprintln(ledger, 1)
+		}()
+	})
+	log.Fatal(http.ListenAndServe(":8080", nil))
+}
