@@ -3,6 +3,8 @@
 import base64
 import errno
 import json
+import os
+import re
 import shutil
 import signal
 import subprocess
@@ -139,6 +141,36 @@ def test_numbers_are_decimal_and_replies_keep_their_bytes(shared_cluster):
     c.call("PUT", "/v1/vms/padded/inbox/a/1", b"settle padded \xff")
     sent = c.keel("vm", "send", "padded", "settle padded 2", number="010")
     assert sent["number"] == 10 and base64.b64decode(sent["reply_base64"]).endswith(b"holds \xff")
+
+
+def test_a_request_is_what_is_left_of_standard_input(shared_cluster, tmp_path):
+    shared_cluster.create_vm("rest")
+    (tmp_path / "batch").write_text("settle rest paid\ncount")
+    with open(tmp_path / "batch", "rb", buffering=0) as batch:
+        batch.readline()
+        assert text(shared_cluster, "vm", "send", "rest", "-", stdin=batch) == "settled 0 refused 0"
+
+
+def test_a_flag_that_is_false_or_empty_gives_no_consent(shared_cluster):
+    shared_cluster.create_vm("kept")
+    assert failure(shared_cluster, "vm", "delete", "name=kept", "--yes=false")[0] == REFUSED
+    assert failure(shared_cluster, "vm", "delete", "name=kept", "--yes=")[0] == USAGE
+    shared_cluster.keel("vm", "delete", "name=kept", "--yes=true")
+
+
+def test_output_that_cannot_be_written_is_no_success_and_a_reply_can_be_had_again(shared_cluster):
+    c = shared_cluster
+    c.create_vm("unheard")
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open("/dev/full", "w") as full, open(writer, "w") as unread:
+        assert subprocess.run(command(c, "vm", "list"), stdout=full, stderr=full).returncode == UNKNOWN
+        for number, output in enumerate((full, unread), 1):
+            send = "vm", "send", "unheard", f"settle unheard-{number} paid"
+            lost = subprocess.run(command(c, *send), stdout=output, stderr=subprocess.PIPE, text=True)
+            assert lost.returncode == UNKNOWN
+            options = re.search("again with (.*)", lost.stderr)[1].split()
+            assert text(c, *send, *options) == f"settled {number}\n"
 
 
 def host_config(cluster, host):

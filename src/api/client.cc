@@ -129,10 +129,13 @@ class ApiClient::Session {
   Result<HttpResponse> ask_any(const HttpCall& call, Kind kind) {
     Time forgotten_at = kLongAgo;
     Result<HttpResponse> response = ask_in_turn(call, kind, forgotten_at);
+    was_in_doubt_ = forgotten_at != kLongAgo;
     // A host that was cut off with the change may make it until then, which must not be after the next one.
     if (steady_now() < forgotten_at) context_.run_until(forgotten_at);
     return response;
   }
+
+  bool was_in_doubt() const { return was_in_doubt_; }
 
  private:
   Result<HttpResponse> ask_in_turn(const HttpCall& call, Kind kind, Time& forgotten_at) {
@@ -244,6 +247,7 @@ class ApiClient::Session {
   std::map<HostId, Address> hosts_;
   std::vector<Address> order_;
   bool chosen_ = false;  // The front of `order_` answered lately.
+  bool was_in_doubt_ = false;
   boost::asio::io_context context_{1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{context_.get_executor()};
   HttpClient http_;
@@ -268,6 +272,8 @@ Result<HttpResponse> ApiClient::call(const HttpCall& call) {
 Result<HttpResponse> ApiClient::call_once(const HttpCall& call) {
   return session_->ask_any(call, Kind::once).and_then(check_response);
 }
+
+bool ApiClient::was_in_doubt() const { return session_->was_in_doubt(); }
 
 Result<HttpResponse> ApiClient::call_host(const HostId& host, std::string_view route, HttpCall call) {
   call.target = fmt::format("/v1/hosts/{}{}", url_escape(host.value), route);

@@ -58,6 +58,8 @@ class ApiClient {
   Result<HttpResponse> call(const HttpCall& call);
   // The same for a call that would run again: it goes to one host, once.
   Result<HttpResponse> call_once(const HttpCall& call);
+  // Whether an attempt at the last of those calls went unanswered, and may have taken effect too.
+  bool was_in_doubt() const;
   // Asks this host alone: whether or not the profile lists it. `route` is what follows
   // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
   Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});

@@ -76,11 +76,8 @@ Result<ApiClient> Cli::connect() const {
 }
 
 void Cli::print(const Json& data, std::string_view text) const {
-  if (json_) {
-    fmt::print("{}\n", to_text(data, 2));
-  } else {
-    fmt::print("{}", text);
-  }
+  const std::string out = json_ ? to_text(data, 2) + "\n" : std::string(text);
+  std::fwrite(out.data(), 1, out.size(), stdout);  // A failure stays for `output_is_lost`.
   std::fflush(stdout);
 }
 

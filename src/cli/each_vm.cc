@@ -169,7 +169,8 @@ Result<Exit> for_each_vm(Cli& cli, CLI::App& command, const std::function<Exit()
   const Result<std::vector<std::string>> vms = matching(cli, selector);
   if (!vms) return pass_on(vms);
   if (vms->empty()) return fail(Errc::not_found, "no VM matches {}", selector);
-  if (is_among(kDestructive, command) && command.count(kYes) == 0) {
+  if (is_among(kDestructive, command) &&
+      (command.count(kYes) == 0 || !command.get_option(kYes)->as<bool>())) {
     return fail(Errc::conflict, "{} matches {} VMs: {}. To {} them all, add --yes", selector, vms->size(),
                 some_of(*vms), command.get_name());
   }

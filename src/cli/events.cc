@@ -42,7 +42,7 @@ class Reader {
     const auto busy = boost::asio::make_work_guard(context_);
     while (catching_up_ > 0) context_.run_one();
     for (const auto& [time, event] : past_) print(event);
-    if (options_.follow) context_.run();
+    while (options_.follow && !output_is_lost()) context_.run_one();
   }
 
  private:

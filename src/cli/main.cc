@@ -1,9 +1,23 @@
+#include <span>
 #include <sstream>
 
 #include "base/standard_streams.h"
 #include "cli/cli.h"
 #include "cli/each_vm.h"
 #include "cli/terminal.h"
+
+namespace {
+
+// CLI11 reads `--yes=`, as from a variable that is not set, as `--yes`.
+void refuse_empty_values(std::span<char*> arguments) {
+  for (const std::string argument : arguments) {
+    if (argument == "--") return;
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ValidationError(argument, "nothing follows the =");
+  }
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using namespace keel::cli;
@@ -40,15 +54,20 @@ int main(int argc, char** argv) {
   read_numbers_strictly(app);
 
   try {
+    refuse_empty_values({argv, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     std::ostringstream complaint;  // It can quote an argument, and std::cerr is not guarded.
     const int code = app.exit(error, std::cout, complaint);
     fmt::print(stderr, "{}", complaint.str());
-    return code == 0 ? 0 : static_cast<int>(Exit::usage);
+    cli.set_exit(code == 0 ? Exit::ok : Exit::usage);
   } catch (const std::exception& error) {
     fmt::print(stderr, "keel: {}\n", error.what());
-    return static_cast<int>(Exit::failed);
+    cli.set_exit(output_is_lost() ? Exit::unknown : Exit::failed);
+  }
+  if (output_is_lost()) {
+    std::fputs("keel: cannot write to standard output. What the command did stays done\n", stderr);
+    if (cli.exit() == Exit::ok) cli.set_exit(Exit::unknown);
   }
   return static_cast<int>(cli.exit());
 }

@@ -17,8 +17,14 @@ ssize_t write_printable(void* real, const char* data, size_t size) {
   return written ? static_cast<ssize_t>(size) : 0;
 }
 
-FILE* guarded(FILE* real) {
-  FILE* stream = fopencookie(real, "w", {.write = write_printable});
+// fmt throws if it cannot write, and a lost message must not change what a command does or its exit code.
+ssize_t write_message(void* real, const char* data, size_t size) {
+  write_printable(real, data, size);
+  return static_cast<ssize_t>(size);
+}
+
+FILE* guarded(FILE* real, cookie_write_function_t* writer) {
+  FILE* stream = fopencookie(real, "w", {.write = writer});
   // A buffer could end in the middle of a character.
   std::setvbuf(stream, nullptr, _IONBF, 0);
   return stream;
@@ -48,8 +54,10 @@ std::string printable(std::string_view text) {
 
 // glibc documents that these two may be assigned.
 void guard_terminal() {
-  stderr = guarded(stderr);
-  if (isatty(STDOUT_FILENO) != 0) stdout = guarded(stdout);
+  stderr = guarded(stderr, write_message);
+  if (isatty(STDOUT_FILENO) != 0) stdout = guarded(stdout, write_printable);
 }
+
+bool output_is_lost() { return std::fflush(stdout) != 0 || std::ferror(stdout) != 0; }
 
 }  // namespace keel::cli

@@ -12,4 +12,7 @@ std::string printable(std::string_view text);
 // or a file gets the data untouched. This is done to the streams so that no command can forget it.
 void guard_terminal();
 
+// Flushes stdout. True if any of it so far could not be written.
+bool output_is_lost();
+
 }  // namespace keel::cli

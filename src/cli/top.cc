@@ -76,7 +76,7 @@ Result<> top(const Cli& cli, ApiClient& api, const Options& options) {
       cli.print(listing, text);
     });
   }
-  while (!interrupted()) {
+  while (!interrupted() && !output_is_lost()) {
     const Result<Json> listing = busiest_first(api, options);
     if (!listing && listing.error().code != Errc::unavailable) return pass_on(listing);
     // The stream `stdout` would spell this out.

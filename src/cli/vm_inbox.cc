@@ -1,9 +1,11 @@
 // keel vm send|requests|abandon|clients|assign|forget
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <cstring>
 #include <list>
 #include <random>
 
@@ -11,7 +13,6 @@
 #include "cli/cli.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
-#include "config/files.h"
 #include "outlet/bank_json.h"
 #include "protocol/http_guest.h"
 #include "protocol/limits.h"
@@ -46,17 +47,29 @@ void say_if_interrupted(std::string text) {
 
 // A tag ends with a dot and the id of the VM that it was made for, so that no repeat runs in a namesake.
 HttpFields headers_for(const std::string& tag) {
-  if (tag.empty()) return {};
+  HttpFields headers;
   const size_t dot = tag.find('.');
-  if (dot == std::string::npos) return {{kTagHeader, tag}};
-  return {{kTagHeader, tag.substr(0, dot)}, {kVmIdHeader, tag.substr(dot + 1)}};
+  if (!tag.empty() && dot != 0) headers[kTagHeader] = tag.substr(0, dot);
+  if (dot != std::string::npos) headers[kVmIdHeader] = tag.substr(dot + 1);
+  return headers;
 }
 
-Result<Reply> submit(ApiClient& api, const Options& options, const std::string& body, bool maybe_a_repeat) {
-  const std::string advice =
-      fmt::format("To learn the outcome, send it again with --client {} --number {}{}", options.client,
-                  options.number, options.tag.empty() ? "" : " --tag " + options.tag);
-  say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice));
+Result<> add_vm_to_tag(ApiClient& api, Options& options) {
+  if (options.tag.find('.') != std::string::npos) return {};
+  // A host before 0.4.0 has no such route.
+  const Result<Json> vm = api.get(vm_target(options.vm) + "/id");
+  if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
+  if (vm) options.tag += "." + word(vm->at("id"));
+  return {};
+}
+
+std::string advice(const Options& options) {
+  return fmt::format("To learn the outcome, send it again with --client {} --number {}{}", options.client,
+                     options.number, options.tag.empty() ? "" : " --tag " + options.tag);
+}
+
+Result<Reply> submit(ApiClient& api, const Options& options, const std::string& body) {
+  say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice(options)));
   HttpFields headers = headers_for(options.tag);
   headers[kAuditHeader] = "true";
   Result<Reply> reply =
@@ -65,25 +78,34 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
   const auto& [code, message] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old)
     return fail(code, "{}\nIt will not run again, but its swaps may have been made", message);
-  if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice);
+  if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice(options));
+  return reply;
+}
+
+// A number that the user gave may have been sent before.
+Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::string& body) {
+  const bool is_repeat = !options.tag.empty();
+  Result<Reply> reply = add_vm_to_tag(api, options).and_then([&] { return submit(api, options, body); });
+  if (reply) return reply;
+  const auto& [code, message] = reply.error();
+  if (code == Errc::abandoned || code == Errc::too_old || code == Errc::unknown || code == Errc::conflict)
+    return reply;
   // These pass with time, so an earlier command may have got further.
   const bool passing = code == Errc::unavailable || code == Errc::busy || code == Errc::not_found;
-  if (!maybe_a_repeat || code == Errc::conflict || (!passing && options.tag.empty())) return reply;
-  return fail(Errc::unknown, "{}\nAn earlier try with this number may have run. {}", message, advice);
+  if (!passing && !is_repeat) return reply;
+  return fail(Errc::unknown, "{}\nAn earlier try with this number may have run. {}", message,
+              advice(options));
 }
 
 // Another command, on any machine, may draw the same number. The tag makes the VM refuse the second of them.
 Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& body) {
   std::random_device random;
   options.tag = fmt::format("{:08x}{:08x}", random(), random());
-  // A host before 0.4.0 has no such route.
-  const Result<Json> vm = api.get(vm_target(options.vm) + "/id");
-  if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
-  if (vm) options.tag += "." + word(vm->at("id"));
+  if (const Result<> added = add_vm_to_tag(api, options); !added) return pass_on(added);
   for (uint64_t tries = 1;; ++tries) {
     // In whole microseconds, and by growing steps in case the clock stands still.
     options.number = std::max(number_from_clock(), options.number + 1000 * (1 + random() % (tries * tries)));
-    Result<Reply> reply = submit(api, options, body, false);
+    Result<Reply> reply = submit(api, options, body);
     // A host of 0.1.0 also says `conflict` of a request that ran and was abandoned.
     if (reply || reply.error().message.find("has used number") == std::string::npos ||
         reply.error().code != Errc::conflict)
@@ -91,12 +113,31 @@ Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& bo
   }
 }
 
+// Opening /dev/stdin would start a file again from its beginning.
+Result<std::string> read_request() {
+  std::string body(limits::kRequest + 1, '\0');
+  for (size_t size = 0; size < body.size();) {
+    const ssize_t got = read(STDIN_FILENO, &body[size], body.size() - size);
+    if (got == 0) return body.substr(0, size);
+    if (got > 0) {
+      size += got;
+    } else if (errno == EAGAIN) {
+      pollfd input{STDIN_FILENO, POLLIN, 0};
+      poll(&input, 1, -1);
+    } else if (errno != EINTR) {
+      return fail(Errc::io, "cannot read standard input: {}", std::strerror(errno));
+    }
+  }
+  return fail(Errc::too_large, "standard input is larger than the limit of {} bytes", limits::kRequest);
+}
+
 Result<> send(Cli& cli, ApiClient& api, Options options, bool numbered) {
-  const Result<std::string> body =
-      options.body == "-" ? read_file("/dev/stdin", limits::kRequest) : options.body;
+  const Result<std::string> body = options.body == "-" ? read_request() : options.body;
   if (!body) return pass_on(body);
-  const Result<Reply> reply = numbered ? submit(api, options, *body, true) : submit_new(api, options, *body);
+  const Result<Reply> reply =
+      numbered ? submit_numbered(api, options, *body) : submit_new(api, options, *body);
   if (!reply) return pass_on(reply);
+  std::signal(SIGPIPE, SIG_IGN);  // The number must be told even if the reply's reader has left.
   cli.print({{"vm", options.vm},
              {"client", options.client},
              {"number", options.number},
@@ -104,6 +145,7 @@ Result<> send(Cli& cli, ApiClient& api, Options options, bool numbered) {
              {"reply", reply->body},
              {"reply_base64", bank::to_base64(reply->body)}},
             guest_text(reply->body) + (options.body == "-" || reply->body.ends_with('\n') ? "" : "\n"));
+  if (output_is_lost()) fmt::print(stderr, "keel: the reply is lost. {}\n", advice(options));
   if (http_guest::status_of(reply->body) != 0 && http_guest::is_by_keel(reply->body)) {
     fmt::print(stderr, "keel: this reply is Keel's own, not the program's, and the request may have run\n");
     cli.set_exit(Exit::unknown);
@@ -149,9 +191,11 @@ Result<> abandon(const Cli& cli, ApiClient& api, const Options& options) {
   char separator = '?';
   for (const auto& [name, value] : options.parameters)
     target += fmt::format("{}{}={}", std::exchange(separator, '&'), name, url_escape(value));
-  return api.json("POST", target).map([&](const Json& done) {
+  return api.json("POST", target).map([&](Json done) {
+    done["at_least"] = api.was_in_doubt();  // Each attempt counts only those that it ended.
     cli.print(done,
-              fmt::format("Requests of {} that were ended: {}\n", options.vm, word(done.at("abandoned"))));
+              fmt::format("Requests of {} that were ended: {}{}\n", options.vm, word(done.at("abandoned")),
+                          api.was_in_doubt() ? " or more, since an attempt went unanswered" : ""));
   });
 }
 
