@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import sqlite3
 import ssl
 import subprocess
@@ -17,7 +18,7 @@ from pathlib import Path
 import pytest
 
 import keel_client
-from harness import BUILD, keel, wait_for
+from harness import BUILD, CommandFailed, keel, wait_for
 from keel_client import (Busy, Client, Conflict, Forbidden, Invalid, JournalError, NotFound, OutcomeUnknown,
                          Profile, TooLarge, TooOld, Unavailable)
 from open_bugs import open_bug
@@ -213,6 +214,7 @@ def test_a_streamed_answer_arrives_whole(teller):
 
 
 SILENCE, HANG_UP, SLOW_REFUSAL, SLOW_REPLY = "silence", "hang up", "slow refusal", "slow reply"
+NEW_VM, FAILED_RESTART = "vm is now another VM, with id 01", "the VM keeps its old program: it crashed"
 LET_IN = b"a request that is outside the script"
 LET_IN_HUGE = b"one whose reply has a megabyte"
 LET_IN_LARGE, LARGE_REPLY = b"another such request", b"x" * 16_000
@@ -251,10 +253,13 @@ def scripted(given_up, teller):
             if answer == SLOW_REPLY:
                 time.sleep(2)
                 answer = 200
-            body = json.dumps({"message": "as scripted"}).encode()
+            message = answer if isinstance(answer, str) else "as scripted"
+            body = json.dumps({"message": message, "abandoned": 0}).encode()
+            answer = {NEW_VM: 404 if self.headers["Keel-Vm-Id"] else 200, FAILED_RESTART: 409}.get(
+                answer, answer)
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
-        do_POST = do_PUT
+        do_POST = do_DELETE = do_PUT
 
         def do_GET(self):
             self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\n{"id":"00c0ffee00c0ffee"}')
@@ -269,6 +274,8 @@ def scripted(given_up, teller):
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         stack.callback(server.shutdown)
+        (teller.directory / "scripted.toml").write_text(
+            re.sub(r"[0-9.]+:[0-9]+", f"{ip}:{server.server_port}", teller.profile.read_text()))
 
         def start(*script, tls=teller.tls):
             answers[:] = script
@@ -436,6 +443,12 @@ def test_a_request_is_not_repeated_in_a_new_vm_of_the_same_name(cluster, tmp_pat
         assert inbox.unfinished() == [] and inbox.send("count", key="b") == b"settled 0 refused 0"
 
 
+def test_a_call_is_not_repeated_in_a_new_vm_of_the_same_name(scripted):
+    client, _ = scripted(HANG_UP, NEW_VM)
+    with pytest.raises(keel_client.Abandoned):
+        client.call("PUT", "/v1/vms/vm/inbox/a/1?path=/pay").check()
+
+
 def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluster):
     c = shared_cluster
     c.create_vm("reborn")
@@ -447,6 +460,19 @@ def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluste
         time.sleep(0.5)
         futures = [inbox.submit("count") for _ in range(30)]
         assert {future.result() for future in futures} == {b"settled 0 refused 0"}
+
+
+def test_a_command_with_a_number_is_not_repeated_in_a_new_vm_of_the_same_name(scripted, teller):
+    scripted(HANG_UP, NEW_VM)
+    with pytest.raises(CommandFailed) as failed:
+        keel("--profile", teller.directory / "scripted.toml", "vm", "send", "vm", "x", number=1)
+    assert failed.value.code == 5 and "--number 1 --tag .00c0ffee00c0ffee" in failed.value.message
+
+
+def test_a_command_that_repeats_an_abandonment_says_that_its_count_may_be_short(scripted, teller):
+    scripted(HANG_UP, 200)
+    profile = teller.directory / "scripted.toml"
+    assert keel("--profile", profile, "vm", "abandon", "vm", client="a")["at_least"]
 
 
 def test_an_attempt_on_a_slow_line_is_left_to_finish(scripted):
@@ -474,6 +500,24 @@ def test_a_restart_is_never_repeated(scripted):
     with pytest.raises(OutcomeUnknown):
         client.call("POST", "/v1/vms/vm/restart?args=[]", b"program")
     assert len(asked) == 1
+
+
+def test_a_move_to_any_host_is_repeated_only_while_it_cannot_have_been_made(scripted):
+    client, asked = scripted(503, HANG_UP, 200)
+    with pytest.raises(OutcomeUnknown):
+        client.call("POST", "/v1/vms/vm/move")
+    assert len(asked) == 2
+
+
+@pytest.mark.parametrize("method, route, answer, error", [
+    ("DELETE", "inbox/a", 409, OutcomeUnknown), ("PUT", "inbox/a/1", 409, Conflict),
+    ("POST", "restart?request=1", FAILED_RESTART, Conflict)])
+def test_a_conflict_settles_an_unanswered_attempt_only_if_the_vm_has_committed_it(
+        scripted, monkeypatch, method, route, answer, error):
+    monkeypatch.setattr("keel_client.client.CLOSE_WATCH_S", 0)
+    client, _ = scripted(HANG_UP, answer)
+    with pytest.raises(error):
+        client.call(method, f"/v1/vms/vm/{route}").check()
 
 
 def test_no_host_and_no_trust_are_refusals(teller, scripted):

@@ -11,6 +11,7 @@ from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import Invalid
 from keel_client.hosts import Hosts, Trail
+from keel_client.identity import is_from_old_host
 from keel_client.inbox import TIMEOUT_S, Inbox, as_bytes
 from keel_client.journal import Journal
 from keel_client.profile import FilePath, Profile
@@ -51,21 +52,41 @@ class Client:
         return self._worker.run(make)
 
     def call(self, method: str, target: str, body: bytes | str = b"", *, timeout: float = TIMEOUT_S,
-             patience: float = 2, repeat: bool = True) -> Response:
+             patience: float = 2, repeat: bool = True, vm_id: str | None = None) -> Response:
         """Any route of the HTTP API. The response's `check` and `json` turn a failure into an error.
 
         Without `repeat` it makes one attempt, as it always does for a restart with no `request` parameter.
         If a change is answered after an attempt at it went unanswered, it returns 3 s later.
+        A request to an inbox is only for the VM with `vm_id`: by default the present one, and if empty, any.
         """
+        if not re.fullmatch("[0-9a-f]*", vm_id or ""):
+            raise Invalid(f"{vm_id!r} is no VM's id")
         if not re.fullmatch("GET|PUT|POST|DELETE", method) or not re.fullmatch("/[!-~]*", target):
             raise Invalid(f"{method!r} {target!r} is no request: percent-encode the target")
         path, _, query = target.partition("?")
         if re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(path)):
             repeat = repeat and "request" in parse_qs(query)
-        message, deadline = Message(method, target, as_bytes(body)), time.monotonic() + timeout
-        response = self._worker.run(lambda: Delivery(
-            self._hosts, Trail(), message, patience if repeat else math.inf).run(deadline, repeat))
-        is_request = method == "PUT" and re.match("/v1/vms/[^/]*/inbox/", unquote(path))
+        content, deadline = as_bytes(body), time.monotonic() + timeout
+
+        def deliver(message: Message, even_in_doubt: bool = True) -> Response:
+            wait = patience if repeat and even_in_doubt else math.inf
+            return self._worker.run(
+                lambda: Delivery(self._hosts, Trail(), message, wait).run(deadline, repeat, even_in_doubt))
+
+        is_request = method == "PUT" and re.match("/v1/vms/[^/]*/inbox/", unquote(path)) is not None
+        if is_request and repeat and vm_id is None:
+            answer = deliver(Message("GET", "/".join([*path.split("/")[:4], "id"]), b""))
+            if answer.status == 200:
+                vm_id = str(answer.json()["id"])
+            elif not is_from_old_host(answer):
+                return answer
+        # The cluster would choose again, and move the VM twice.
+        moves_anywhere = method == "POST" and "to" not in parse_qs(query) and re.fullmatch(
+            "/v1/vms/[^/]*/move/?", unquote(path))
+        if moves_anywhere and repeat:
+            deliver(Message("GET", "/healthz", b""))  # So that a silent host is not the one that is asked.
+        response = deliver(Message(method, target, content, vm_id), even_in_doubt=not moves_anywhere)
+        response.numbered = is_request
         if response.in_doubt and not is_request:
             # A host that still has the change may make it until then, which must not be after the next one.
             time.sleep(CLOSE_WATCH_S)

@@ -65,8 +65,8 @@ class Delivery:
         self.distrusted: set[str] = set()
         self.problem: KeelError | None = None
 
-    async def run(self, deadline: float, repeat: bool = True) -> Response:
-        """The first answer that is final."""
+    async def run(self, deadline: float, repeat: bool = True, even_in_doubt: bool = True) -> Response:
+        """The first answer that is final. Without `even_in_doubt`, only a sure failure is repeated."""
         try:
             while (now := time.monotonic()) < deadline:
                 look_at = min(self.ask_if_due(now), now + OUTRUN_PATIENCE_S, deadline)
@@ -84,7 +84,8 @@ class Delivery:
                     refused = isinstance(result, Response) and result.status == BUSY and not self.doubt()
                     if refused and deadline - self.retry_at < LONGEST_BACKOFF_S:
                         self.retry_at = math.inf
-                    if not repeat or self.distrusted.issuperset(self.hosts.addresses):
+                    may_repeat = repeat and (even_in_doubt or not self.in_doubt)
+                    if not may_repeat or self.distrusted.issuperset(self.hosts.addresses):
                         deadline = 0
             for address in self.asked():
                 self.hosts.suspect(address)

@@ -7,9 +7,14 @@ from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import Unavailable
 from keel_client.hosts import Hosts, Trail
+from keel_client.response import Response
 
 FRESH_S = 0.5  # After so long without a reply, the VM may have been replaced.
 OLD_HOST_S = 10  # For so long, a cluster that cannot tell is not asked again.
+
+
+def is_from_old_host(answer: Response) -> bool:
+    return b"no such route" in answer.body
 
 
 class Identity:
@@ -37,7 +42,7 @@ class Identity:
                 trail = Trail()
                 trail.primary = primary
                 answer = await Delivery(self.hosts, trail, self.question, self.patience).run(deadline)
-                self.vm_id = None if b"no such route" in answer.body else str(answer.json()["id"])
+                self.vm_id = None if is_from_old_host(answer) else str(answer.json()["id"])
                 self.good_until = time.monotonic() + (FRESH_S if self.vm_id else OLD_HOST_S)
             return self.vm_id
         finally:

@@ -15,7 +15,7 @@ from keel_client.errors import (Abandoned, Conflict, Invalid, KeelError, Outcome
 from keel_client.hosts import Hosts, Trail
 from keel_client.identity import Identity
 from keel_client.journal import Journal
-from keel_client.response import Response, considering
+from keel_client.response import VM_REPLACED, Response, considering
 from keel_client.worker import Worker
 
 TIMEOUT_S = 60.0
@@ -156,7 +156,7 @@ class Inbox:
         self._identity.doubt(request.vm_id)
         if b"is now another VM" in response.body:
             if response.in_doubt:
-                raise Abandoned("the VM that it was sent to was deleted, and may have run it")
+                raise Abandoned(VM_REPLACED)
             if await self._identity.learn(deadline, self._trail.primary) != request.vm_id:
                 raise Stale
         return response

@@ -13,6 +13,8 @@ ERRORS: dict[int, type[errors.KeelError]] = {
     400: errors.Invalid, 403: errors.Forbidden, 404: errors.NotFound, 409: errors.Conflict,
     410: errors.TooOld, 413: errors.TooLarge, 429: errors.Busy, 431: errors.TooLarge, 503: errors.Unavailable,
 }
+FAILED_RESTART = "the VM keeps its old program: "  # The VM has committed this, whichever attempt brought it.
+VM_REPLACED = "the VM that it was sent to was deleted, and may have run it"
 
 
 @dataclass
@@ -21,6 +23,7 @@ class Response:
     head: bytes  # The header lines. Parsing all of them would take longer than the rest of a request.
     body: bytes = b""
     in_doubt: bool = False  # Another attempt at the same request may have taken effect.
+    numbered: bool = True  # It is an inbox's, whose conflict holds for every attempt.
 
     @cached_property
     def headers(self) -> http.client.HTTPMessage:
@@ -47,11 +50,20 @@ class Response:
             message, code = f"HTTP status {self.status}", None
         if code == "abandoned":
             return errors.Abandoned(message)
-        return considering(self.in_doubt, ERRORS.get(self.status, errors.OutcomeUnknown)(message))
+        error = ERRORS.get(self.status, errors.OutcomeUnknown)(message)
+        if self.in_doubt and self.numbered and self.status == 404 and "is now another VM" in message:
+            return errors.Abandoned(VM_REPLACED)
+        if self.in_doubt and not self.numbered and self.status == 409:
+            return error if message.startswith(FAILED_RESTART) else doubtful(error)
+        return considering(self.in_doubt, error)
+
+
+def doubtful(error: errors.KeelError) -> errors.KeelError:
+    return errors.OutcomeUnknown(f"{error}; but an earlier attempt may have taken effect")
 
 
 def considering(in_doubt: bool, error: errors.KeelError) -> errors.KeelError:
     """A refusal speaks only for its own attempt, so it cannot settle one that went unanswered."""
     if in_doubt and isinstance(error, errors.Refused):
-        return errors.OutcomeUnknown(f"{error}; but an earlier attempt may have taken effect")
+        return doubtful(error)
     return error

@@ -29,7 +29,9 @@ class Api:
         """Repeats the request until some host gives an answer that is final. A timeout of 0 is one try."""
         try:
             if timeout > 0:
-                return self.client.call(method, target, body, timeout=timeout, patience=self.patience)
+                # Like a plain HTTP caller, it sends nothing but the request.
+                return self.client.call(method, target, body, timeout=timeout, patience=self.patience,
+                                        vm_id="")
             if (response := self.once(method, target, body)).status in (429, 503, 504):
                 raise response.error()
             return response

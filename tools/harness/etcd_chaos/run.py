@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from harness import network
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_for
 from harness.etcd_chaos.history import History, Write
 from harness.etcd_chaos.judge import Instruction
 from harness.etcd_chaos.load import Load
@@ -39,6 +39,14 @@ class Record:
     paces: list[Pace]  # Before the faults, and after them.
 
 
+def move_is_answered(cluster: Cluster, vm: str) -> bool:
+    try:
+        cluster.call("POST", f"/v1/vms/{vm}/move")
+    except TimeoutError:
+        return False
+    return True
+
+
 def inflict(cluster: Cluster, fault: str, draw: random.Random) -> None:
     vm = cluster.wait_until_protected(draw.choice(VMS))
     leader = cluster.lease_leader()
@@ -49,7 +57,7 @@ def inflict(cluster: Cluster, fault: str, draw: random.Random) -> None:
     for step, command in enumerate(fault.split(";")):
         time.sleep(draw.uniform(0, 1.3) if step else 0)
         if command.strip() == "move":
-            cluster.call("POST", f"/v1/vms/{vm['name']}/move")
+            wait_for(lambda: move_is_answered(cluster, vm["name"]), "an answer to a move")
         else:
             cluster.dev(*(name for word in command.split() for name in names.get(word, [word])))
     time.sleep(draw.uniform(0.2, 2.5))
