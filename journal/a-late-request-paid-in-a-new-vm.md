@@ -49,4 +49,4 @@ Take two runs in which a request crosses a proxy just after a forget. In one it 
 The host gets the same bytes at the same times, and the proxy's kernel answers each probe. A plain client sends nothing while it waits: TLS lets it put off its answer to a key update until its next write.
 So the host runs both or refuses both, and the second is what a forget is for. Refusing once, so that a live caller comes again, would turn sound requests away after every forget and failover, and
 shows nothing where the proxy ends TLS. Only the request can tell the two apart, as `Keel-Vm-Id` does for a VM that is made again.
-`test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_client_is_forgotten` in tests/test_calls.py is expected to fail.
+`test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_client_is_forgotten` in tests/test_calls.py is expected to fail, as is `test_a_closed_request_that_a_proxy_delivers_late_does_not_run_in_the_next_vm`.

@@ -14,3 +14,4 @@ One such try erased what the earlier ones had shown.
 **What is left.** A first try that times out within 5 ms of its form still counts as one that did not wait.
 
 **Test.** `test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once`.
+`test_a_held_swap_is_not_made_for_a_first_try_that_times_out_at_once` shows what is left, and is expected to fail.

@@ -11,3 +11,4 @@ Read out of the code by a tester, a model. It is part of `late-mount-sets-the-re
 **Cost.** None.
 
 **Test.** `test_a_replica_that_did_not_fit_is_moved_when_the_volume_is_mounted_again` in tests/test_data_dir.py.
+`test_a_vm_that_did_not_fit_on_the_late_volumes_goes_on_once_there_is_room` is expected to fail: room alone does not bring such a replica back.

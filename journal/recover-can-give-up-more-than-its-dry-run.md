@@ -17,3 +17,4 @@ breaks every script that follows the released runbook.
 **What is left.** The mark is the cluster's, so one operator's dry run lowers it for another. The `keel` of 0.3.0 sends no header, so its `--accept-loss` counts as a dry run too. A host of 0.3.0 keeps no mark.
 
 **Test.** The frozen cases of `test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from` in tests/test_old_disks.py.
+`test_a_worse_plan_that_another_operator_was_shown_is_no_consent` is expected to fail. It passes without the other operator's dry run.

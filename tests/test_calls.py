@@ -524,6 +524,19 @@ def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_clie
     assert c.send("teller", "count") == "settled 1 refused 0"
 
 
+@open_bug("a-closed-request-pays-in-the-next-vm, behind a proxy")
+def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_in_the_next_vm(c):
+    c.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
+    request = "PUT", "/v1/vms/vm/inbox/branch/1", b"count"
+    with through_a_proxy(c, "h1") as (link, delay), delay:
+        link.request(*request)
+        link.close()
+        assert once(c, "h2", *request)[0] == 200
+        c.keel("vm", "delete", "vm")
+        c.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
+    assert c.send("vm", "count") == "1"
+
+
 def test_a_vm_that_exits_with_a_swap_while_the_lease_store_is_down_is_not_deleted(c):
     hosts = ["h1", "h2", "h3"]
     c.create_vm("job", guest="starter", hosts=hosts)

@@ -205,6 +205,23 @@ def test_a_replica_that_did_not_fit_is_moved_when_the_volume_is_mounted_again(st
     assert cluster.send("meanwhile", "digest 0 2000", timeout=10) == digest
 
 
+@open_bug("late-mount-sets-the-real-store-aside, with no room on the volume")
+@pytest.mark.network_faults  # For its user namespace.
+def test_a_vm_that_did_not_fit_on_the_late_volumes_goes_on_once_there_is_room(start_cluster):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
+    cluster.dev("kill", *MEMBERS)
+    to_volume = "mkdir volume; mount -t tmpfs -o size=200m keel volume; mv data/* volume"
+    on_hosts = [restart_with_mounts(cluster, host, to_volume) for host in MEMBERS]
+    cluster.create_vm("meanwhile", guest="probe", memory_mib=16, hosts=MEMBERS)
+    cluster.send("meanwhile", "scribble 0 2000 1 4096 1")
+    fill = "fallocate -l $(($(df -B1 --output=avail volume | tail -1) - 4000000)) volume/ballast"
+    wait_for_a_life_after(cluster, MEMBERS, f"{fill}; mount --no-canonicalize --bind volume data")
+    for on_host in on_hosts:
+        on_host("rm volume/ballast")
+    assert cluster.send("meanwhile", "digest 0 2000", timeout=4)
+
+
 @open_bug("late-mount-sets-the-real-store-aside, with the volume mounted at the next start")
 @pytest.mark.network_faults  # For its user namespace.
 def test_a_vm_on_the_bare_folders_goes_on_when_its_hosts_start_with_their_volumes(start_cluster):

@@ -100,6 +100,14 @@ def test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once(shared_clust
     assert service.swaps_issued() == 1
 
 
+@open_bug("a first try that times out within 5 ms passes for a parting swap")
+def test_a_held_swap_is_not_made_for_a_first_try_that_times_out_at_once(shared_cluster, program):
+    service = Service(shared_cluster, program)
+    service.ask(path="/tardy/0")
+    service.restart()
+    assert service.swaps_issued() == 1
+
+
 @pytest.mark.parametrize("kind", ["parting", pytest.param("blocked", marks=open_bug(
     "a parting swap is dropped if its socket blocks, and is in an epoll for input alone"))])
 def test_a_parting_swap_is_made_although_its_socket_is_in_an_epoll(shared_cluster, program, kind):

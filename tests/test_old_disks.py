@@ -10,6 +10,7 @@ import pytest
 from harness import CommandFailed, wait_for
 from harness.load import VMS, Load
 from open_bugs import open_bug
+from test_revocation import issue, status
 
 pytestmark = pytest.mark.network_faults
 # Several times what a takeover needs, if one were going to happen.
@@ -125,9 +126,8 @@ def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(st
     assert cluster.send("vm", "count")
 
 
-@pytest.mark.parametrize("frozen", ["never", "for a while", "for good"])
-def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+def bring_a_good_disk_back_after_an_old_one(cluster, tmp_path):
+    """Returns the last reply, which only h1 then has."""
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h3")
     cluster.send("vm", "count")
@@ -147,6 +147,13 @@ def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cl
     cluster.dev("restart", "h1")
     wait_for(lambda: cluster.events(host="h1", kind="disk_renewed"), "h1 to take its disk for an old one")
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
+    return confirmed
+
+
+@pytest.mark.parametrize("frozen", ["never", "for a while", "for good"])
+def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    confirmed = bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
     if frozen != "never":
         assert cluster.get("/v1/vms/vm/recover", via=["h1"])["survivor"] == "h1"
         cluster.dev("pause", "h1")
@@ -164,6 +171,18 @@ def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cl
                              for host in cluster.hosts), "h1 to answer")
     cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
+
+
+@open_bug("one operator's dry run gives consent for another")
+def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    ana = issue(cluster, "ana", operator=True)
+    bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
+    assert cluster.get("/v1/vms/vm/recover", via=["h1"])["survivor"] == "h1"
+    cluster.dev("kill", "h1")
+    assert status(cluster, ana, "h3", target="/v1/vms/vm/recover") == 200
+    with contextlib.suppress(CommandFailed):
+        assert not cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True), "h1 was given up"
 
 
 @open_bug("two disks go back unnoticed while the third is behind, before the lease store has heard")

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -544,6 +545,16 @@ TEST_F(StoreTest, ACopyThatSharesItsBlocksStopsNeitherASmallReplicaNorARemoval) 
   while (overwrite()) ASSERT_LT(last, 2 * kPages);
   for (CheckpointNumber number = 1; number <= 3; ++number) ASSERT_TRUE(commit(filling(number, 0, 1, 'b')));
   EXPECT_TRUE(completes([&](auto done) { store->remove(kLarge, done); }));
+}
+
+// A known issue, and so expected to fail.
+TEST_F(StoreTest, AStoreOpensOnAFullVolumeBesideACopyThatSharesItsBlocks) {
+  ASSERT_TRUE(commit(filling(1, 0, 2, 'a')));
+  close();
+  const std::vector<std::string> names = files->list().value();
+  for (const std::string& name : names) files->share_blocks(name, 0);
+  const Result<> opened = try_open();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opened) << opened.error().message, "write: No space left on device");
 }
 
 TEST_F(StoreTest, ARestartRefusesAnExportOnlyIfARepairHasLeftTheImagesMixed) {

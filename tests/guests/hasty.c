@@ -12,6 +12,7 @@
 // /node/COUNT is like /edge, but exits between connecting in epoll and asking that for input.
 // /mute/COUNT is like /edge, but exits before it has begun to wait.
 // /late/COUNT is like /edge, but times out, and then has next to no time left for its second try.
+// /tardy/COUNT has next to no time left for its first.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
@@ -116,12 +117,15 @@ static void post_as_node(void) {
   if (epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, post_swaps(1, 1, 1), &event) != 0) abort();
 }
 
-static void post_and_retry_late(void) {
-  int outlet = post_swaps(1, 1, 1);
+static void post_and_time_out(void) {
+  const int outlet = post_swaps(1, 1, 1);
   usleep(30000);
   close(outlet);
   usleep(10000);
-  outlet = post_swaps(1, 1, 1);
+}
+
+static void post_and_time_out_at_once(void) {
+  const int outlet = post_swaps(1, 1, 1);
   char response[256];
   if (recv(outlet, response, sizeof response, MSG_DONTWAIT) >= 0) abort();
   close(outlet);
@@ -152,7 +156,8 @@ int main(void) {
     const int node = strcmp(kind, "node") == 0;
     const int mute = strcmp(kind, "mute") == 0;
     const int late = strcmp(kind, "late") == 0;
-    const int pays_twice = freezes || single || edge || node || mute || late;
+    const int tardy = strcmp(kind, "tardy") == 0;
+    const int pays_twice = freezes || single || edge || node || mute || late || tardy;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -167,7 +172,8 @@ int main(void) {
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
       if (edge) post_and_watch_edge(alone, blocks, !parts);
       if (node) post_as_node();
-      if (late) post_and_retry_late();
+      if (late) post_and_time_out();
+      if (late || tardy) post_and_time_out_at_once();
       if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
       return 0;

@@ -103,46 +103,49 @@ def test_an_older_host_is_not_asked_whether_a_vm_needs_force(site):  # noqa: F81
     assert cluster.send("vm", "count")
 
 
+def copy_disk(site, host, name):  # noqa: F811
+    os.killpg(site.processes[host].pid, signal.SIGSTOP)
+    run("cp", "-a", site.folder(host) / "data", site.folder(host) / name)
+    os.killpg(site.processes[host].pid, signal.SIGCONT)
+
+
+def put_back(site, host, name):  # noqa: F811
+    shutil.rmtree(site.folder(host) / "data")
+    (site.folder(host) / name).rename(site.folder(host) / "data")
+
+
+def upgrade(site, host):  # noqa: F811
+    site.stop(host)
+    site.installed[host] = BUILD
+    site.start(host)
+    assert site.await_start(host)
+
+
 def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(site):  # noqa: F811
-    def copy_disk(host, name):
-        os.killpg(site.processes[host].pid, signal.SIGSTOP)
-        run("cp", "-a", site.folder(host) / "data", site.folder(host) / name)
-        os.killpg(site.processes[host].pid, signal.SIGCONT)
-
-    def put_back(host, name):
-        shutil.rmtree(site.folder(host) / "data")
-        (site.folder(host) / name).rename(site.folder(host) / "data")
-
-    def upgrade(host):
-        site.stop(host)
-        site.installed[host] = BUILD
-        site.start(host)
-        assert site.await_start(host)
-
     def await_plans(text):
         wait_for(lambda: all(text in cluster.call("GET", "/v1/vms/vm/recover", via=[host]).body.decode()
                              for host in site.installed), text)
     cluster = site.cluster
-    upgrade(H2)
-    upgrade(H3)
+    upgrade(site, H2)
+    upgrade(site, H3)
     cluster.create_vm("vm", guest="counter", hosts=[H2, H1, H3])
     site.crash(H3, H4)
     cluster.send("vm", "count", via=[H2])
-    copy_disk(H1, "old")
+    copy_disk(site, H1, "old")
     cluster.send("vm", "count", via=[H2])  # So that this host is the one to claim.
-    copy_disk(H2, "old")
+    copy_disk(site, H2, "old")
     confirmed = cluster.send("vm", "count", via=[H2])
     time.sleep(1)  # For etcd to hear of that commit.
-    copy_disk(H1, "good")
+    copy_disk(site, H1, "good")
     site.crash(H1, H2)
     for host in (H1, H2):
-        put_back(host, "old")
+        put_back(site, host, "old")
     site.installed[H1] = BUILD  # One of 0.3.0 would claim the VM and miss the loss.
     site.start(*HOSTS)
     assert all(site.await_start(host) for host in HOSTS)
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"], via=[H2])
     site.stop(H1)
-    put_back(H1, "good")
+    put_back(site, H1, "good")
     del site.installed[H1]
     site.start(H1)
     assert site.await_start(H1)
@@ -150,10 +153,32 @@ def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(si
     await_plans(f"restart {H1} with 0.4.0")
     with pytest.raises(CommandFailed, match=f"restart {H1} with 0.4.0"):
         cluster.keel("vm", "recover", "vm", accept_loss=True)
-    upgrade(H1)
+    upgrade(site, H1)
     await_plans(f'"survivor":"{H1}"')
     cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
+
+
+@open_bug("a host of 0.3.0 claims a VM whose last commit two disks have lost")
+def test_an_older_host_does_not_undo_a_reply_that_two_disks_have_lost(site):  # noqa: F811
+    cluster = site.cluster
+    upgrade(site, H2)
+    upgrade(site, H3)
+    cluster.create_vm("vm", guest="counter", hosts=[H2, H1, H3])
+    site.crash(H3, H4)
+    for host in (H2, H1):  # So that the older host is the one to claim.
+        cluster.send("vm", "count", via=[H2])
+        copy_disk(site, host, "old")
+    confirmed = cluster.send("vm", "count", via=[H2])
+    time.sleep(1)  # For etcd to hear of that commit.
+    site.crash(H1, H2)
+    for host in (H1, H2):
+        put_back(site, host, "old")
+    site.start(*HOSTS)
+    assert all(site.await_start(host) for host in HOSTS)
+    noticed = "no replica that answers has it"
+    vm = cluster.wait_for_vm("vm", lambda vm: vm["state"] == "running" or noticed in vm["reason"], via=[H2])
+    assert vm["state"] == "paused" or cluster.send("vm", "count") != confirmed
 
 
 @pytest.mark.parametrize("upgraded", [(H1, H2, H3), (H2, H3, H4)], ids=["silent", "primary"])
