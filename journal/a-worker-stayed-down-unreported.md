@@ -13,7 +13,7 @@ Its calls are the same. Nor does `on-failure` tell them apart, since it suits bo
 
 **Cost.** A worker that only swaps, handles SIGTERM and lacks the policy `always` now stays down on going back however promptly it stops, where 0.3.0 ran it. So it does when an apply only grows it. The operator must restart it.
 
-**What is left.** A job that has waited for a request counts as a server, and runs again. To doubt those too would leave down every server that has made a swap.
+**What is left.** A job that has waited for a request counts as a server, and runs again. To doubt those too would leave down every server that has made a swap. [Two attempts](a-job-that-waited-for-a-request-runs-again.md) failed.
 
 **Tests.** `test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again`, whose last case is expected to fail, `test_a_worker_that_a_failed_restart_leaves_in_doubt_is_reported_and_can_be_run`
 and `test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down`. The last two replace a test that demanded that the worker run.

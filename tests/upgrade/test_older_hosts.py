@@ -183,7 +183,7 @@ def test_an_older_host_does_not_undo_a_reply_that_two_disks_have_lost(site):  # 
 
 @pytest.mark.parametrize("upgraded", [(H1, H2, H3), (H2, H3, H4)], ids=["silent", "primary"])
 def test_a_revocation_does_not_succeed_beside_a_silent_older_host(site, upgraded):  # noqa: F811
-    """It may only be cut off, and would then go on by its old list, or pass requests on to an older primary."""
+    """It may only be cut off, and then go on by its old list, or pass requests on to an older primary."""
     for host in upgraded:
         site.stop(host)
         site.installed[host] = BUILD
