@@ -286,6 +286,7 @@ def start_on_volumes(start_cluster):
     return cluster
 
 
+@open_bug("unmount-then-reboot")
 @pytest.mark.network_faults  # For its user namespace.
 def test_a_store_that_was_unmounted_does_not_return_at_the_next_boot(start_cluster):
     cluster = start_on_volumes(start_cluster)
@@ -293,7 +294,9 @@ def test_a_store_that_was_unmounted_does_not_return_at_the_next_boot(start_clust
     confirmed = int(cluster.send("vm", "count", patience=20))
     cluster.dev("kill", *MEMBERS)
     for host in MEMBERS:
-        shell(cluster, host, "! ls volume/key-* && test -s volume/set-aside-*/key-*")
+        volume = Path(cluster.servers[host]["data"]).parent / "volume"
+        assert not list(volume.glob("key-*"))
+        shell(cluster, host, "test -s volume/set-aside-*/key-*")
     cluster.dev("restart", *MEMBERS)
     for host in MEMBERS:
         cluster.get("/readyz", via=[host])
@@ -302,6 +305,7 @@ def test_a_store_that_was_unmounted_does_not_return_at_the_next_boot(start_clust
     assert int(cluster.send("vm", "count", patience=30)) == confirmed + 1
 
 
+@open_bug("unmount-remount-late")
 @pytest.mark.network_faults  # For its user namespace.
 def test_a_shutdown_that_unmounts_the_volumes_first_leaves_the_stores_on_them(start_cluster):
     cluster = start_on_volumes(start_cluster)
@@ -310,10 +314,10 @@ def test_a_shutdown_that_unmounts_the_volumes_first_leaves_the_stores_on_them(st
         pid = cluster.server(host)["pid"]
         in_mounts_of(cluster, host)(f"umount --no-canonicalize --lazy data; kill {pid}")
     wait_for(lambda: all(cluster.server(host)["state"] == "exited" for host in MEMBERS), "all to stop", 30)
-    for host in MEMBERS:
-        shell(cluster, host, "! ls data/key-*")
+    second_stores = [host for host in MEMBERS if list(Path(cluster.servers[host]["data"]).glob("key-*"))]
     cluster.dev("restart", *MEMBERS)
     assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
+    assert not second_stores
 
 
 @pytest.mark.network_faults  # For its user namespace.

@@ -46,9 +46,9 @@ class StopLimit {
   }
   ~StopLimit() { context_.stop(); }
 
-  Result<> mend(const storage::DataFolder::StopsWithin& stops_within) {
+  Result<> mend() {
     const std::lock_guard lock(mending_);
-    return folder_.mend(stops_within).map([](const std::string& done) {
+    return folder_.mend().map([](const std::string& done) {
       if (!done.empty()) spdlog::warn("{}", done);
     });
   }
@@ -83,16 +83,13 @@ Result<> live(storage::DataFolder& folder, const std::function<Result<Ending>()>
   Result<Ending> ended = life();
   for (bool again = ended == Ending::disk_failed; again && !stop.comes_within(ended ? 0s : kTryAgain);) {
     spdlog::info("opening the disk again");
-    const Result<> mended = limit.mend([&](Duration patience) { return stop.comes_within(patience); });
-    if (stop.comes_within(0s)) break;
-    ended = mended.and_then(life);
+    ended = limit.mend().and_then(life);
     again = ended ? *ended == Ending::disk_failed : may_pass(ended.error());
     if (again && !ended) spdlog::error("{}", ended.error().message);
   }
   // Files that vanished in the last moment would go with the process.
-  const auto stopping = [](Duration) { return true; };
-  Result<> left = folder.check().or_else([&](const Error&) { return limit.mend(stopping); });
-  for (; !left && folder.has_only_copy(); left = limit.mend(stopping)) {
+  Result<> left = folder.check().or_else([&](const Error&) { return limit.mend(); });
+  for (; !left && folder.has_only_copy(); left = limit.mend()) {
     spdlog::error("not exiting, since this process has the only copy of deleted files: {}",
                   left.error().message);
     std::this_thread::sleep_for(kTryAgain);

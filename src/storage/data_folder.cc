@@ -23,7 +23,6 @@ constexpr uint64_t kPastAnyEnd = uint64_t{1} << 42;
 constexpr size_t kCopyPiece = 256 * KiB;
 constexpr uint64_t kMostUnfreed = 64 * MiB;
 constexpr Duration kLongestPassingError = 1min;
-constexpr Duration kWaitAfterUnmount = 3s;  // For the rest of a shutdown, or for the volume to return.
 // One bad block is rot, which the store's checksums find and repair at less cost. An older copy differs in at
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
@@ -141,7 +140,7 @@ Result<> rename_in_place(const fs::path& folder, const std::vector<std::string>&
   }
   for (const std::string& name : names) {
     std::string unused = "_" + name;
-    for (std::error_code error; fs::exists(folder / unused, error);) unused.insert(0, "_");
+    for (std::error_code error; fs::exists(folder / unused, error);) unused.insert(0, 1, '_');
     if (std::rename((folder / name).c_str(), (folder / unused).c_str()) != 0 && errno != ENOENT)
       return os_error(Errc::io, "rename", name);
   }
@@ -312,8 +311,7 @@ Result<> DataFolder::probe() const {
   return took;
 }
 
-Result<std::string> DataFolder::mend(const StopsWithin& stops_within) {
-  if (stops_within && origins_.empty() && is_unmounted(*directory_)) stops_within(kWaitAfterUnmount);
+Result<std::string> DataFolder::mend() {
   for (const auto& [name, held] : held_) {
     if (!held.file->sync()) held.watch->forget();
   }
@@ -371,10 +369,9 @@ Result<std::string> DataFolder::mend(const StopsWithin& stops_within) {
   }
   if (put > 0)
     *done += fmt::format("{}put {} files back in {}", done->empty() ? "" : ", and ", put, path_.native());
-  const bool stopping = stops_within && stops_within(0s);
   for (const auto& [inode, origin] : origins_) {
     if (inode == folder_) continue;
-    const auto left = leave_one_store(origin, stopping);
+    const auto left = set_aside_covered(origin);
     if (!left) {
       return fail(Errc::io,
                   "the store is both in {} and where that led before, and a later start could run VMs from "
@@ -394,16 +391,9 @@ bool DataFolder::has_our_path(DIR& directory) const {
   return !error && was == fs::weakly_canonical(path_, error);
 }
 
-bool DataFolder::is_unmounted(DIR& directory) const {
-  const fs::path self = path_of_directory(directory);
-  std::error_code error;
-  const bool deleted = fs::hard_link_count(self, error) == 0;
-  const auto inode = inode_at(self);
-  return inode && !deleted && !has_our_path(directory) && inode_at(fs::read_symlink(self, error)) != *inode;
-}
-
-// A start with the mounts as they were would take the originals for the store, and run VMs from their past.
-Result<std::string> DataFolder::leave_one_store(const Origin& origin, bool stopping) {
+// A start before the next mount would take the originals for the store, and run VMs from their past.
+Result<std::string> DataFolder::set_aside_covered(const Origin& origin) const {
+  if (!has_our_path(*origin.directory)) return "";
   const fs::path old = path_of_directory(*origin.directory);
   std::vector<std::string> names;
   for (const auto& [name, inode] : origin.files) {
@@ -412,21 +402,8 @@ Result<std::string> DataFolder::leave_one_store(const Origin& origin, bool stopp
       names.push_back(name);
   }
   if (names.empty()) return "";
-  const bool covered = has_our_path(*origin.directory);
-  const bool unmounted = is_unmounted(*origin.directory);
-  // No boot undoes a plain rename.
-  if (!covered && !unmounted && origin.files.at(names.front()).first == folder_.first) return "";
-
-  // A shutdown has unmounted the volume, and the next boot mounts it. Nothing has run on the copy.
-  if (stopping && unmounted && origins_.size() == 1 && names.size() == origin.files.size() &&
-      names.size() == held_.size()) {
-    return retire(*directory_, names).map([this](const std::string& where) {
-      held_.clear();
-      return fmt::format("; the store stays on the unmounted volume, and these copies are {}", where);
-    });
-  }
-  return retire(*origin.directory, names).map([covered](const std::string& where) {
-    return fmt::format("; the old files are {} {}", where, covered ? "under the mount" : "on their volume");
+  return retire(*origin.directory, names).map([](const std::string& where) {
+    return fmt::format("; the old files are {} under the mount", where);
   });
 }
 

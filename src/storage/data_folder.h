@@ -9,7 +9,6 @@
 #include <dirent.h>
 
 #include <filesystem>
-#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -26,9 +25,6 @@ class DataFolder final : public FileSystem {
     std::string name;
   };
 
-  // Waits at most so long, and tells whether the process is to end. If so, no store may be opened again.
-  using StopsWithin = std::function<bool(Duration)>;
-
   // Makes the directory if need be, and keeps it locked. Errc::conflict if it already is.
   // `owner` is that of the store's settings.
   static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path, std::string owner = {});
@@ -42,7 +38,7 @@ class DataFolder final : public FileSystem {
   // replaced are written back. Whatever stood in their place, and files that others wrote into, are set aside
   // in a subfolder. But another store that has come late to the path is taken in place of this one, and is
   // given the replicas that it lacks. No store may be open. It can be repeated after a failure.
-  Result<std::string> mend(const StopsWithin& stops_within = {});
+  Result<std::string> mend();
   // Whether some file has lost its name, and would go with the process.
   bool has_only_copy();
 
@@ -83,8 +79,7 @@ class DataFolder final : public FileSystem {
   Result<> check_contents();
   Result<std::string> set_aside_strangers();
   bool has_our_path(DIR& directory) const;
-  bool is_unmounted(DIR& directory) const;
-  Result<std::string> leave_one_store(const Origin& origin, bool stopping);
+  Result<std::string> set_aside_covered(const Origin& origin) const;
   Result<> hold_all();
   Result<bool> yields_to_newcomer();
   Result<bool> outranks_newcomer();
