@@ -11,3 +11,5 @@ The tester `revoke`, a model, found it. Its script is lost.
 **Cost.** The VM waits for that restart.
 
 **Test.** `test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded` in tests/upgrade/test_older_hosts.py.
+
+**Found afterwards** by the tester `salvage`, a model, with `not_up_yet`. An operator who tried again before that host was back went on from a staler replica. The refusal now counts as a plan that was shown, and the same test covers it.

@@ -175,6 +175,16 @@ def test_a_vm_with_no_primary_is_not_deleted_through_a_host_that_lacks_its_recor
     assert "--accept-loss" in failure("--profile", profile_of(cluster, "h5"), "vm", "delete", "job").message
 
 
+def test_a_vm_is_not_deleted_on_the_word_of_a_former_primary(start):
+    cluster = start()
+    cluster.send("teller", "count")
+    cluster.dev("partition", "h1")
+    cluster.send("teller", "count", via=["h2", "h3"])
+    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h1"])
+    refusal = failure("--profile", profile_of(cluster, "h1"), "vm", "delete", "teller")
+    assert "--accept-loss" in refusal.message
+
+
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster = start()
     cluster.dev("slow-disk", "h4", mib_per_s=0)

@@ -311,7 +311,7 @@ Result<Json> ApiClient::get_vm(std::string_view vm) {
   Result<Json> seen = get(vm_target(vm));
   if (!seen || shows_a_primary(*seen)) return seen;
   // The others are often all down when a VM is paused, and change_host would wait for them.
-  session_->leave_front();
+  seen->at("state") == "paused" ? session_->leave_front() : change_host();
   Result<Json> again = get(vm_target(vm));
   return again && (shows_a_primary(*again) || seen->at("state") == "unknown") ? again : seen;
 }

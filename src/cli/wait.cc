@@ -62,8 +62,8 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     const Json& goal = now.at("goal");
     const Json& state = now.at("state");
     const bool stopped = goal.is_object() && !goal.value("run", true);
-    return now.value("streams", Json::array()).empty() &&
-           (stopped || state == "paused" || state == "unknown" || state == "starting");
+    if (state == "paused" || state == "unknown") return true;  // Any streams may be a former primary's.
+    return now.value("streams", Json::array()).empty() && (stopped || state == "starting");
   };
   if (owed(vm) == 0 && !untold(vm)) return {};
   const Time until = std::chrono::steady_clock::now() + 3s;

@@ -153,7 +153,12 @@ def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(si
     await_plans(f"restart {H1} with 0.4.0")
     with pytest.raises(CommandFailed, match=f"restart {H1} with 0.4.0"):
         cluster.keel("vm", "recover", "vm", accept_loss=True)
-    upgrade(site, H1)
+    site.stop(H1)
+    with pytest.raises(CommandFailed):  # Or it would go on from a staler replica.
+        cluster.keel("vm", "recover", "vm", accept_loss=True)
+    site.installed[H1] = BUILD
+    site.start(H1)
+    assert site.await_start(H1)
     await_plans(f'"survivor":"{H1}"')
     cluster.keel("vm", "recover", "vm", accept_loss=True)
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1

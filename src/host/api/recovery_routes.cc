@@ -12,12 +12,11 @@ constexpr Duration kSurveyWait = 1s;
 constexpr const char* kShownKeyPrefix = "/keel/recoveries/";
 
 // An older host plans for itself, cannot see that a commit is lost, and would say that no force is needed.
-Result<Salvage> check_survivor_can_act(const Services& services, const VmRecord& record,
-                                       const Salvage& plan) {
+Result<> check_survivor_can_act(const Services& services, const VmRecord& record, const Salvage& plan) {
   const HostRecord* host = services.addresses.find(plan.survivor);
   if (!plan.holder_is_stuck || plan.survivor == record.holder || host == nullptr ||
       host->version >= kSixthLevel)
-    return plan;
+    return {};
   return fail(Errc::conflict,
               "{0} needs force, and its freshest replica is on {1}, whose release cannot do that: restart "
               "{1} with 0.4.0 or later on the same disk, and try again",
@@ -40,7 +39,7 @@ void with_plan(const Services& services, const Exchange& exchange, const VmRecor
     }
     std::erase_if(reports, [&](const auto& report) { return !record.involves(report.first); });
     const Result<Salvage> plan = plan_salvage(record, reports);
-    if (plan) return exchange.then(use)(check_survivor_can_act(services, record, *plan));
+    if (plan) return exchange.then(use)(plan);
     const Overview overview{.reports = reports, .records = {record}};
     const VmView view = view_vms(overview).front();
     if (view.awaited().empty()) return exchange.refuse(plan.error());
@@ -92,12 +91,16 @@ void note_and_show(const Services& services, const Exchange& exchange, const VmR
                    const Salvage& plan) {
   const std::string key = kShownKeyPrefix + record.name;
   const std::string note = note_of(record, plan).dump();
+  // A refusal that names the survivor counts as shown, since its advice is to try again.
+  const auto show = [=, possible = check_survivor_can_act(services, record, plan)] {
+    possible ? exchange.reply(plan_json(record, plan)) : exchange.refuse(possible.error());
+  };
   const auto written = [=](const Swapped& swapped) {
-    if (swapped.done || swapped.now.value == note) return exchange.reply(plan_json(record, plan));
+    if (swapped.done || swapped.now.value == note) return show();
     exchange.refuse(fail(Errc::unavailable, "another plan for {} was made meanwhile", record.name));
   };
   services.leases.get(key, exchange.then([=, &services](const Entry& noted) {
-    if (noted.value == note) return exchange.reply(plan_json(record, plan));
+    if (noted.value == note) return show();
     const HttpRequest& request = exchange.request();
     const bool unread = request.headers.contains(kAcceptedHeader) || request.caller_has_left();
     const Result<> allowed = unread ? check_loses_no_more(record, plan, noted) : Result<>();
@@ -126,7 +129,9 @@ void recover(const Services& services, const Exchange& exchange) {
     }
     services.leases.get(kShownKeyPrefix + record.name, exchange.then([=, &services](const Entry& noted) {
       with_plan(services, exchange, record, [=, &services](const Salvage& plan) {
-        const Result<> allowed = check_loses_no_more(record, plan, noted);
+        const Result<> allowed = check_loses_no_more(record, plan, noted).and_then([&] {
+          return check_survivor_can_act(services, record, plan);
+        });
         if (!allowed) return exchange.refuse(allowed.error());
         if (plan.survivor != services.config.name) return forward(services, exchange, plan.survivor);
         services.node.force(record, while_holding<VmRecord>(services, exchange.then(reply)),
