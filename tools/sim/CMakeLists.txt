@@ -22,6 +22,7 @@ foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoe
               AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
               AFailoverComesThoughOneBackupIsVeryDistant APrimaryWhoseOwnVmsStallItsLinkKeepsThem
               APrimaryWhoseOwnVmsFillItsLinkKeepsThem AWriterDoesNotOutrunASlowBackupThatHasNoSpare
+              AFailoverDoesNotWaitForAClaimantWhoseReadsHang
               AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining
               AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
   add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})

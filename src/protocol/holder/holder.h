@@ -37,7 +37,6 @@ class Holder {
   struct Rescue {
     HostId heir;
     std::string why;
-    bool only_heir = false;  // No other backup is known to do as well.
   };
   std::optional<Rescue> rescue();
 

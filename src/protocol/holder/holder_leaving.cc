@@ -168,11 +168,6 @@ std::optional<HostId> Holder::backup_with_better_links() {
 std::optional<Holder::Rescue> Holder::rescue() {
   if (const auto heir = backup_with_better_links())
     return Rescue{*heir, "its backups reach each other much sooner than it reaches them"};
-  for (const Member& member : group_.record().members) {
-    if (takeover_ && could_claim(member) && takeover_->loses_race_to(member))
-      return Rescue{member.host,
-                    fmt::format("it is still reading the VM's state, which {} has read", member.host), true};
-  }
   const auto missed = primary_ && !leaving_ ? backup_missed_while_stuck() : std::nullopt;
   if (!missed || local_.backlog(context_.now()) < kOwnDiskStuck) return std::nullopt;
   // It must reach the other backup, or it would wait for this host's disk as well.
@@ -309,7 +304,6 @@ void Holder::check_lease_store() {
 }
 
 void Holder::on(const HostId& from, const Prepared& prepared) {
-  if (takeover_ && group_.feeder_for(from, prepared.route)) takeover_->on_prepared(from);
   if (!leaving_ || leaving_->warm_since || from != leaving_->heir || !group_.feeder_for(from, prepared.route))
     return;
   leaving_->warm_since = context_.now();

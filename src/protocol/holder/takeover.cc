@@ -4,9 +4,6 @@ namespace keel {
 namespace {
 
 constexpr int kLonePatience = 8;
-constexpr Duration kLoadInDoubt = 600ms;
-constexpr Duration kSlowLoad = 800ms;
-constexpr int kMuchQuicker = 4;
 
 // Damage has taken its log, or it needs a copy although no holder has begun one, which would have dropped
 // that.
@@ -147,9 +144,7 @@ void Takeover::settle() {
   group_.commit([](CheckpointNumber) {});
   group_.tell_commit();
   const Feeder& own = *group_.followers().at(context_.self()).feeder;
-  if (!own.vote()) return;
-  if (!load_began_) load_began_ = context_.now();
-  if (local_.applied() < group_.log().last().number) return;
+  if (!own.vote() || local_.applied() < group_.log().last().number) return;
   local_.note(EventKind::settled, group_.generation(), fmt::format("at checkpoint {}", local_.applied()));
   enter(Step::load);
   if (auto journal = warmup_.take_journal()) {
@@ -161,25 +156,6 @@ void Takeover::settle() {
     loaded_ = image.and_then(Journal::load);
     std::function{wake_}();  // A copy, because waking may destroy this.
   }));
-}
-
-// Time alone cannot tell a hung disk from a large state or a busy cluster. And a rival keeps what it has
-// loaded for as long as it is asked, so it has nothing to read when it takes over.
-bool Takeover::loses_race_to(const Member& member) {
-  const Time now = context_.now();
-  if (!load_began_ || step_ == Step::wait || now - *load_began_ < kLoadInDoubt) return false;
-  Rival& rival = rivals_.try_emplace(member.host, Rival{.began = now}).first->second;
-  if (now - rival.asked_at >= timing::kRetry) {
-    rival.asked_at = now;
-    context_.send(member.host, Prepare{group_.followers().at(member.host).promise->route});
-  }
-  return rival.took && now - *load_began_ > std::max(kSlowLoad, kMuchQuicker * *rival.took);
-}
-
-void Takeover::on_prepared(const HostId& host) {
-  const auto found = rivals_.find(host);
-  if (found != rivals_.end() && !found->second.took)
-    found->second.took = context_.now() - found->second.began;
 }
 
 void Takeover::enter(Step step) {

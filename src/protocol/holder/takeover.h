@@ -20,17 +20,9 @@ class Takeover {
   std::string describe() const;
   bool needs_operator() const { return lost_commit_ != 0; }
   std::vector<HostId> awaited() const;  // Silent hosts without which those that have promised are no quorum.
-  // If the VM's state is slow to load here, has that member load it too. True if it has, in far less time.
-  bool loses_race_to(const Member& member);
-  void on_prepared(const HostId& host);
 
  private:
   enum class Step : uint8_t { fence, fetch, settle, load, wait };
-  struct Rival {
-    Time began;
-    Time asked_at = kLongAgo;
-    std::optional<Duration> took;
-  };
 
   void choose_log();
   void choose_source();
@@ -60,8 +52,6 @@ class Takeover {
   HostId source_;
   Route source_route_;
   Time fetched_at_ = kLongAgo;
-  std::optional<Time> load_began_;  // Applying counts too, since it waits behind any read of the images.
-  std::map<HostId, Rival> rivals_;
   std::optional<Result<Journal>> loaded_;
   Lifetime life_;
 };

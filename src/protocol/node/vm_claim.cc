@@ -308,8 +308,7 @@ void Vm::tend_holder() {
   // If the invitations are lost too, the lease runs out, and an ordinary failover follows.
   if (const auto rescue = holder_->rescue()) {
     const VmRecord latest = outbid ? *record() : group.record();
-    const std::vector<HostId> invited =
-        rescue->only_heir ? std::vector{rescue->heir} : with_its_equals(context_, group, rescue->heir);
+    const std::vector<HostId> invited = with_its_equals(context_, group, rescue->heir);
     depose(rescue->why);
     watchdog_.hold_off(context_.now() + 2 * timing::kLongestLease);
     for (const HostId& host : invited) context_.send(host, Handover{latest, released_});
