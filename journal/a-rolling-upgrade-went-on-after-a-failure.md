@@ -9,3 +9,6 @@ Found by the tester `clients`, a model. Cases: `failed-upgrade-stops-host-after-
 **Fix.** The runbook's `restart_hosts` returns at the first failure. So does a round of replacing the authority, which then no longer counts as done.
 
 **Test.** `test_restarts_by_hand_end_at_a_command_that_fails_or_catches_ctrl_c`.
+
+**Found afterwards** by the tester `drains`, a model, with `failed-round-goes-on-to-the-next`. In a pasted block, the later rounds ran after the first had stopped half way, and cut the hosts off. Each round now needs the mark of the one before.
+Its test is `test_a_failed_round_of_a_pasted_replacement_is_its_last`.

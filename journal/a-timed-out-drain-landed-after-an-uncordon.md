@@ -11,3 +11,6 @@ Found by the tester `clients`, a model. Case: `timed-out-write-lands-late`.
 **Cost.** One write to etcd for each such call that changes nothing, which includes each poll of a drain by the `keel` of 0.3.0.
 
 **Test.** `SicknessUnderControl.ADrainAndAMoveThatTimedOutDoNotLandAfterContraryCommands`.
+
+**Found afterwards** by the tester `drains`, a model, with `move-exits-0-on-another-host`. The new write lost to another move, left the same goal, and so passed for done. It is now tried again if the holder has changed.
+Its test is `SicknessUnderControl.AMoveToThePrimaryIsNotDoneOnceAnotherHostHasTheVm`.

@@ -11,3 +11,6 @@ Found by the tester `clients`, a model. Case: `waiting-drain-undoes-uncordon`.
 **Cost.** One more read of etcd as a drain begins.
 
 **Test.** `test_a_waiting_drain_does_not_undo_an_uncordon`.
+
+**Found afterwards** by the tester `drains`, a model, with `thawed-drain-undoes-a-move`. A host that froze after reading the mode handed VMs over once it thawed. It now reads the mode after the VMs, and a hand-over needs its VM unchanged.
+Its test is `SicknessUnderControl.ADrainHandsNothingOverIfItWasEndedAsItReadTheVms`.

@@ -234,6 +234,19 @@ def test_a_revocation_that_a_returning_link_delivers_before_its_callers_close_is
         assert c.get("/v1/hosts/h4/revocations", ["h4"])["revocations"] == []
 
 
+@open_bug("slow-create-pays-after-delete")
+def test_a_create_whose_caller_has_left_does_not_land_after_a_delete_that_found_nothing(c):
+    c.dev("slow-disk", "h1", mib_per_s=3)
+    with closing(connect(c, "h1")) as link:
+        link.request("PUT", "/v1/vms/job?hosts=h1,h2,h3&memory_mib=64", SETTLE + os.urandom(20 << 20))
+        time.sleep(1)
+    time.sleep(3.5)
+    assert c.call("DELETE", "/v1/vms/job", via=["h2"]).status in (200, 404)
+    c.dev("heal")
+    time.sleep(3)
+    assert c.call("GET", "/v1/vms/job", via=["h2"]).status == 404
+
+
 def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):
     c = shared_cluster
     c.create_vm("restored")

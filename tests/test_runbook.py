@@ -249,6 +249,14 @@ def test_each_replacement_makes_a_new_authority_wherever_it_is_stopped(site):
         seen.append(new)
 
 
+def test_a_failed_round_of_a_pasted_replacement_is_its_last(site):
+    block = re.sub(r"roll_out\(\) \{.*?\n\}", "roll_out() { echo round >> rounds; false; }",
+                   SECTIONS["Replacing the authority"][0], flags=re.S)
+    with pytest.raises(CommandFailed):
+        site.shell("set +e\n" + block)
+    assert (site.folder / "rounds").read_text() == "round\n" and (site.folder / "replacing").exists()
+
+
 def test_certificates_are_renewed_after_a_members_has_expired(site):
     site.shell("""cd /etc/keel/lease1
         openssl x509 -in certificate.pem -x509toreq -copy_extensions copyall -signkey key.pem -out request

@@ -96,18 +96,19 @@ void Commands::follow_drain(const HostId& host, bool for_removal, const Callback
     if (record.mode == HostMode::removing || (record.mode == HostMode::draining && !for_removal)) return {};
     return fail(Errc::conflict, "another command has ended this drain of {}", record.name);
   };
-  const auto hand_over = [this, host, for_removal, done](const FleetView& fleet) {
-    const Drain drain = plan_drain(*fleet, host, for_removal);
-    for (const GoalChange& change : drain.handovers) {
-      node_.change_goal(change.vm->name, if_unchanged(change), [](const auto&) {});
-    }
-    done(drain.progress);
+  // The mode is read after the VMs, so that no hand-over undoes a move that has followed an uncordon.
+  const auto go_on = [=, this](const FleetView& fleet) {
+    const auto hand_over = [=, this](const Result<HostRecord>& marked) {
+      if (!marked) return done(pass_on(marked));
+      const Drain drain = plan_drain(*fleet, host, for_removal);
+      for (const GoalChange& change : drain.handovers) {
+        node_.change_goal(change.vm->name, if_unchanged(change), [](const auto&) {});
+      }
+      done(drain.progress);
+    };
+    change_host(leases_, host, check, lifetime_.guard(hand_over));
   };
-  const auto go_on = [this, host, for_removal, done, hand_over](const Result<HostRecord>& marked) {
-    if (!marked) return done(pass_on(marked));
-    for_removal ? with_fleet(every_host, done, hand_over) : with_peers_of({host}, done, hand_over);
-  };
-  change_host(leases_, host, check, lifetime_.guard(go_on));
+  for_removal ? with_fleet(every_host, done, go_on) : with_peers_of({host}, done, go_on);
 }
 
 void Commands::ok_to_stop(const std::vector<HostId>& hosts, const Callback<>& done, int attempt) {

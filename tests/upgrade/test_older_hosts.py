@@ -154,8 +154,8 @@ def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(si
     with pytest.raises(CommandFailed, match=f"restart {H1} with 0.4.0"):
         cluster.keel("vm", "recover", "vm", accept_loss=True)
     site.stop(H1)
-    with pytest.raises(CommandFailed):  # Or it would go on from a staler replica.
-        cluster.keel("vm", "recover", "vm", accept_loss=True)
+    retry = ("--profile", cluster.profile, "vm", "recover", "vm", "--accept-loss", "--no-wait")
+    wait_for(lambda: "lose more than" in failure(*retry).message, "the refusal of a staler survivor")
     site.installed[H1] = BUILD
     site.start(H1)
     assert site.await_start(H1)

@@ -48,7 +48,9 @@ void swap_goal(Directory& directory, const VmRecord& seen, const GoalChange& cha
   next.goal = *goal;
   directory.swap(next, [&directory, seen, next, change, fences, tries, done](const Result<VmRecord>& now) {
     if (!now) return done(now);
-    if (now->id != next.id || now->goal != next.goal)
+    // A move to the holder is no change of the goal, and means something else under another holder.
+    if (now->id != next.id || now->goal != next.goal ||
+        (next.goal == seen.goal && now->holder != next.holder))
       return swap_goal(directory, *now, change, fences, tries - 1, done);
     directory.announce(seen, *now);
     done(now);

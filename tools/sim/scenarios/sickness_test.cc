@@ -441,6 +441,31 @@ TEST_F(SicknessUnderControl, ADrainAndAMoveThatTimedOutDoNotLandAfterContraryCom
   EXPECT_EQ(std::ranges::count(vm().record().goal.hosts, C.name), 1);
 }
 
+TEST_F(SicknessUnderControl, ADrainHandsNothingOverIfItWasEndedAsItReadTheVms) {
+  std::optional<bool> went_on;
+  C.freeze();  // So that the reading takes a while.
+  D.control().drain(A.name, false, [&](const auto& progress) { went_on = progress.has_value(); });
+  wait(100ms);
+  B.control().uncordon(A.name, [](const auto&) {});
+  ASSERT_TRUE(within(10s, [&] { return went_on.has_value(); }));
+  EXPECT_EQ(went_on, false);
+}
+
+TEST_F(SicknessUnderControl, AMoveToThePrimaryIsNotDoneOnceAnotherHostHasTheVm) {
+  world.network.impair(D.index, {.delay = 300ms});
+  const auto stay = [&](VmRecord record) {
+    if (record.holder == A.name) C.control().move("vm", B.name, [](const auto&) {});
+    return record.goal.primary = A.name, record.goal;
+  };
+  HostId bound_for;
+  const auto note = [&](const Result<VmRecord>& now) {
+    bound_for = now.value().goal.primary.value_or(now->holder);
+  };
+  D.node().change_goal("vm", stay, note, true);
+  ASSERT_TRUE(within(10s, [&] { return bound_for != HostId{}; }));
+  EXPECT_EQ(bound_for, A.name);
+}
+
 TEST_F(SicknessUnderControl, ASecondLostBackupGetsAStandInToo) {
   for (Host* lost : {&B, &C}) {
     lost->lose_power();
