@@ -11,7 +11,7 @@ import pytest
 from harness import BUILD, CommandFailed, wait_for
 from harness.cluster import run
 from open_bugs import open_bug
-from test_calls import connect, dropping, once
+from test_calls import connect, dropping, failure, once
 from upgrade.servers import H1, H2, H3, H4, HOSTS
 from upgrade.test_rolling import site  # noqa: F401
 
