@@ -449,6 +449,17 @@ def test_a_call_is_not_repeated_in_a_new_vm_of_the_same_name(scripted):
         client.call("PUT", "/v1/vms/vm/inbox/a/1?path=/pay").check()
 
 
+def test_calls_ask_for_the_id_once_and_follow_the_name(shared_cluster, monkeypatch):
+    sent, message = [], keel_client.client.Message
+    monkeypatch.setattr(keel_client.client, "Message", lambda *parts: sent.append(parts) or message(*parts))
+    with keel_client.Client(shared_cluster.profile) as client:
+        for _ in range(2):
+            shared_cluster.create_vm("namesake", guest="counter")
+            assert client.call("PUT", "/v1/vms/namesake/inbox/a/1", "count").check().body == b"1"
+            shared_cluster.keel("vm", "delete", "namesake")
+    assert sum(parts[1].endswith("/id") for parts in sent) == 1
+
+
 def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluster):
     c = shared_cluster
     c.create_vm("reborn")

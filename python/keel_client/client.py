@@ -20,6 +20,7 @@ from keel_client.worker import Worker
 
 MOST_IN_FLIGHT = 256  # Each takes a connection, and up to three while hosts are silent.
 CLOSE_WATCH_S = 3  # A host drops a change once its caller has been out of reach for so long.
+OTHER_VM = re.compile(rb"is now another VM, with id ([0-9a-f]+)")
 
 
 class Client:
@@ -34,6 +35,7 @@ class Client:
             raise Invalid("the profile lists no host")
         self._hosts = Hosts(profile)
         self._journals: list[Journal] = []
+        self._vm_ids: dict[str, str] = {}  # By target. To ask is slow while the lease store is down.
         self._worker = Worker()
 
     def inbox(self, vm: str, client: str, *, journal: FilePath | None = None, in_flight: int = 64,
@@ -74,10 +76,12 @@ class Client:
                 lambda: Delivery(self._hosts, Trail(), message, wait).run(deadline, repeat, even_in_doubt))
 
         is_request = method == "PUT" and re.match("/v1/vms/[^/]*/inbox/", unquote(path)) is not None
-        if is_request and repeat and vm_id is None:
-            answer = deliver(Message("GET", "/".join([*path.split("/")[:4], "id"]), b""))
+        vm = "/".join(path.split("/")[:4])
+        is_for_present_vm = is_request and repeat and vm_id is None
+        if is_for_present_vm and not (vm_id := self._vm_ids.get(vm)):
+            answer = deliver(Message("GET", f"{vm}/id", b""))
             if answer.status == 200:
-                vm_id = str(answer.json()["id"])
+                vm_id = self._vm_ids[vm] = str(answer.json()["id"])
             elif not is_from_old_host(answer):
                 return answer
         # The cluster would choose again, and move the VM twice.
@@ -86,6 +90,10 @@ class Client:
         if moves_anywhere and repeat:
             deliver(Message("GET", "/healthz", b""))  # So that a silent host is not the one that is asked.
         response = deliver(Message(method, target, content, vm_id), even_in_doubt=not moves_anywhere)
+        if is_for_present_vm and response.status == 404 and (other := OTHER_VM.search(response.body)):
+            vm_id = self._vm_ids[vm] = other[1].decode()
+            if not response.in_doubt:
+                response = deliver(Message(method, target, content, vm_id))
         response.numbered = is_request
         if response.in_doubt and not is_request:
             # A host that still has the change may make it until then, which must not be after the next one.

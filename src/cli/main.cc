@@ -12,7 +12,8 @@ namespace {
 void refuse_empty_values(std::span<char*> arguments) {
   for (const std::string argument : arguments) {
     if (argument == "--") return;
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+    if (argument.starts_with("--") && argument.ends_with('=') &&
+        argument.find_first_not_of("-abcdefghijklmnopqrstuvwxyz0123456789") == argument.size() - 1)
       throw CLI::ValidationError(argument, "nothing follows the =");
   }
 }

@@ -54,10 +54,10 @@ HttpFields headers_for(const std::string& tag) {
   return headers;
 }
 
-Result<> add_vm_to_tag(ApiClient& api, Options& options) {
-  if (options.tag.find('.') != std::string::npos) return {};
+Result<> add_vm_to_tag(ApiClient& api, Options& options, Duration timeout = HttpCall().timeout) {
   // A host before 0.4.0 has no such route.
-  const Result<Json> vm = api.get(vm_target(options.vm) + "/id");
+  const Result<Json> vm =
+      api.call({.target = vm_target(options.vm) + "/id", .timeout = timeout}).and_then(body_json);
   if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
   if (vm) options.tag += "." + word(vm->at("id"));
   return {};
@@ -82,10 +82,24 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
   return reply;
 }
 
+// For a tag from `add_vm_to_tag`. A host that is cut off may have given the id of a deleted VM.
+Result<Reply> submit_to_present_vm(ApiClient& api, Options& options, const std::string& body) {
+  constexpr std::string_view kOtherVm = "is now another VM, with id ";
+  Result<Reply> reply = submit(api, options, body);
+  if (reply || reply.error().code != Errc::not_found) return reply;
+  const size_t at = reply.error().message.find(kOtherVm);
+  if (at == std::string::npos) return reply;
+  options.tag =
+      options.tag.substr(0, options.tag.find('.')) + "." + reply.error().message.substr(at + kOtherVm.size());
+  return submit(api, options, body);
+}
+
 // A number that the user gave may have been sent before.
 Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::string& body) {
   const bool is_repeat = !options.tag.empty();
-  Result<Reply> reply = add_vm_to_tag(api, options).and_then([&] { return submit(api, options, body); });
+  // The request may get through where the question does not, and its user is waiting for an outcome.
+  const bool added = options.tag.find('.') == std::string::npos && add_vm_to_tag(api, options, 2s);
+  Result<Reply> reply = added ? submit_to_present_vm(api, options, body) : submit(api, options, body);
   if (reply) return reply;
   const auto& [code, message] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old || code == Errc::unknown || code == Errc::conflict)
@@ -105,7 +119,7 @@ Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& bo
   for (uint64_t tries = 1;; ++tries) {
     // In whole microseconds, and by growing steps in case the clock stands still.
     options.number = std::max(number_from_clock(), options.number + 1000 * (1 + random() % (tries * tries)));
-    Result<Reply> reply = submit(api, options, body);
+    Result<Reply> reply = submit_to_present_vm(api, options, body);
     // A host of 0.1.0 also says `conflict` of a request that ran and was abandoned.
     if (reply || reply.error().message.find("has used number") == std::string::npos ||
         reply.error().code != Errc::conflict)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from harness import network
-from harness.cluster import Cluster, wait_for
+from harness.cluster import Cluster
 from harness.etcd_chaos.history import History, Write
 from harness.etcd_chaos.judge import Instruction
 from harness.etcd_chaos.load import Load
@@ -39,12 +39,16 @@ class Record:
     paces: list[Pace]  # Before the faults, and after them.
 
 
-def move_is_answered(cluster: Cluster, vm: str) -> bool:
-    try:
-        cluster.call("POST", f"/v1/vms/{vm}/move")
-    except TimeoutError:
-        return False
-    return True
+def move(cluster: Cluster, vm: str) -> None:
+    """The client repeats no move that may have been made."""
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            cluster.call("POST", f"/v1/vms/{vm}/move", timeout=deadline - time.monotonic())
+            return
+        except TimeoutError:
+            if time.monotonic() >= deadline:
+                raise
 
 
 def inflict(cluster: Cluster, fault: str, draw: random.Random) -> None:
@@ -57,7 +61,7 @@ def inflict(cluster: Cluster, fault: str, draw: random.Random) -> None:
     for step, command in enumerate(fault.split(";")):
         time.sleep(draw.uniform(0, 1.3) if step else 0)
         if command.strip() == "move":
-            wait_for(lambda: move_is_answered(cluster, vm["name"]), "an answer to a move")
+            move(cluster, vm["name"])
         else:
             cluster.dev(*(name for word in command.split() for name in names.get(word, [word])))
     time.sleep(draw.uniform(0.2, 2.5))
