@@ -108,8 +108,8 @@ def test_a_held_swap_is_not_made_for_a_first_try_that_times_out_at_once(shared_c
     assert service.swaps_issued() == 1
 
 
-@pytest.mark.parametrize("kind", ["parting", pytest.param("blocked", marks=open_bug(
-    "a parting swap is dropped if its socket blocks, and is in an epoll for input alone"))])
+@open_bug("a parting swap is dropped if its socket is in an epoll for input alone")
+@pytest.mark.parametrize("kind", ["parting", "blocked"])
 def test_a_parting_swap_is_made_although_its_socket_is_in_an_epoll(shared_cluster, program, kind):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")

@@ -34,8 +34,8 @@ class Epoll final : public File {
     item.event = event;
     // Go, Tokio and Asio add every socket from its start, edge-triggered and for more than input.
     // Any level-triggered watch counts as waiting: Node's is still for output until its loop next polls.
-    item.changes.standing = (event.events & EPOLLET) != 0;
-    item.changes.for_input_alone = (event.events & (EPOLLIN | EPOLLOUT | EPOLLPRI)) == EPOLLIN;
+    const bool for_input_alone = (event.events & (EPOLLIN | EPOLLOUT | EPOLLPRI)) == EPOLLIN;
+    item.changes.standing = (event.events & EPOLLET) != 0 && !for_input_alone;
     item.armed = true;
     queue(item);
     return 0;

@@ -28,7 +28,6 @@ using SizeNotKept = boost::intrusive::constant_time_size<false>;
 struct Watch : boost::intrusive::list_base_hook<AutoUnlink> {
   std::function<void(uint32_t events)> on_change;  // It must not destroy a Watch.
   bool standing = false;                           // It is there whether or not anything waits for input.
-  bool for_input_alone = false;
 };
 
 // For `wake`, in place of the bits of poll: only an edge-triggered epoll heeds it, and reports input.
@@ -37,11 +36,7 @@ inline constexpr uint32_t kFalseAlarm = 1U << 24;
 class WaitQueue {
  public:
   void add(Watch& watch) { watches_.push_back(watch); }
-  // A file that blocks gets no false alarm, so there a watch for input alone is the only sign of waiting.
-  bool is_awaited(bool blocks) const {
-    return std::ranges::any_of(
-        watches_, [=](const Watch& watch) { return !watch.standing || (blocks && watch.for_input_alone); });
-  }
+  bool is_awaited() const { return !std::ranges::all_of(watches_, &Watch::standing); }
   // For a file, `events` are the bits of poll that may have become true.
   void wake(uint32_t events = UINT32_MAX) {
     for (Watch& watch : watches_) watch.on_change(events);

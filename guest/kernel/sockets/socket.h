@@ -78,9 +78,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
   bool peer_missed() const { return peer_missed_; }    // It has tried to read, and has got nothing since.
   // That, or it waits in a poll.
-  bool peer_wants_data() const {
-    return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited((peer_->flags & O_NONBLOCK) == 0));
-  }
+  bool peer_wants_data() const { return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited()); }
   // An edge-triggered epoll reports the other end as readable once, unless a read there would block.
   void alarm_peer() {
     if (peer_ != nullptr && (peer_->flags & O_NONBLOCK) != 0) peer_->changed.wake(kFalseAlarm);
