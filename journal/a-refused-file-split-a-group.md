@@ -10,7 +10,10 @@ Found by the tester `guest`, a model. Case: `refused-file-splits-a-group`.
 
 **Cost.** One more comparison for each VM of an unfinished rollout. `--plan` still does not foresee this refusal.
 
-**The same elsewhere.** A bad release after a good interrupted rollout split the group too. Now all the marks move to the good release before the first VM is restarted.
-VMs that the interrupted rollout never reached keep their older release, as they had it before the command.
+**Open.** A bad release after a good interrupted rollout splits the group too. The VM at which it fails returns to the interrupted release, and the others to the one before.
 
-**Tests.** `test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing` and `test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one`.
+**Failed attempt.** All the marks moved to the interrupted release before the first VM was restarted. But that release may only have passed the probe, and it was never judged again.
+The tester `payers`, a model, showed this with `apply.py untried known-bad`: up to 3 of 3 VMs stayed on a release that could not pay, where 1 had before. The attempt was undone.
+It may work to judge the interrupted release again on going back, and to choose then.
+
+**Tests.** `test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing`. `test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one` is expected to fail.

@@ -327,6 +327,7 @@ def test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing(c
     assert [ask(c, vm) for vm in VMS[:2]] == ["fee=7 TOKEN= KEY="] * 2
 
 
+@open_bug("refused-file-splits-a-group, with a bad release in place of the refused file")
 def test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one(c, declare):
     c.keel("apply", declare(count=2), watch=0)
     with running_apply(c, declare("harmless", count=2), "--watch", "2"):

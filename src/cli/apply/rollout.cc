@@ -79,6 +79,7 @@ class Rollout {
     Result<> result = read_level(plan)
                           .and_then([&] { return for_each("taking over", unfinished, &Rollout::take_over); })
                           .and_then([&] { return withdraw_if_failed(unfinished); })
+                          .and_then([&] { return for_each("comparing", unfinished, &Rollout::check_files); })
                           .and_then([&] {
                             // An earlier run may have restarted it, and not have seen it fail.
                             for (const Step* step : unfinished) {
@@ -156,11 +157,7 @@ class Rollout {
     Result<> watched = watch.run();
     if (watched) watched = for_each("probing", untried_among(steps), &Rollout::probe_present);
     const std::string why = watch.culprit() != nullptr ? watch.complaint() : std::exchange(failure_, {});
-    if (why.empty()) {
-      // All the marks move on now, or a failure would take the VMs back to different releases.
-      return watched.and_then([&] { return for_each("comparing", steps, &Rollout::check_files); })
-          .and_then([&] { return for_each("marking", steps, &Rollout::mark); });
-    }
+    if (why.empty()) return watched;
     fmt::print(stderr, "keel: taking back the interrupted rollout, because of {}\n", why);
     return for_each("going back", steps, &Rollout::withdraw);
   }
@@ -192,8 +189,10 @@ class Rollout {
     return !back && may_pass(back.error()) ? back : Result<>();
   }
 
-  // The plan has put this refusal off in case the interrupted rollout went back.
+  // The plan has put this refusal off in case the interrupted rollout went back. In a VM's turn it would take
+  // that VM and the others back to different releases.
   Result<> check_files(ApiClient& api, const Step& step) {
+    if (step.replaces.empty() || !step.declared->root) return {};
     const std::optional<RootOptions> options = step.root_options();
     if (!options) return {};
     const Result<RootCheck> check = check_root(api, step.name, *step.declared->root, *options);
