@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from conftest import running_cluster
+from harness import wait_for
 from open_bugs import open_bug
 from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
@@ -87,8 +88,11 @@ def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_b
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", manner, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
     assert c.call("PUT", f"/v1/vms/{manner}/inbox/desk/1?path=/pay?{manner}").status == 200
-    c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
-    started(c, "restart", manner, program="/payer")
+    try:
+        c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
+        started(c, "restart", manner, program="/payer")
+    finally:
+        c.keel("vm", "stop", manner)
 
 
 def test_a_restart_loses_no_retried_payment_beside_calls_that_are_given_up(c, slow_bank, tmp_path):
@@ -101,6 +105,16 @@ def test_a_restart_loses_no_retried_payment_beside_calls_that_are_given_up(c, sl
     assert len(exported_file(c, "mixed", "/ledger", tmp_path / "export").split()) == 2
 
 
+def expect_to_need_start(c, vm):
+    def refusal():
+        # The command repeats a refused call, and its timeout may cut the last one off.
+        refused = start(c, "restart", vm, "--timeout", 3, program="/payer")
+        assert refused.returncode != 0
+        return "no host answers" not in refused.stderr and refused.stderr
+
+    assert "it must be started" in wait_for(refusal, "a host's answer", timeout=90)
+
+
 def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, slow_bank, tmp_path):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", "gave-up", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
@@ -110,8 +124,7 @@ def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, 
     time.sleep(1)  # For the guest to take the outcome.
     c.keel("vm", "stop", "gave-up")
     for _ in range(2):
-        refused = start(c, "restart", "gave-up", "--timeout", 3, program="/payer")
-        assert refused.returncode != 0 and "it must be started" in refused.stderr
+        expect_to_need_start(c, "gave-up")
         c.keel("vm", "move", "gave-up")
     c.keel("vm", "start", "gave-up")
     started(c, "restart", "gave-up", program="/payer")
@@ -126,8 +139,7 @@ def test_a_caller_that_is_away_is_known_if_its_vm_is_stopped_during_a_failover(c
     assert cluster.call("PUT", "/v1/vms/away/inbox/desk/1?path=/pay?away", patience=30).status == 200
     cluster.dev("kill", primary)
     cluster.keel("vm", "stop", "away")
-    refused = start(cluster, "restart", "away", "--timeout", 3, program="/payer")
-    assert refused.returncode != 0 and "it must be started" in refused.stderr
+    expect_to_need_start(cluster, "away")
 
 
 @pytest.mark.parametrize("end", ["grace=0", "grace=1", "outgrow"])
