@@ -245,8 +245,8 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
 
 @pytest.mark.parametrize("policy", ["on-failure", "always"])
 def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, policy):
-    def file(other, memory=16):
-        args = ["handle-term", f"swap={other}", "sleep=600000", "exit=0"]
+    def file(other, memory=16, key=None):
+        args = ["handle-term", f"swap={key or other}", "sleep=600000", "exit=0"]
         worker = declare(name="busy", program="starter", args=args, restart=policy, up_after_s=0.1,
                          memory=memory).read_text()
         path = declare(name="other", program="starter", args=[other])
@@ -266,6 +266,13 @@ def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, d
         assert code == 1 and "do not run: busy" in message
     c.keel("vm", "stop", "busy")
     c.keel("apply", file("say=2", memory=32), watch=0)
+    c.keel("apply", file("say=3", memory=48), yes=True, watch=0)
+    c.keel("vm", "start", "busy")
+    c.wait_for_vm("busy", lambda vm: vm["swaps_issued"] == 4)
+    assert refusal(c, "apply", file("abort", memory=48), yes=True, watch=0)[0] == 1
+    c.keel("vm", "stop", "busy")
+    c.keel("apply", file("say=4", memory=48, key="abort"), yes=True, watch=0)
+    assert "`keel vm start`" in message
 
 
 def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):

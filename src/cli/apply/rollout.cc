@@ -356,17 +356,17 @@ class Rollout {
     });
   }
 
+  // An operator who knows a program for a finished job stops its VM.
   void note_doubt(const Step& step, const Json& now) {
     const std::lock_guard lock(mutex_);
     in_doubt_.erase(step.name);
-    if (may_be_unfinished(now)) in_doubt_.insert(step.name);
+    if (may_be_unfinished(now) && now.at("goal").at("run")) in_doubt_.insert(step.name);
   }
 
-  // A repeated command must not call a worker well that the first one left down. An operator who knows it for
-  // a finished job stops its VM.
+  // A repeated command must not call a worker well that the first one left down.
   void note_earlier_doubts(const Plan& plan) {
     for (const Step& step : plan.steps) {
-      if (!step.creates() && !step.deletes() && step.now.at("goal").at("run")) note_doubt(step, step.now);
+      if (!step.creates() && !step.deletes()) note_doubt(step, step.now);
     }
   }
 
@@ -374,7 +374,7 @@ class Rollout {
     if (in_doubt_.empty()) return "";
     return fmt::format(
         "\nThese VMs do not run: {}. Each exited with 0 {}. If it is a job that has finished, `keel vm stop` "
-        "lets the next apply pass",
+        "lets the next apply pass. The VM then needs `keel vm start` to run its next job",
         some_of(in_doubt_), kMayBeUnfinished);
   }
 
