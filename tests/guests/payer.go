@@ -8,6 +8,7 @@
 // /pay?unheeding has it post five last forms at SIGTERM, count them as made, and never read or close.
 // /pay?lapsed has it send one form again, and then be forgetful.
 // /pay?mixed has it send one form again, keep giving other calls up, and answer amid a second payment.
+// /pay?reformed has it give one call up, and later answer amid the first payment that it tries again.
 // /pay?away has it answer in a long pause between two tries of a payment.
 // /pay?once has it make one payment, and give that call up.
 package main
@@ -84,6 +85,15 @@ func main() {
 		if r.URL.RawQuery == "once" {
 			manner, patience = "forgetful", 20*time.Millisecond
 			pay(ledger)
+			return
+		}
+		if r.URL.RawQuery == "reformed" {
+			manner, patience = "forgetful", 250*time.Millisecond
+			pay(ledger)
+			time.Sleep(4500 * time.Millisecond) // Until the kernel has ceased to expect that caller.
+			manner, hesitation = "", 2*time.Second
+			go pay(ledger)
+			time.Sleep(400 * time.Millisecond)
 			return
 		}
 		if r.URL.RawQuery == "away" {

@@ -59,6 +59,7 @@ void Absence::review() {
   const int64_t time = now();
   for (; !absent.empty() && time - *absent.front().since_ >= patience(); absent.pop_front())
     some_never_came = true;
+  if (absent.empty()) some_never_came = false;  // They say nothing of a later spell of timeouts.
   const bool doubts = time < doubts_answer_until;
   timer.set(std::min(absent.empty() ? kNever : *absent.front().since_ + patience(),
                      doubts ? doubts_answer_until : kNever));
