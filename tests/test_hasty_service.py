@@ -93,9 +93,11 @@ def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_
     assert service.swaps_issued() == 1
 
 
-def test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once(shared_cluster, program):
+@pytest.mark.parametrize("kind", ["late", pytest.param("polled", marks=open_bug(
+    "a retry that only polls, and times out within 5 ms, passes for a parting swap"))])
+def test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once(shared_cluster, program, kind):
     service = Service(shared_cluster, program)
-    service.ask(path="/late/0")
+    service.ask(path=f"/{kind}/0")
     service.restart()
     assert service.swaps_issued() == 1
 

@@ -336,6 +336,21 @@ def test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one(c, declare
     assert [c.vm(vm)["program"]["env"] for vm in VMS[:2]] == [{"FLAW": "harmless"}] * 2
 
 
+@open_bug("a failed apply after an interrupted one leaves two groups on different releases")
+def test_a_bad_release_after_an_interrupted_one_leaves_two_groups_on_the_same(c, declare):
+    def file(api, shop):
+        path = declare(shop, count=1)
+        path.write_text(declare(api, name="api", count=1).read_text() + path.read_text())
+        return path
+
+    c.keel("apply", file("", ""), watch=0)
+    with running_apply(c, file("harmless", "harmless"), "--watch", "2"):
+        for vm in ("api-1", "shop-1"):
+            await_flaw(c, vm)
+    assert refusal(c, "apply", file("harmless", "panics"), yes=True, watch=0.2)[0] == REFUSED
+    assert c.vm("api-1")["program"]["env"] == c.vm("shop-1")["program"]["env"]
+
+
 def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("panics", count=1))

@@ -13,6 +13,7 @@
 // /mute/COUNT is like /edge, but exits before it has begun to wait.
 // /late/COUNT is like /edge, but times out, and then has next to no time left for its second try.
 // /tardy/COUNT has next to no time left for its first.
+// /polled/COUNT is like /late, but its second try polls, and does not read.
 // /random/COUNT gives them random numbers, and waits for every 500th outcome.
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
@@ -20,6 +21,7 @@
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
@@ -132,6 +134,13 @@ static void post_and_time_out_at_once(void) {
   usleep(10000);
 }
 
+static void post_and_poll_briefly(void) {
+  struct pollfd outlet = {post_swaps(1, 1, 1), POLLIN};
+  if (poll(&outlet, 1, 0) != 0) abort();
+  close(outlet.fd);
+  usleep(10000);
+}
+
 int main(void) {
   const struct sockaddr_in address = {AF_INET, htons(8080)};
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -157,7 +166,8 @@ int main(void) {
     const int mute = strcmp(kind, "mute") == 0;
     const int late = strcmp(kind, "late") == 0;
     const int tardy = strcmp(kind, "tardy") == 0;
-    const int pays_twice = freezes || single || edge || node || mute || late || tardy;
+    const int polled = strcmp(kind, "polled") == 0;
+    const int pays_twice = freezes || single || edge || node || mute || late || tardy || polled;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -172,7 +182,8 @@ int main(void) {
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
       if (edge) post_and_watch_edge(alone, blocks, !parts);
       if (node) post_as_node();
-      if (late) post_and_time_out();
+      if (late || polled) post_and_time_out();
+      if (polled) post_and_poll_briefly();
       if (late || tardy) post_and_time_out_at_once();
       if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
