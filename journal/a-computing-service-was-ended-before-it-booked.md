@@ -13,3 +13,6 @@ Found by the tester `tally`, a model. Case: `restarts`, with `BUSY=2000`.
 **Cost.** A restart of a service that has made swaps and never sleeps holds its requests 4 s longer. If it ignores `SIGTERM`, it is also killed 4 s later.
 
 **Test.** `test_a_service_that_computes_before_it_books_a_payment_is_waited_for`. Its longer case is expected to fail.
+
+**Found afterwards** by the tester `parked`, a model, with `busy-is-refused`. A service that never sleeps now has its swaps held for 5 s. If its calls time out sooner, one is always away, and the restart is refused.
+The fix stays, since a refusal loses nothing. `test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted` is expected to fail.

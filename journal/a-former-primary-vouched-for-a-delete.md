@@ -12,3 +12,6 @@ Found by the tester `salvage`, a model. Cases: `test_stale_primary` and `near_cu
 `vm show` then says `paused` of a VM that runs, and `apply` exits with 4. That has no test.
 
 **Test.** `test_a_vm_is_not_deleted_on_the_word_of_a_former_primary`.
+
+**Found afterwards** by the tester `last`, a model, with `delete-on-a-former-primarys-word`. Such a host goes on saying `stopped` or `exited`. For those the guard now first asks for the VM's requests, which need a lease, and then reads the VM again.
+That costs two calls. Its test is `test_a_former_primary_that_says_stopped_lets_no_owed_swap_be_deleted`.

@@ -15,3 +15,6 @@ To have the kernel report unread responses would miss a program that has read on
 **Cost.** Such a restart takes 0.2 s longer, or up to 5 s if the service never sleeps. Its timers run meanwhile.
 
 **Test.** `test_a_service_that_was_stopped_before_it_booked_a_payment_books_it`.
+
+**Found afterwards** by the tester `parked`, a model, with `unstarted-release-runs`. A release that had never been started was given that time too, and so ran as it was taken back. A program that is not yet up now gets none.
+Its test is `test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back`.

@@ -15,3 +15,6 @@ a plan, or going back, replaces the restart. A job that finishes in its grace is
 **Cost.** Every apply of that VM exits with 1 until it has been started. A job that outlasts its grace is killed and started afresh, as in any restart.
 
 **Tests.** `test_a_restart_that_waits_for_a_start_leaves_its_rollout_unfinished` and `test_a_stopped_job_whose_rollout_is_taken_back_runs_once`.
+
+**Still open,** found by the tester `parked`, a model, with `parked-job-twice`. The old program from a file of another name is a new release, so the job ends and then runs again. No fix was tried.
+The case `renamed` of `test_a_stopped_job_whose_rollout_is_taken_back_runs_once` is expected to fail.

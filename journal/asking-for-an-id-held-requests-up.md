@@ -6,10 +6,10 @@ Found by the tester `pipes`, a model, in the fix that made Python's `call` and `
 
 **Cause.** Each request first asked for the id, which waits for etcd at any host but the primary.
 
-**Fix.** A Python client asks once for each VM. Both take the present id from a refusal, if no attempt is in doubt. Only an option's own letters make an empty option.
+**Fix.** A Python client asks only after half a second with no reply. `keel` asks up to four hosts. Both take the present id from a refusal, if no attempt is in doubt. Only an option's own letters make an empty option.
 
-**Cost.** A numbered send that gets no id in 2 s goes without one, as it did in 0.3.0.
+**Failed attempts.** The tester `last`, a model, broke the first version twice. A numbered send that went on without an id paid twice, and an id that was kept for ever made a new payment `Abandoned`.
 
-**Left.** A send with no number still exits with 4 at a host that is cut off. It has sent nothing. That has no test.
+**Cost.** While etcd is down, a send or a lone call through a backup waits 0.8 s.
 
 **Test.** `test_calls_ask_for_the_id_once_and_follow_the_name`.

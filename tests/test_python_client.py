@@ -451,6 +451,7 @@ def test_a_call_is_not_repeated_in_a_new_vm_of_the_same_name(scripted):
 
 def test_calls_ask_for_the_id_once_and_follow_the_name(shared_cluster, monkeypatch):
     sent, message = [], keel_client.client.Message
+    monkeypatch.setattr(keel_client.client, "FRESH_S", 600)  # So that a busy machine makes no difference.
     monkeypatch.setattr(keel_client.client, "Message", lambda *parts: sent.append(parts) or message(*parts))
     with keel_client.Client(shared_cluster.profile) as client:
         for _ in range(2):

@@ -185,6 +185,22 @@ def test_a_vm_is_not_deleted_on_the_word_of_a_former_primary(start):
     assert "--accept-loss" in refusal.message
 
 
+def test_a_former_primary_that_says_stopped_lets_no_owed_swap_be_deleted(start):
+    cluster = start()
+    cluster.create_vm("job", guest="starter", hosts=MEMBERS)
+    cluster.keel("vm", "stop", "job")
+    cluster.dev("partition", "h1")
+    cluster.call("POST", "/v1/vms/job/start", via=["h2"]).check()
+    cluster.send("job", "count", via=["h2", "h3"])
+    cluster.dev("kill", "bank")
+    for request in ("do swap=owed", "then exit=0"):
+        cluster.send("job", request, via=["h2", "h3"])
+    cluster.wait_for_vm("job", lambda vm: vm["state"] == "exited", via=["h2"])
+    cluster.dev("slow-net", "h2", "h3", "h4", delay_ms=25)  # So that the command asks h1 first.
+    failure("--profile", cluster.profile, "vm", "delete", "job")
+    assert cluster.call("GET", "/v1/vms/job", via=["h2"]).status == 200
+
+
 def test_a_host_whose_disk_hangs_is_given_no_new_vm(start):
     cluster = start()
     cluster.dev("slow-disk", "h4", mib_per_s=0)

@@ -1,5 +1,6 @@
 """Restarts and rollouts of VMs that were stopped in the middle of their work."""
 
+import shutil
 import time
 
 import pytest
@@ -58,6 +59,14 @@ def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_
     assert booked(c, vm, tmp_path) == 1
 
 
+@open_bug("busy-is-refused")
+def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted(c, tmp_path):
+    start_paying(c, "spins", "/spin", tmp_path)
+    restart = start(c, "restart", "spins", "--up-after", 0, program="/app")
+    c.keel("vm", "stop", "spins")
+    assert restart.returncode == 0, restart.stderr
+
+
 @pytest.mark.parametrize("then", [
     "start", pytest.param("start-stop", marks=open_bug("first-timeout-with-its-answer, with a second stop"))])
 def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, tmp_path, then):
@@ -92,16 +101,28 @@ def test_a_restart_that_waits_for_a_start_leaves_its_rollout_unfinished(c, tmp_p
     assert not any(c.vm(vm)["labels"] for vm in vms)
 
 
-def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path):
-    def declare(version):
+def test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back(c, tmp_path):
+    start_paying(c, "unstarted", "/work?0", tmp_path)
+    c.wait_for_vm("unstarted", lambda vm: vm["swaps_answered"] == 1)
+    started(c, "restart", "unstarted", program="/app")  # So that the stop falls into no payment.
+    c.keel("vm", "stop", "unstarted")
+    started(c, "restart", "unstarted", "--env", "OPENING_LINE=2", program="/app")
+    c.keel("vm", "restart", "unstarted", back=True)
+    assert booked(c, "unstarted", tmp_path) == 1
+
+
+@pytest.mark.parametrize("job", ["job", pytest.param("renamed", marks=open_bug("parked-job-twice"))])
+def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job):
+    def declare(version, program=STARTER):
         steps = ["handle-term", "sleep=600000", "swap=bonus", "exit=0"]  # The signal ends the sleep.
-        return write_vms(tmp_path, name="job", program=str(STARTER), up_after_s=0.1, args=steps,
+        return write_vms(tmp_path, name=job, program=str(program), up_after_s=0.1, args=steps,
                          env={"V": version})
 
     c.keel("apply", declare("1"), watch=0)
-    c.keel("vm", "stop", "job")
+    c.keel("vm", "stop", job)
+    program = shutil.copy(STARTER, tmp_path / "old") if job == "renamed" else STARTER
     for version in ("2", "1"):
-        assert refusal(c, "apply", declare(version), yes=True, watch=0)[0] == 1
-    keel(c, "vm", "start", "job")
-    vm = c.wait_for_vm("job", lambda now: now["state"] == "exited")
+        assert refusal(c, "apply", declare(version, program), yes=True, watch=0)[0] == 1
+    keel(c, "vm", "start", job)
+    vm = c.wait_for_vm(job, lambda now: now["state"] == "exited" and not now["restarting"])
     assert (vm["swaps_issued"], vm["program"]["env"]["V"]) == (1, "1")

@@ -11,7 +11,7 @@ from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import Invalid
 from keel_client.hosts import Hosts, Trail
-from keel_client.identity import is_from_old_host
+from keel_client.identity import FRESH_S, is_from_old_host
 from keel_client.inbox import TIMEOUT_S, Inbox, as_bytes
 from keel_client.journal import Journal
 from keel_client.profile import FilePath, Profile
@@ -35,7 +35,8 @@ class Client:
             raise Invalid("the profile lists no host")
         self._hosts = Hosts(profile)
         self._journals: list[Journal] = []
-        self._vm_ids: dict[str, str] = {}  # By target. To ask is slow while the lease store is down.
+        # By target, with the time of its last reply. To ask is slow while the lease store is down.
+        self._vm_ids: dict[str, tuple[str | None, float]] = {}
         self._worker = Worker()
 
     def inbox(self, vm: str, client: str, *, journal: FilePath | None = None, in_flight: int = 64,
@@ -78,10 +79,13 @@ class Client:
         is_request = method == "PUT" and re.match("/v1/vms/[^/]*/inbox/", unquote(path)) is not None
         vm = "/".join(path.split("/")[:4])
         is_for_present_vm = is_request and repeat and vm_id is None
-        if is_for_present_vm and not (vm_id := self._vm_ids.get(vm)):
+        known, replied_at = self._vm_ids.get(vm, (None, -math.inf))
+        if is_for_present_vm and time.monotonic() < replied_at + FRESH_S:
+            vm_id = known
+        elif is_for_present_vm:
             answer = deliver(Message("GET", f"{vm}/id", b""))
             if answer.status == 200:
-                vm_id = self._vm_ids[vm] = str(answer.json()["id"])
+                vm_id = str(answer.json()["id"])
             elif not is_from_old_host(answer):
                 return answer
         # The cluster would choose again, and move the VM twice.
@@ -91,9 +95,11 @@ class Client:
             deliver(Message("GET", "/healthz", b""))  # So that a silent host is not the one that is asked.
         response = deliver(Message(method, target, content, vm_id), even_in_doubt=not moves_anywhere)
         if is_for_present_vm and response.status == 404 and (other := OTHER_VM.search(response.body)):
-            vm_id = self._vm_ids[vm] = other[1].decode()
+            vm_id = other[1].decode()
             if not response.in_doubt:
                 response = deliver(Message(method, target, content, vm_id))
+        if is_for_present_vm and vm_id and response.status == 200:
+            self._vm_ids[vm] = vm_id, time.monotonic()
         response.numbered = is_request
         if response.in_doubt and not is_request:
             # A host that still has the change may make it until then, which must not be after the next one.

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <list>
 #include <random>
+#include <thread>
 
 #include "api/audit_header.h"
 #include "cli/cli.h"
@@ -54,10 +55,17 @@ HttpFields headers_for(const std::string& tag) {
   return headers;
 }
 
-Result<> add_vm_to_tag(ApiClient& api, Options& options, Duration timeout = HttpCall().timeout) {
+Result<> add_vm_to_tag(ApiClient& api, Options& options) {
+  Result<Json> vm;
+  // A host that is cut from the others answers probes, and one without the lease store has few places for
+  // this.
+  for (const Duration timeout : {2s, 2s, 4s, 10s}) {
+    vm = api.call({.target = vm_target(options.vm) + "/id", .timeout = timeout}).and_then(body_json);
+    if (vm || vm.error().code == Errc::not_found || vm.error().code == Errc::forbidden) break;
+    if (vm.error().code == Errc::busy) std::this_thread::sleep_for(1s);
+    api.change_host();
+  }
   // A host before 0.4.0 has no such route.
-  const Result<Json> vm =
-      api.call({.target = vm_target(options.vm) + "/id", .timeout = timeout}).and_then(body_json);
   if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
   if (vm) options.tag += "." + word(vm->at("id"));
   return {};
@@ -97,9 +105,10 @@ Result<Reply> submit_to_present_vm(ApiClient& api, Options& options, const std::
 // A number that the user gave may have been sent before.
 Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::string& body) {
   const bool is_repeat = !options.tag.empty();
-  // The request may get through where the question does not, and its user is waiting for an outcome.
-  const bool added = options.tag.find('.') == std::string::npos && add_vm_to_tag(api, options, 2s);
-  Result<Reply> reply = added ? submit_to_present_vm(api, options, body) : submit(api, options, body);
+  const auto to_present_vm = [&] { return submit_to_present_vm(api, options, body); };
+  Result<Reply> reply = options.tag.find('.') == std::string::npos
+                            ? add_vm_to_tag(api, options).and_then(to_present_vm)
+                            : submit(api, options, body);
   if (reply) return reply;
   const auto& [code, message] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old || code == Errc::unknown || code == Errc::conflict)

@@ -65,7 +65,14 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
     if (state == "paused" || state == "unknown") return true;  // Any streams may be a former primary's.
     return now.value("streams", Json::array()).empty() && (stopped || state == "starting");
   };
-  if (owed(vm) == 0 && !untold(vm)) return {};
+  if (vm.at("state") == "stopped" || vm.at("state") == "exited") {
+    // A former primary that is cut off goes on saying so. Only one with a lease answers this, which also
+    // leads to a host that hears it.
+    const Result<Json> heard = untold(vm) ? Json() : api.get(vm_target(word(vm.at("name"))) + "/requests");
+    if (!heard && heard.error().code != Errc::not_found) return pass_on(heard);
+  } else if (!untold(vm)) {
+    return {};
+  }
   const Time until = std::chrono::steady_clock::now() + 3s;
   const auto made = [&](const Json& now) -> Pending {
     if (owed(now) == 0 && !untold(now) && now.at("state") != "starting") return kDone;

@@ -1,6 +1,7 @@
 // A service that is slow to book its payments in /ledger.
 // /pay has it pay without end, and compute a little between each outcome and its line.
 // /work?MS has it pay once, and compute for that long.
+// /spin has it compute, and pay each second with a timeout of 2 s.
 // /retry has it pay once. An outcome that takes over half a second counts as a timeout, and is asked for again.
 package main
 
@@ -32,6 +33,9 @@ func post(number int) {
 
 func main() {
 	ledger, _ := os.OpenFile("/ledger", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if line := os.Getenv("OPENING_LINE"); line != "" {
+		fmt.Fprintln(ledger, line)
+	}
 	http.HandleFunc("/pay", func(http.ResponseWriter, *http.Request) {
 		go func() {
 			for number := 1; ; number++ {
@@ -49,6 +53,23 @@ func main() {
 			post(1)
 			compute(milliseconds)
 			fmt.Fprintln(ledger, 1)
+		}()
+	})
+	http.HandleFunc("/spin", func(http.ResponseWriter, *http.Request) {
+		go compute(60000)
+		go func() {
+			client := http.Client{Timeout: 2 * time.Second}
+			for number := 1; ; number++ {
+				form := url.Values{"number": {fmt.Sprint(number)}, "key": {fmt.Sprint(life, number)}, "value": {"paid"}}
+				go func() {
+					for ; ; time.Sleep(time.Second) {
+						if _, err := client.PostForm(os.Getenv("KEEL_OUTLET_URL"), form); err == nil {
+							return
+						}
+					}
+				}()
+				time.Sleep(time.Second)
+			}
 		}()
 	})
 	http.HandleFunc("/retry", func(http.ResponseWriter, *http.Request) {

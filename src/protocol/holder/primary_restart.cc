@@ -415,9 +415,10 @@ bool Primary::settles_swaps() {
     restart.saw_open_swap = leased_;
     return false;
   }
-  // One that an earlier restart has sent SIGTERM has had its time.
+  // One that an earlier restart has sent SIGTERM has had its time, and one that awaits its start must not
+  // run.
   if (!group_.record().goal.run && !restart.notes_while_stopped && !restart.stops_for &&
-      (restart.with || !restart.brings_files) && may_stop_program()) {
+      !journal_.state().up_after && (restart.with || !restart.brings_files) && may_stop_program()) {
     restart.notes_while_stopped = true;
     restart.saw_open_swap = leased_;
   }
