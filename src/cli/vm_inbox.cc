@@ -63,7 +63,7 @@ Result<> add_vm_to_tag(ApiClient& api, Options& options) {
     vm = api.call({.target = vm_target(options.vm) + "/id", .timeout = timeout}).and_then(body_json);
     if (vm || vm.error().code == Errc::not_found || vm.error().code == Errc::forbidden) break;
     if (vm.error().code == Errc::busy) std::this_thread::sleep_for(1s);
-    api.change_host();
+    if (vm.error().code != Errc::unavailable) api.change_host();  // A silent one has been left already.
   }
   // A host before 0.4.0 has no such route.
   if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);

@@ -150,6 +150,8 @@ def test_a_good_disk_on_an_older_host_is_recovered_from_once_that_is_upgraded(si
     site.start(H1)
     assert site.await_start(H1)
 
+    for host in site.installed:  # So that none shows a plan for want of knowing that host's release.
+        wait_for(lambda: cluster.get("/v1/hosts", [host])["hosts"][0]["wire_version"] == 5, "its release")
     await_plans(f"restart {H1} with 0.4.0")
     with pytest.raises(CommandFailed, match=f"restart {H1} with 0.4.0"):
         cluster.keel("vm", "recover", "vm", accept_loss=True)

@@ -29,7 +29,7 @@ void with_plan(const Services& services, const Exchange& exchange, const VmRecor
   std::vector<HostId> hosts = services.addresses.hosts();
   std::ranges::copy_if(record.hosts(), std::back_inserter(hosts),
                        [&](const HostId& host) { return services.addresses.find(host) == nullptr; });
-  services.node.survey(hosts, record.name, kSurveyWait, [=, &services](std::map<HostId, HostReport> reports) {
+  services.node.survey(hosts, record.name, kSurveyWait, [=](std::map<HostId, HostReport> reports) {
     if (has_better_replicas(record, reports)) {
       return exchange.refuse(
           fail(Errc::conflict,
