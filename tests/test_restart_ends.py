@@ -105,14 +105,15 @@ def test_a_restart_loses_no_retried_payment_beside_calls_that_are_given_up(c, sl
     assert len(exported_file(c, "mixed", "/ledger", tmp_path / "export").split()) == 2
 
 
-def test_a_first_retry_is_awaited_although_an_earlier_call_was_given_up(c, slow_bank, tmp_path):
-    vm = "reformed"
+@pytest.mark.parametrize("vm, retried", [
+    ("reformed", 2), pytest.param("relapsed", 3, marks=open_bug("gaveup, amid a run of given-up calls"))])
+def test_a_first_retry_is_awaited_although_an_earlier_call_was_given_up(c, slow_bank, tmp_path, vm, retried):
     output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
     started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
     c.bank("behave", reply_ms=[700, 701])
-    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?reformed", patience=30).status == 200
+    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{vm}", patience=30).status == 200
     started(c, "restart", vm, "--up-after", 0, program="/payer")
-    assert 2 in map(int, exported_file(c, vm, "/ledger", tmp_path / "export").split())
+    assert retried in map(int, exported_file(c, vm, "/ledger", tmp_path / "export").split())
 
 
 def expect_to_need_start(c, vm):

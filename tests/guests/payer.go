@@ -9,6 +9,7 @@
 // /pay?lapsed has it send one form again, and then be forgetful.
 // /pay?mixed has it send one form again, keep giving other calls up, and answer amid a second payment.
 // /pay?reformed has it give one call up, and later answer amid the first payment that it tries again.
+// /pay?relapsed has it give a second call up in between.
 // /pay?away has it answer in a long pause between two tries of a payment.
 // /pay?once has it make one payment, and give that call up.
 package main
@@ -87,10 +88,14 @@ func main() {
 			pay(ledger)
 			return
 		}
-		if r.URL.RawQuery == "reformed" {
+		if r.URL.RawQuery == "reformed" || r.URL.RawQuery == "relapsed" {
 			manner, patience = "forgetful", 250*time.Millisecond
 			pay(ledger)
-			time.Sleep(4500 * time.Millisecond) // Until the kernel has ceased to expect that caller.
+			time.Sleep(2500 * time.Millisecond)
+			if r.URL.RawQuery == "relapsed" {
+				pay(ledger)
+			}
+			time.Sleep(2 * time.Second) // Until the kernel has ceased to expect the first caller.
 			manner, hesitation = "", 2*time.Second
 			go pay(ledger)
 			time.Sleep(400 * time.Millisecond)
