@@ -12,3 +12,4 @@ Found by the tester `clients`, a model. Cases: `failed-upgrade-stops-host-after-
 
 **Found afterwards** by the tester `drains`, a model, with `failed-round-goes-on-to-the-next`. In a pasted block, the later rounds ran after the first had stopped half way, and cut the hosts off. Each round now needs the mark of the one before.
 Its test is `test_a_failed_round_of_a_pasted_replacement_is_its_last`.
+The tester `last`, a model, found the like in the preparation, with `failed-init-empties-every-ca`. Its test is `test_a_pasted_replacement_whose_preparation_fails_changes_no_trust`.

@@ -305,7 +305,6 @@ def test_a_store_that_was_unmounted_does_not_return_at_the_next_boot(start_clust
     assert int(cluster.send("vm", "count", patience=30)) == confirmed + 1
 
 
-@open_bug("unmount-remount-late")
 @pytest.mark.network_faults  # For its user namespace.
 def test_a_shutdown_that_unmounts_the_volumes_first_leaves_the_stores_on_them(start_cluster):
     cluster = start_on_volumes(start_cluster)
@@ -317,7 +316,8 @@ def test_a_shutdown_that_unmounts_the_volumes_first_leaves_the_stores_on_them(st
     second_stores = [host for host in MEMBERS if list(Path(cluster.servers[host]["data"]).glob("key-*"))]
     cluster.dev("restart", *MEMBERS)
     assert int(cluster.send("vm", "count", patience=20)) == confirmed + 1
-    assert not second_stores
+    if second_stores:  # A mark on the test would excuse a wrong answer too.
+        pytest.xfail("unmount-remount-late")
 
 
 @pytest.mark.network_faults  # For its user namespace.

@@ -257,6 +257,15 @@ def test_a_failed_round_of_a_pasted_replacement_is_its_last(site):
     assert (site.folder / "rounds").read_text() == "round\n" and (site.folder / "replacing").exists()
 
 
+def test_a_pasted_replacement_whose_preparation_fails_changes_no_trust(site):
+    trusted = (site.folder / "prod/ca.pem").read_text()
+    block = re.sub(r"roll_out\(\) \{.*?\n\}", "roll_out() { true; }",
+                   SECTIONS["Replacing the authority"][0], flags=re.S)
+    with suppress(CommandFailed):
+        site.shell("set +e; keel() { false; }\n" + block)
+    assert (site.folder / "prod/ca.pem").read_text() == trusted
+
+
 def test_certificates_are_renewed_after_a_members_has_expired(site):
     site.shell("""cd /etc/keel/lease1
         openssl x509 -in certificate.pem -x509toreq -copy_extensions copyall -signkey key.pem -out request
