@@ -167,6 +167,8 @@ def test_commands_leave_a_backup_that_is_cut_from_the_primary(start):
 
 def test_a_vm_with_no_primary_is_not_deleted_through_a_host_that_lacks_its_record(start):
     cluster = start(hosts=5)
+    for host in cluster.hosts:  # One that has just started may have yet to list the others.
+        wait_for(lambda: len(cluster.get("/v1/hosts", [host])["hosts"]) == 5, "it to know every host")
     cluster.dev("partition", "h5", from_=["lease-store"])
     keel("--profile", profile_of(cluster, "h1"), "vm", "create", "job", program=BUILD / "guests/starter",
          hosts=",".join(MEMBERS))
