@@ -2,7 +2,7 @@
 # plain add_executable instead.
 
 function(keel_configure target)
-  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/lab)
   if(KEEL_SANITIZE)
     target_compile_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE} -fno-sanitize-recover=all -g)
     target_link_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE})
@@ -55,4 +55,16 @@ function(keel_fuzzer name)
   else()
     keel_library(${name} ${ARGN})
   endif()
+endfunction()
+
+# keel_guest(NAME SOURCE... [PIE] [DEPS library...]): a static program for a VM, in build/guests. Its target is
+# guest_NAME.
+function(keel_guest name)
+  cmake_parse_arguments(ARG "PIE" "" "SOURCES;DEPS" ${ARGN})
+  add_executable(guest_${name} ${ARG_UNPARSED_ARGUMENTS} ${ARG_SOURCES})
+  target_include_directories(guest_${name} PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(guest_${name} PRIVATE ${ARG_DEPS})
+  target_link_options(guest_${name} PRIVATE $<IF:$<BOOL:${ARG_PIE}>,-static-pie,-static>)
+  set_target_properties(guest_${name} PROPERTIES
+    OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/guests)
 endfunction()

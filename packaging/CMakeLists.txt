@@ -5,7 +5,7 @@ install(TARGETS keel keeld keel-bank keel-runner RUNTIME DESTINATION ${home}/bin
 install(TARGETS keel-slow-disk LIBRARY DESTINATION ${home}/lib/keel)
 install(TARGETS guest_settle guest_ledger guest_load RUNTIME DESTINATION ${home}/guests)
 install(PROGRAMS keel-demo keel-etcd-chaos DESTINATION ${home}/bin)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/tools/harness DESTINATION ${home} PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/lab/harness DESTINATION ${home} PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/keel_client DESTINATION lib/python3/dist-packages
         PATTERN __pycache__ EXCLUDE)
 foreach(program keel keeld keel-bank keel-demo keel-etcd-chaos)

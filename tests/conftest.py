@@ -1,4 +1,4 @@
-"""Fixtures for tests on real processes. tools/harness has the classes that they give."""
+"""Fixtures for tests on real processes. lab/harness has the classes that they give."""
 
 import fcntl
 import itertools

@@ -54,7 +54,7 @@ def test_smoke_passes_and_its_history_gives_the_same_report(tmp_path):
 
     saved, plot = tmp_path / "run.json", tmp_path / "plot.svg"
     saved.write_text(json.dumps(report))
-    run(Path(sys.executable), ROOT / "tools/bench/plot.py", saved, saved, "--out", plot)
+    run(Path(sys.executable), ROOT / "lab/bench/plot.py", saved, saved, "--out", plot)
     assert "crash" in plot.read_text()
 
 

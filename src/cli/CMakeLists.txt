@@ -12,10 +12,10 @@ keel_program(keel
     apply/serving.cc
     apply/vm_json.cc
     audit.cc
-    bench.cc
+    ${PROJECT_SOURCE_DIR}/lab/cli/bench.cc
     cli.cc
     core_file.cc
-    dev.cc
+    ${PROJECT_SOURCE_DIR}/lab/cli/dev.cc
     doctor.cc
     each_vm.cc
     encryption.cc
@@ -50,7 +50,7 @@ keel_program(keel
     vm_show.cc
     wait.cc
   DEPS
-    keel_api
+    keel_client
     keel_bench
     keel_cluster
     keel_cpu_check

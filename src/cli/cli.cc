@@ -3,9 +3,9 @@
 #include <atomic>
 #include <csignal>
 
-#include "api/errors.h"
-#include "api/number.h"
 #include "cli/each_vm.h"
+#include "client/errors.h"
+#include "client/number.h"
 
 namespace keel::cli {
 namespace {

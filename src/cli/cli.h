@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
-#include "api/client.h"
+#include "client/client.h"
 
 namespace keel::cli {
 

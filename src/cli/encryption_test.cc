@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cluster/test_directory.h"
+#include "setup/test_directory.h"
 
 namespace keel::cli {
 namespace {

@@ -3,9 +3,9 @@
 #include <list>
 #include <sstream>
 
-#include "api/errors.h"
 #include "cli/every_host.h"
 #include "cli/text.h"
+#include "client/errors.h"
 #include "net/timer.h"
 
 namespace keel::cli {

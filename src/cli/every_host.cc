@@ -1,7 +1,7 @@
 #include "cli/every_host.h"
 
-#include "api/errors.h"
 #include "cli/text.h"
+#include "client/errors.h"
 
 namespace keel::cli {
 

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "api/json.h"
 #include "base/changes.h"
+#include "client/json.h"
 
 namespace keel::cli {
 

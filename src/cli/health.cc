@@ -3,8 +3,8 @@
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "net/timer.h"
-#include "protocol/http_guest.h"
-#include "protocol/submission.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/submission.h"
 
 namespace keel::cli {
 

@@ -1,9 +1,9 @@
 // keel init and keel cert issue: a cluster's configuration and certificates. Neither contacts the cluster.
-#include "cluster/init.h"
+#include "setup/init.h"
 
 #include "cli/cli.h"
-#include "cluster/files.h"
 #include "net/certificates.h"
+#include "setup/files.h"
 
 namespace keel::cli {
 namespace {

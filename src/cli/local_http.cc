@@ -5,8 +5,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel::cli {
 namespace {

@@ -2,7 +2,7 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/devices/import.h"
-#include "protocol/salvage.h"
+#include "protocol/records/salvage.h"
 
 namespace keel::cli {
 namespace {

@@ -1,13 +1,13 @@
 // keel cert revoke|revoked
 #include <set>
 
-#include "api/revocation_time.h"
 #include "cli/every_host.h"
 #include "cli/text.h"
 #include "cli/wait.h"
+#include "client/revocation_time.h"
 #include "net/certificates.h"
 #include "net/timer.h"
-#include "protocol/version.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/root_sender.h"
 
 #include "base/codec.h"
-#include "protocol/program.h"
+#include "protocol/program/program.h"
 
 namespace keel::cli {
 namespace {

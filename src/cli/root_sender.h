@@ -1,7 +1,7 @@
 // Bringing a new root to a VM, by sending only what the VM lacks.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 #include "files/tree.h"
 
 namespace keel::cli {

@@ -2,7 +2,7 @@
 // wherever a name does.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 
 namespace keel::cli {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "api/json.h"
 #include "cli/terminal.h"
+#include "client/json.h"
 
 namespace keel::cli {
 

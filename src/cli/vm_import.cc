@@ -7,7 +7,7 @@
 #include "host/api/import_json.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/stream.h"
-#include "protocol/version.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {

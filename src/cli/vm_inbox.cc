@@ -10,14 +10,14 @@
 #include <random>
 #include <thread>
 
-#include "api/audit_header.h"
 #include "cli/cli.h"
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
+#include "client/audit_header.h"
 #include "outlet/bank_json.h"
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
-#include "protocol/submission.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/submission.h"
 
 namespace keel::cli {
 namespace {

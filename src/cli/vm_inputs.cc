@@ -3,8 +3,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
-#include "api/json.h"
-#include "api/number.h"
+#include "client/json.h"
+#include "client/number.h"
 #include "config/files.h"
 #include "protocol/limits.h"
 #include "vm/loader.h"

@@ -12,7 +12,7 @@
 #include "cli/wait.h"
 #include "config/files.h"
 #include "protocol/limits.h"
-#include "protocol/program.h"
+#include "protocol/program/program.h"
 
 namespace keel::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/cli.h"
 #include "cli/selector.h"
 #include "cli/text.h"
-#include "protocol/outlets.h"
+#include "protocol/program/outlets.h"
 
 namespace keel::cli {
 namespace {

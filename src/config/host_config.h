@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "config/toml_reader.h"
 #include "net/tls.h"
-#include "protocol/outlets.h"
+#include "protocol/program/outlets.h"
 #include "storage/options.h"
 
 namespace keel {

@@ -4,7 +4,7 @@
 
 #include "control/lost_hosts.h"
 #include "control/unexplained.h"
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 
 namespace keel {
 namespace {

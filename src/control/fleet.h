@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "control/host_record.h"
-#include "protocol/record.h"
-#include "protocol/status.h"
+#include "protocol/records/record.h"
+#include "protocol/wire/status.h"
 
 namespace keel {
 

@@ -3,7 +3,7 @@
 #include <boost/describe/enum_from_string.hpp>
 #include <boost/describe/enum_to_string.hpp>
 
-#include "protocol/stored_json.h"
+#include "protocol/records/stored_json.h"
 
 namespace keel {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 
 namespace keel {
 

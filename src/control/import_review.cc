@@ -2,7 +2,7 @@
 
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/stream.h"
-#include "protocol/secrets.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {

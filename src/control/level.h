@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/ports/lease_store.h"
-#include "protocol/version.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 

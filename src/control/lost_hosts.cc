@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 
 namespace keel {
 namespace {

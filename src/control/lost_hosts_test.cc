@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/test_fleet.h"
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 
 namespace keel::test {
 namespace {

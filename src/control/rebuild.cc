@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "control/rebuild_plan.h"
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 #include "protocol/timing.h"
 
 namespace keel {

@@ -16,7 +16,7 @@ keel_library(keel_host
     daemon.cc address_book.cc configured_outlet.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
     threaded_store.cc
   DEPS
-    keel_api keel_control keel_etcd_outlet keel_files keel_lease keel_outlet keel_protocol keel_storage keel_vm
+    keel_client keel_control keel_etcd_outlet keel_files keel_etcd keel_outlet keel_protocol keel_storage keel_vm
     keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.

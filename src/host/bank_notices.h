@@ -1,7 +1,7 @@
 // Tells the banks that trust the cluster's authority which of their callers are revoked.
 #pragma once
 
-#include "api/json.h"
+#include "client/json.h"
 #include "host/services.h"
 
 namespace keel::host {

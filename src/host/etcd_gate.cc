@@ -8,13 +8,13 @@
 #include <cstring>
 #include <thread>
 
-#include "api/revocation_time.h"
 #include "base/lifetime.h"
+#include "client/revocation_time.h"
+#include "etcd/etcd_lease_store.h"
+#include "etcd/grpc_channel.h"
 #include "host/api/deadline.h"
 #include "host/gate_census.h"
 #include "host/revocation_file.h"
-#include "lease/etcd_lease_store.h"
-#include "lease/grpc_channel.h"
 #include "net/certificates.h"
 #include "net/event_loop.h"
 #include "net/io_thread.h"

@@ -9,7 +9,7 @@
 #include <cstring>
 #include <utility>
 
-#include "api/json.h"
+#include "client/json.h"
 #include "host/durable_file.h"
 
 namespace keel::host {

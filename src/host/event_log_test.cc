@@ -7,7 +7,7 @@
 #include <future>
 #include <sstream>
 
-#include "api/json.h"
+#include "client/json.h"
 #include "config/files.h"
 #include "net/test_support.h"
 

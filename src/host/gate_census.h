@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "api/json.h"
 #include "base/time.h"
+#include "client/json.h"
 
 namespace keel::host {
 

@@ -9,9 +9,9 @@
 #include <csignal>
 #include <thread>
 
-#include "api/json.h"
 #include "base/scheduling.h"
 #include "base/standard_streams.h"
+#include "client/json.h"
 #include "host/daemon.h"
 #include "host/etcd_gate.h"
 #include "host/last_words.h"

@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "api/errors.h"
+#include "client/errors.h"
 #include "host/api/views.h"
 #include "host/api/vm_view.h"
 #include "host/process_usage.h"

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "lease/etcd_lease_store.h"
+#include "etcd/etcd_lease_store.h"
 #include "net/peer_network.h"
 #include "protocol/event.h"
 #include "storage/disk_store.h"

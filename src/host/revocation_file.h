@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "api/json.h"
 #include "base/bytes.h"
+#include "client/json.h"
 #include "net/revocations.h"
 
 namespace keel::host {

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "api/revocation_time.h"
-#include "api/sha256.h"
+#include "client/revocation_time.h"
+#include "client/sha256.h"
 #include "host/api/deadline.h"
 #include "host/api/forward.h"
 #include "host/api/host_call.h"

@@ -3,7 +3,7 @@
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
-#include "protocol/wire_schema.h"
+#include "protocol/wire/wire_schema.h"
 
 namespace keel::host {
 namespace {

@@ -1,7 +1,7 @@
 // A Beat as a datagram: its sender's name, a zero byte, the Beat in Protobuf, and an HMAC of all that.
 #pragma once
 
-#include "protocol/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace keel::host {
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <unordered_map>
 
-#include "protocol/wire.h"
+#include "protocol/wire/wire.h"
 
 namespace keel {
 

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "net/tls_dial.h"
-#include "protocol/version.h"
-#include "protocol/wire.h"
+#include "protocol/wire/version.h"
+#include "protocol/wire/wire.h"
 
 namespace keel {
 

@@ -1,6 +1,6 @@
 // Any bytes as a message: decoding is safe, and what decodes survives being encoded and decoded again.
-#include "protocol/wire.h"
-#include "protocol/wire_schema.h"
+#include "protocol/wire/wire.h"
+#include "protocol/wire/wire_schema.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace keel;

@@ -9,7 +9,7 @@
 #include "base/lifetime.h"
 #include "net/io_thread.h"
 #include "net/tls_stream.h"
-#include "protocol/wire.h"
+#include "protocol/wire/wire.h"
 
 namespace keel {
 

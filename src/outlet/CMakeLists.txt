@@ -1,8 +1,8 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
 
-keel_library(keel_outlet SOURCES bank_json.cc http_outlet.cc threaded_outlet.cc DEPS keel_api Boost::json OpenSSL::Crypto)
+keel_library(keel_outlet SOURCES bank_json.cc http_outlet.cc threaded_outlet.cc DEPS keel_client Boost::json OpenSSL::Crypto)
 keel_library(keel_conformance SOURCES conformance.cc DEPS keel_base)
 keel_fuzzer(bank_json_fuzz SOURCES bank_json_fuzz.cc DEPS keel_outlet)
 
-keel_library(keel_etcd_outlet SOURCES etcd_history.cc etcd_outlet.cc etcd_stream.cc DEPS keel_lease)
-keel_test(etcd_outlet_test SOURCES etcd_outlet_test.cc DEPS keel_etcd_outlet keel_conformance keel_lease_testing)
+keel_library(keel_etcd_outlet SOURCES etcd_history.cc etcd_outlet.cc etcd_stream.cc DEPS keel_etcd)
+keel_test(etcd_outlet_test SOURCES etcd_outlet_test.cc DEPS keel_etcd_outlet keel_conformance keel_etcd_testing)

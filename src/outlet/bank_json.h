@@ -6,7 +6,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
-#include "api/errors.h"
+#include "client/errors.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel::bank {

@@ -2,7 +2,7 @@
 // compacted.
 #pragma once
 
-#include "lease/etcd_client.h"
+#include "etcd/etcd_client.h"
 #include "outlet/etcd_stream.h"
 
 namespace keel {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <list>
 
-#include "lease/etcd_client.h"
+#include "etcd/etcd_client.h"
 #include "outlet/etcd_history.h"
 
 namespace keel {

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "lease/etcd_options.h"
+#include "etcd/etcd_options.h"
 #include "net/executor.h"
 #include "net/tls.h"
 #include "protocol/ports/outlet.h"

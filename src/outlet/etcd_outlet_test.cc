@@ -7,8 +7,8 @@
 #include <random>
 #include <sstream>
 
-#include "lease/etcd_client.h"
-#include "lease/test_etcd.h"
+#include "etcd/etcd_client.h"
+#include "etcd/test_etcd.h"
 #include "outlet/conformance.h"
 
 namespace keel {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "lease/etcd_txn.h"
+#include "etcd/etcd_txn.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel {

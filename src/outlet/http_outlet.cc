@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include "api/number.h"
 #include "base/lifetime.h"
+#include "client/number.h"
 #include "net/http_client.h"
 #include "net/timer.h"
 #include "outlet/bank_json.h"

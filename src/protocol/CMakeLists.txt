@@ -1,22 +1,22 @@
 keel_library(keel_protocol
-  SOURCES checkpoint.cc directory.cc flow/path.cc life_record.cc link.cc guarded_store.cc quorum.cc record.cc salvage.cc status.cc
-          stored_json.cc version.cc wire.cc
+  SOURCES wire/checkpoint.cc records/directory.cc flow/path.cc records/life_record.cc flow/link.cc records/guarded_store.cc records/quorum.cc records/record.cc records/salvage.cc wire/status.cc
+          records/stored_json.cc wire/version.cc wire/wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
           devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc devices/ties.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
-          holder/primary_programs.cc holder/program_trial.cc holder/takeover.cc
-          holder/headroom.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
-          holder/activity.cc secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
+          holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
+          program/headroom.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
+          holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/vm_record.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES holder/activity_test.cc holder/headroom_test.cc checkpoint_test.cc convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
-          devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc formats_test.cc
+  SOURCES holder/activity_test.cc program/headroom_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+          devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

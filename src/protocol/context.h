@@ -4,13 +4,13 @@
 #include <algorithm>
 
 #include "protocol/config.h"
-#include "protocol/convoy.h"
-#include "protocol/directory.h"
+#include "protocol/flow/convoy.h"
 #include "protocol/flow/copy_budget.h"
 #include "protocol/flow/path.h"
 #include "protocol/holder/activity.h"
 #include "protocol/peers.h"
 #include "protocol/ports/ports.h"
+#include "protocol/records/directory.h"
 #include "protocol/timing.h"
 
 namespace keel {

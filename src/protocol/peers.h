@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/link.h"
-#include "protocol/messages.h"
+#include "protocol/flow/link.h"
 #include "protocol/timing.h"
+#include "protocol/wire/messages.h"
 
 namespace keel {
 

@@ -34,8 +34,3 @@ keel_test(storage_test
 keel_fuzzer(storage_recovery_fuzz
   SOURCES recovery_fuzz.cc
   DEPS keel_storage_fake)
-
-keel_program(storage-bench
-  SOURCES bench/bench_host.cc bench/main.cc bench/traffic.cc
-  DEPS keel_storage)
-set_target_properties(storage-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/checkpoint.h"
+#include "protocol/wire/checkpoint.h"
 
 namespace keel::storage {
 

@@ -6,9 +6,9 @@
 #include <cstring>
 #include <map>
 
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
-#include "protocol/restart_policy.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/restart_policy.h"
 #include "vm/address_space.h"
 #include "vm/executable.h"
 #include "vm/services.h"

@@ -13,7 +13,7 @@
 #include <system_error>
 
 #include "base/lifetime.h"
-#include "protocol/program.h"
+#include "protocol/program/program.h"
 #include "vm/image_server.h"
 #include "vm/kernel_interface.h"
 #include "vm/layout.h"

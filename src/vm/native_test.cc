@@ -1,4 +1,5 @@
-// A guest computes what it would on Linux, however it is moved. The scenarios are in guests/testing/native*.
+// A guest computes what it would on Linux, however it is moved. The scenarios are in
+// lab/guests/testing/native*.
 #include <csignal>
 
 #include "vm/testing/native_test.h"

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #define join join_present
-#include "protocol/stored_json.cc"  // NOLINT(bugprone-suspicious-include)
+#include "protocol/records/stored_json.cc"  // NOLINT(bugprone-suspicious-include)
 #undef join
 
 namespace keel::stored_json {

@@ -1,5 +1,5 @@
 #define own_versions present_versions
-#include "protocol/version.cc"  // NOLINT(bugprone-suspicious-include)
+#include "protocol/wire/version.cc"  // NOLINT(bugprone-suspicious-include)
 #undef own_versions
 
 namespace keel {

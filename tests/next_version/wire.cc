@@ -1,6 +1,6 @@
 // Every message has a new field, and there is a new message.
 #define encode_message encode_present_message
-#include "protocol/wire.cc"  // NOLINT(bugprone-suspicious-include)
+#include "protocol/wire/wire.cc"  // NOLINT(bugprone-suspicious-include)
 #undef encode_message
 
 namespace keel {

@@ -2,14 +2,14 @@
 
 #include <set>
 
-#include "api/sha256.h"
 #include "cli/vm_inputs.h"
+#include "client/sha256.h"
 #include "config/files.h"
 #include "config/toml_reader.h"
 #include "host/api/environment.h"
 #include "protocol/limits.h"
-#include "protocol/record.h"
-#include "protocol/restart_policy.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/records/record.h"
 #include "vm/loader.h"
 
 namespace keel::cli {

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "api/client.h"
+#include "client/client.h"
 #include "files/tree.h"
 
 namespace keel::cli {

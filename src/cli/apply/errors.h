@@ -1,7 +1,7 @@
 // Whether a new program gives more errors than the one before it. journal/rollouts.md has the trade-offs.
 #pragma once
 
-#include "protocol/status.h"
+#include "protocol/wire/status.h"
 
 namespace keel::cli {
 

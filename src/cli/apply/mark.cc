@@ -2,8 +2,8 @@
 
 #include <boost/algorithm/string/split.hpp>
 
-#include "api/number.h"
 #include "cli/apply/vm_json.h"
+#include "client/number.h"
 
 namespace keel::cli {
 

@@ -3,8 +3,8 @@
 // the command that may change the VM: a later one puts its own name there, and the earlier one then stops.
 #pragma once
 
-#include "api/client.h"
-#include "protocol/status.h"
+#include "client/client.h"
+#include "protocol/wire/status.h"
 
 namespace keel::cli {
 

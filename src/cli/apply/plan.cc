@@ -9,7 +9,7 @@
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "host/api/environment.h"
-#include "protocol/restart_policy.h"
+#include "protocol/program/restart_policy.h"
 
 namespace keel::cli {
 namespace {

@@ -11,8 +11,8 @@
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "protocol/devices/releases.h"
-#include "protocol/program.h"
-#include "protocol/version.h"
+#include "protocol/program/program.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {

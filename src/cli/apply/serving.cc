@@ -6,8 +6,8 @@
 #include "cli/text.h"
 #include "cli/vm_inputs.h"
 #include "net/timer.h"
-#include "protocol/program.h"
-#include "protocol/restart_policy.h"
+#include "protocol/program/program.h"
+#include "protocol/program/restart_policy.h"
 
 namespace keel::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/apply/mark.h"
 #include "cli/apply/plan.h"
 #include "cli/health.h"
-#include "protocol/status.h"
+#include "protocol/wire/status.h"
 
 namespace keel::cli {
 

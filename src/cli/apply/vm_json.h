@@ -1,8 +1,8 @@
 // What `keel apply` reads from a VM as the API shows it, and asks of one.
 #pragma once
 
-#include "api/client.h"
-#include "protocol/status.h"
+#include "client/client.h"
+#include "protocol/wire/status.h"
 
 namespace keel::cli {
 

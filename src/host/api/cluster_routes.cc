@@ -1,5 +1,5 @@
 // The cluster as a whole, and operations on hosts.
-#include "api/client.h"
+#include "client/client.h"
 #include "control/level.h"
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"

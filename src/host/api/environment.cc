@@ -3,11 +3,11 @@
 #include <map>
 #include <set>
 
-#include "api/sha256.h"
-#include "protocol/http_guest.h"
-#include "protocol/outlets.h"
-#include "protocol/restart_policy.h"
-#include "protocol/secrets.h"
+#include "client/sha256.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/outlets.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/program/secrets.h"
 #include "vm/services.h"
 
 namespace keel::host {

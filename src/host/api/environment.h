@@ -2,7 +2,7 @@
 // begin with KEEL_, so a restart keeps them as it keeps the rest.
 #pragma once
 
-#include "api/client.h"
+#include "client/client.h"
 #include "config/host_config.h"
 #include "host/api/exchange.h"
 

@@ -3,7 +3,7 @@
 #include <sstream>
 #include <utility>
 
-#include "api/errors.h"
+#include "client/errors.h"
 
 namespace keel::host {
 

@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "api/json.h"
-#include "api/number.h"
 #include "base/ids.h"
+#include "client/json.h"
+#include "client/number.h"
 #include "net/http_server.h"
 
 namespace keel::host {

@@ -1,6 +1,6 @@
 #include "host/api/host_call.h"
 
-#include "api/errors.h"
+#include "client/errors.h"
 
 namespace keel::host {
 

@@ -1,7 +1,7 @@
 // What an import's routes take and give, for both of their ends.
 #pragma once
 
-#include "api/json.h"
+#include "client/json.h"
 #include "control/import_review.h"
 #include "outlet/bank_json.h"
 #include "protocol/devices/import.h"

@@ -1,11 +1,11 @@
 // Requests for guests. This is the path whose latency clients feel.
 #include <charconv>
 
-#include "api/client.h"
+#include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/routes.h"
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel::host {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/api/exchange.h"
-#include "protocol/record.h"
+#include "protocol/records/record.h"
 
 namespace keel::host {
 

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <boost/asio/steady_timer.hpp>
 
-#include "api/client.h"
+#include "client/client.h"
 #include "host/api/deadline.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"

@@ -1,8 +1,8 @@
 // Getting a request answered by a VM's holder, while the VM moves or fails over.
 #include <atomic>
 
-#include "api/client.h"
-#include "api/errors.h"
+#include "client/client.h"
+#include "client/errors.h"
 #include "host/api/forward.h"
 
 namespace keel::host {

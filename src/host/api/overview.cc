@@ -3,7 +3,7 @@
 #include "control/lost_hosts.h"
 #include "host/api/deadline.h"
 #include "host/gate_census.h"
-#include "protocol/life_record.h"
+#include "protocol/records/life_record.h"
 
 namespace keel::host {
 namespace {

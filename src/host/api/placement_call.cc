@@ -1,7 +1,7 @@
 #include "host/api/placement_call.h"
 
 #include "host/api/host_call.h"
-#include "protocol/wire_schema.h"
+#include "protocol/wire/wire_schema.h"
 
 namespace keel::host {
 

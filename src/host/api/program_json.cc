@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "api/client.h"
-#include "api/sha256.h"
+#include "client/client.h"
+#include "client/sha256.h"
 #include "host/api/root_program.h"
 #include "host/api/shares.h"
 #include "vm/loader.h"

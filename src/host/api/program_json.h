@@ -2,8 +2,8 @@
 #pragma once
 
 #include "host/api/environment.h"
-#include "protocol/program.h"
-#include "protocol/status.h"
+#include "protocol/program/program.h"
+#include "protocol/wire/status.h"
 
 namespace keel::host {
 

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <set>
 
-#include "api/client.h"
 #include "base/hash.h"
+#include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
 #include "host/api/program_json.h"

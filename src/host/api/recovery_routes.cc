@@ -3,7 +3,7 @@
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
-#include "protocol/salvage.h"
+#include "protocol/records/salvage.h"
 
 namespace keel::host {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "api/client.h"
+#include "client/client.h"
 #include "host/api/routes.h"
 #include "host/api/spool.h"
 #include "host/api/views.h"

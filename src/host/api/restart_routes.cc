@@ -3,9 +3,9 @@
 #include <random>
 #include <set>
 
-#include "api/client.h"
 #include "base/codec.h"
 #include "base/hash.h"
+#include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
 #include "host/api/root_program.h"

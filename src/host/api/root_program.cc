@@ -3,8 +3,8 @@
 #include "base/codec.h"
 #include "base/hash.h"
 #include "files/tree.h"
-#include "protocol/environment.h"
 #include "protocol/limits.h"
+#include "protocol/program/environment.h"
 #include "vm/loader.h"
 #include "vm/services.h"
 

@@ -3,7 +3,7 @@
 
 #include "files/parcel.h"
 #include "host/api/environment.h"
-#include "protocol/program.h"
+#include "protocol/program/program.h"
 
 namespace keel::host {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "api/errors.h"
+#include "client/errors.h"
 #include "host/api/forward.h"
 #include "protocol/limits.h"
 

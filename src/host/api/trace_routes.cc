@@ -1,5 +1,5 @@
 // What became of one instruction.
-#include "api/client.h"
+#include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"

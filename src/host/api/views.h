@@ -4,12 +4,12 @@
 #include <map>
 #include <set>
 
-#include "api/json.h"
+#include "client/json.h"
 #include "control/host_record.h"
 #include "control/unexplained.h"
-#include "lease/etcd_options.h"
-#include "protocol/record.h"
-#include "protocol/status.h"
+#include "etcd/etcd_options.h"
+#include "protocol/records/record.h"
+#include "protocol/wire/status.h"
 
 namespace keel::host {
 

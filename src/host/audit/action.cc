@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "api/audit_header.h"
-#include "api/sha256.h"
+#include "client/audit_header.h"
+#include "client/sha256.h"
 #include "host/api/forward.h"
 
 namespace keel::host {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "api/errors.h"
+#include "client/errors.h"
 #include "host/api/deadline.h"
 #include "host/audit/action.h"
 

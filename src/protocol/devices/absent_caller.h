@@ -5,11 +5,11 @@
 
 namespace keel::absent_caller {
 
-inline constexpr uint32_t kKind = 159;
-
-inline bool in(const DeviceState& state) { return state.extensions.contains({kKind, ""}); }
+inline bool in(const DeviceState& state) { return state.extensions.contains({extension::kAbsentCaller, ""}); }
 
 // The value is a message whose first field is true.
-inline device::Extension as_event(bool absent) { return {kKind, "", absent ? "\x08\x01" : ""}; }
+inline device::Extension as_event(bool absent) {
+  return {extension::kAbsentCaller, "", absent ? "\x08\x01" : ""};
+}
 
 }  // namespace keel::absent_caller

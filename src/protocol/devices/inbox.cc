@@ -5,8 +5,8 @@
 
 #include "base/hash.h"
 #include "protocol/devices/inbox_notes.h"
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {

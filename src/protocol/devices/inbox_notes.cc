@@ -27,10 +27,6 @@ KEEL_FIELDS(ReassignedNote, (1, reassigned));
 namespace inbox_notes {
 namespace {
 
-constexpr uint32_t kTagKind = 20;
-constexpr uint32_t kEndedKind = 21;
-constexpr uint32_t kReassignedKind = 22;
-
 constexpr int kTagsPerSweep = 3;  // More than each request adds, so that the sweep keeps up.
 constexpr size_t kMostEnded = 2 * limits::kOpenRequests;  // More than a guest can have open.
 
@@ -50,28 +46,28 @@ std::string text_of(const RequestKey& key) { return fmt::format("{}/{}", key.cli
 }  // namespace
 
 std::string tag_of(const DeviceState& state, const RequestKey& key) {
-  return read<TagNote>(state, kTagKind, text_of(key)).tag;
+  return read<TagNote>(state, extension::kTag, text_of(key)).tag;
 }
 
 void set_tag(Journal& journal, const RequestKey& key, const std::string& tag) {
-  if (tag.empty()) return erase(journal, kTagKind, text_of(key));
-  journal.record(
-      device::Extension{kTagKind, text_of(key), protobuf::encode(TagNote{key.client, key.number, tag})});
+  if (tag.empty()) return erase(journal, extension::kTag, text_of(key));
+  journal.record(device::Extension{extension::kTag, text_of(key),
+                                   protobuf::encode(TagNote{key.client, key.number, tag})});
 }
 
 void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(const RequestKey&)>& needed) {
   const auto& all = journal.state().extensions;
   for (int count = 0; count < kTagsPerSweep; ++count) {
-    const auto next = all.upper_bound({kTagKind, cursor});
-    if (next == all.end() || next->first.first != kTagKind) return cursor.clear();
+    const auto next = all.upper_bound({extension::kTag, cursor});
+    if (next == all.end() || next->first.first != extension::kTag) return cursor.clear();
     cursor = next->first.second;
-    const auto note = read<TagNote>(journal.state(), kTagKind, cursor);
-    if (!needed({note.client, note.number})) erase(journal, kTagKind, cursor);
+    const auto note = read<TagNote>(journal.state(), extension::kTag, cursor);
+    if (!needed({note.client, note.number})) erase(journal, extension::kTag, cursor);
   }
 }
 
 std::vector<uint64_t> ended_tickets(const DeviceState& state) {
-  return read<EndedNote>(state, kEndedKind, "").tickets;
+  return read<EndedNote>(state, extension::kEnded, "").tickets;
 }
 
 void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
@@ -79,20 +75,20 @@ void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
   std::vector<uint64_t> all = ended_tickets(journal.state());
   all.insert(all.end(), tickets.begin(), tickets.end());
   if (all.size() > kMostEnded) all.erase(all.begin(), all.end() - kMostEnded);
-  journal.record(device::Extension{kEndedKind, "", protobuf::encode(EndedNote{std::move(all)})});
+  journal.record(device::Extension{extension::kEnded, "", protobuf::encode(EndedNote{std::move(all)})});
 }
 
 std::vector<std::string> reassigned_names(const DeviceState& state) {
   std::vector<std::string> names;
-  for (auto next = state.extensions.lower_bound({kReassignedKind, ""});
-       next != state.extensions.end() && next->first.first == kReassignedKind; ++next)
+  for (auto next = state.extensions.lower_bound({extension::kReassigned, ""});
+       next != state.extensions.end() && next->first.first == extension::kReassigned; ++next)
     names.push_back(next->first.second);
   return names;
 }
 
 void set_reassigned(Journal& journal, const std::string& name, bool reassigned) {
-  if (!reassigned) return erase(journal, kReassignedKind, name);
-  journal.record(device::Extension{kReassignedKind, name, protobuf::encode(ReassignedNote{true})});
+  if (!reassigned) return erase(journal, extension::kReassigned, name);
+  journal.record(device::Extension{extension::kReassigned, name, protobuf::encode(ReassignedNote{true})});
 }
 
 }  // namespace inbox_notes

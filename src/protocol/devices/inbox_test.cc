@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {

@@ -4,8 +4,8 @@
 #pragma once
 
 #include "base/codec.h"
-#include "protocol/checkpoint.h"
 #include "protocol/devices/state.h"
+#include "protocol/wire/checkpoint.h"
 
 namespace keel {
 

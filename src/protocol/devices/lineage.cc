@@ -26,16 +26,13 @@ KEEL_FIELDS(lineage::Unstarted, (1, so), (2, last_restart));
 namespace keel::lineage {
 namespace {
 
-constexpr uint32_t kAncestorKind = 10;  // One for each, by id.
-constexpr uint32_t kUnstartedKind = 11;
-
 device::Extension extension_of(const Ancestor& ancestor) {
-  return {kAncestorKind, to_hex(ancestor.id.value), protobuf::encode(ancestor)};
+  return {extension::kAncestor, to_hex(ancestor.id.value), protobuf::encode(ancestor)};
 }
 
 bool has_ancestors(const DeviceState& state) {
-  const auto first = state.extensions.lower_bound({kAncestorKind, ""});
-  return first != state.extensions.end() && first->first.first == kAncestorKind;
+  const auto first = state.extensions.lower_bound({extension::kAncestor, ""});
+  return first != state.extensions.end() && first->first.first == extension::kAncestor;
 }
 
 std::string unstarted_value(const DeviceState& state) {
@@ -47,7 +44,7 @@ std::string unstarted_value(const DeviceState& state) {
 Ancestors of_original(const DeviceState& state) {
   Ancestors all;
   for (const auto& [name, value] : state.extensions) {
-    if (name.first != kAncestorKind) continue;
+    if (name.first != extension::kAncestor) continue;
     const Ancestor ancestor = protobuf::decode<Ancestor>(Bytes(std::string(value))).value_or(Ancestor{});
     if (ancestor.id && ancestor.id == state.origin->id) continue;
     // The acceptance was for that VM. Until it has used it up, a copy of it could repeat the same swaps.
@@ -75,15 +72,15 @@ device::Extension only_copy_of(VmId original, const std::map<std::string, uint64
 }
 
 void await_start(DeviceState& state) {
-  state.apply(device::Extension{kUnstartedKind, "", unstarted_value(state)});
+  state.apply(device::Extension{extension::kUnstarted, "", unstarted_value(state)});
 }
 
-bool awaits_start(const DeviceState& state) { return state.extensions.contains({kUnstartedKind, ""}); }
+bool awaits_start(const DeviceState& state) { return state.extensions.contains({extension::kUnstarted, ""}); }
 
-device::Extension started() { return {kUnstartedKind}; }
+device::Extension started() { return {extension::kUnstarted}; }
 
 bool as_imported(const DeviceState& state) {
-  return awaits_start(state) && state.extensions.at({kUnstartedKind, ""}) == unstarted_value(state);
+  return awaits_start(state) && state.extensions.at({extension::kUnstarted, ""}) == unstarted_value(state);
 }
 
 }  // namespace keel::lineage

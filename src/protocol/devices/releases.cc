@@ -1,8 +1,8 @@
 #include "protocol/devices/releases.h"
 
-#include "protocol/http_guest.h"
-#include "protocol/restart_policy.h"
-#include "protocol/wire_schema.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/wire/wire_schema.h"
 
 namespace keel {
 
@@ -20,11 +20,6 @@ KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
 KEEL_FIELDS(InterimProgress, (1, vm), (2, generation), (3, restart));
 
 namespace {
-
-constexpr uint32_t kReleasesKind = 3;
-constexpr uint32_t kRestartKind = 4;
-constexpr uint32_t kInterimKind = 25;
-constexpr uint32_t kClockKind = 30;
 
 bool valid(const Release& release) { return !release.executable || release.executable->valid(); }
 
@@ -69,10 +64,10 @@ device::Starting start_of(const Program& program, Duration up_after) {
   return {up_after};
 }
 
-bool has_releases(const DeviceState& state) { return state.extensions.contains({kReleasesKind, ""}); }
+bool has_releases(const DeviceState& state) { return state.extensions.contains({extension::kReleases, ""}); }
 
 Releases releases_in(const DeviceState& state) {
-  if (auto recorded = read<Releases>(state, kReleasesKind)) return std::move(*recorded);
+  if (auto recorded = read<Releases>(state, extension::kReleases)) return std::move(*recorded);
   if (!state.program) return {};
   Release release{.program = *state.program};
   restart_policy::set_count(release.program.environment, 0);
@@ -80,34 +75,37 @@ Releases releases_in(const DeviceState& state) {
 }
 
 std::optional<RestartProgress> restart_in(const DeviceState& state) {
-  return read<RestartProgress>(state, kRestartKind);
+  return read<RestartProgress>(state, extension::kRestart);
 }
 
 device::Extension as_event(const Releases& releases) {
-  return {kReleasesKind, "", protobuf::encode(releases)};
+  return {extension::kReleases, "", protobuf::encode(releases)};
 }
 
 device::Extension as_event(const std::optional<RestartProgress>& restart) {
-  return {kRestartKind, "", restart ? protobuf::encode(*restart) : ""};
+  return {extension::kRestart, "", restart ? protobuf::encode(*restart) : ""};
 }
 
 std::optional<InterimProgress> interim_restart_in(const DeviceState& state) {
-  return read<InterimProgress>(state, kInterimKind);
+  return read<InterimProgress>(state, extension::kInterim);
 }
 
 device::Extension as_event(const std::optional<InterimProgress>& interim) {
-  return {kInterimKind, "", interim ? protobuf::encode(*interim) : ""};
+  return {extension::kInterim, "", interim ? protobuf::encode(*interim) : ""};
 }
 
 GuestClock clock_in(const DeviceState& state) {
-  return read<GuestClock>(state, kClockKind).value_or(GuestClock{});
+  return read<GuestClock>(state, extension::kClock).value_or(GuestClock{});
 }
 
-device::Extension as_event(const GuestClock& clock) { return {kClockKind, "", protobuf::encode(clock)}; }
+device::Extension as_event(const GuestClock& clock) {
+  return {extension::kClock, "", protobuf::encode(clock)};
+}
 
 bool is_about_releases(const DeviceEvent& event) {
   const auto* extension = std::get_if<device::Extension>(&event);
-  return extension != nullptr && (extension->kind == kReleasesKind || extension->kind == kRestartKind);
+  return extension != nullptr &&
+         (extension->kind == extension::kReleases || extension->kind == extension::kRestart);
 }
 
 }  // namespace keel

@@ -5,9 +5,10 @@
 #include <deque>
 #include <map>
 
+#include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/replies.h"
 #include "protocol/ports/machine.h"
-#include "protocol/program.h"
+#include "protocol/program/program.h"
 
 namespace keel {
 

@@ -3,7 +3,7 @@
 
 #include "protocol/devices/journal.h"
 #include "protocol/devices/stream.h"
-#include "protocol/status.h"
+#include "protocol/wire/status.h"
 
 namespace keel {
 

@@ -25,12 +25,11 @@ namespace ties {
 namespace {
 
 // Its key is the size of all the notes before it, so the keys give both their order and their sum.
-constexpr uint32_t kTieKind = 150;
 constexpr size_t kNoteOverhead = 24;
 
 auto notes_in(const DeviceState& state) {
-  return std::ranges::subrange(state.extensions.lower_bound({kTieKind, ""}),
-                               state.extensions.lower_bound({kTieKind + 1, ""}));
+  return std::ranges::subrange(state.extensions.lower_bound({extension::kTie, ""}),
+                               state.extensions.lower_bound({extension::kTie + 1, ""}));
 }
 
 uint64_t offset_of(const std::string& key) {
@@ -47,11 +46,11 @@ void append(Journal& journal, const TieNote& note) {
   uint64_t end = 0;
   if (const auto notes = notes_in(journal.state()); !notes.empty())
     end = offset_of(notes.back().first.second) + notes.back().second.size() + kNoteOverhead;
-  journal.record(device::Extension{kTieKind, fmt::format("{:015x}", end), protobuf::encode(note)});
+  journal.record(device::Extension{extension::kTie, fmt::format("{:015x}", end), protobuf::encode(note)});
   for (;;) {
     std::string oldest = notes_in(journal.state()).front().first.second;
     if (end - offset_of(oldest) <= kBytes) return;
-    journal.record(device::Extension{kTieKind, std::move(oldest)});
+    journal.record(device::Extension{extension::kTie, std::move(oldest)});
   }
 }
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "protocol/devices/journal.h"
-#include "protocol/submission.h"
+#include "protocol/wire/submission.h"
 
 namespace keel::ties {
 

@@ -1,7 +1,7 @@
 #include "protocol/holder/activity.h"
 
 #include "base/hash.h"
-#include "protocol/submission.h"
+#include "protocol/wire/submission.h"
 
 namespace keel {
 

@@ -8,7 +8,7 @@
 #include "protocol/devices/ties.h"
 #include "protocol/holder/reply_tally.h"
 #include "protocol/ports/machine.h"
-#include "protocol/status.h"
+#include "protocol/wire/status.h"
 
 namespace keel {
 

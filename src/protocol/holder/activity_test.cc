@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/http_guest.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {

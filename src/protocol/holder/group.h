@@ -5,7 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "protocol/lease/held.h"
-#include "protocol/quorum.h"
+#include "protocol/records/quorum.h"
 #include "protocol/replica/feeder.h"
 
 namespace keel {

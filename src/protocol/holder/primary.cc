@@ -6,8 +6,8 @@
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/limits.h"
-#include "protocol/restart_policy.h"
-#include "protocol/secrets.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {

@@ -5,9 +5,9 @@
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
-#include "protocol/holder/headroom.h"
 #include "protocol/holder/pacer.h"
-#include "protocol/holder/program_trial.h"
+#include "protocol/program/headroom.h"
+#include "protocol/program/program_trial.h"
 
 namespace keel {
 

@@ -4,10 +4,10 @@
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/holder/primary.h"
-#include "protocol/http_guest.h"
 #include "protocol/limits.h"
-#include "protocol/restart_policy.h"
-#include "protocol/secrets.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {

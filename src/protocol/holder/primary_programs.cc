@@ -2,8 +2,8 @@
 #include <csignal>
 
 #include "protocol/holder/primary.h"
-#include "protocol/restart_policy.h"
-#include "protocol/secrets.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {

@@ -11,9 +11,9 @@
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/holder/primary.h"
-#include "protocol/http_guest.h"
-#include "protocol/restart_policy.h"
-#include "protocol/secrets.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {

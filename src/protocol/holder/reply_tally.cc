@@ -1,6 +1,6 @@
 #include "protocol/holder/reply_tally.h"
 
-#include "protocol/http_guest.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel {
 

@@ -4,8 +4,8 @@
 #include <deque>
 #include <set>
 
-#include "protocol/program.h"
-#include "protocol/status.h"
+#include "protocol/program/program.h"
+#include "protocol/wire/status.h"
 
 namespace keel {
 

@@ -1,6 +1,6 @@
 #include "protocol/node/burials.h"
 
-#include "protocol/quorum.h"
+#include "protocol/records/quorum.h"
 
 namespace keel {
 namespace {

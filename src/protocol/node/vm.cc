@@ -1,7 +1,7 @@
 // A VM's part in messages and ticks.
 #include "protocol/node/vm.h"
 
-#include "protocol/salvage.h"
+#include "protocol/records/salvage.h"
 
 namespace keel {
 namespace {

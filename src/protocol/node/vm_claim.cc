@@ -1,6 +1,6 @@
 // How a host comes to hold a VM, and how it ceases to.
 #include "protocol/node/vm.h"
-#include "protocol/salvage.h"
+#include "protocol/records/salvage.h"
 
 namespace keel {
 namespace {

@@ -1,7 +1,7 @@
 // The first step of a failover: decides when this host should claim a VM whose holder has gone silent.
 #pragma once
 
-#include "protocol/quorum.h"
+#include "protocol/records/quorum.h"
 #include "protocol/replica/replica.h"
 
 namespace keel {

@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "protocol/outlets.h"
+#include "protocol/program/outlets.h"
 
 namespace keel {
 

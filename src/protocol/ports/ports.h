@@ -5,13 +5,13 @@
 
 #include "protocol/event.h"
 #include "protocol/lease/pulse.h"
-#include "protocol/messages.h"
 #include "protocol/ports/evidence.h"
 #include "protocol/ports/lease_store.h"
 #include "protocol/ports/machine.h"
 #include "protocol/ports/outlet.h"
 #include "protocol/ports/store.h"
-#include "protocol/status.h"
+#include "protocol/wire/messages.h"
+#include "protocol/wire/status.h"
 
 namespace keel {
 

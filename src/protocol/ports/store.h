@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/checkpoint.h"
-#include "protocol/seating.h"
-#include "protocol/version.h"
+#include "protocol/records/seating.h"
+#include "protocol/wire/checkpoint.h"
+#include "protocol/wire/version.h"
 
 namespace keel {
 

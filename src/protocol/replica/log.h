@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/messages.h"
+#include "protocol/wire/messages.h"
 
 namespace keel {
 

@@ -8,7 +8,7 @@
 
 namespace keel::vm {
 
-// Runs once for each tracker, starting with a probe guest (guests/testing/probe.cc).
+// Runs once for each tracker, starting with a probe guest (lab/guests/testing/probe.cc).
 class MachineTest : public testing::TestWithParam<Tracker> {
  protected:
   void SetUp() override {

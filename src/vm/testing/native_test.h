@@ -1,4 +1,5 @@
-// Runs the scenarios of guests/testing/native*.cc in a VM that keeps being moved, and compares with Linux.
+// Runs the scenarios of lab/guests/testing/native*.cc in a VM that keeps being moved, and compares with
+// Linux.
 #pragma once
 
 #include <regex>

@@ -4,7 +4,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "kernel/services/http/reader.h"
-#include "protocol/http_guest.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel::kernel {
 

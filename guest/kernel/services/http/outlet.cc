@@ -13,7 +13,7 @@
 #include "kernel/services/http/swap_book.h"
 #include "kernel/signals.h"
 #include "kernel/threads.h"
-#include "protocol/outlets.h"
+#include "protocol/program/outlets.h"
 
 namespace keel::kernel {
 namespace {

@@ -1,0 +1,227 @@
+#include "cluster/local_server.h"
+
+#include <csignal>
+#include <thread>
+
+#include "base/bytes.h"
+#include "cluster/mirror.h"
+#include "cluster/usage.h"
+#include "protocol/timing.h"
+#include "setup/files.h"
+#include "setup/init.h"
+
+namespace keel::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double kEtcdSyncBytes = 4096;  // One of its syncs covers about a page of its log.
+constexpr double kLongestSyncS = 3600;   // Stands for a stall.
+constexpr Duration kAttachTimeout = 10s;
+constexpr char kNextDisk[] = "next-data";
+constexpr char kLostDisk[] = "lost-disk";  // Marks an etcd member that may have to rejoin.
+
+// NAME=`first`, followed by what this process was given.
+std::string prepend(const char* name, const std::string& first) {
+  const char* inherited = std::getenv(name);
+  bool alone = inherited == nullptr || *inherited == '\0';
+  return fmt::format("{}={}{}{}", name, first, alone ? "" : ":", alone ? "" : inherited);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<LocalServer>> LocalServer::create(const Server& server, const LocalOptions& options,
+                                                         bool isolated) {
+  std::unique_ptr<LocalServer> made(new LocalServer(server));
+  Command& command = made->command_;
+  command.arguments = {made->file("run")};
+  command.environment = {prepend("PATH", options.programs)};
+  if (server.kind == ServerKind::lease_member) {
+    // Lets a member be replaced at once, where etcd would want five quiet seconds first.
+    command.arguments.emplace_back("--strict-reconfig-check=false");
+    command.environment.emplace_back("NO_PROXY=*");
+    if (isolated) command.hosts_file = made->file("hosts");
+    return made;
+  }
+  if (server.kind == ServerKind::bank) {
+    std::ranges::copy(options.bank_arguments, std::back_inserter(command.arguments));
+  }
+  const fs::path queue = made->file("disk-queue");
+  made->disk_queue_.reset(DiskQueue::map(queue.c_str()));
+  if (!made->disk_queue_) return os_error("map " + queue.string());
+  made->disk_queue_->slow = false;
+  command.environment.insert(command.environment.end(),
+                             {fmt::format("{}={}", kDiskQueueVariable, queue.string()),
+                              // By name, since LD_PRELOAD cannot hold a path with a space.
+                              prepend("LD_PRELOAD", kSlowDiskLibrary),
+                              prepend("LD_LIBRARY_PATH", options.programs / kSlowDiskFolder),
+                              prepend("ASAN_OPTIONS", "verify_asan_link_order=0")});
+  return made;
+}
+
+fs::path evidence_of(const fs::path& folder) {
+  return load_host_config(folder / kHostConfigFile).map(evidence_file).value_or("");
+}
+
+void drop_memory(const fs::path& folder) {
+  const fs::path evidence = evidence_of(folder);
+  std::error_code ignored;
+  // A daemon that was killed as it wrote the file leaves a draft, with a longer name.
+  for (const fs::path& file : fs::directory_iterator(evidence.parent_path(), ignored)) {
+    if (file.native().starts_with(evidence.native())) fs::remove(file, ignored);
+  }
+}
+
+LocalServer::~LocalServer() {
+  process_.reset();
+  drop_memory(server_.data.parent_path());
+}
+
+bool LocalServer::off_under(const ServerEffects& effects) const {
+  return effects.crashed || (off_ && effects.freeze != Freeze::none);
+}
+
+void LocalServer::halt(const ServerEffects& effects) {
+  Freeze wanted = effects.crashed ? Freeze::all : effects.freeze;
+  if (effects.killed) wanted = std::max(wanted, Freeze::daemon);
+  if (down_ || wanted <= freeze_) return;
+  if (wanted == Freeze::all) {
+    process_->signal_group(SIGSTOP);
+  } else {
+    process_->signal_daemon(SIGSTOP);
+  }
+  freeze_ = wanted;
+}
+
+Result<> LocalServer::settle(const ServerEffects& effects) {
+  if (off_under(effects)) return stop(true);
+  if (effects.killed || (down_ && effects.freeze != Freeze::none)) return stop(false);
+  if (down_) KEEL_TRY(start());
+  thaw(effects.freeze);
+  return set_disk_rate(effects.disk_mib_per_s);
+}
+
+Result<> LocalServer::stop(bool machine) {
+  if (!down_) {
+    spent_ = usage();
+    spent_.overhead_bytes = 0;
+    process_->signal_daemon(SIGKILL);
+    down_ = true;
+  }
+  if (machine && !std::exchange(off_, true)) {
+    process_->signal_group(SIGKILL);
+    drop_memory(server_.data.parent_path());
+  }
+  return set_disk_rate(std::nullopt);
+}
+
+Result<> LocalServer::start() {
+  // As a service manager does, let the supervisor say that the daemon has ended.
+  if (process_ && !off_ && freeze_ != Freeze::all) process_->wait_until_exited(timing::kLongestLease);
+  process_.reset();                                   // Its ports and locks are free only once it has gone.
+  if (off_) drop_memory(server_.data.parent_path());  // Its last system call may have made the file anew.
+  if (exists(file(kNextDisk))) KEEL_TRY(move_file(file(kNextDisk), server_.data));
+  Command command = command_;
+  if (exists(file(kLostDisk)) && !exists(server_.data / "member" / "wal")) {
+    fs::remove_all(server_.data);
+    command.arguments.front() = file("rejoin");
+  }
+  auto started = Process::start(command, server_.log);
+  if (!started) return pass_on(started);
+  process_ = std::move(*started);
+  down_ = off_ = false;
+  freeze_ = Freeze::none;
+  return {};
+}
+
+void LocalServer::thaw(Freeze wanted) {
+  if (wanted >= freeze_) return;
+  if (wanted == Freeze::none) {
+    process_->signal_group(SIGCONT);
+  } else {
+    for (pid_t runner : process_->children()) kill(runner, SIGCONT);
+  }
+  freeze_ = wanted;
+}
+
+Result<> LocalServer::set_disk_rate(std::optional<double> mib_per_s) {
+  if (mib_per_s == disk_mib_per_s_) return {};
+  tracer_.reset();
+  if (disk_queue_) {
+    disk_queue_->busy_until_ns = 0;
+    disk_queue_->bytes_per_s = static_cast<int64_t>(std::min(mib_per_s.value_or(0) * MiB, 1e15));
+    disk_queue_->slow = mib_per_s.has_value();
+  } else if (mib_per_s) {
+    KEEL_TRY(delay_syncs(*mib_per_s));
+  }
+  disk_mib_per_s_ = mib_per_s;
+  return {};
+}
+
+// etcd is written in Go and calls no C library, so a tracer has to hold its system calls.
+Result<> LocalServer::delay_syncs(double mib_per_s) {
+  double delay_s =
+      mib_per_s > 0 ? std::min(kEtcdSyncBytes / (mib_per_s * MiB), kLongestSyncS) : kLongestSyncS;
+  const fs::path log = file("strace.log");
+  fs::remove(log);
+  auto tracer = Process::start(
+      {.arguments = {"strace", "-f", "-o", "/dev/null", "-p", std::to_string(process_->pid()),
+                     "--trace=fsync,fdatasync",
+                     fmt::format("--inject=fsync,fdatasync:delay_enter={:.0f}", delay_s * 1e6 + 1)}},
+      log);
+  if (!tracer) return pass_on(tracer);
+  for (Time limit = Time::clock::now() + kAttachTimeout;
+       read_text(log).find(" attached") == std::string::npos;) {
+    if (process_->exited()) return {};
+    if ((*tracer)->exited() || Time::clock::now() > limit) {
+      return fail(Errc::io, "cannot trace {}: {}", server_.name, read_text(log));
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  tracer_ = std::move(*tracer);
+  return {};
+}
+
+Result<> LocalServer::replace_disk(const fs::path& copy, Trash& trash) {
+  KEEL_TRY(trash.throw_away(server_.data));
+  KEEL_TRY(trash.throw_away(file(kNextDisk)));
+  // It goes into place at the next start, since the killed process may still be finishing a system call.
+  return copy.empty() ? Result<>() : move_file(copy, file(kNextDisk));
+}
+
+Result<> LocalServer::set_rejoining(bool rejoining) {
+  if (rejoining) return replace_file(file(kLostDisk), "");
+  fs::remove(file(kLostDisk));
+  return {};
+}
+
+Result<> LocalServer::restore_by_etcd(const fs::path& saved, const std::string& label, Trash& trash) {
+  process_.reset();
+  KEEL_TRY(replace_disk({}, trash));
+  KEEL_TRY(run({.arguments = {file("restore"), saved, label}, .hosts_file = command_.hosts_file}));
+  return trash.throw_away(file("data.before-" + label));
+}
+
+Result<> LocalServer::copy_disk(const fs::path& copy) const {
+  if (exists(file(kNextDisk))) return mirror(file(kNextDisk), copy);
+  if (!exists(server_.data)) return make_directory(copy);
+  if (process_) process_->wait_until_stopped();
+  return mirror(server_.data, copy);
+}
+
+ServerStatus LocalServer::status() const {
+  if (down_) return {ServerState::crashed};
+  if (process_->exited()) {
+    const bool yielded = runs_keeld(server_.kind) && process_->exited_with(kYielded);
+    return {yielded ? ServerState::yielded : ServerState::exited};
+  }
+  return {freeze_ == Freeze::none ? ServerState::up : ServerState::paused, process_->pid()};
+}
+
+Usage LocalServer::usage() const {
+  Usage usage = spent_;
+  if (!down_) add_usage(*process_, usage);
+  return usage;
+}
+
+}  // namespace keel::cluster

@@ -1,0 +1,123 @@
+// A blocking client of the HTTP API (docs/http-api.md), for commands and tools.
+#pragma once
+
+#include <memory>
+
+#include "client/json.h"
+#include "config/profile.h"
+#include "net/http_client.h"
+
+namespace keel {
+
+struct VmSpec {
+  std::string name;
+  std::string program;  // The executable's bytes.
+  uint64_t memory_mib = 0;
+  uint64_t disk_mib = 0;
+  std::vector<std::string> arguments;  // After the program's name.
+  std::vector<std::string> hosts;      // Three, the primary first; or none, to let the cluster choose.
+  std::string program_name;            // To be shown.
+  std::optional<Duration> up_after;    // In place of the cluster's default.
+  Json environment = Json::object();   // Variables to set, or with null to remove.
+  bool has_root = false;               // `program` is then a tar archive, and `program_name` a path.
+  std::optional<uint16_t> http_port;   // 0 for none.
+  std::optional<std::string> outlets;  // With commas between.
+  std::optional<std::string> restart;  // The policy.
+  Json secrets = Json::object();       // Like `environment`.
+  Json labels = Json::object();
+  std::optional<std::string> health;          // A path, or empty for none.
+  std::optional<std::string> differences_of;  // A root's id, if `program` is its parcel (files/parcel.h).
+  std::optional<Duration> start_within;       // For a program with a port to listen there.
+};
+
+struct RestartOptions {
+  bool keep_arguments = false;
+  std::optional<Duration> finish_within;
+  bool spare_requests = false;  // Errc::busy, in place of abandoning any that are open after that.
+  Duration timeout{};
+  std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
+  bool once = false;              // A job that has finished does not run again. It needs level 6.
+  bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
+};
+
+struct Reply {
+  std::string body;
+  HostId primary;
+};
+
+// For one thread at a time; make one for each thread. A status other than 2xx comes back as its Error.
+class ApiClient {
+ public:
+  static Result<ApiClient> open(const Profile& profile);
+  ApiClient(const Profile& profile, Tls tls);  // The profile must list a host.
+  ApiClient(ApiClient&&) noexcept;
+  ~ApiClient();
+
+  // Asks any host. It stays with one while that answers, and leaves a dead or frozen one within a second, to
+  // repeat the call on another. Once a change may have reached some host, any failure is Errc::unknown.
+  Result<HttpResponse> call(const HttpCall& call);
+  // The same for a call that would run again: it goes to one host, once.
+  Result<HttpResponse> call_once(const HttpCall& call);
+  // Whether an attempt at the last of those calls went unanswered, and may have taken effect too.
+  bool was_in_doubt() const;
+  // Asks this host alone: whether or not the profile lists it. `route` is what follows
+  // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
+  Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});
+
+  // Leaves the host that has been answering, as when it lacks the lease store.
+  void change_host();
+  // The next calls go to a host of the newest release, if the profile lists one that is up.
+  void prefer_newest_hosts();
+
+  Result<Json> get(std::string target);
+  // A host that is cut from the VM's primary does not know its state, so another is asked then.
+  Result<Json> get_vm(std::string_view vm);
+  Result<Json> json(std::string method, std::string target);
+  Result<Json> get_from(const HostId& host, std::string_view route);
+
+  // Returns the VM once its record exists; it runs a moment later.
+  Result<Json> create_vm(const VmSpec& spec);
+  // Returns once the new program is up, or has failed. The sizes, hosts and labels of `spec` are ignored.
+  Result<Json> restart_vm(const VmSpec& spec, const RestartOptions& options);
+  // The same for a release that the VM keeps. Nothing is done if it runs that already.
+  Result<Json> restart_back(std::string_view vm, uint64_t release, const RestartOptions& options);
+  Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
+                       std::optional<uint64_t> disk_mib);
+  // A host gives up by itself after 15 s, unless the VM is restarting.
+  Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
+                       Duration timeout = 300s, const HttpFields& parameters = {},
+                       const HttpFields& headers = {});
+
+  const Tls& tls() const { return tls_; }
+
+ private:
+  class Session;
+
+  Tls tls_;
+  std::unique_ptr<Session> session_;
+};
+
+// The VM has committed this as the result of the restart's `request`, whichever attempt brought it.
+bool is_failed_restart(const Error& error);
+Result<Json> body_json(const HttpResponse& response);
+std::string vm_target(std::string_view vm);
+std::string inbox_target(std::string_view vm, std::string_view client, uint64_t number);
+// Guest arguments as the value of the `argv` parameter: each is followed by a zero byte, and all is escaped.
+std::string argv_parameter(const std::vector<std::string>& arguments);
+// The reverse, once the escapes are undone.
+Result<std::vector<std::string>> split_arguments(std::string_view argv);
+
+// On each reply from an inbox: the host that runs the VM, and its API address.
+inline constexpr const char* kPrimaryHeader = "keel-primary";
+inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
+inline constexpr const char* kCursorHeader = "keel-cursor";
+// On a request to an inbox: tells it from another that has drawn the same number.
+inline constexpr const char* kTagHeader = "keel-tag";
+// On an export. The last is also on a request to an inbox that is meant for that VM alone.
+inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
+inline constexpr const char* kGenerationHeader = "keel-generation";
+inline constexpr const char* kVmIdHeader = "keel-vm-id";
+// On a drain's later calls. An older host ignores it, where it would refuse a parameter.
+inline constexpr const char* kFollowsHeader = "keel-follows";
+
+}  // namespace keel

@@ -1,0 +1,35 @@
+// The kinds of device::Extension. State images hold these numbers for good, so none is changed or used again.
+#pragma once
+
+#include <cstdint>
+
+namespace keel::extension {
+
+// New kinds take their numbers from the range of their subject in wire_schema.h.
+enum Kind : uint32_t {
+  // Programs and their restarts.
+  kGuestSizes = 1,
+  kRetiredSecrets = 2,
+  kReleases = 3,
+  kRestart = 4,
+  kInterim = 25,
+  kClock = 30,
+  kAbsentCaller = 159,
+
+  // Admission.
+  kMeasure = 5,
+
+  // Copies.
+  kAncestor = 10,  // One for each, by id.
+  kUnstarted = 11,
+
+  // The inbox.
+  kTag = 20,
+  kEnded = 21,
+  kReassigned = 22,
+
+  // Outlets.
+  kTie = 150,
+};
+
+}  // namespace keel::extension

@@ -1,0 +1,86 @@
+// What hosts and the guest's kernel agree on for a VM that serves HTTP. VMs outlive releases, so none of it
+// may change.
+#pragma once
+
+#include <algorithm>
+#include <charconv>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "protocol/program/environment.h"
+
+namespace keel::http_guest {
+
+// These are in the program's environment, where the kernel reads them too.
+inline constexpr const char* kPortVariable = "KEEL_HTTP_PORT";
+inline constexpr const char* kOutletVariable = "KEEL_OUTLET_URL";
+inline constexpr const char* kHealthVariable = "KEEL_HEALTH_PATH";
+inline constexpr uint16_t kOutletPort = 4;            // No service is assigned to it.
+inline constexpr const char* kOutletPath = "/swaps";  // The first outlet's. With /NAME after it, any one's.
+
+inline std::string outlet_url() { return "http://127.0.0.1:" + std::to_string(kOutletPort) + kOutletPath; }
+
+// 0 if the environment names none.
+inline uint16_t port_in(const Environment& environment) {
+  return std::strtoul(variable_in(environment, kPortVariable).value_or("").c_str(), nullptr, 10);
+}
+
+struct Request {
+  std::string method = "POST";
+  std::string path = "/";  // With any query.
+  std::string content_type;
+  std::string_view body;
+
+  bool operator==(const Request&) const = default;
+
+  // Whether the parts can go into a request's head without adding to it.
+  bool valid() const {
+    const auto all_within = [](std::string_view text, char least, char most) {
+      return std::ranges::all_of(text, [=](char c) { return c >= least && c <= most; });
+    };
+    return !method.empty() && all_within(method, 'A', 'Z') && path.starts_with('/') &&
+           all_within(path, '!', '~') && all_within(content_type, ' ', '~');
+  }
+};
+
+// The inbox carries only bodies. One that begins like this has the other parts next, each on a line.
+inline constexpr std::string_view kMark{"\0keel-http\x9d\x3b\xe1\x57\n", 15};
+
+// A POST to / is its body alone, unless that could be mistaken for something else.
+inline std::string wrap(const Request& request) {
+  if (request == Request{.body = request.body} && !request.body.starts_with(kMark))
+    return std::string(request.body);
+  return std::string(kMark) + request.method + '\n' + request.path + '\n' + request.content_type + '\n' +
+         std::string(request.body);
+}
+
+inline std::string health_check(std::string path) { return wrap({.method = "GET", .path = std::move(path)}); }
+
+// Of a reply; 0 if it has none.
+inline int status_of(std::string_view reply) {
+  constexpr size_t kBefore = std::string_view("HTTP/1.1 ").size();
+  int status = 0;
+  if (reply.size() >= kBefore + 3) std::from_chars(&reply[kBefore], &reply[kBefore] + 3, status);
+  return status;
+}
+
+// Whether the kernel wrote this reply in the program's place.
+inline bool is_by_keel(std::string_view reply) {
+  return reply.substr(0, reply.find("\r\n\r\n")).find("\r\nKeel-Error:") != std::string_view::npos;
+}
+
+inline std::optional<Request> unwrap(std::string_view body) {
+  Request request{.body = body};
+  if (!body.starts_with(kMark)) return request;
+  request.body.remove_prefix(kMark.size());
+  for (std::string* part : {&request.method, &request.path, &request.content_type}) {
+    const size_t end = request.body.find('\n');
+    if (end == std::string_view::npos) return std::nullopt;
+    *part = request.body.substr(0, end);
+    request.body.remove_prefix(end + 1);
+  }
+  return request.valid() ? std::optional(request) : std::nullopt;
+}
+
+}  // namespace keel::http_guest

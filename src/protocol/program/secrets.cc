@@ -1,0 +1,106 @@
+#include "protocol/program/secrets.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/protobuf.h"
+#include "protocol/devices/releases.h"
+
+namespace keel {
+
+struct RetiredSecrets {
+  std::vector<std::string> values;
+};
+KEEL_FIELDS(RetiredSecrets, (1, values));
+
+namespace {
+
+using Values = std::vector<std::string>;
+
+constexpr size_t kAsterisks = 8;
+constexpr size_t kMostRetiredBytes = 128 * KiB;
+
+void add_values(Values& values, const Environment& environment) {
+  for (auto& [name, value] : secrets_in(environment)) values.push_back(std::move(value));
+}
+
+Values retired_in(const DeviceState& state) {
+  const auto found = state.extensions.find({extension::kRetiredSecrets, ""});
+  if (found == state.extensions.end()) return {};
+  return protobuf::decode<RetiredSecrets>(Bytes(std::string(found->second)))
+      .value_or(RetiredSecrets{})
+      .values;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> secrets_in(const Environment& environment) {
+  std::map<std::string, std::string> secrets;
+  const std::string names = variable_in(environment, kSecretsVariable).value_or("");
+  for (const auto name : std::views::split(names, ',')) secrets[{name.begin(), name.end()}];
+  for (const std::string& text : environment) {
+    const size_t equals = text.find('=');
+    if (const auto secret = secrets.find(text.substr(0, equals)); secret != secrets.end())
+      secret->second = text.substr(equals + 1);
+  }
+  return secrets;
+}
+
+Secrets::Secrets(const DeviceState& state, const Environment& more) : values_(retired_in(state)) {
+  add_values(values_, more);
+  if (state.program) add_values(values_, state.program->environment);
+  if (const auto previous = releases_in(state).previous) add_values(values_, previous->program.environment);
+  std::erase(values_, "");
+  std::ranges::sort(values_);
+}
+
+// A value that begins the text also begins the last one that does not sort after it.
+size_t Secrets::longest_at_start(std::string_view text) const {
+  for (auto after = values_.end(); !text.empty();) {
+    after = std::upper_bound(values_.begin(), after, text);
+    if (after == values_.begin()) break;
+    const std::string& value = *--after;
+    if (text.starts_with(value)) return value.size();
+    text = text.substr(0, std::ranges::mismatch(text, value).in1 - text.begin());
+  }
+  return 0;
+}
+
+std::string Secrets::hide(std::string_view text) const {
+  std::string shown;
+  size_t hidden_until = 0;  // One may begin inside another, and reach past it.
+  for (size_t at = 0; at < text.size(); ++at) {
+    const size_t size = longest_at_start(text.substr(at));
+    if (at >= hidden_until) size > 0 ? shown.append(std::min(size, kAsterisks), '*') : shown += text[at];
+    hidden_until = std::max(hidden_until, at + size);
+  }
+  return shown;
+}
+
+std::set<std::string> Secrets::found_in(std::string_view text) const {
+  std::set<std::string> found;
+  for (; !text.empty(); text.remove_prefix(1)) {
+    if (const size_t size = longest_at_start(text)) found.emplace(text.substr(0, size));
+  }
+  return found;
+}
+
+std::optional<device::Extension> retire_secrets(const DeviceState& state) {
+  const Values before = retired_in(state);
+  RetiredSecrets retired;
+  if (state.program) add_values(retired.values, state.program->environment);
+  if (!before.empty()) {
+    std::set<std::string> quoted =
+        Secrets(state).found_in(state.console + std::string(state.replies.save().records.view()));
+    for (const std::string& value : retired.values) quoted.erase(value);
+    retired.values.insert(retired.values.end(), quoted.begin(), quoted.end());
+  }
+  size_t bytes = 0;
+  std::erase_if(retired.values,
+                [&](const std::string& value) { return (bytes += value.size()) > kMostRetiredBytes; });
+  if (retired.values == before) return std::nullopt;
+  return device::Extension{extension::kRetiredSecrets, "",
+                           retired.values.empty() ? "" : protobuf::encode(retired)};
+}
+
+}  // namespace keel

@@ -1,0 +1,43 @@
+// A secret is a variable of the program whose value Keel never shows.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/devices/state.h"
+#include "protocol/program/environment.h"
+
+namespace keel {
+
+// In a program's environment: the names of those variables, with commas between.
+inline constexpr const char* kSecretsVariable = "KEEL_SECRETS";
+
+// By name.
+std::map<std::string, std::string> secrets_in(const Environment& environment);
+
+class Secrets {
+ public:
+  Secrets() = default;
+  // Those of the VM's program and its kept releases, any that it has retired, and those in `more`.
+  explicit Secrets(const DeviceState& state, const Environment& more = {});
+
+  // Puts asterisks wherever `text` has one. It never grows.
+  std::string hide(std::string_view text) const;
+  // Those that it has.
+  std::set<std::string> found_in(std::string_view text) const;
+
+ private:
+  size_t longest_at_start(std::string_view text) const;
+
+  std::vector<std::string> values_;  // Sorted. None is empty.
+};
+
+// For one text. To hide them in many, keep a Secrets.
+inline std::string without_secrets(std::string_view text, const DeviceState& state) {
+  return Secrets(state).hide(text);
+}
+// The console and the replies outlast a program. This remembers the secrets of the one that is ending, and
+// older ones only while those texts still have them. Nothing if that is as it was.
+std::optional<device::Extension> retire_secrets(const DeviceState& state);
+
+}  // namespace keel

@@ -1,0 +1,96 @@
+#include "protocol/records/salvage.h"
+
+#include <algorithm>
+
+namespace keel {
+namespace {
+
+const ReplicaStatus* replica_in(const HostReport& report, VmId vm) {
+  const auto found = std::ranges::find(report.replicas, vm, &ReplicaStatus::vm);
+  return found == report.replicas.end() ? nullptr : &*found;
+}
+
+// Empty if the member votes and is whole.
+std::string defect(const Member& member, VmId vm, const std::map<HostId, HostReport>& reports) {
+  const auto report = reports.find(member.host);
+  if (report == reports.end()) return "it does not answer";
+  if (!report->second.trouble.empty()) return report->second.trouble;
+  const ReplicaStatus* replica = replica_in(report->second, vm);
+  if (replica == nullptr || replica->id != member.replica) return "its replica was lost";
+  if (!replica->copying) return "";
+  return fmt::format("its replica, at checkpoint {}, is damaged, or half copied", replica->vouches_for);
+}
+
+bool holds_majority(const HostReport& report, const VmRecord& record) {
+  const auto answers = [](const FollowerStatus& replica) {
+    return replica.member && replica.state != ReplicaState::unreachable;
+  };
+  return std::ranges::any_of(report.vms, [&](const VmStatus& held) {
+    return held.id == record.id &&
+           2 * std::ranges::count_if(held.replicas, answers) > std::ssize(record.members);
+  });
+}
+
+// Not 0 if a majority answers, but has gone back.
+CheckpointNumber lost_commit(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
+  const auto report = reports.find(record.holder);
+  const ReplicaStatus* replica = report == reports.end() ? nullptr : replica_in(report->second, record.id);
+  return replica == nullptr ? 0 : replica->lost_commit;
+}
+
+// A forced recovery would give up its log, although every page may yet be found.
+Result<> check_none_is_mending(const VmRecord& record, const std::map<HostId, HostReport>& reports,
+                               const ReplicaStatus& chosen) {
+  for (const auto& [host, report] : reports) {
+    const ReplicaStatus* replica = replica_in(report, record.id);
+    if (replica != nullptr && replica->mending &&
+        std::tie(replica->stamp, replica->vouches_for) > std::tie(chosen.stamp, chosen.vouches_for)) {
+      return fail(Errc::conflict,
+                  "the freshest replica of {} is damaged, and {} is mending it: try again in a minute",
+                  record.name, host);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaStatus& replica) {
+  return replica.stamp != record.generation || !record.has_member(host, replica.id);
+}
+
+Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
+  const CheckpointNumber lost = lost_commit(record, reports);
+  Salvage plan{.holder_is_stuck = lost != 0};
+  for (const Member& member : record.members) {
+    std::string why = defect(member, record.id, reports);
+    if (why.empty() && lost != 0) why = fmt::format("it lacks checkpoint {}, which was committed", lost);
+    if (!why.empty()) plan.given_up[member.host] = why;
+  }
+  const auto is_held = [&](const auto& report) { return holds_majority(report.second, record); };
+  if (2 * plan.given_up.size() < record.members.size() ||
+      (lost == 0 && std::ranges::any_of(reports, is_held))) {
+    return fail(Errc::conflict, "a majority of the replicas of {} answer, so it needs no force", record.name);
+  }
+  for (const auto& [host, report] : reports) {
+    const ReplicaStatus* replica = replica_in(report, record.id);
+    if (replica == nullptr || replica->copying || !replica->stamp || !report.trouble.empty()) continue;
+    // A paused primary goes on renewing its lease at the others, so none of them could take over.
+    const bool fresher = replica->freshness() > plan.replica.freshness();
+    if (fresher || (replica->freshness() == plan.replica.freshness() && host == record.holder))
+      std::tie(plan.survivor, plan.replica) = std::tie(host, *replica);
+  }
+  if (const Result<> settled = check_none_is_mending(record, reports, plan.replica); !settled)
+    return pass_on(settled);
+  if (!plan.survivor) {
+    return fail(
+        Errc::conflict,
+        "no host that answers has a whole replica of {}: start one that has, or else import an export",
+        record.name);
+  }
+  plan.given_up.erase(plan.survivor);
+  plan.in_doubt = may_have_forked(record, plan.survivor, plan.replica);
+  return plan;
+}
+
+}  // namespace keel

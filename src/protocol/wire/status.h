@@ -1,0 +1,197 @@
+// What a host says about itself, for operators and the controller.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/ports/machine.h"
+#include "protocol/ports/store.h"
+#include "protocol/records/life_record.h"
+#include "protocol/records/record.h"
+#include "protocol/records/seating.h"
+
+namespace keel {
+
+enum class VmState : uint8_t {
+  starting,  // Being created, taken over or handed over.
+  running,
+  paused,   // Waiting for a quorum.
+  stopped,  // By an operator.
+  exited,   // The guest ended or crashed.
+  halted,   // Going on could lose or repeat an instruction.
+};
+
+enum class ReplicaState : uint8_t {
+  current,      // Within half a second of the holder, applying included.
+  behind,       // Following the log, but too slowly to be waited for.
+  copying,      // Catching up page by page.
+  unreachable,  // Silent, or its disk is out of service.
+};
+
+std::string_view to_string(VmState state);
+std::string_view to_string(ReplicaState state);
+
+// One replica, as its VM's holder sees it.
+struct FollowerStatus {
+  HostId host;
+  bool member = false;  // False for a replica that is joining.
+  ReplicaState state = ReplicaState::unreachable;
+  CheckpointNumber durable = 0;
+  CheckpointNumber applied = 0;
+  uint32_t copy_pass = 0;     // Of the present or the latest catch-up; 0 if there was none.
+  double copy_share = 0;      // How much of that pass is done.
+  uint64_t copied_bytes = 0;  // By all passes.
+};
+
+struct ProgramStatus {
+  std::string name;
+  std::string sha256;
+  std::optional<std::vector<std::string>> arguments;  // They can be large, so only in a report on one VM.
+  bool up = false;
+  std::vector<std::string> environment;  // Only with the arguments.
+  bool outgrown = false;                 // The VM has grown since it was loaded.
+  uint64_t restarts = 0;                 // By its policy.
+  uint64_t release = 0;                  // 0 below level 5.
+  uint64_t previous = 0;                 // 0 unless that release is kept.
+  bool kept = false;                     // The cluster could start this release again.
+  bool knows_root = false;               // As in Release.
+};
+
+// Who wrote an HTTP service's reply that has a status of 500 or more.
+enum class ServiceError : uint8_t { by_program, by_keel };
+
+// Of an HTTP service: the latest replies that its present program has given under this primary.
+struct LatestReplies {
+  uint32_t count = 0;
+  uint32_t errors = 0;       // Those with a status of 500 or more.
+  uint32_t by_keel = 0;      // The errors that Keel wrote, because the program gave no usable response.
+  uint32_t since_error = 0;  // How many came after the last error.
+
+  // Most were errors, and nothing shows that it has recovered.
+  bool failing() const { return 2 * errors > count && since_error < 10; }
+};
+
+std::string to_string(const LatestReplies& latest);
+
+// Over the last two seconds or so.
+struct Usage {
+  double requests_per_s = 0;
+  double mean_wait_ms = 0;  // From a request's arrival to the commit of its reply.
+  double longest_wait_ms = 0;
+  double cpu_share = 0;    // Of one core, by the guest and its runner.
+  double bytes_per_s = 0;  // Of committed checkpoints.
+  double errors_per_s = 0;
+  LatestReplies latest;  // However long ago they were.
+};
+
+// A VM's stream at one outlet.
+struct StreamStatus {
+  std::string outlet;
+  uint64_t issued = 0;
+  uint64_t answered = 0;
+  bool checked = false;  // The service agrees with the checkpoint that this holder adopted.
+  std::string trouble;   // Why its swaps wait.
+};
+
+// A VM, as its holder sees it.
+struct VmStatus {
+  std::string name;
+  VmId id;
+  Generation generation;
+  VmState state = VmState::starting;
+  std::string reason;  // Why it is not running, or why its output waits.
+  std::optional<GuestExit> exit;
+  bool fully_protected = false;  // Three members, all current.
+  CheckpointNumber last = 0;
+  CheckpointNumber committed = 0;
+  std::vector<FollowerStatus> replicas;
+  uint64_t swaps_issued = 0;
+  uint64_t swaps_answered = 0;
+  uint64_t open_requests = 0;
+  bool stream_checked = false;           // Each of `streams` is.
+  std::optional<ProgramStatus> program;  // Nothing during a takeover, or if the VM did not record it.
+  std::vector<StreamStatus> streams;     // Those in use. The counts above are of all that it has had.
+  Usage usage;
+  std::string restarting;          // The phase, if it is.
+  uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
+  uint64_t stuck_requests = 0;     // and those older than a client's wait.
+  std::optional<bool> old_kernel;  // Nothing until this holder has looked.
+  std::string restart_failure;     // Why the latest restart failed, unless another is under way.
+};
+
+// How much a replica's log is worth in a takeover.
+struct Freshness {
+  Generation stamp;
+  CheckpointNumber last = 0;
+  bool whole = false;  // Not in mid-copy, so it can be a source.
+
+  auto operator<=>(const Freshness&) const = default;
+};
+
+// A replica, as its own host sees it.
+struct ReplicaStatus {
+  std::string name;
+  VmId vm;
+  ReplicaId id;
+  Generation promised;
+  Generation stamp;
+  Position last;
+  CheckpointNumber applied = 0;
+  bool copying = false;
+  std::string waiting;               // When its holder is silent: why this host has not taken over.
+  CheckpointNumber vouches_for = 0;  // `last`, or in mid-copy what that was before.
+  ImageSizes sizes;
+  bool suspect = false;  // Its host has restarted, and nothing shows yet that its disk is not an old copy.
+  // Its takeover waits only because of suspects, until these members return or are declared lost.
+  std::vector<HostId> awaited;
+  bool outdated_record = false;  // The external service has seen a later generation than the record has.
+  uint64_t roster = 0;           // The latest that a holder has told it of.
+  RunChange run_change;
+  HostId promised_to;
+  std::vector<Seat> members;   // Under that roster. An older host does not say.
+  std::vector<Seat> proposed;  // A change of members whose outcome it has not heard.
+  bool mending = false;        // It is damaged, and may yet be whole with all of its log.
+  // Its host's takeover waits for this checkpoint, which was committed and which a quorum lacks.
+  CheckpointNumber lost_commit = 0;
+
+  Freshness freshness() const { return {stamp, vouches_for, !copying}; }
+};
+
+// Whether the replica holds data of a VM that `record` does not account for. `record` is the one under the
+// replica's name, or null, and must have been read after the replica was reported.
+bool unexplained(const ReplicaStatus& replica, const VmRecord* record);
+
+inline constexpr uint64_t kLeastFreeDisk = 64 * MiB;
+
+struct OutletReach {
+  std::string outlet;
+  Duration unanswered_for{};
+};
+
+struct HostReport {
+  std::string trouble;  // Empty while the host votes; otherwise why it does not.
+  bool leaving = false;
+  uint64_t free_disk_bytes = 0;
+  std::vector<VmStatus> vms;
+  std::vector<ReplicaStatus> replicas;
+  // For a rebuild of the lease store.
+  bool may_hold_still = false;  // Its disk works, and it is not shutting down.
+  Era era;                      // The latest that it has lived in.
+  // Those that it remembers: all of them while it holds still, or that of the one VM it was asked about.
+  std::vector<VmRecord> records;
+  bool runner_fails = false;  // It lately could not run a guest.
+  // Replicas of the one name that it was asked about, which this life dropped while they were
+  // not suspect.
+  std::vector<ReplicaId> dropped;
+  Life life;
+  bool disk_stalled = false;  // It still votes, but finishes no write.
+  std::vector<OutletReach> outlets;
+  bool lacks_lease_store = false;
+
+  std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
+  bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }
+};
+
+}  // namespace keel

@@ -1,0 +1,7 @@
+#include "protocol/wire/version.h"
+
+namespace keel {
+
+Versions own_versions() { return {.oldest = 4, .newest = 7}; }
+
+}  // namespace keel

@@ -1,0 +1,55 @@
+#include "protocol/wire/wire.h"
+
+#include "base/overloaded.h"
+#include "protocol/wire/wire_schema.h"
+
+namespace keel {
+
+Flow flow_of(const Message& message) {
+  // VM ids are random, so these small numbers name no VM's flow.
+  enum : uint64_t { kProbes = 1, kInbox, kReports };
+  const auto copy = [](const Route& route) { return Flow{Lane::data, ~route.vm.value, true}; };
+  return std::visit(Overloaded{
+                        [](const Append& append) {
+                          return Flow{Lane::data, append.route.vm.value};
+                        },
+                        [](const DataProbe&) {
+                          return Flow{Lane::data, kProbes};
+                        },
+                        [](const Sounding&) {
+                          return Flow{Lane::data, kProbes};
+                        },
+                        [](const Submit&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Submitted&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        // Neither may pass the Submit or the Submitted that it is about.
+                        [](const Remind&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Missing&) {
+                          return Flow{Lane::data, kInbox};
+                        },
+                        [](const Surveyed&) {
+                          return Flow{Lane::data, kReports};
+                        },
+                        [&](const CopyCompare& compare) { return copy(compare.route); },
+                        [&](const CopySums& sums) { return copy(sums.route); },
+                        [&](const CopyPages& pages) { return copy(pages.route); },
+                        [&](const PagesFound& found) { return copy({found.vm}); },
+                        [](const auto&) { return Flow{}; },
+                    },
+                    message);
+}
+
+std::vector<Bytes> encode_message(const Message& message) {
+  protobuf::Writer writer;
+  writer.put_body(message);
+  return std::move(writer).pieces();
+}
+
+Result<Message> decode_message(Bytes bytes) { return protobuf::decode<Message>(std::move(bytes)); }
+
+}  // namespace keel

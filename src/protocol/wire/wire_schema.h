@@ -1,0 +1,133 @@
+// The number of each message and field on the wire. Never change one, or give it a new meaning:
+// docs/formats.md has the rules, and golden/wire.txt every number that has been used.
+//
+// Wire version 7 takes its new numbers, of messages and of fields, by subject:
+//   200-209 owed outcomes and jobs    210-219 requests and names    220-229 rollouts and concurrency
+//   230-239 stores' places            240-249 access and copies     250-279 the data path
+//   280-299 outlets and the gateway   300-319 sites and backups     320-339 programs
+#pragma once
+
+#include "base/protobuf.h"
+#include "protocol/wire/messages.h"
+
+namespace keel {
+
+// A record travels as the text that the lease store has, so it keeps what this version cannot read.
+struct RecordText {
+  std::string json;
+  Revision revision = 0;
+};
+
+template <>
+struct protobuf::StandIn<VmRecord> {
+  static RecordText to(const VmRecord& record) { return {encode_record(record), record.revision}; }
+  static Result<VmRecord> from(const RecordText& text) { return parse_record(text.json, text.revision); }
+};
+
+// Each fallback is the value that promises least.
+KEEL_VALUES(Errc, Errc::unknown, (0, invalid), (1, not_found), (2, conflict), (3, too_old), (4, too_large),
+            (5, busy), (6, forbidden), (7, fenced), (8, unavailable), (9, unknown), (10, corrupt), (11, io),
+            (12, abandoned));
+KEEL_VALUES(VmState, VmState::starting, (0, starting), (1, running), (2, paused), (3, stopped), (4, exited),
+            (5, halted));
+KEEL_VALUES(ReplicaState, ReplicaState::unreachable, (0, current), (1, behind), (2, copying),
+            (3, unreachable));
+KEEL_VALUES(Space, std::nullopt, (0, memory), (1, disk), (2, state));
+
+// Parts of messages.
+KEEL_FIELDS(RecordText, (1, json), (2, revision));
+KEEL_FIELDS(Error, (1, code), (2, message));
+KEEL_FIELDS(Position, (1, generation), (2, number));
+KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages));
+KEEL_FIELDS(PageRange, (1, space), (2, first), (3, count));
+KEEL_FIELDS(Checkpoint, (1, position), (2, guest), (3, devices), (4, unpacked_size), (5, checksum));
+KEEL_FIELDS(Route, (1, vm), (2, replica), (3, life), (4, generation));
+KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass), (5, filling), (6, lost));
+KEEL_FIELDS(Freshness, (1, stamp), (2, last), (3, whole));
+KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
+KEEL_FIELDS(Terms, (1, length), (2, term));
+KEEL_FIELDS(Seat, (1, host), (2, replica));
+KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers), (5, mark_is_void));
+KEEL_FIELDS(HostDelay, (1, host), (2, delay));
+KEEL_FIELDS(KnownLife, (1, host), (2, life));
+KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
+            (169, serial), (170, issued_ns));
+using SubmitAnswer = decltype(Submitted::answer);
+KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));
+
+// Reports.
+KEEL_FIELDS(GuestExit, (1, code), (2, signal));
+KEEL_FIELDS(FollowerStatus, (1, host), (2, member), (3, state), (4, durable), (5, applied), (6, copy_pass),
+            (7, copy_share), (8, copied_bytes));
+KEEL_FIELDS(ProgramStatus, (1, name), (2, sha256), (3, arguments), (4, up), (5, environment), (6, outgrown),
+            (7, restarts), (20, release), (21, previous), (22, kept), (23, knows_root));
+KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked), (5, trouble));
+KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
+KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
+            (5, bytes_per_s), (6, errors_per_s), (7, latest));
+KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
+            (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
+            (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
+            (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
+            (110, restart_failure));
+KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
+KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
+            (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
+            (14, outdated_record), (15, roster), (16, run_change), (17, promised_to), (18, members),
+            (19, proposed), (156, mending), (157, lost_commit));
+KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
+KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
+            (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
+            (70, disk_stalled), (71, outlets), (72, lacks_lease_store));
+
+// Messages. One without fields needs no line of its own.
+KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),
+            (7, beat_key), (70, check_hosts));
+KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), (5, able),
+            (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
+            (71, heard_hosts), (130, delays));
+KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
+KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last));
+KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
+KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
+            (7, suspect));
+KEEL_FIELDS(Fence, (1, record), (2, sent_at), (3, released), (4, seating));
+KEEL_FIELDS(Promise, (1, route), (2, sent_at), (3, freshness), (4, log), (5, earlier_leases), (6, suspect),
+            (20, terms), (21, seating));
+KEEL_FIELDS(Refusal, (1, route), (2, promised));
+KEEL_FIELDS(Fetch, (1, route), (2, claimant), (3, log));
+KEEL_FIELDS(Prepare, (1, route), (70, claim));
+KEEL_FIELDS(Prepared, (1, route));
+KEEL_FIELDS(Handover, (1, record), (2, released), (3, committed), (4, lives));
+KEEL_FIELDS(Append, (1, route), (2, round), (3, adopted), (4, previous), (5, checkpoints), (6, committed),
+            (7, keep_after));
+KEEL_FIELDS(Appended, (1, route), (2, durable), (3, applied), (4, stamped));
+KEEL_FIELDS(Rejected, (1, route), (2, round), (3, log), (4, damaged));
+KEEL_FIELDS(CopyBegin, (1, route), (2, pass), (3, last), (4, adopted), (5, start));
+KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, step));
+KEEL_FIELDS(CopySums, (1, route), (2, pass), (3, range), (4, sums), (5, step));
+KEEL_FIELDS(CopyPages, (1, route), (2, pass), (3, step), (4, changes), (5, as_of));
+KEEL_FIELDS(CopyEnd, (1, route), (2, pass), (3, whole_at));
+KEEL_FIELDS(CopyDone, (1, route), (2, pass), (3, step), (4, shelf_pages));
+KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, applied), (116, log));
+KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last));
+KEEL_FIELDS(Where, (1, name), (2, known));
+KEEL_FIELDS(Announce, (1, record));
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (150, forgets));
+KEEL_FIELDS(Submitted, (1, call), (2, answer));
+KEEL_FIELDS(Restarting, (1, name));
+KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
+KEEL_FIELDS(Missing, (1, call), (2, tries));
+KEEL_FIELDS(Declined, (1, call), (150, generation), (151, forgets));
+KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
+KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
+
+KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, DataEcho), (5, Ask),
+             (6, AskAnswer), (7, Fence), (8, Promise), (9, Refusal), (10, Fetch), (11, Prepare),
+             (12, Prepared), (13, Handover), (14, Append), (15, Appended), (16, Rejected), (17, CopyBegin),
+             (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
+             (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
+             (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
+             (86, PagesFound), (122, Sounding));
+
+}  // namespace keel

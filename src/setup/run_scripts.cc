@@ -1,0 +1,157 @@
+#include "setup/run_scripts.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "net/certificates.h"
+
+namespace keel::cluster {
+namespace {
+
+constexpr std::string_view kPreamble = R"sh(#!/bin/sh
+# Written by `keel init`.
+set -eu
+umask 077
+cd "$(dirname "$0")"
+)sh";
+
+// With this timing, an election is over about when the shortest lease of a host that died with the leader
+// ends.
+constexpr std::string_view kEtcd = R"sh(export GOMAXPROCS=4
+ca=$PWD/ca.pem certificate=$PWD/certificate.pem key=$PWD/key.pem
+used=$PWD/marks/used
+# etcd puts its sockets in the working folder. Everybody reaches it through the gate, and each ends with the other.
+mkdir -p {state}
+cd {state}
+# etcd would start as new unless a peer answers at that moment, and then vote as if it had promised nothing.
+if [ -e "$used" ] && [ ! -d {data}/member/wal ] && [ "${{1-}} ${{2-}}" != "--initial-cluster-state existing" ]; then
+  echo "{name} has lost its data. Mount its volume, or see the runbook: Replacing a lease store member" >&2
+  exit 1
+fi
+if [ -d "${{used%/*}}" ] && [ ! -e "$used" ]; then
+  {{ until [ -d {data}/member/wal ]; do kill -0 $$; sleep 0.05; done; sync {data}/member {data} .; touch "$used"; sync "${{used%/*}}"; }} &
+fi
+# A folder can be newer than its machine's package, as after going back to an older release.
+if keeld --help | grep -q etcd-gate; then
+  rm -f etcd-$$:0 etcd-$$:1
+  {{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
+    --peer-listen {listeners} --peer-socket etcd-$$:1 \
+    --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
+  set -- --listen-client-urls unix://etcd-$$:0 --listen-peer-urls unix://etcd-$$:1 "$@"
+else
+  echo "{name} has no gate and accepts revoked keys, until it is restarted with Keel 0.4.0 or later" >&2
+  set -- --listen-client-urls https://{client} --client-cert-auth --client-cert-allowed-hostname {user_name} \
+    --trusted-ca-file "$ca" --cert-file "$certificate" --key-file "$key" \
+    --listen-peer-urls https://{listener_urls} "$@"
+fi
+exec etcd --name {name} --data-dir {data} \
+  --advertise-client-urls https://{client} \
+  --initial-advertise-peer-urls https://{peer} \
+  --initial-cluster {members} \
+  --initial-cluster-token {cluster} \
+  --heartbeat-interval 15 --election-timeout 150 --pre-vote \
+  --auto-compaction-mode periodic --auto-compaction-retention 10m --snapshot-count 10000 \
+  --enable-grpc-gateway=false --logger zap \
+  --peer-client-cert-auth --peer-cert-allowed-hostname {peer_name} \
+  --peer-trusted-ca-file "$ca" --peer-cert-file "$certificate" --peer-key-file "$key" \
+  "$@"
+)sh";
+
+// The token makes a new cluster, which is how hosts know that its records are old. It must be the same for
+// every member, and differ for each restore, even from one snapshot.
+constexpr std::string_view kEtcdRestore = R"sh(if [ $# -ne 2 ] || [ -z "$2" ] || [ "${{1#/}}" = "$1" ]; then
+  echo "usage: restore /FULL/PATH/OF/SNAPSHOT LABEL, with a label that no restore has had before" >&2
+  exit 2
+fi
+data={data}
+if [ -e "$data.before-$2" ]; then
+  echo "{name} has been restored with the label $2 before" >&2
+  exit 1
+fi
+rm -rf "$data.restoring"
+# etcd 3.4 has no etcdutl, and from 3.6 on etcdctl cannot restore.
+tool=$(command -v etcdutl || echo etcdctl)
+"$tool" snapshot restore "$1" --name {name} --data-dir "$data.restoring" \
+  --initial-advertise-peer-urls https://{peer} --initial-cluster {members} --initial-cluster-token "{cluster}-$2"
+mkdir -p "$data"
+mv "$data" "$data.before-$2"
+mv "$data.restoring" "$data"
+)sh";
+
+constexpr std::string_view kEtcdRejoin = R"sh(if [ -e {data}/member ]; then
+  echo "{name} still has its data: start it with ./run" >&2
+  exit 1
+fi
+member() {{
+  ETCDCTL_API=3 etcdctl --endpoints https://{others} \
+    --cacert ca.pem --cert certificate.pem --key key.pem --command-timeout 1s member "$@"
+}}
+replace() {{
+  members=$(member list) || return
+  old=$(echo "$members" | grep -F -e ', {name},' -e ', https://{peer},' | cut -d, -f1)
+  {{ [ -z "$old" ] || member remove "$old"; }} && added=$(member add {name} --peer-urls https://{peer})
+}}
+until replace; do sleep 0.5; done
+# etcd wants the members as they are now, and another that was lost may have yet to rejoin.
+now=$(echo "$added" | sed -n 's/^ETCD_INITIAL_CLUSTER="\(.*\)"$/\1/p')
+exec ./run --initial-cluster-state existing --initial-cluster "$now" "$@"
+)sh";
+
+std::string quoted(const std::filesystem::path& path) {
+  return "'" + boost::replace_all_copy(path.string(), "'", R"('\'')") + "'";
+}
+
+std::string peer_list(const ClusterSpec& spec) {
+  std::vector<std::string> members;
+  members.reserve(spec.lease_members.size());
+  for (const LeaseMemberSpec& each : spec.lease_members) {
+    members.push_back(fmt::format("{}=https://{}", each.name, each.peer));
+  }
+  return fmt::to_string(fmt::join(members, ","));
+}
+
+}  // namespace
+
+std::string host_script() {
+  return fmt::format("{}exec keeld --config keeld.toml --supervise \"$@\"\n", kPreamble);
+}
+
+std::string bank_script(const Address& address, const std::filesystem::path& data) {
+  return fmt::format(
+      "{}exec keel-bank serve --data {} --listen {} --ca ca.pem --cert certificate.pem --key key.pem "
+      "\"$@\"\n",
+      kPreamble, quoted(data), address);
+}
+
+std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
+                        const std::filesystem::path& data) {
+  using namespace fmt::literals;
+  return std::string(kPreamble) +
+         fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data.filename()),
+                     "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ","),
+                     "listener_urls"_a = fmt::join(member.listeners, ",https://"), "peer"_a = member.peer,
+                     "members"_a = peer_list(spec), "cluster"_a = spec.name,
+                     "state"_a = quoted(data.has_parent_path() ? data.parent_path() : "."),
+                     "user_name"_a = kEtcdUserName, "peer_name"_a = kEtcdPeerName);
+}
+
+std::string etcd_restore_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
+                                const std::filesystem::path& data) {
+  using namespace fmt::literals;
+  return std::string(kPreamble) + fmt::format(kEtcdRestore, "name"_a = member.name, "data"_a = quoted(data),
+                                              "peer"_a = member.peer, "members"_a = peer_list(spec),
+                                              "cluster"_a = spec.name);
+}
+
+std::string etcd_rejoin_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
+                               const std::filesystem::path& data) {
+  std::vector<Address> others;
+  for (const LeaseMemberSpec& each : spec.lease_members) {
+    if (each.name != member.name) others.push_back(each.client);
+  }
+  using namespace fmt::literals;
+  return std::string(kPreamble) + fmt::format(kEtcdRejoin, "name"_a = member.name, "data"_a = quoted(data),
+                                              "others"_a = fmt::join(others, ",https://"),
+                                              "peer"_a = member.peer);
+}
+
+}  // namespace keel::cluster
