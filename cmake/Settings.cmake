@@ -13,6 +13,15 @@ set(KEEL_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefi
 option(KEEL_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -march=x86-64-v3)
+# GCC collects its garbage from 128 MiB on, which only a few files need. This changes nothing in what it writes.
+add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=ggc-min-heapsize=786432>)
+
+# With paths made relative, checkouts in different folders share what they have compiled.
+# Precompiled headers gain too little: see journal/ci-time.md.
+find_program(CCACHE ccache REQUIRED)
+set(CMAKE_CXX_COMPILER_LAUNCHER
+    env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 CCACHE_IGNOREOPTIONS=--param=ggc-* ${CCACHE})
+set(CMAKE_C_COMPILER_LAUNCHER ${CMAKE_CXX_COMPILER_LAUNCHER})
 
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
