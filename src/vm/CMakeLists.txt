@@ -1,10 +1,11 @@
-# The runner shares an address space with its guest. So it is static, and position-independent to stay
-# clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
+#The runner shares an address space with its guest.So it is static, and position - independent to stay
+#clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
 add_executable(keel-runner
   runner/burst_tracker.cc runner/cpu.cc runner/cpu_state.cc runner/cpuid.cc runner/daemon_link.cc runner/devices.cc
   runner/disk.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/inputs.cc runner/kernel_host.cc
   runner/main.cc runner/memory.cc
-  runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/pager.cc
+  runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/owed.cc
+  runner/pager.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S
   runner/system.cc runner/system_calls.cc runner/termination.cc runner/userfault_mapping.cc
   address_space.cc executable.cc ring.cc tracker.cc ../base/changes.cc)
@@ -15,7 +16,7 @@ target_link_options(keel-runner PRIVATE -static-pie -Wl,--gc-sections)
 target_link_libraries(keel-runner PRIVATE lz4)
 keel_embed(keel-runner keel-kernel keel_kernel_image)
 
-# The names of system calls, from Linux's own header.
+#The names of system calls, from Linux's own header.
 find_file(KEEL_SYSTEM_CALL_HEADER asm/unistd_64.h REQUIRED)
 file(STRINGS ${KEEL_SYSTEM_CALL_HEADER} calls REGEX "^#define __NR_")
 list(TRANSFORM calls REPLACE "^#define __NR_([a-z0-9_]+) ([0-9]+)$" "{\\2, \"\\1\"},")

@@ -14,6 +14,7 @@
 #include "base/changes.h"
 #include "base/result.h"
 #include "protocol/limits.h"
+#include "vm/owed_table.h"
 #include "vm/page_desk.h"
 #include "vm/ring.h"
 #include "vm/tracker.h"
@@ -24,8 +25,10 @@ static_assert(KEEL_BLOCK_SIZE == kPageSize && KEEL_MAX_CLIENT == limits::kName &
               KEEL_MAX_REQUEST == limits::kRequest && KEEL_MAX_REPLY == limits::kReply &&
               KEEL_MAX_KEY == limits::kKey && KEEL_MAX_VALUE == limits::kValue &&
               KEEL_MAX_OPEN_SWAPS == limits::kOpenSwaps && KEEL_MAX_OUTLETS == limits::kOutlets);
+static_assert(sizeof(OwedRecord::key) == limits::kKey &&
+              sizeof(OwedRecord::outlet_name) > limits::kOutletName);
 
-inline constexpr uint64_t kChannelFormat = 7;
+inline constexpr uint64_t kChannelFormat = 8;
 inline constexpr const char* kRunnerName = "keel-runner";
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
@@ -46,7 +49,7 @@ enum Wake : uint32_t {
   kWakeLease = 2,
   kWakePace = 4,
   kWakeRoom = 8,
-  kWakeFinish = 16,
+  kWakeFinish = 16,  // Or for a list of what is owed.
   kWakeBySignal = 32,
 };
 
@@ -57,6 +60,15 @@ struct Setup {
   Tracker tracker = Tracker::automatic;
   bool trial = false;
 };
+
+// Owing, without its list.
+template <class Word>
+struct OwingWords {
+  Word known, first_kernel, blocked, newest, last, acknowledges;
+
+  Owing owing() const { return {known != 0, first_kernel != 0, blocked != 0, newest, last, acknowledges}; }
+};
+using OwingFrame = OwingWords<uint64_t>;
 
 struct Control {
   Setup setup;
@@ -72,6 +84,7 @@ struct Control {
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.
   std::atomic<int64_t> clock_ns, clock_wall_ns;  // MachineStart::clock. Before the first lease.
   std::atomic<uint32_t> hold_swaps;
+  std::atomic<uint32_t> lists_wanted;  // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
   std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied;  // The Pace.
   std::atomic<uint32_t> large_replies;
@@ -80,13 +93,14 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next six are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next seven are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
   std::atomic<uint32_t> took_no_term;
   std::atomic<uint32_t> only_swaps;
   std::atomic<uint32_t> expects_caller;
   std::atomic<uint32_t> sees_to_end;
+  OwingWords<std::atomic<uint64_t>> owing;
   std::atomic<int64_t> dormant_from_ns;  // The host's time from which Vitals::dormant holds, or 0.
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
   std::atomic<int64_t> slept_ns;
@@ -97,15 +111,26 @@ struct Control {
   RingPositions outputs;
 };
 
+inline constexpr size_t kMostInherited = kMostOwedListed + 1;
+
+// Machine::show_inherited. Only the daemon writes it.
+struct Inherited {
+  std::atomic<uint32_t> changes;  // Odd while the rest is being written.
+  uint32_t count;
+  std::array<OwedRecord, kMostInherited> records;
+};
+
 struct Channel {
   Control control;
   PageDesk desk;
   alignas(kPageSize) std::array<char, 256 * KiB> inputs;
   std::array<char, 4 * MiB> outputs;
+  Inherited inherited;
 };
 
 // The bodies of frames. An input is the start of a keel_event, with its data and the zero after it,
 // and then a request's owner. `passed` is a Passing, and `abandoned` a ticket.
+// A list of what is owed is an `owed` OwedRecord for each, the newest first, and then an `unlisted` Unlisted.
 // Changes are whole patches, and console is text. A cut makes an epoch of all frames since the last one.
 inline constexpr size_t kEventHeaderSize = offsetof(keel_event, data);
 
@@ -127,6 +152,7 @@ struct CutFrame {
   uint16_t exit_code;
   uint16_t exit_signal;
   uint32_t expects_caller;
+  OwingFrame owing;
 };
 
 }  // namespace keel::vm

@@ -66,6 +66,10 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
     case FrameKind::switching:
       epoch_.switching = true;
       return {};
+    case FrameKind::owed:
+      return take_owed(body);
+    case FrameKind::unlisted:
+      return take_unlisted(body);
     default:
       return bad("an unknown frame");
   }
@@ -118,6 +122,34 @@ Result<> EpochReader::take_passing(std::string_view body) {
   return {};
 }
 
+// A program that has overwritten its kernel can make these wrong, which is not its host's failure.
+Result<> EpochReader::take_owed(std::string_view body) {
+  const auto record = take_header<OwedRecord>(body);
+  if (!record || owed_.size() >= kMostOwedListed) return bad("an invalid list of what is owed");
+  const OwedNumbers& swap = record->swap;
+  const auto text = [](const auto& bytes, size_t size) {
+    return std::string(bytes.data(), std::min(size, bytes.size()));
+  };
+  const bool valid = swap.verdict <= static_cast<uint32_t>(SwapVerdict::refused);
+  owed_.push_back({.serial = swap.serial,
+                   .outlet = swap.outlet,
+                   .swap = swap.swap,
+                   .number = swap.number,
+                   .verdict = valid ? static_cast<SwapVerdict>(swap.verdict) : SwapVerdict::open,
+                   .key = text(record->key, swap.key_size),
+                   .value = text(record->value, swap.value_size),
+                   .value_size = swap.value_size});
+  return {};
+}
+
+Result<> EpochReader::take_unlisted(std::string_view body) {
+  const auto unlisted = take_header<Unlisted>(body);
+  if (!unlisted) return bad("an invalid list of what is owed");
+  std::ranges::reverse(owed_);
+  owed_list_ = {std::exchange(owed_, {}), unlisted->count, unlisted->newest_serial};
+  return {};
+}
+
 Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs) {
   const auto cut = take_header<CutFrame>(body);
   if (!cut) return bad("an invalid cut");
@@ -127,6 +159,8 @@ Result<> EpochReader::take_cut(std::string_view body, std::vector<Epoch>& epochs
   if (cut->exited != 0) epoch_.exit = GuestExit{cut->exit_code, cut->exit_signal};
   epoch_.last = cut->last != 0 || cut->exited != 0;
   epoch_.expects_caller = cut->expects_caller != 0;
+  epoch_.owing = cut->owing.owing();
+  epoch_.owing.list.swap(owed_list_);
   epochs.push_back(std::exchange(epoch_, {}));
   return {};
 }

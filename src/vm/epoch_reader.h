@@ -27,12 +27,16 @@ class EpochReader {
   Result<> take_swap(std::string_view body);
   Result<> take_reply(std::string_view body);
   Result<> take_passing(std::string_view body);
+  Result<> take_owed(std::string_view body);
+  Result<> take_unlisted(std::string_view body);
   Result<> take_cut(std::string_view body, std::vector<Epoch>& epochs);
 
   RingReader ring_;
   ImageSizes sizes_;
   std::string changes_;
-  size_t reply_bytes_ = 0;  // In `epoch_`.
+  size_t reply_bytes_ = 0;             // In `epoch_`.
+  std::vector<OwedSwap> owed_;         // The newest first.
+  std::optional<OwedList> owed_list_;  // Once that is whole.
   Epoch epoch_;
 };
 

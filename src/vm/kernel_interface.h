@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "vm/layout.h"
+#include "vm/owed_table.h"
 
 namespace keel::vm {
 
@@ -70,6 +71,13 @@ enum class KernelCall : uint32_t {
   passes_hold,
   // (bool). Whether the program may be between two tries of a swap, and so still waits for its outcome.
   expects_caller,
+
+  // A runner older than wire version 7 gives -ENOSYS for these.
+  // (OwedTable*). The runner may read it, and its entries, at any of the kernel's instructions.
+  set_owed_table = 0x1c0,
+  // (serial, OwedRecord*). Gives the next that earlier programs were owed. Returns 1, or 0 if there is none,
+  // or -EAGAIN while the list is being changed.
+  next_inherited,
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

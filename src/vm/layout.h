@@ -196,6 +196,7 @@ struct GuestState {
   uint64_t killed = 0;          // The kernel has been given a SIGKILL.
   uint64_t made_swap = 0;
   uint64_t awaited_request = 0;  // It has taken one, or waited for an event with no swap open.
+  uint64_t owed_table = 0;       // See KernelCall::set_owed_table.
 };
 
 // The first page of the image.

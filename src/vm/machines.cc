@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <list>
 #include <map>
 #include <system_error>
 
@@ -119,6 +120,14 @@ class RunnerMachine final : public Machine {
 
   void hold_swaps(bool hold) override {
     if (link_) link_->hold_swaps(hold);
+  }
+
+  void list_owed() override {
+    if (link_) link_->list_owed();
+  }
+
+  void show_inherited(std::span<const InheritedSwap> swaps) override {
+    if (link_) link_->show_inherited(swaps);
   }
 
   void finish() override {
@@ -310,6 +319,7 @@ class RunnerMachines final : public Machines {
       : shared_{std::move(core), std::move(options)} {}
 
   ~RunnerMachines() override {
+    owed_readers_.clear();
     shared_.workers.join();
     shared_.readers.join();
     shared_.reaper.join();
@@ -353,6 +363,22 @@ class RunnerMachines final : public Machines {
     });
   }
 
+  // Only a runner can follow the kernel's pointers. This one gets no lease, and its one epoch is dropped.
+  void read_owed(VmId vm, ImageSizes sizes, const Callback<Owing>& done) override {
+    const std::string name = "owed";
+    const auto reader = owed_readers_.emplace(owed_readers_.end(), shared_, vm, name, sizes);
+    const auto answer = [this, reader, done](Result<Owing> owing) {
+      owed_readers_.erase(reader);
+      done(std::move(owing));
+    };
+    reader->begin({.vm = vm,
+                   .name = name,
+                   .sizes = sizes,
+                   .on_epoch = [answer](Epoch epoch) { answer(std::move(epoch.owing)); },
+                   .on_failure = [answer](Error error) { answer(tl::unexpected(std::move(error))); }});
+    reader->finish();
+  }
+
   void is_kernel_old(VmId vm, const Callback<bool>& done) override {
     asio::post(shared_.readers, [core = shared_.core, images = shared_.options.open_images(vm), done] {
       const Result<bool> old = images.and_then(read_state).map(has_old_kernel);
@@ -365,6 +391,7 @@ class RunnerMachines final : public Machines {
 
   Shared shared_;
   std::map<VmId, std::weak_ptr<Owner>> prepared_;
+  std::list<RunnerMachine> owed_readers_;
 };
 
 }  // namespace

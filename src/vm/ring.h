@@ -24,7 +24,9 @@ enum class FrameKind : uint32_t {
   root_laid,
   passed,
   abandoned,
-  switching
+  switching,
+  owed,
+  unlisted
 };
 
 struct Frame {

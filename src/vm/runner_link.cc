@@ -119,7 +119,33 @@ std::optional<Vitals> RunnerLink::vitals() const {
                 .only_swaps = control_.only_swaps != 0,
                 .expects_caller = control_.expects_caller != 0,
                 .sees_to_end = control_.sees_to_end != 0,
-                .dormant = dormant_from != Time{} && dormant_from <= std::chrono::steady_clock::now()};
+                .dormant = dormant_from != Time{} && dormant_from <= std::chrono::steady_clock::now(),
+                .owing = control_.owing.owing()};
+}
+
+void RunnerLink::list_owed() {
+  ++control_.lists_wanted;
+  notify(kWakeFinish);
+}
+
+void RunnerLink::show_inherited(std::span<const InheritedSwap> swaps) {
+  Inherited& inherited = channel_.inherited;
+  const size_t count = std::min(swaps.size(), kMostInherited);
+  ++inherited.changes;
+  inherited.count = count;
+  for (size_t place = 0; place < count; ++place) {
+    const InheritedSwap& swap = swaps[place];
+    OwedRecord record{.swap = {.serial = swap.serial,
+                               .number = swap.number,
+                               .verdict = static_cast<uint32_t>(swap.verdict),
+                               .value_size = swap.value_size},
+                      .count = swap.count};
+    record.swap.key_size = swap.key.copy(record.key.data(), record.key.size());
+    swap.value.copy(record.value.data(), record.value.size());
+    swap.outlet_name.copy(record.outlet_name.data(), limits::kOutletName);
+    inherited.records.at(place) = record;
+  }
+  ++inherited.changes;
 }
 
 void RunnerLink::deliver(const GuestInput& input) {

@@ -40,6 +40,8 @@ class RunnerLink {
   void hold_swaps(bool hold) {
     if (control_.hold_swaps.exchange(hold ? 1 : 0) != 0 && !hold) notify(kWakeInput);
   }
+  void list_owed();
+  void show_inherited(std::span<const InheritedSwap> swaps);
   bool is_idle() const { return (control_.waiting_for & (kWakeInput | kWakeBySignal)) == kWakeInput; }
   Duration time_asleep() const {
     const Duration slept(control_.slept_ns), now = Time::clock::now().time_since_epoch();

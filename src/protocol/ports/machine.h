@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <variant>
 
 #include "base/changes.h"
@@ -13,6 +14,7 @@
 #include "protocol/devices/shelf.h"
 #include "protocol/ports/disk_snapshot.h"
 #include "protocol/ports/outlet.h"
+#include "protocol/ports/owed.h"
 
 namespace keel {
 
@@ -61,6 +63,7 @@ struct Vitals {
   bool sees_to_end = false;     // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
   // Only a request can move it: for some time it has been idle, with no swap open and no timer near.
   bool dormant = false;
+  Owing owing;  // As of its latest cut or sleep, and never with a list.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within
@@ -79,6 +82,7 @@ struct Epoch {
   bool switching =
       false;  // Its kernel exchanged one release's files for another's, before the program began.
   bool expects_caller = false;  // As in Vitals, but at the instant of the cut.
+  Owing owing;  // With the list, if it is known, in a last epoch and in the first after `list_owed`.
 };
 
 // Moves the inputs that an epoch took to the front, in the order in which it took them. False, with nothing
@@ -130,8 +134,12 @@ class Machine {
   virtual std::optional<Duration> own_time() const { return {}; }
   virtual bool is_idle() const { return true; }      // It sleeps, and an input would wake it.
   virtual Duration read_wait() const { return {}; }  // How long one read of its images has been under way.
-  // While this is set, a service's new swaps wait in its kernel, as they do when too many are open.
+  // While this is set, a service cannot finish writing a new swap's form, as when too many are open.
   virtual void hold_swaps(bool /*hold*/) {}
+  // Has an epoch with Owing::list cut soon, even if the guest sleeps.
+  virtual void list_owed() {}
+  // What a service can read at its outlet's URL, by rising serial. Only the first 1,025 are shown.
+  virtual void show_inherited(std::span<const InheritedSwap> /*swaps*/) {}
 };
 
 struct SwapNumbers {
@@ -195,6 +203,8 @@ class Machines {
 
   // As of the last checkpoint in the local replica's images.
   virtual void read_clock(VmId vm, Callback<GuestClock> done) = 0;
+  // Likewise, with the list. Nothing may change the images meanwhile.
+  virtual void read_owed(VmId /*vm*/, ImageSizes /*sizes*/, const Callback<Owing>& done) { done(Owing{}); }
   // Vitals::old_kernel, likewise. Machines that have no kernels need not answer.
   virtual void is_kernel_old(VmId /*vm*/, const Callback<bool>& /*done*/) {}
 };

@@ -30,6 +30,11 @@ class DaemonLink {
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
   bool holds_swaps() const { return control_.hold_swaps != 0 && !passes_hold_; }
+  bool wants_list() const { return control_.lists_wanted != lists_wanted_; }
+  bool take_want_of_list() {
+    const uint32_t wanted = control_.lists_wanted;
+    return std::exchange(lists_wanted_, wanted) != wanted;
+  }
   void pass_hold() { passes_hold_ = true; }
   // Around a sleep that the guest has asked for.
   void falls_asleep(Time now) { control_.slept_ns -= now.time_since_epoch().count(); }
@@ -45,7 +50,7 @@ class DaemonLink {
 
   std::optional<Frame> peek_input();
   void pop_input() { inputs_.pop(); }
-  void show(const Vitals& vitals);
+  void show(const Vitals& vitals, const OwingFrame& owing);
   void show_dormant_from(Time time) { control_.dormant_from_ns = time.time_since_epoch().count(); }
 
   // These wait while the ring is full.
@@ -59,6 +64,8 @@ class DaemonLink {
   void send_root_laid();
   void send_switching();  // It marks the epoch, and does not hasten its end.
   void send_started();
+  void send_owed(const OwedRecord& record) { send(FrameKind::owed, {bytes_of(record)}); }
+  void send_unlisted(const Unlisted& unlisted) { send(FrameKind::unlisted, {bytes_of(unlisted)}); }
   // `write` gets room for kMaxPatchSize bytes, and returns the end of what it wrote.
   template <class Write>
   void send_patch(Write write) {
@@ -91,6 +98,7 @@ class DaemonLink {
   uint64_t epochs_ = 0;
   uint64_t bytes_ = 0;
   uint64_t bytes_at_cut_ = 0;
+  uint32_t lists_wanted_ = 0;  // As of the latest cut.
   bool up_ = false;
   bool rewind_next_ = false;
   bool ring_grown_ = false;

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "vm/runner/format_1.h"
+#include "vm/runner/owed.h"
 
 namespace keel::vm {
 namespace {
@@ -69,7 +70,9 @@ bool Guest::kernel_sees_to_end() const {
   return state.kernel.with_services != 0 && state.signaller != 0 && state.kernel_version >= kFirstToSeeToEnd;
 }
 
-void Guest::show_vitals() {
+void Guest::show_vitals() { show_vitals(read_owing(*this)); }
+
+void Guest::show_vitals(const OwingFrame& owing) {
   const uint32_t free = space_.free_pages();
   link.show({.free_bytes = address_of(free - std::min(free, reserved_frames() * space_.frame_size())),
              .old_kernel = has_old_kernel(state),
@@ -77,7 +80,8 @@ void Guest::show_vitals() {
                              (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
              .only_swaps = state.made_swap != 0 && state.awaited_request == 0,
              .expects_caller = state.expects_caller != 0,
-             .sees_to_end = kernel_sees_to_end()});
+             .sees_to_end = kernel_sees_to_end()},
+            owing);
 }
 
 void Guest::note(const char* format, ...) {
@@ -119,6 +123,8 @@ void Guest::trim() {
 }
 
 void Guest::cut(bool last) {
+  const OwingFrame owing = read_owing(*this);
+  if (link.take_want_of_list() || last) send_owed_list(*this);
   state.monotonic_ns = clock();
   state.wall_ns = wall_clock();
   link.send_patch([&](char* out) {
@@ -133,12 +139,13 @@ void Guest::cut(bool last) {
   memory.send_changes(link, packer,
                       [this](uint32_t place, const char* content) { mirrors.copy(place, content, disk); });
   disk.send_changes(link, packer);
-  show_vitals();
+  show_vitals(owing);
   link.send_cut({.last = last,
                  .exited = state.exited != 0,
                  .exit_code = state.exit_code,
                  .exit_signal = state.exit_signal,
-                 .expects_caller = state.expects_caller != 0});
+                 .expects_caller = state.expects_caller != 0,
+                 .owing = owing});
 }
 
 }  // namespace keel::vm

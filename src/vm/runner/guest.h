@@ -41,6 +41,8 @@ class Guest {
   void show_vitals();
 
  private:
+  void show_vitals(const OwingFrame& owing);
+
   StatePage state_page_;
   StatePage saved_state_;  // As of the last cut.
   const Image memory_image_{Space::memory};

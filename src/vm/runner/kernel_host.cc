@@ -4,6 +4,7 @@
 
 #include "vm/executable.h"
 #include "vm/runner/cpuid.h"
+#include "vm/runner/owed.h"
 
 // The build puts the kernel's executables here.
 extern "C" const char keel_kernel_image[], keel_kernel_image_end[], keel_service_kernel_image[],
@@ -213,8 +214,16 @@ bool KernelHost::serve_call() {
       break;
     case KernelCall::expects_caller:
       guest_.state.expects_caller = a;
-      guest_.show_vitals();
       break;
+    case KernelCall::set_owed_table:
+      guest_.state.owed_table = a;
+      break;
+    case KernelCall::next_inherited: {
+      OwedRecord record;
+      result = next_inherited(a, record);
+      if (result == 1 && system_calls_.put(b, record) != 0) result = -EFAULT;
+      break;
+    }
     case KernelCall::takes_term:
       guest_.state.took_term = 1;
       break;

@@ -89,7 +89,8 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     const Pace pace = look_around(now);
     const bool parked = now < until && !guest_.inputs.has(inputs);
     const bool full = epoch_full();
-    const bool cut_wanted = full || now >= cut_due_ || (parked && output_ != Output::none);
+    const bool cut_wanted =
+        full || now >= cut_due_ || link.wants_list() || (parked && output_ != Output::none);
     if (cut_wanted && link.may_cut(pace)) {
       cut(now);
       continue;

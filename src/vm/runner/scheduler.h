@@ -4,6 +4,7 @@
 // An epoch is cut, as soon as the pace allows:
 //   - when it holds output and the guest has nothing more to do, or has gone on for a moment;
 //   - when it is full, and until then the guest is held, so that a burst becomes many small epochs;
+//   - when the daemon wants the list of what the program is owed;
 //   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
 //     not count, up to 5 s.
 #pragma once
