@@ -24,6 +24,7 @@ struct Control::Parts {
   Commands commands{node, ports.leases, reader, alarms};
   LostHosts lost_hosts{ports.leases, reader};
   Election election{config.self.name, ports.clock, ports.leases};
+  Lift lift{ports.clock, ports.leases, config.knock};
   std::unique_ptr<Controller> controller;
   bool registered = false;
   uint64_t introductions = 0;
@@ -120,6 +121,10 @@ void Control::tick() {
   // A second daemon under this name must not give the others its address.
   if (const uint64_t due = parts_->node.introductions(); std::exchange(parts_->introductions, due) < due)
     parts_->register_host();
+  if (parts_->node.awaits_lift()) {
+    if (parts_->registered) parts_->lift.tick();
+    return;
+  }
   if (parts_->registered) parts_->election.tick([this] { return parts_->ports.network.hosts().size(); });
   parts_->follow_election();
   if (parts_->controller) parts_->controller->tick();

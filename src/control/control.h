@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "control/import_review.h"
+#include "control/lift.h"
 #include "control/lost_hosts.h"
 
 namespace keel {
@@ -29,6 +30,7 @@ struct ControlConfig {
   // Errc::unknown are tried again.
   std::function<void(const HostRecord& controller, const PlacementRequest&, Callback<Placement>)>
       ask_controller;
+  Knock knock;
 };
 
 // Asked between reading a record and swapping it, so that a command whose caller has left undoes no later

@@ -115,10 +115,5 @@ TEST_F(Level, StaysWhileTheSealIsBroken) {
   EXPECT_EQ(seal().level, 4);
 }
 
-TEST_F(Level, RefusesAHostThatHasDroppedItsFormats) {
-  EXPECT_TRUE(seal().admits({4, 6}));
-  EXPECT_FALSE(seal().admits({5, 6}));
-}
-
 }  // namespace
 }  // namespace keel

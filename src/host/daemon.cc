@@ -259,6 +259,20 @@ class Daemon : Observer {
         });
   }
 
+  void knock(const HostRecord& host, const std::function<void(bool)>& done) {
+    const Result<Address> address = parse_address(host.peer_address);
+    if (!address) return done(false);
+    knock_ = std::make_unique<TlsDial>(
+        core_.executor(), tls_, *address, config_.peer_address.host, TlsClient{},
+        [this, name = host.name.value, done](auto stream) {
+          const auto peer = stream.and_then([](const auto& open) { return open->peer(); });
+          const bool answers = peer && peer->role == Role::host && peer->name == name;
+          const auto tell = done;  // This function is destroyed with the dial.
+          knock_.reset();
+          tell(answers);
+        });
+  }
+
   void start_protocol(const HostRecord& self) {
     const Ports ports{clock_, *beats_, *store_, *leases_, *machines_, *outlets_, *this, evidence_, pulse_};
     node_.emplace(NodeConfig{.self = config_.name,
@@ -275,7 +289,8 @@ class Daemon : Observer {
                                        [this](const HostRecord& controller, const PlacementRequest& request,
                                               Callback<Placement> done) {
                                          ask_controller(*services_, controller, request, std::move(done));
-                                       }},
+                                       },
+                                   .knock = std::bind_front(&Daemon::knock, this)},
                      *node_, ports);
   }
 
@@ -397,6 +412,7 @@ class Daemon : Observer {
   Timer ticker_{core_.executor()};
   Timer rival_deadline_{core_.executor()};
   std::unique_ptr<TlsDial> rival_;
+  std::unique_ptr<TlsDial> knock_;
   Timer prober_{core_.executor()};
   boost::asio::signal_set signals_{core_.executor(), SIGTERM, SIGINT, SIGHUP};
   Phase phase_ = Phase::serving;

@@ -26,7 +26,7 @@ struct Context {
 
   const HostId& self() const { return config.self; }
   Time now() const { return ports.clock.now(); }
-  Version level() const { return leases.seal() ? leases.seal()->level : kFirstLevel; }
+  Version level() const { return std::max(own_versions().oldest, leases.seal() ? leases.seal()->level : 0); }
   void send(const HostId& to, Message message) const { ports.network.send(to, std::move(message)); }
   // A full disk delays writes too, and is reported as such.
   bool disk_stalled() const {

@@ -32,9 +32,8 @@ struct NewVm {
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but
   // copying a large image on the core thread would cost the host's VMs their leases.
-  void record_program(Version level);
+  void record_program();
   Bytes recorded;
-  Version recorded_for = 0;  // That level.
 };
 
 struct Answer {
@@ -78,6 +77,7 @@ class Node {
   LeaseStore& leases();
   void check_lease_store(Callback<> done);  // Succeeds if it is in service.
   bool lease_store_is_old() const;          // As of the last check.
+  bool awaits_lift() const;                 // Likewise.
   Era era() const;
 
   // About this host.

@@ -13,6 +13,7 @@ from harness import Cluster, network, wait_for
 from harness.api import Api
 from harness.cluster import run
 from harness.processes import stat_fields
+from keel_client import KeelError
 
 # The machine's /dev/shm holds a file for each host, by its name, which a crash of that host must remove.
 H1, H2, H3, H4 = HOSTS = [f"h{n}-{secrets.token_hex(4)}" for n in range(1, 5)]
@@ -74,6 +75,12 @@ class Site:
                     ["setpriv", "--pdeathsig", "KILL", *under, str(self.folder(server) / "run")],
                     stdout=log, stderr=log, start_new_session=True,
                     env=os.environ | {"PATH": f"{build}/bin:{os.environ['PATH']}"})
+
+    def trouble(self, host: str) -> str:
+        """What it says of its readiness."""
+        with closing(Api([ADDRESSES[host]], self.cluster.tls, 2)) as api, suppress(KeelError):
+            return api.once("GET", "/readyz").body.decode()
+        return ""
 
     def serves(self, server: str) -> bool:
         with closing(Api([ADDRESSES[server]], self.cluster.tls, 2)) as api, suppress(TimeoutError):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import BUILD, wait_for
+from harness import BUILD
 from open_bugs import open_bug
 from test_services import Service, program  # noqa: F401
 from upgrade.servers import Site, erase_data, released_build, write_folders
@@ -28,14 +28,11 @@ def old(tmp_path, program):  # noqa: F811
         erase_data(directory)
 
 
-def test_large_replies_wait_for_the_level_and_a_new_kernel(old):
+def test_large_replies_wait_for_a_new_kernel(old):
     def error(service, size):
         return service.ask(path=f"/receipt?bytes={size}").headers["Keel-Error"]
     new = Service(old.cluster, old.program, *OPTIONS)
-    for service in (old, new):
-        assert (error(service, 16000), error(service, 20000)) == (None, "too-large")
-    old.cluster.keel("host", "raise-level")
-    wait_for(lambda: error(new, 20000) is None, "the level to reach the primary")
+    assert error(new, 20000) is None
     assert (error(old, 16000), error(old, 20000)) == (None, "too-large")
 
 

@@ -1,5 +1,6 @@
-"""A cluster of release 0.2.0 or 0.3.0 is upgraded one host at a time, while its services take payments."""
+"""A released cluster is upgraded while its services take payments."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -9,20 +10,21 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD, Cluster, CommandFailed, Teller, tally, wait_for
+from harness import BUILD, CommandFailed, Teller, tally, wait_for
 from harness.cluster import run
 from test_languages import GO
 from upgrade.customers import ACCOUNTS, Customers
 from upgrade.past import applied_keys
 from upgrade.servers import H1, H2, H3, H4, HOSTS, Site, erase_data, released_build, write_folders
 
+THIS_TREE = Path(__file__).parents[2]
 PLACES = ("--hosts", f"{H2},{H3},{H1}", "--timeout", 120)
 WITH_LEDGER = ("--http", 8080, "--env", "JOURNAL=/journal", "--disk", 256, "--up-after", 60)
 
 
 @pytest.fixture
 def site(tmp_path, request):
-    released = released_build(getattr(request, "param", "0.2.0"))
+    released = released_build(getattr(request, "param", "0.4.0"))
     write_folders(released / "bin/keel", tmp_path / "prod")
     try:
         with Site.open(tmp_path / "prod", released) as site:
@@ -111,78 +113,6 @@ def old_kernels(cluster):
     return {vm["name"] for vm in cluster.keel("vm", "list")["vms"] if vm["old_kernel"]}
 
 
-def test_a_released_cluster_is_upgraded_under_load_and_loses_nothing(site, roots, tmp_path):
-    cluster, old = site.cluster, site.build
-    operator = Operator(site)
-    site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
-    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3",
-              "--memory", 128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
-    site.keel("vm", "create", "teller", "--program", old / "guests/settle", *PLACES)
-
-    with ExitStack() as load:
-        services = {vm: load.enter_context(Customers(cluster, vm).paying()) for vm in ("go", "python")}
-        teller = load.enter_context(Teller(cluster, "teller"))
-        operator.clients = services | {"teller": teller}
-        operator.settle()
-
-        # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this
-        # build's kernel, which H1 creates.
-        operator.install(H1, BUILD)
-        with pytest.raises(CommandFailed, match="upgrade or remove"):
-            cluster.keel("host", "raise-level")
-        operator.move_all(H1)
-        only_h1 = site.directory / "only-h1.toml"
-        only_h1.write_text("".join(line for line in cluster.profile.read_text().splitlines(keepends=True)
-                                   if not any(host in line for host in (H2, H3, H4))))
-        run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go",
-            "--program", "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
-        for host in (H1, H2, H1, H2):  # Each build lays a root over what the other has left.
-            cluster.keel("vm", "move", "late", to=host, timeout=120)
-            (roots / "go/version").write_text(version := f"{next(cluster.numbers)}")
-            operator.restart("late", "--program", "/settle", "--root", roots / "go")
-            assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
-        cluster.keel("vm", "move", "late", to=H1, timeout=120)
-        operator.restart("late", "--program", "/settle")
-        assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
-        services["late"] = operator.clients["late"] = load.enter_context(Customers(cluster, "late").paying())
-        operator.move_all(H2)
-        operator.move_all(H1)
-        operator.crash(H1)
-
-        # The old program opens what the new one has written, and runs the VMs from it.
-        operator.install(H1, old)
-        operator.move_all(H1)
-
-        # H1 is the only old host, so what leaves it goes to a new one.
-        for host in (H2, H3, H4):
-            operator.install(host, BUILD)
-        operator.move_all(H1)
-        operator.crash(H1)
-        operator.install(H1, BUILD)
-
-        assert cluster.keel("status")["versions"]["level"] == 4
-        assert cluster.keel("host", "raise-level")["level"] > 4
-        for host in HOSTS[:2]:
-            operator.install(host, BUILD)
-        for host in HOSTS[2:]:
-            operator.move_all(host)
-            operator.crash(host)
-        assert refusals(cluster) == 0
-
-        # These three still have the released kernel.
-        assert old_kernels(cluster) >= {"go", "python"} and "late" not in old_kernels(cluster)
-        assert "(old kernel)" in run(BUILD / "bin/keel", "--profile", cluster.profile, "vm", "list")
-        with open(roots / "python/settle.py", "a") as source:
-            source.write("# A later release.\n")
-        operator.restart("python", "--program", "/usr/bin/python3", "--root", roots / "python")
-        operator.restart("go", "--program", roots / "go/settle")
-        operator.restart("teller", "--program", BUILD / "guests/settle")
-        operator.crash(H4)
-        assert old_kernels(cluster) == set()
-
-    check_books(cluster, services, teller, tmp_path, restarts=2)
-
-
 def check_books(cluster, services, teller, tmp_path, restarts):
     audit = cluster.audit()
     assert not [entry for entry in audit if entry["kind"] == "resent"]
@@ -205,61 +135,154 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
-def test_the_last_release_is_upgraded_under_load_with_a_clients_journal(site, roots, tmp_path):
+class Business:
+    """Three VMs of the site's release under load, and a client with a journal."""
+
+    def __init__(self, site, roots, folder, load):
+        self.cluster, self.roots, self.folder, self.old = site.cluster, roots, folder, site.build
+        site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
+        site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3",
+                  "--memory", 128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
+        site.keel("vm", "create", "teller", "--program", self.old / "guests/settle", *PLACES)
+        self.services = {vm: load.enter_context(Customers(self.cluster, vm).paying())
+                         for vm in ("go", "python")}
+        self.teller = load.enter_context(Teller(self.cluster, "teller"))
+        self.operator = Operator(site)
+        self.operator.clients = self.services | {"teller": self.teller}
+        self.salaries = []
+        self.pay_ten_more(self.old)
+
+    def pay_ten_more(self, tree):
+        """With that tree's client, which asks for all the earlier ones again."""
+        keys = len(self.salaries) + 10
+        command = [sys.executable, "-B", "-c", KILLED_PAYROLL, self.cluster.profile, self.folder / "pay",
+                   str(keys)]
+        replies = subprocess.run(command, env={"PYTHONPATH": str(tree / "python")}, stdout=subprocess.PIPE,
+                                 text=True).stdout.splitlines()
+        assert len(replies) == keys and replies[:-10] == self.salaries
+        self.salaries = replies
+
+    def renew_kernels(self):
+        assert refusals(self.cluster) == 0
+        assert old_kernels(self.cluster) >= {"go", "python"}
+        assert "(old kernel)" in run(BUILD / "bin/keel", "--profile", self.cluster.profile, "vm", "list")
+        with open(self.roots / "python/settle.py", "a") as source:
+            source.write("# A later release.\n")
+        self.operator.restart("python", "--program", "/usr/bin/python3", "--root", self.roots / "python")
+        self.operator.restart("go", "--program", self.roots / "go/settle")
+        self.operator.restart("teller", "--program", BUILD / "guests/settle")
+        assert old_kernels(self.cluster) == set()
+
+    def check_books(self, restarts):
+        salaries = sum(key.startswith("salary-") for key in applied_keys(self.cluster.audit()))
+        assert salaries == len(self.salaries)
+        check_books(self.cluster, self.services, self.teller, self.folder, restarts)
+
+
+def level(cluster):
+    return cluster.keel("status")["versions"]["level"]
+
+
+def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots, tmp_path):
     cluster, old = site.cluster, site.build
-    operator = Operator(site)
-    site.keel("vm", "create", "go", "--program", roots / "go/settle", "--http", 8080, *PLACES)
-    site.keel("vm", "create", "python", "--root", roots / "python", "--program", "/usr/bin/python3",
-              "--memory", 128, *WITH_LEDGER, *PLACES, "--", "/settle.py")
-    site.keel("vm", "create", "teller", "--program", old / "guests/settle", *PLACES)
-
-    def payroll(tree, keys):
-        command = [sys.executable, "-B", "-c", KILLED_PAYROLL, cluster.profile, tmp_path / "pay", str(keys)]
-        return subprocess.run(command, env={"PYTHONPATH": str(tree / "python")}, stdout=subprocess.PIPE,
-                              text=True).stdout.splitlines()
-
     with ExitStack() as load:
-        services = {vm: load.enter_context(Customers(cluster, vm).paying()) for vm in ("go", "python")}
-        teller = load.enter_context(Teller(cluster, "teller"))
-        operator.clients = services | {"teller": teller}
-        before = payroll(old, 10)
+        business = Business(site, roots, tmp_path, load)
+        operator = business.operator
 
+        # H1 is the only new host, so what leaves it goes to an old one. That includes a guest with this
+        # build's kernel, which H1 creates.
         operator.install(H1, BUILD)
+        with pytest.raises(CommandFailed, match="upgrade or remove"):
+            cluster.keel("host", "raise-level")
+        operator.move_all(H1)
+        only_h1 = site.directory / "only-h1.toml"
+        only_h1.write_text("".join(line for line in cluster.profile.read_text().splitlines(keepends=True)
+                                   if not any(host in line for host in (H2, H3, H4))))
+        run(BUILD / "bin/keel", "--profile", only_h1, "vm", "create", "late", "--root", roots / "go",
+            "--program", "/settle", *WITH_LEDGER, "--hosts", f"{H1},{H2},{H3}", "--timeout", 120)
+        for host in (H1, H2, H1, H2):  # Each build lays a root over what the other has left.
+            cluster.keel("vm", "move", "late", to=host, timeout=120)
+            (roots / "go/version").write_text(version := f"{next(cluster.numbers)}")
+            operator.restart("late", "--program", "/settle", "--root", roots / "go")
+            assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
+        cluster.keel("vm", "move", "late", to=H1, timeout=120)
+        operator.restart("late", "--program", "/settle")
+        assert exported_file(cluster, "late", "/version", tmp_path / "files") == version
+        late = load.enter_context(Customers(cluster, "late").paying())
+        business.services["late"] = operator.clients["late"] = late
+        operator.move_all(H2)
         operator.move_all(H1)
         operator.crash(H1)
+
+        # The old program opens what the new one has written, and runs the VMs from it.
         operator.install(H1, old)
         operator.move_all(H1)
+
+        # H1 is the only old host, so what leaves it goes to a new one.
         for host in (H2, H3, H4):
             operator.install(host, BUILD)
         operator.move_all(H1)
-        mixed = payroll(old, 20)
+        business.pay_ten_more(old)
         operator.crash(H1)
         operator.install(H1, BUILD)
 
-        assert cluster.keel("status")["versions"]["level"] == 5
-        assert cluster.keel("host", "raise-level")["level"] == 6
-        operator.move_all(H2)
-        operator.crash(H2)
-        assert refusals(cluster) == 0
-        operator.restart("python", "--program", "/usr/bin/python3")
+        assert level(cluster) == 6
+        assert cluster.keel("host", "raise-level")["level"] == 7
+        operator.install(H1, BUILD)
+        operator.move_all(H3)
+        operator.crash(H3)
+        business.pay_ten_more(old)
+
+        assert "late" not in old_kernels(cluster)
+        business.renew_kernels()
         operator.restart("go", "--program", roots / "go/settle", "--env", "RELEASE=2")
         cluster.keel("vm", "restart", "go", back=True, timeout=120)
         operator.settle()
-        after = payroll(Path(__file__).parents[2], 30)
-
-    assert len(after) == 30 and (before, mixed) == (after[:10], after[:20])
-    assert sum(key.startswith("salary-") for key in applied_keys(cluster.audit())) == 30
-    check_books(cluster, services, teller, tmp_path, restarts=3)
+        business.pay_ten_more(THIS_TREE)
+    business.check_books(restarts=3)
 
 
-def test_an_export_with_releases_is_not_imported_below_their_level(site, tmp_path):
-    with Cluster.start(tmp_path / "new", hosts=3) as new:
-        new.create_vm("teller")
-        new.keel("vm", "export", "teller", tmp_path / "export")
-    with pytest.raises(CommandFailed, match="higher level"):
-        site.cluster.keel("vm", "import", "copy", tmp_path / "export")
-    assert site.cluster.call("GET", "/v1/vms/copy").status == 404
+@pytest.mark.parametrize("site", ["0.2.0", "0.3.0"], indirect=True)
+def test_an_earlier_release_is_upgraded_on_all_hosts_together(site, roots, tmp_path):
+    cluster, old = site.cluster, site.build
+    with ExitStack() as load:
+        business = Business(site, roots, tmp_path, load)
+        operator = business.operator
+
+        # One new host among running old ones does nothing, says why, and can go back.
+        site.stop(H1)
+        site.installed[H1] = BUILD
+        site.start(H1)
+        wait_for(lambda: "upgraded together" in site.trouble(H1), "the new host to say why it waits")
+        for client in operator.clients.values():
+            client.wait_for_progress()
+        site.stop(H1)
+        site.installed[H1] = old
+        operator.start(H1)
+        operator.settle()
+        assert json.loads(site.keel("--json", "status"))["versions"]["level"] < 6
+
+        # A host that stays down holds nobody up, and cannot return as it was.
+        site.crash(*HOSTS)
+        site.installed = dict.fromkeys((H1, H2, H3), BUILD)
+        site.start(H1, H2, H3)
+        assert all(site.await_start(host) for host in (H1, H2, H3))
+        assert level(cluster) == 6
+        site.start(H4)
+        assert site.processes[H4].wait(60) == 3
+        site.installed[H4] = BUILD
+        operator.start(H4)
+        operator.settle()
+        business.pay_ten_more(old)
+        operator.move_all(H1)
+        operator.crash(H1)
+
+        business.renew_kernels()
+        assert cluster.keel("host", "raise-level")["level"] == 7
+        operator.move_all(H2)
+        operator.crash(H2)
+        business.pay_ten_more(THIS_TREE)
+    business.check_books(restarts=2)
 
 
 @pytest.mark.parametrize("site", ["0.1.0"], indirect=True)
@@ -276,21 +299,3 @@ def test_a_copy_that_the_first_release_ran_holds_the_next_copy(site, tmp_path):
     assert all(site.await_start(host) for host in HOSTS)
     second = site.cluster.keel("vm", "import", "second", tmp_path / "export")
     assert "could repeat swaps 1-" in second["reason"]
-
-
-@pytest.mark.parametrize("site", ["0.3.0"], indirect=True)
-def test_beside_older_hosts_a_copy_with_open_swaps_stays_held(site, tmp_path):
-    cluster, operator = site.cluster, Operator(site)
-    operator.install(H1, BUILD)
-    site.keel("vm", "create", "teller", "--program", site.build / "guests/settle", *PLACES)
-    site.stop("bank")
-    with suppress(TimeoutError):
-        cluster.send("teller", "settle a paid", timeout=1)
-    cluster.wait_for_vm("teller", lambda vm: vm["swaps_issued"] == 1 and vm["committed"] == vm["checkpoint"])
-    cluster.keel("vm", "export", "teller", tmp_path / "export")
-    site.keel("vm", "delete", "teller")
-    wait_for(lambda: not cluster.get(f"/v1/hosts/{H2}/report")["vms"], "its primary to end")
-    operator.start("bank")
-    cluster.keel("vm", "import", "copy", tmp_path / "export", "--hosts", f"{H1},{H2},{H3}")
-    assert "it has open swaps" in cluster.keel("vm", "move", "copy", to=H2)["reason"]
-    assert not applied_keys(cluster.audit())

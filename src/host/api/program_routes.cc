@@ -150,13 +150,13 @@ class Creation : public std::enable_shared_from_this<Creation> {
 template <Source source>
 void create(const Services& services, const Exchange& exchange) {
   const Executor& thread = source == Source::root ? services.roots : services.worker;
-  run_soon(thread, [&services, exchange, level = services.node.level()] {
+  run_soon(thread, [&services, exchange] {
     Result<NewVm> vm = read_new_vm(exchange, source);
     if (!vm) return exchange.refuse(vm.error());
     if (const Result<> known = check_outlets(vm->program.environment, services.config);
         !known && source != Source::import)
       return exchange.refuse(known.error());
-    vm->record_program(level);
+    vm->record_program();
     services.on_core(
         [creation = std::make_shared<Creation>(services, exchange, std::move(*vm))] { creation->start(); });
   });

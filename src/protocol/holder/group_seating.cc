@@ -27,7 +27,7 @@ bool Group::proposal_is_durable() const {
 }
 
 void Group::void_mark() {
-  if (seating_.mark_is_void || context_.level() < kSixthLevel) return;
+  if (seating_.mark_is_void) return;
   mark_is_void_ = true;
   reseat(seating_.newcomers);
 }

@@ -142,8 +142,7 @@ void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool 
 void Heartbeats::sound(const HostId& host, bool eagerly) {
   static const Bytes ballast(std::string(kBallast, '\0'));
   const Time now = context_.now();
-  if (context_.level() >= kSixthLevel && context_.peers[host].link.sounds(now, eagerly))
-    context_.send(host, Sounding{now, false, ballast});
+  if (context_.peers[host].link.sounds(now, eagerly)) context_.send(host, Sounding{now, false, ballast});
 }
 
 void Heartbeats::on(const HostId& from, Sounding sounding) {

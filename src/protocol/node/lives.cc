@@ -98,10 +98,12 @@ void Lives::on_checked() {
     return exit(admitted.error().message);
   if (reason_to_exit_.empty()) context_.ports.store.allow_level(seal.level);
   if (stage_ >= Stage::stopping || !has_no_rival(stored)) return;
-  // A rebuild needs its address, although it cannot begin a life. The store may have been restored again
-  // between two checks that both find a rebuild.
+  // A rebuild needs its address, and a lift its version, although it cannot begin a life. The store may have
+  // been restored again between two checks that both find a rebuild.
   const std::pair seen{seal.state, context_.leases.seal_revision()};
-  if (std::exchange(introduced_in_, seen) != seen && seal.state != Seal::State::intact) ++introductions_;
+  if (std::exchange(introduced_in_, seen) != seen &&
+      (seal.state != Seal::State::intact || seal.awaits_lift()))
+    ++introductions_;
   if (seal.state == Seal::State::rebuilding) {
     if (stage_ != Stage::held) enter(Stage::held, "the lease store is being rebuilt");
     return;
@@ -112,6 +114,13 @@ void Lives::on_checked() {
   if (stage_ != Stage::waiting) return;
   if (const Result<> usable = context_.leases.in_service(); !usable) {
     context_.trouble = usable.error().message;
+    return;
+  }
+  if (seal.awaits_lift()) {
+    context_.trouble = fmt::format(
+        "the cluster is at level {}, so all its hosts must be upgraded together: stop every older daemon, or "
+        "put this host's earlier release back",
+        seal.level);
     return;
   }
   register_after(stored);
@@ -206,8 +215,7 @@ void Lives::write_if_due() {
       commits_paid_until_ = std::max(commits_paid_until_, now) + kBetweenNews;
     forget_old_commits();
     unwritten_->commits = context_.lone_commits;
-    // An older release would keep it for another disk.
-    if (context_.level() >= kSixthLevel) unwritten_->reached = std::max(record_.reached, positions_.front());
+    unwritten_->reached = std::max(record_.reached, positions_.front());
     if (leaving) unwritten_->left = context_.evidence();
   }
   if (unwritten_) write();
@@ -229,7 +237,7 @@ void Lives::note_position() {
   if (stage_ != Stage::living || context_.now() < next_position_) return;
   next_position_ = context_.now() + kBetweenPositions;
   positions_ = {positions_.back(), context_.ports.store.position()};
-  if (context_.level() < kSixthLevel || positions_.front() <= record_.reached) return;
+  if (positions_.front() <= record_.reached) return;
   news_ = news_ || std::ranges::any_of(context_.directory.all(), [this](const VmRecord& record) {
             return !record.goal.deleted && record.member_on(context_.self()) != nullptr &&
                    std::ranges::any_of(record.members, &Member::out);

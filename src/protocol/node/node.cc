@@ -138,19 +138,23 @@ bool Node::lease_store_is_old() const {
   return leases.seal() && !leases.in_service();
 }
 
+bool Node::awaits_lift() const {
+  const std::optional<Seal>& seal = parts_->context.leases.seal();
+  return seal && seal->awaits_lift();
+}
+
 Era Node::era() const { return parts_->context.leases.seal().value_or(Seal{}).era; }
 
 HostReport Node::report(const std::string& only_vm) const { return parts_->report(only_vm); }
 
-void NewVm::record_program(Version level) {
-  if (level <= recorded_for) return;
-  recorded_for = level;
+void NewVm::record_program() {
+  if (!recorded.empty()) return;
   Journal journal;
   journal.record(program);
   if (!import_after) journal.record(pin(sizes));
   if (!import_after) journal.record(start_of(program, up_after));
   Bytes shelved;
-  if (!import_after && level >= kLevelOfReleases) {
+  if (!import_after) {
     Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
     releases.current->knows_root = true;
     if (!executable.empty()) {

@@ -91,7 +91,7 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
       .buried = old.buried_after_it(),
       .revision = old.revision};
   NewVm loaded = vm;  // A host that has just started knows the level only now.
-  loaded.record_program(context.level());
+  loaded.record_program();
   creating_[record.id] = done;
   add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded,
                         [this, done, id = record.id](const Result<VmRecord>& created) {

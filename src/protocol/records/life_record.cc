@@ -93,13 +93,6 @@ Result<> Seal::admits(Versions versions) const {
     return fail(Errc::fenced, "this keeld has wire version {}, and the cluster needs {} or later: upgrade it",
                 versions.newest, least);
   }
-  // A broken seal may have lost its level.
-  if (versions.oldest > level && state == State::intact) {
-    return fail(Errc::fenced,
-                "this keeld needs the cluster at level {} or above, and it is at {}: upgrade to the releases "
-                "between first, and run `keel host raise-level`",
-                versions.oldest, level);
-  }
   return {};
 }
 

@@ -67,6 +67,8 @@ struct Seal {
 
   // Why a daemon with these versions can take no part in the cluster.
   Result<> admits(Versions versions) const;
+  // The level is one that this build no longer has (control/lift.h). A broken seal may have lost its level.
+  bool awaits_lift() const { return state == State::intact && level < own_versions().oldest; }
 };
 
 inline constexpr const char* kSealKey = "/keel/seal";

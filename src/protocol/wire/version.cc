@@ -2,6 +2,6 @@
 
 namespace keel {
 
-Versions own_versions() { return {.oldest = 4, .newest = 7}; }
+Versions own_versions() { return {.oldest = 6, .newest = 7}; }
 
 }  // namespace keel
