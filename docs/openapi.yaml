@@ -864,7 +864,8 @@ components:
               error:
                 enum: [invalid, forbidden, not_found, conflict, fenced, too_old, too_large, busy, corrupt, io,
                        unavailable, unknown, abandoned]
-              message: {type: string}
+              message: {type: string, description: For people. Its wording may change}
+              reason: {type: string, description: Tells apart errors of one code. http-api.md lists them}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "protocol/wire/reasons.h"
+
 namespace keel::bench {
 namespace {
 
@@ -70,9 +72,8 @@ void Operations::rebuild_store(FaultRecord& fault, const std::string& last_refus
   ask("POST", "/v1/lease-store/rebuild?start_found=true&hosts=" + hosts,
       [=, this, &fault](const Result<Json>& answer) -> Result<> {
         // A copy in which no record has changed since is as good as the store that it replaced.
-        const bool needless = !answer && answer.error().code == Errc::conflict &&
-                              answer.error().message.find("is in service") != std::string::npos &&
-                              asked > fault.sure + kNoticed;
+        const bool needless =
+            !answer && answer.error().is(reason::kStoreInService) && asked > fault.sure + kNoticed;
         if (!answer && !needless) {
           const std::string refusal = answer.error().message;
           if (refusal != last_refusal) stage_.tell("the lease store is not rebuilt yet: " + refusal);

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <functional>
 #include <string>
+#include <string_view>
 #include <tl/expected.hpp>
 
 namespace keel {
@@ -28,9 +29,17 @@ enum class Errc : uint8_t {
   abandoned,    // A guest took the request, and ended or was replaced without replying.
 };
 
+// Tells apart errors of one code that a program treats differently. protocol/wire/reasons.h has them all.
+struct Reason {
+  std::string_view name;
+};
+
 struct Error {
   Errc code = Errc::invalid;
-  std::string message;
+  std::string message;  // For people. No program branches on it.
+  std::string reason;   // A Reason's name, perhaps of a later version, or empty.
+
+  bool is(Reason candidate) const { return reason == candidate.name; }
 };
 
 template <class T = void>
@@ -42,6 +51,18 @@ using Callback = std::function<void(Result<T>)>;
 template <class... Args>
 tl::unexpected<Error> fail(Errc code, fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Error{code, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <class... Args>
+tl::unexpected<Error> fail(Errc code, Reason reason, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(
+      Error{code, fmt::format(format, std::forward<Args>(args)...), std::string(reason.name)});
+}
+
+// The same code and reason, in other words.
+template <class... Args>
+tl::unexpected<Error> reword(const Error& error, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Error{error.code, fmt::format(format, std::forward<Args>(args)...), error.reason});
 }
 
 template <class T>

@@ -83,7 +83,7 @@ void Cli::print(const Json& data, std::string_view text) const {
 
 void Cli::report(const Error& error) {
   fmt::print(stderr, "keel: {}\n", error.message);
-  print({{"error", error_code(error.code)}, {"message", error.message}}, "");
+  print(error_json(error), "");
   exit_ = signalled ? Exit::interrupted : exit_for(error.code);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "protocol/program/program.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -60,7 +61,8 @@ Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions
   if (Result<Compared> compared = compare(api, spec.name, tree, options, bytes)) {
     auto& [parcel, comparison] = *compared;
     if (!comparison.conflicts.empty())
-      return fail(Errc::conflict, "{}{}", kKeepsOldProgram, conflict_message(comparison.conflicts));
+      return fail(Errc::conflict, reason::kKeepsOldProgram, "{}{}", kKeepsOldProgram,
+                  conflict_message(comparison.conflicts));
     // The same files under a new name would push out the release before.
     if (comparison.changes > 0 || files::root_of(parcel.base.value_or("")) != tree.id()) {
       tree.add_contents(parcel, comparison);
@@ -73,12 +75,7 @@ Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions
     return pass_on(compared);
   }
   if (traffic != nullptr) *traffic += bytes + spec.program.size();
-  return api.restart_vm(spec, restart).map_error([](const Error& error) {
-    // The host that compared the files knew this parameter, and may have begun the restart.
-    if (error.code != Errc::invalid || !error.message.ends_with("has no parameter root")) return error;
-    return Error{Errc::unknown,
-                 "the VM went to a host of 0.2.0 during the restart; see which release it runs"};
-  });
+  return api.restart_vm(spec, restart);
 }
 
 }  // namespace keel::cli

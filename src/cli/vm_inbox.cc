@@ -83,7 +83,7 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
   Result<Reply> reply =
       api.submit(options.vm, options.client, options.number, body, 300s, options.parameters, headers);
   if (reply) return reply;
-  const auto& [code, message] = reply.error();
+  const auto& [code, message, reason] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old)
     return fail(code, "{}\nIt will not run again, but its swaps may have been made", message);
   if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice(options));
@@ -110,7 +110,7 @@ Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::strin
                             ? add_vm_to_tag(api, options).and_then(to_present_vm)
                             : submit(api, options, body);
   if (reply) return reply;
-  const auto& [code, message] = reply.error();
+  const auto& [code, message, reason] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old || code == Errc::unknown || code == Errc::conflict)
     return reply;
   // These pass with time, so an earlier command may have got further.

@@ -76,7 +76,7 @@ Result<std::string> read_body(const Options& options) {
 Result<> read_program(const CLI::App& command, Options& options) {
   Result<std::string> program = read_body(options);
   if (!program) {
-    const auto& [code, message] = program.error();
+    const auto& [code, message, reason] = program.error();
     return fail(code == Errc::too_large ? code : Errc::invalid, "{}", message);
   }
   options.spec.program = std::move(*program);

@@ -104,6 +104,19 @@ TEST_F(ApiClientTest, ARefusalOfARepeatDoesNotSayThatNothingWasDone) {
   EXPECT_EQ(client.submit("vm", "me", 2, "").error().code, Errc::unavailable);
 }
 
+TEST(ErrorsOverHttp, AReasonCrossesEvenIfThisVersionDoesNotKnowIt) {
+  const Error sent{Errc::conflict, "text", "of_a_later_version"};
+  const Error received = check_response(error_response(sent)).error();
+  EXPECT_TRUE(received.is({"of_a_later_version"}));
+  EXPECT_EQ(reword(received, "other text").value().reason, sent.reason);
+}
+
+TEST(ErrorsOverHttp, AnErrorWithoutAReasonHasTheBodyOfEarlierVersions) {
+  const HttpResponse response = error_response({Errc::conflict, "text"});
+  EXPECT_EQ(parse_json(response.body).value(), Json({{"error", "conflict"}, {"message", "text"}}));
+  EXPECT_EQ(check_response(response).error().reason, "");
+}
+
 TEST_F(ApiClientTest, ARestartsCommittedFailureSettlesAnUnansweredAttempt) {
   refusal_ = {Errc::conflict, fmt::format("{}the new program crashed", kKeepsOldProgram)};
   ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});

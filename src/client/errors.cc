@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "client/json.h"
-
 namespace keel {
 namespace {
 
@@ -38,9 +36,14 @@ std::string text_field(const Json& body, const char* name) {
 
 std::string_view error_code(Errc code) { return form_of(code).code; }
 
+Json error_json(const Error& error) {
+  Json body{{"error", error_code(error.code)}, {"message", error.message}};
+  if (!error.reason.empty()) body["reason"] = error.reason;
+  return body;
+}
+
 HttpResponse error_response(const Error& error) {
-  const Form& form = form_of(error.code);
-  return {form.status, to_text({{"error", form.code}, {"message", error.message}}) + "\n"};
+  return {form_of(error.code).status, to_text(error_json(error)) + "\n"};
 }
 
 Result<HttpResponse> check_response(HttpResponse response) {
@@ -48,7 +51,7 @@ Result<HttpResponse> check_response(HttpResponse response) {
   const Json body = parse_json(response.body).value_or(Json());
   const auto* form = std::ranges::find(kForms, text_field(body, "error"), &Form::code);
   if (form == kForms.end()) return fail(Errc::unknown, "the host answered with status {}", response.status);
-  return tl::unexpected(Error{form->errc, text_field(body, "message")});
+  return tl::unexpected(Error{form->errc, text_field(body, "message"), text_field(body, "reason")});
 }
 
 }  // namespace keel

@@ -5,6 +5,7 @@
 #include "control/rebuild_plan.h"
 #include "protocol/records/life_record.h"
 #include "protocol/timing.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -91,8 +92,8 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
                                                        const Result<std::vector<Entry>>& entries) {
       if (!entries && !node_.lease_store_is_old()) return done_(pass_on(entries));
       if (entries && all_explained(*entries)) {
-        return done_(
-            fail(Errc::conflict, "the lease store is in service: it was not restored, or has been rebuilt"));
+        return done_(fail(Errc::conflict, reason::kStoreInService,
+                          "the lease store is in service: it was not restored, or has been rebuilt"));
       }
       ready_ ? try_plan() : done_(pass_on(ready_));
     });

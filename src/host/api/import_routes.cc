@@ -4,6 +4,7 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/devices/shelf.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -18,8 +19,8 @@ void on_importer(const Services& services, const Exchange& original,
   const auto with_record = [&services, prepare](const Exchange& exchange, const VmRecord& record) {
     // The id keeps a late request from writing into a newer VM of this name.
     if (const auto id = exchange.parameter("id"); id && *id != to_hex(record.id.value)) {
-      return exchange.refuse(
-          fail(Errc::conflict, "{} is now another VM, with id {}", record.name, to_hex(record.id.value)));
+      return exchange.refuse(fail(Errc::conflict, reason::kOtherVm, "{} is now another VM, with id {}",
+                                  record.name, to_hex(record.id.value)));
     }
     services.on_worker([&services, exchange, prepare, record] {
       Result<Step> step = prepare(record);

@@ -136,7 +136,7 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
 
   void give_up(const Error& error) {
     const bool may_have_acted = in_doubt_ && exchange_.request().method != "GET";
-    finish(error_response({may_have_acted ? Errc::unknown : error.code, error.message}));
+    finish(error_response(may_have_acted ? Error{Errc::unknown, error.message} : error));
   }
 
   void finish(HttpResponse answer) {

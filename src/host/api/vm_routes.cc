@@ -5,6 +5,7 @@
 #include "host/api/overview.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -78,7 +79,8 @@ void label(const Services& services, const Exchange& exchange) {
 void remove(const Services& services, const Exchange& exchange) {
   const auto change = [id = exchange.parameter("id")](const VmRecord& record) -> Result<Goal> {
     if (id && *id != to_hex(record.id.value)) {
-      return fail(Errc::conflict, "{} is now another VM, with id {}", record.name, to_hex(record.id.value));
+      return fail(Errc::conflict, reason::kOtherVm, "{} is now another VM, with id {}", record.name,
+                  to_hex(record.id.value));
     }
     Goal goal = record.goal;
     goal.deleted = true;

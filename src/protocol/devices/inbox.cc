@@ -7,6 +7,7 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -52,8 +53,8 @@ uint64_t hash_without(const std::vector<bool>& ids, const std::vector<uint64_t>&
 }
 
 tl::unexpected<Error> reused(const RequestKey& key) {
-  return fail(Errc::conflict, "client {} has used number {} for another request", name_in(key.client),
-              key.number);
+  return fail(Errc::conflict, reason::kNumberUsed, "client {} has used number {} for another request",
+              name_in(key.client), key.number);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "protocol/limits.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -159,8 +160,8 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
   // A copy knows its original's requests up to the export, once its import has ended.
   const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;
   if (for_another && !journal_.state().import.open && !inbox_.knows(submission)) {
-    const auto refusal = fail(Errc::not_found, "{} is now another VM, with id {}", submission.vm,
-                              to_hex(local_.meta().vm.value));
+    const auto refusal = fail(Errc::not_found, reason::kOtherVm, "{} is now another VM, with id {}",
+                              submission.vm, to_hex(local_.meta().vm.value));
     return after_commit([done = std::move(done), refusal] { done(refusal); });
   }
   const std::string owner = submission.client == kCommonClient ? submission.owner : "";

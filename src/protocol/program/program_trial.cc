@@ -1,6 +1,7 @@
 #include "protocol/program/program_trial.h"
 
 #include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
@@ -134,12 +135,13 @@ void ProgramTrial::on_epoch(Epoch epoch) {
 // A good program may well lack this method or path, or say that it is not ready.
 std::optional<ProgramTrial::Verdict> ProgramTrial::judge_probe(const Epoch& epoch) {
   if (epoch.exit)
-    return fail(Errc::conflict, "{}ended the program, which {}", kFailsProbe, to_string(*epoch.exit));
+    return fail(Errc::conflict, reason::kFailsProbe, "{}ended the program, which {}", kFailsProbe,
+                to_string(*epoch.exit));
   if (epoch.replies.empty()) return std::nullopt;
   const std::string& reply = epoch.replies.front().body;
   const int status = http_guest::status_of(reply);
   if (status == 500 || (status == 502 && http_guest::is_by_keel(reply)))
-    return fail(Errc::conflict, "{}got {}", kFailsProbe, status);
+    return fail(Errc::conflict, reason::kFailsProbe, "{}got {}", kFailsProbe, status);
   return Verdict();
 }
 

@@ -36,7 +36,7 @@ KEEL_VALUES(Space, std::nullopt, (0, memory), (1, disk), (2, state));
 
 // Parts of messages.
 KEEL_FIELDS(RecordText, (1, json), (2, revision));
-KEEL_FIELDS(Error, (1, code), (2, message));
+KEEL_FIELDS(Error, (1, code), (2, message), (3, reason));
 KEEL_FIELDS(Position, (1, generation), (2, number));
 KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages));
 KEEL_FIELDS(PageRange, (1, space), (2, first), (3, count));

@@ -1,0 +1,28 @@
+// Every reason that an Error can carry. Clients match these names, so none is changed or used again.
+// docs/http-api.md lists those that the API gives.
+//
+// A host of 0.4.0 gives no reason, and drops one that it passes on. So a reason may only add knowledge: an
+// error without one gets the cautious answer.
+#pragma once
+
+#include "base/result.h"
+
+namespace keel::reason {
+
+// Names and requests.
+inline constexpr Reason kOtherVm{"other_vm"};        // The name now belongs to a VM with another id.
+inline constexpr Reason kNumberUsed{"number_used"};  // Another request has that inbox number.
+
+// Restarts.
+inline constexpr Reason kKeepsOldProgram{"keeps_old_program"};  // The old release runs, untouched or afresh.
+inline constexpr Reason kAlreadyRestarting{"already_restarting"};
+inline constexpr Reason kAwaitsStart{"awaits_start"};  // The restart goes on when the VM is started.
+inline constexpr Reason kFailsProbe{"fails_probe"};    // Any other failure of a probe has shown nothing.
+
+// Rollouts.
+inline constexpr Reason kOvertaken{"overtaken"};  // Another `keel apply` has the rollout.
+
+// The lease store.
+inline constexpr Reason kStoreInService{"store_in_service"};  // It needs no rebuilding.
+
+}  // namespace keel::reason
