@@ -9,7 +9,7 @@ import socket
 import ssl
 import subprocess
 import time
-from contextlib import nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -113,16 +113,20 @@ class Site:
             Path(file).unlink(missing_ok=True)
 
 
+@contextmanager
+def open_site(folder, members=len(MEMBERS)):
+    """No server runs yet."""
+    with network.fresh_network() if network.permitted() else nullcontext():
+        with closing(Site(folder, members)) as site:
+            yield site
+
+
 @pytest.fixture
 def site(tmp_path, request):
-    with network.fresh_network() if network.permitted() else nullcontext():
-        site = Site(tmp_path, getattr(request, "param", len(MEMBERS)))
-        try:
-            site.start()
-            site.cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-            yield site
-        finally:
-            site.close()
+    with open_site(tmp_path, getattr(request, "param", len(MEMBERS))) as site:
+        site.start()
+        site.cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+        yield site
 
 
 def undisturbed(cluster, teller):

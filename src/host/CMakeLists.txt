@@ -8,7 +8,8 @@ keel_library(keel_host
     beat_network.cc signed_beat.cc supervisor.cc
     api/cluster_routes.cc api/deadline.cc api/exchange.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
-    api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc etcd_gate.cc gate_census.cc revoker.cc
+    api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
+    gate/census.cc gate/gate.cc gate/relay.cc
     api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/import_json.cc api/import_routes.cc api/recovery_routes.cc
     api/environment.cc api/on_holder.cc api/program_json.cc api/restart_routes.cc api/root_program.cc
@@ -27,7 +28,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/index.html p
 configure_file(page/page_files.h.in page_files.h @ONLY)
 target_include_directories(keel_host SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
-keel_program(keeld SOURCES main.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
+keel_program(keeld SOURCES main.cc gate/commands.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
 keel_use_jemalloc(keeld)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 

@@ -2,7 +2,6 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
@@ -13,7 +12,7 @@
 #include "base/standard_streams.h"
 #include "client/json.h"
 #include "host/daemon.h"
-#include "host/etcd_gate.h"
+#include "host/gate/commands.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
 #include "net/descriptors.h"
@@ -66,47 +65,13 @@ void prepare_process() {
   spdlog::set_formatter(std::move(format));
 }
 
-struct GateArguments {
-  std::string listen;
-  std::vector<std::string> peer_listen;
-  keel::TlsFiles files;
-  keel::host::GateOptions options;
-
-  CLI::App* add_to(CLI::App& app) {
-    CLI::App* gate = app.add_subcommand("etcd-gate", "Keep revoked certificates from an etcd member");
-    gate->add_option("--listen", listen, "The member's client address")->required();
-    gate->add_option("--etcd-socket", options.etcd_socket, "Where etcd listens")->required();
-    CLI::Option* peer_socket =
-        gate->add_option("--peer-socket", options.peer_socket, "Where etcd listens to the other members");
-    gate->add_option("--peer-listen", peer_listen, "The member's peer addresses")
-        ->delimiter(',')
-        ->needs(peer_socket);
-    gate->add_option("--etcd-pid", options.etcd, "The gate ends with this process")->required();
-    gate->add_option("--state-dir", options.state_dir, "The folder for revoked.jsonl")->required();
-    gate->add_option("--ca", files.ca, "The authority")->required();
-    gate->add_option("--cert", files.certificate, "The member's certificate")->required();
-    gate->add_option("--key", files.key, "Its key")->required();
-    return gate;
-  }
-};
-
-int run_gate(GateArguments gate) {
-  using namespace keel;
-  for (const std::string& text : gate.peer_listen) {
-    const Result<Address> address = parse_address(text);
-    if (!address) return complain(address.error(), kBadConfiguration);
-    gate.options.peer_listen.push_back(*address);
-  }
-  const Result<Tls> tls = parse_address(gate.listen).and_then([&](const Address& address) {
-    gate.options.listen = address;
-    return Tls::load(gate.files);
-  });
-  if (!tls) return complain(tls.error(), kBadConfiguration);
-  ::prctl(PR_SET_NAME, "keel-etcd-gate");
+int run_gate(keel::host::GateCommands& gate) {
   prepare_process();
-  const Result<> ran = host::run_etcd_gate(gate.options, *tls);
-  end_soon_in_any_case(ran ? EXIT_SUCCESS : EXIT_FAILURE);
-  return ran ? EXIT_SUCCESS : complain(ran.error(), EXIT_FAILURE);
+  const keel::Result<> ran = gate.run();
+  const bool misused = !ran && ran.error().code == keel::Errc::invalid;
+  const int exit_code = ran ? EXIT_SUCCESS : misused ? kBadConfiguration : EXIT_FAILURE;
+  end_soon_in_any_case(exit_code);
+  return ran ? exit_code : complain(ran.error(), exit_code);
 }
 
 }  // namespace
@@ -123,16 +88,15 @@ int main(int argc, char** argv) {
   app.add_flag("--check", check_only, "Read the configuration and certificates, and exit");
   app.add_flag("--supervise", supervised,
                "Run the daemon as a child, and tell the other hosts when it has ended");
-  GateArguments gate_arguments;
-  const CLI::App* gate = gate_arguments.add_to(app);
+  host::GateCommands gate(app);
   try {
     app.parse(argc, argv);
-    if (!*gate && app.count("--config") == 0) throw CLI::RequiredError("--config");
+    if (!gate.chosen() && app.count("--config") == 0) throw CLI::RequiredError("--config");
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kBadConfiguration;
   }
 
-  if (*gate) return run_gate(gate_arguments);
+  if (gate.chosen()) return run_gate(gate);
   if (supervised && !check_only && std::getenv(host::kSupervisorVariable) == nullptr) {
     const Result<int> ended = host::supervise(argv);
     return ended ? *ended : complain(ended.error(), EXIT_FAILURE);

@@ -10,7 +10,7 @@
 #include "host/api/forward.h"
 #include "host/api/host_call.h"
 #include "host/api/routes.h"
-#include "host/gate_census.h"
+#include "host/gate/census.h"
 #include "net/certificates.h"
 
 namespace keel::host {

@@ -2,7 +2,7 @@
 
 #include "control/lost_hosts.h"
 #include "host/api/deadline.h"
-#include "host/gate_census.h"
+#include "host/gate/census.h"
 #include "protocol/records/life_record.h"
 
 namespace keel::host {

@@ -1,4 +1,4 @@
-#include "host/gate_census.h"
+#include "host/gate/census.h"
 
 #include "host/services.h"
 #include "net/http_client.h"

@@ -1,4 +1,4 @@
-#include "host/etcd_gate.h"
+#include "host/gate/gate.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -8,12 +8,12 @@
 #include <cstring>
 #include <thread>
 
-#include "base/lifetime.h"
 #include "client/revocation_time.h"
 #include "etcd/etcd_lease_store.h"
 #include "etcd/grpc_channel.h"
 #include "host/api/deadline.h"
-#include "host/gate_census.h"
+#include "host/gate/census.h"
+#include "host/gate/relay.h"
 #include "host/revocation_file.h"
 #include "net/certificates.h"
 #include "net/event_loop.h"
@@ -27,9 +27,8 @@ namespace {
 constexpr Duration kPoll = 250ms;
 constexpr Duration kReload = 1s;
 constexpr Duration kLongestRead = 2s;  // The lease store's client gives up then.
-constexpr Duration kLookAgain = 5ms;
 constexpr Duration kPortWait = 2s;  // The last gate ends just after its etcd.
-constexpr size_t kPiece = 32 * KiB;
+constexpr Duration kPortRetry = 5ms;
 constexpr size_t kMostStrangers = 1024;
 
 bool may_use_etcd(const Identity& caller) {
@@ -41,84 +40,19 @@ bool is_member(const Identity& caller) { return caller.role == Role::etcd; }
 
 using Admits = bool (*)(const Identity&);
 
-// One caller's connection. `ended` destroys it.
-class Relay {
- public:
-  Relay(std::unique_ptr<TlsStream> caller, std::unique_ptr<Socket> etcd, std::function<void()> ended)
-      : caller_(std::move(caller)),
-        etcd_(std::move(etcd)),
-        ended_(std::move(ended)),
-        timer_(etcd_->executor()) {}
+// A caller that is still in its handshake.
+struct Stranger {
+  explicit Stranger(const Executor& executor) : deadline(executor) {}
 
-  // `known` gets the caller, and says whether it may go on. `may_pass` is asked before each piece of its.
-  void start(std::function<bool(const Identity&)> known,
-             std::function<Result<bool>(const Identity&)> may_pass) {
-    may_pass_ = std::move(may_pass);
-    timer_.after(TlsDial::kDeadline, [this] { end(); });
-    caller_->accept(false, [this, known = std::move(known)](const Result<>& done) {
-      const Result<Identity> identity = done.and_then([this] { return caller_->peer(); });
-      if (!identity || !known(*identity)) return end();
-      identity_ = *identity;
-      timer_.cancel();
-      soon(&Relay::inward);
-      soon(&Relay::outward);
-    });
-  }
-
- private:
-  void end() { std::exchange(ended_, nullptr)(); }
-  void soon(void (Relay::*step)()) {
-    run_soon(etcd_->executor(), life_.guard([this, step] { (this->*step)(); }));
-  }
-
-  void show_gate() {
-    caller_->write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
-    if (caller_->flush()) caller_->end_output();
-    end();
-  }
-
-  void inward() {
-    if (unsent_.empty()) {
-      std::array<char, kPiece> piece;  // NOLINT(*-member-init)
-      const Result<size_t> got = caller_->read(piece);
-      if (!got) return end();
-      if (*got == 0) return caller_->socket().when_readable([this] { inward(); });
-      unsent_.assign(piece.data(), *got);
-      if (!std::exchange(has_spoken_, true) && unsent_.starts_with(fmt::format("GET {} ", kGateTarget)))
-        return show_gate();
-    }
-    const Result<bool> passes = may_pass_(identity_);
-    if (!passes) return end();
-    if (!*passes) return timer_.after(kLookAgain, [this] { inward(); });
-    const ssize_t sent = ::send(etcd_->descriptor(), unsent_.data(), unsent_.size(), MSG_NOSIGNAL);
-    if (sent < 0) return errno == EAGAIN ? etcd_->when_writable([this] { inward(); }) : end();
-    unsent_.erase(0, sent);
-    soon(&Relay::inward);
-  }
-
-  void outward() {
-    const Result<bool> flushed = caller_->flush();
-    if (!flushed) return end();
-    if (!*flushed) return caller_->socket().when_writable([this] { outward(); });
-    std::array<char, kPiece> piece;  // NOLINT(*-member-init)
-    const ssize_t got = ::recv(etcd_->descriptor(), piece.data(), piece.size(), 0);
-    if (got < 0 && errno == EAGAIN) return etcd_->when_readable([this] { outward(); });
-    if (got == 0) caller_->end_output();
-    if (got <= 0) return end();
-    caller_->write({piece.data(), static_cast<size_t>(got)});
-    soon(&Relay::outward);
-  }
-
-  const std::unique_ptr<TlsStream> caller_;
-  const std::unique_ptr<Socket> etcd_;
-  std::function<void()> ended_;
-  std::function<Result<bool>(const Identity&)> may_pass_;
-  Identity identity_;
-  std::string unsent_;
-  bool has_spoken_ = false;
-  Timer timer_;
-  Lifetime life_;
+  std::unique_ptr<TlsStream> caller;
+  std::unique_ptr<Socket> etcd;
+  Timer deadline;
 };
+
+std::optional<std::string> show_gate(std::string_view request) {
+  if (!request.starts_with(fmt::format("GET {} ", kGateTarget))) return std::nullopt;
+  return "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+}
 
 class Gate {
  public:
@@ -166,22 +100,27 @@ class Gate {
   void accept(const std::filesystem::path& inner, Admits admits, std::unique_ptr<Socket> socket) {
     std::unique_ptr<Socket> etcd = connect_to_socket(executor_, inner);
     if (!etcd) return;
-    if (strangers_.size() >= kMostStrangers) drop(*strangers_.begin());
+    if (strangers_.size() >= kMostStrangers) strangers_.erase(strangers_.begin());
     const uint64_t id = ++last_id_;
-    strangers_.insert(id);
-    auto caller = std::make_unique<TlsStream>(tls_, std::move(socket));
-    Relay& relay =
-        relays_.try_emplace(id, std::move(caller), std::move(etcd), [this, id] { drop(id); }).first->second;
-    const auto known = [this, id, admits](const Identity& identity) {
-      strangers_.erase(id);
-      return admits(identity);
-    };
-    relay.start(known, std::bind_front(&Gate::may_pass, this));
+    Stranger& stranger = strangers_.try_emplace(id, executor_).first->second;
+    stranger.caller = std::make_unique<TlsStream>(tls_, std::move(socket));
+    stranger.etcd = std::move(etcd);
+    stranger.deadline.after(TlsDial::kDeadline, [this, id] { strangers_.erase(id); });
+    stranger.caller->accept(false, [this, id, admits](const Result<>& greeted) {
+      const auto known = strangers_.extract(id);
+      Stranger& met = known.mapped();
+      const Result<Identity> identity = greeted.and_then([&] { return met.caller->peer(); });
+      if (identity && admits(*identity))
+        relay(std::move(met.caller), *identity, std::move(met.etcd), {.intercept = show_gate});
+    });
   }
 
-  void drop(uint64_t id) {
-    strangers_.erase(id);
-    relays_.erase(id);
+  void relay(std::unique_ptr<TlsStream> party, const Identity& identity, std::unique_ptr<Socket> etcd,
+             GateRelay::Hooks hooks) {
+    const uint64_t id = ++last_id_;
+    hooks.may_pass = std::bind_front(&Gate::may_pass, this, identity);
+    hooks.ended = [this, id] { relays_.erase(id); };
+    relays_.try_emplace(id, std::move(party), std::move(etcd), std::move(hooks));
   }
 
   // A member that was down or frozen reads the list before it hears a host. The others may be here to mend
@@ -196,6 +135,9 @@ class Gate {
       // A member that has lost its quorum takes no writes, and hosts must be able to hear that from it.
       if (read || open_until_ != kLongAgo)
         open_until_ = asked_at + kRevocationsTrusted + (read ? Duration() : kLongestRead);
+      if (steady_now() < open_until_) {
+        for (auto& [id, relay] : relays_) relay.release();
+      }
       poller_.at(asked_at + kPoll, [this] { poll(); });
     });
   }
@@ -242,8 +184,8 @@ class Gate {
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::unique_ptr<EtcdLeaseStore>
       store_;  // Not through this gate, which may refuse the member's own certificate.
-  std::map<uint64_t, Relay> relays_;
-  std::set<uint64_t> strangers_;  // Those still in their handshakes.
+  std::map<uint64_t, Stranger> strangers_;  // The oldest first.
+  std::map<uint64_t, GateRelay> relays_;
   uint64_t last_id_ = 0;
   std::string digest_;
   Time open_until_ = kLongAgo;
@@ -260,7 +202,7 @@ Result<> run_etcd_gate(const GateOptions& options, const Tls& tls) {
   etcd.when_readable([&] { loop.stop(); });
   Gate gate(loop.executor(), options, tls);
   const Time give_up_at = steady_now() + kPortWait;
-  for (Result<> listening; !(listening = gate.listen()); std::this_thread::sleep_for(kLookAgain)) {
+  for (Result<> listening; !(listening = gate.listen()); std::this_thread::sleep_for(kPortRetry)) {
     if (steady_now() > give_up_at) return listening;
   }
   loop.run();

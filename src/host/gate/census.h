@@ -1,4 +1,4 @@
-// Finds out which of the lease store's members are behind a gate (etcd_gate.h).
+// Finds out which of the lease store's members are behind a gate (gate.h).
 #pragma once
 
 #include <functional>
