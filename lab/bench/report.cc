@@ -133,8 +133,8 @@ void add_costs(Report& report, const History& history) {
 Report check_holds(const Report& report, const std::vector<Hold>& holds) {
   Report checked = Report::array();
   const auto add = [&](const std::string& key, const Report& value, double limit) {
-    // With nothing measured there is nothing past the limit.
-    const bool held = !value.is_number() || (key == kLowerLimitKey ? value >= limit : value <= limit);
+    // A limit on a figure that the run could not measure has not been shown to hold.
+    const bool held = value.is_number() && (key == kLowerLimitKey ? value >= limit : value <= limit);
     checked.push_back({{"key", key}, {"limit", limit}, {"value", value}, {"held", held}});
   };
   for (const Hold& hold : holds) {

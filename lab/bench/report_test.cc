@@ -290,9 +290,21 @@ TEST_F(ReportTest, HoldsAreUpperLimitsExceptForBackgroundWork) {
   EXPECT_FALSE(passes({"background_done", "", 0.96}));
   EXPECT_TRUE(passes({"p99_ms", "", 4}));
   EXPECT_FALSE(passes({"p99_ms", "", 3.9}));
+  settle(0, 2, 2.002);
+  EXPECT_TRUE(passes({"class_p99_ms", "", 4}));
   EXPECT_FALSE(passes({"class_p99_ms", "", 3}));
   EXPECT_TRUE(passes({"class_p99_ms", "a", 3}));
   EXPECT_FALSE(passes({"instructions", "", 0}));
+}
+
+TEST_F(ReportTest, AHoldOnAFigureThatWasNotMeasuredFails) {
+  settle(2, 1, 1.004);
+  ASSERT_TRUE(report()["passed"]);
+  for (const Hold& hold : {Hold{"burst_p99_ms", "", 1e9}, Hold{"class_p99_ms", "a", 1e9}}) {
+    history.holds = {hold};
+    EXPECT_TRUE(report()["holds"][0]["value"].is_null()) << hold.key;
+    EXPECT_FALSE(report()["passed"]) << hold.key;
+  }
 }
 
 TEST_F(ReportTest, OutsideFaultsReplaceNoticedSilences) {

@@ -21,7 +21,7 @@ std::string spread_line(const std::string& key, const Report& spread) {
 
 std::string hold_line(const Report& hold) {
   const std::string key = hold["key"];
-  const std::string_view verdict = hold["value"].is_null() ? "nothing to measure"
+  const std::string_view verdict = hold["value"].is_null() ? "NOT MEASURED"
                                    : hold["held"]          ? "held"
                                                            : "MISSED";
   return line(key, fmt::format("{}, at {} {}: {}", figure(hold["value"]),
