@@ -316,6 +316,9 @@ def test_a_halted_original_stays_halted_through_a_power_cut_after_its_import(sit
     cluster.dev("restart", "bank")
     site.keel("vm", "move", "original", no_wait=True)
     cluster.wait_for_vm("original", lambda vm: vm["state"] == "halted")
+    with pytest.raises(CommandFailed, match="halted for good.*lost data") as refused:
+        site.keel("vm", "accept", "original", "1-")
+    assert refused.value.code == REFUSED
     site.keel("vm", "export", "original", site.export)
     site.keel("vm", "import", "copy", site.export)
     assert site.risk("copy")["fenced"]

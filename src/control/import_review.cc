@@ -42,12 +42,13 @@ class Review : public std::enable_shared_from_this<Review> {
   void start() {
     const auto look = [this](const DeviceState& state) {
       importing_ = state.import.open;
+      halted_ = state.halted;
       if (HeldCopy::is_held(state)) read_copy(state);
       return std::vector<DeviceEvent>();
     };
     amend(look, [this] {
       if (importing_) return done_(fail(Errc::conflict, "the import of {} is not finished", name()));
-      if (cases_.empty()) return done_(Reviewed{});
+      if (cases_.empty()) return done_(not_held());
       if (!origin_.id || origin_.end) return ask_services();
       find_original();
     });
@@ -70,6 +71,13 @@ class Review : public std::enable_shared_from_this<Review> {
   }
 
   const std::string& name() const { return request_.copy.name; }
+
+  Result<Reviewed> not_held() const {
+    if (halted_.empty()) return {};
+    return fail(Errc::conflict,
+                "{} is halted for good, which no acceptance changes: {}. Export it, and import the export",
+                name(), halted_);
+  }
 
   void amend(const Amendment& amendment, const std::function<void()>& next) {
     node_.amend_import(request_.copy.id, amendment,
@@ -207,6 +215,7 @@ class Review : public std::enable_shared_from_this<Review> {
   ReviewRequest request_;
   const Callback<Reviewed> done_;
   bool importing_ = false;
+  std::string halted_;
   device::Origin origin_;
   Secrets secrets_;
   std::optional<Generation> forced_;
