@@ -349,6 +349,8 @@ paths:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: swaps, in: query, description: 'Such as 3-7, 3- for all from 3 on, or 3-,london:1-', schema: {type: string}}
         - {name: resend_open, in: query, schema: {type: boolean, default: false}}
+        - {name: replace, in: query, description: Fence the original's streams for good, schema: {type: boolean, default: false}}
+        - {name: beside_original, in: query, description: Let it run although the original may run too, schema: {type: boolean, default: false}}
       requestBody:
         content:
           application/json:

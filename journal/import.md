@@ -42,6 +42,23 @@ cost, but needs a delete that waits for the service; it was not built.
 
 The fence is generation 2^53 - 1. The record's generation plus one would do, until a rebuilt lease store brought the VM back.
 
+## An original that this cluster cannot see
+A copy in a second cluster could only be accepted with an endless range. When the first site returned, both paid, and nothing in the second could stop that.
+
+| Option | Why not, or why |
+|---|---|
+| Fence at the import | A drill would end the VM that it rehearses, and so would a damaged export |
+| Fence when an endless range is accepted | The same for a drill that runs, and nobody asked for it |
+| `accept --replace`, and `--beside-original` for the other meaning | Chosen. The operator knows which is meant, and Keel cannot |
+
+`--replace` records the original as ended, and the rest is the path of a deleted one. It first asks every outlet without fencing, and checks that the copy has three
+current replicas, since a fence cannot be undone. A live original can be recovered by force until the fence lands, so the number of an open swap proves nothing there.
+A copy that runs has dropped its origin, and cannot replace its original later. Fencing all its ancestors instead could hit one that was meant to run beside it.
+
+`test_a_copy_replaces_an_original_that_still_runs` has both an original of this cluster and one with no record. Tests that accepted an endless range beside an original that may live now
+add `--beside-original`. So the case `second-copy-runs-without-acceptance drill` no longer gets through its set-up, and
+`test_a_copy_of_a_copy_is_held_if_another_of_its_line_may_have_run[the original]` takes its place.
+
 ## What can be learned without fencing?
 | Service | Way | Gives |
 |---|---|---|

@@ -62,7 +62,7 @@ def test_a_name_stays_its_first_holders_whatever_becomes_of_the_vm(cluster, tmp_
     c.keel("vm", "stop", "teller")
     c.keel("vm", "export", "teller", tmp_path / "export")
     c.keel("vm", "import", "copy", tmp_path / "export")
-    c.keel("vm", "accept", "copy", "1-")
+    c.keel("vm", "accept", "copy", "1-", beside_original=True)
     c.keel("vm", "start", "copy")
     check("copy")
     assert put(c, "east", "copy", "east", 2) == "settled 1 refused 0"

@@ -41,7 +41,7 @@ def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, 
     c.keel("vm", "start", "original")
     with Teller(c, "original") as teller:
         assert c.keel("vm", "import", "copy", tmp_path / "export")["state"] == "stopped"
-        c.keel("vm", "accept", "copy", "2-")
+        c.keel("vm", "accept", "copy", "2-", beside_original=True)
         c.keel("vm", "start", "copy")
         assert put(c, "copy", 1, "settle a paid") == "settled 1"
         assert put(c, "copy", 2, "settle b paid") == "settled 2"
@@ -102,7 +102,8 @@ def test_open_swaps_are_never_sent_on_a_guess(start_cluster, tmp_path):
     _, second, third = (line for line in lines if '"applied"' in line)
 
     def still_open(vm):
-        report = json.loads(c.call("POST", f"/v1/vms/{vm}/accept?swaps=1-", patience=30).body)
+        report = json.loads(c.call("POST", f"/v1/vms/{vm}/accept?swaps=1-&beside_original=true",
+                                   patience=30).body)
         assert report["held"]
         return [one["number"] for one in report["risks"][0]["open"]]
 
@@ -121,7 +122,7 @@ def test_open_swaps_are_never_sent_on_a_guess(start_cluster, tmp_path):
     c.keel("vm", "export", "copy", tmp_path / "again")
     c.keel("vm", "import", "grandchild", tmp_path / "again")
     for name in ("copy", "grandchild"):
-        c.keel("vm", "accept", name, "4-")
+        c.keel("vm", "accept", name, "4-", beside_original=True)
         c.keel("vm", "start", name)
         assert {number: put(c, name, number, text) for number, text in requests.items()} == replies
         assert put(c, name, 4, f"settle {name} paid") == "settled 4"
@@ -129,7 +130,7 @@ def test_open_swaps_are_never_sent_on_a_guess(start_cluster, tmp_path):
 
     audit.write_text("\ufeff\r\n" + second)
     c.keel("vm", "import", "sender", export, outcomes=audit)
-    c.keel("vm", "accept", "sender", "3-", resend_open=True)
+    c.keel("vm", "accept", "sender", "3-", resend_open=True, beside_original=True)
     c.keel("vm", "start", "sender")
     assert {number: put(c, "sender", number, text) for number, text in requests.items()} == replies
     assert applied(c, "sender") == [1]
@@ -220,7 +221,7 @@ def test_an_import_outlives_its_primary_and_its_command(cluster, tmp_path):
             (one["digests"]["memory"], one["digests"]["disk"]) for one in replicas}
 
     assert wait_for(images, "stable replicas") == {(digests["memory"], digests["disk"])}
-    c.keel("vm", "accept", "copy", "1-")
+    c.keel("vm", "accept", "copy", "1-", beside_original=True)
     for vm in ("big", "copy"):
         c.keel("vm", "start", vm)
     address = c.send("big", "address 24999")

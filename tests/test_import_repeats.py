@@ -132,14 +132,16 @@ def test_open_swaps_that_a_live_original_has_settled_are_not_sent_again(site):
     site.keel("vm", "import", "copy", site.export, send_undecided=True)
     if site.bank:  # It has dropped their outcomes, so only its own records can give them.
         assert site.is_held("copy", "2-")
-        assert [one["number"] for one in site.risk("copy", "1-")["open"]] == list(range(2, 14))
+        still_open = site.risk("copy", "1-", beside_original=True)["open"]
+        assert [one["number"] for one in still_open] == list(range(2, 14))
         site.audit.write_text("\n".join(json.dumps(
             {"stream": site.stream, "number": number, "swapped": True, "value": "cGFpZA==",
              "key": base64.b64encode(f"k{number}".encode()).decode()}) for number in range(1, 16)))
         assert site.risk("copy", outcomes=site.audit)["swaps"] == "14-"
     assert site.is_held("copy", "14-")
-    assert site.risk("copy", "14-15")["last_applied"] == 15
-    site.start("copy", "14-")
+    assert site.risk("copy", "14-15", beside_original=True)["last_applied"] == 15
+    assert site.risk("copy", "14-")["swaps"] == "14-"
+    site.start("copy", "14-", beside_original=True)
     site.pay("copy", *range(2, 14))  # If sent again, they would be refused.
     assert site.original_goes_on(16)
 
@@ -221,11 +223,52 @@ def test_an_original_that_this_cluster_has_no_record_of_is_not_fenced(site):
         call("POST", f"/v1/vms/{name}/start")
         held = site.cluster.wait_for_vm(name, lambda vm: vm["state"] == "halted")
         assert f"swaps {swaps} " in held["reason"]
-        assert call("POST", f"/v1/vms/{name}/accept?swaps=1-1000&resend_open=true")["held"]
+        assert call("POST", f"/v1/vms/{name}/accept?swaps=1-1000&resend_open=true&beside_original=true")["held"]
+    call("POST", "/v1/vms/unnamed/accept?replace=true", status=409)
+    call("POST", "/v1/vms/named/accept?replace=true&beside_original=true", status=400)
     for nonsense in ("", "-", "-3", "3-2", "1-2-3", "all"):
         call("POST", f"/v1/vms/named/accept?swaps={nonsense}", status=400)
     assert site.original_goes_on(3)
     assert [one["number"] for one in site.cluster.audit() if one["kind"] == "applied"] == [1, 2, 3]
+
+
+@every_service
+@pytest.mark.parametrize("known", [True, False], ids=["in_this_cluster", "with_no_record_here"])
+def test_a_copy_replaces_an_original_that_still_runs(site, known):
+    site.keel("vm", "export", "original", site.export)
+    if not known:
+        run(*History(site.cluster).etcdctl, "del", "/keel/vms/original")
+    said = run(BUILD / "bin/keel", "--profile", site.cluster.profile, "vm", "import", "copy", site.export)
+    assert "keel vm accept copy --replace\n" in said and "keel vm accept copy 2- --beside-original\n" in said
+    assert not site.risk("copy", "2-")["fenced"]
+    assert site.original_goes_on(2, 3)
+
+    risk = site.risk("copy", replace=True)
+    assert (risk["swaps"], risk["fenced"]) == ("2-3", True)
+    site.keel("vm", "move", "copy")
+    site.start("copy", "2-3")
+    assert not site.keel("vm", "accept", "copy", replace=True)["held"]  # A repeat.
+    if known:  # Nor does a later generation pass the fence.
+        site.keel("vm", "move", "original", no_wait=True)
+    with pytest.raises(TimeoutError):
+        site.put("original", 4, timeout=2)
+    assert site.cluster.events(kind="stream_fenced", vm="original")
+    assert site.put("copy", 4) == "settled 2"
+
+
+def test_an_original_is_fenced_only_for_a_held_copy_on_three_disks(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=4, racks=3)
+    site = Site(cluster, tmp_path, "keel-bank")
+    site.keel("vm", "export", "original", site.export)
+    site.keel("vm", "import", "copy", site.export, hosts="h1,h2,h3")
+    cluster.dev("kill", "h3")
+    cluster.wait_for_vm("copy", lambda vm: not vm["protected"], via=["h1"])
+    with pytest.raises(CommandFailed, match="not fenced.*three current replicas"):
+        site.keel("vm", "accept", "copy", "2-", replace=True)
+    site.keel("vm", "accept", "copy", "2-", beside_original=True)
+    with pytest.raises(CommandFailed, match="fences nothing"):
+        site.keel("vm", "accept", "copy", replace=True)
+    assert site.original_goes_on(2)
 
 
 def test_a_copy_that_is_imported_while_the_service_is_down_waits_for_it(site):
@@ -272,7 +315,7 @@ def test_a_copy_of_a_copy_is_held_if_another_of_its_line_may_have_run(site, othe
     if other != "the original":
         site.keel("vm", "delete", "original")
     site.keel("vm", "import", "second", site.export)
-    site.start("second", "2-")
+    site.start("second", "2-", beside_original=other == "the original")
     site.keel("vm", "export", "second", tuesday)
     site.keel("vm", "delete", "second")
     if other == "a later copy of the first export":

@@ -84,7 +84,7 @@ def test_going_back_needs_nothing_but_the_cluster(cluster, tmp_path):
     c.keel("vm", "move", "vm", to="h4")
     c.keel("vm", "export", "vm", tmp_path / "export")
     c.keel("vm", "import", "copy", tmp_path / "export")
-    c.keel("vm", "accept", "copy", "1-")
+    c.keel("vm", "accept", "copy", "1-", beside_original=True)
     c.keel("vm", "start", "copy")
 
     for vm in ("vm", "copy"):

@@ -16,6 +16,8 @@ struct Options {
   std::string vm;
   std::string swaps;
   bool resend_open = false;
+  bool replace = false;
+  bool beside_original = false;
   std::string outcomes_file;
 };
 
@@ -44,7 +46,8 @@ std::string describe_risk(const std::string& vm, const Json& risk) {
                                  word(risk.at("swaps")), word(risk.at("why")));
   if (!risk.at("original").is_null()) {
     const Json& last = risk.at("last_applied");
-    text += fmt::format("The original's stream is {}. {}\n", word(risk.at("original").at("stream")),
+    text += fmt::format("The original's stream is {}{}. {}\n", word(risk.at("original").at("stream")),
+                        risk.at("fenced") ? ", and is fenced" : "",
                         last.is_null()
                             ? "The service cannot show it without fencing it."
                             : "The last swap that the service has decided on it is " + word(last) + ".");
@@ -81,6 +84,8 @@ Result<GivenDecisions> given_outcomes(ApiClient& api, const Options& options) {
 Result<> accept(Cli& cli, ApiClient& api, const Options& options) {
   std::string query = fmt::format("?resend_open={}", options.resend_open);
   if (!options.swaps.empty()) query += "&swaps=" + url_escape(options.swaps);
+  if (options.replace) query += "&replace=true";
+  if (options.beside_original) query += "&beside_original=true";
   return given_outcomes(api, options)
       .and_then([&](const auto& decisions) { return review_copy(api, options.vm, query, decisions); })
       .map([&](const Json& report) {
@@ -136,16 +141,23 @@ std::string describe_review(const Json& report) {
   std::string details;
   std::string swaps;
   bool open = false;
+  bool may_live = false;
+  bool known = true;
   for (const Json& risk : report.at("risks")) {
     if (risk.at("swaps").is_null()) continue;
     details += describe_risk(vm, risk);
     swaps += (swaps.empty() ? "" : ",") + word(risk.at("swaps"));
+    may_live = may_live || !risk.at("fenced");
+    known = known && !risk.at("original").is_null();
     open = open || !risk.at("open").empty();
   }
   if (!report.at("held"))
     return fmt::format("{} may run{}.\n", vm, swaps.empty() ? "" : ", and may repeat swaps " + swaps);
-  return details + fmt::format("It will not run until you accept that: keel vm accept {} {}{}\n", vm, swaps,
-                               open ? " --resend-open" : "");
+  const std::string accept = fmt::format("keel vm accept {} {}{}", vm, swaps, open ? " --resend-open" : "");
+  if (!may_live) return details + fmt::format("It will not run until you accept that: {}\n", accept);
+  details += "It will not run until you choose.\n";
+  if (known) details += fmt::format("  To fence the original for good: keel vm accept {} --replace\n", vm);
+  return details + fmt::format("  To let both run, and both pay: {} --beside-original\n", accept);
 }
 
 void add_vm_accept_command(Cli& cli, CLI::App& vm) {
@@ -159,6 +171,13 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
       "The original's swaps that it may repeat, such as 3-7, 3- for all from 3 on, or 3-,london:1-");
   command.add_flag("--resend-open", options->resend_open,
                    "Also send the export's open swaps whose outcomes are not known");
+  CLI::Option* replace =
+      command.add_flag("--replace", options->replace,
+                       "Fence the original for good, wherever it runs, so that it pays no more");
+  command
+      .add_flag("--beside-original", options->beside_original,
+                "Let it run although the original may run too, and both may then pay")
+      ->excludes(replace);
   add_outcomes_option(command, options->outcomes_file);
 }
 

@@ -5,9 +5,7 @@
 #include "cli/vm_accept.h"
 #include "cli/wait.h"
 #include "host/api/import_json.h"
-#include "protocol/devices/releases.h"
 #include "protocol/devices/stream.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -33,7 +31,6 @@ class Import {
     manifest_ = *manifest;
     return read_state()
         .and_then([this] { return each_page(std::bind_front(&Import::note_page, this)); })
-        .and_then([this] { return check_level(); })
         .and_then([this] { return create(); })
         .and_then([this] { return upload().map_error(explain_leftover); })
         .and_then([this] { return await_replicas(); });
@@ -66,7 +63,6 @@ class Import {
             .original = {.name = manifest_.name, .id = *id, .generation = {manifest_.generation}}};
     const Result<DeviceState> state = imported_state(end_);
     if (!state) return pass_on(state);
-    state->snapshot([this](const DeviceEvent& event) { has_releases_ |= is_about_releases(event); });
     for (const std::string& outlet : state->outlets_in_use()) {
       const HeldCopy copy = HeldCopy::of(*state, outlet);
       auto found = read_outcomes_file(options_.outcomes_file, stream_name(copy.origin.id, outlet),
@@ -91,25 +87,6 @@ class Import {
     if (shares_.size() % (MiB / kPageSize) == 0)
       progress_.show(fmt::format("checking: {} MiB", shares_.size() * kPageSize / MiB));
     return {};
-  }
-
-  // A host of 0.2.0 would take the export, and keep its releases without keeping them true.
-  Result<> check_level() {
-    if (!has_releases_) return {};
-    Result<> checked = ask_level();
-    if (checked || checked.error().code != Errc::unavailable) return checked;
-    api_.change_host();
-    return ask_level();
-  }
-
-  Result<> ask_level() {
-    return api_.get("/v1/status").and_then([](const Json& status) -> Result<> {
-      const Json level = status.value(Json::json_pointer("/versions/level"), Json(kFirstLevel));
-      if (level.is_null()) return fail(Errc::unavailable, "the lease store does not answer");
-      if (level >= kLevelOfReleases) return {};
-      return fail(Errc::conflict,
-                  "the export is from a cluster at a higher level: run `keel host raise-level` first");
-    });
   }
 
   // The same export is the same request, so running the command again resumes it.
@@ -175,7 +152,6 @@ class Import {
   Manifest manifest_;
   ImportEnd end_;
   std::vector<uint64_t> shares_;  // Of each page, as it was when its image passed its digest.
-  bool has_releases_ = false;
   Json record_;
   Progress progress_;
 };

@@ -3,11 +3,13 @@
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/stream.h"
 #include "protocol/program/secrets.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
 
 constexpr Duration kSurveyWait = 1s;
+constexpr Generation kAnyGeneration{UINT64_MAX};
 constexpr uint64_t kLessThanARebuild = 10'000;  // Generations: a rebuild of the lease store leaps further.
 
 // The original has had no forced recovery after this generation.
@@ -43,12 +45,16 @@ class Review : public std::enable_shared_from_this<Review> {
     const auto look = [this](const DeviceState& state) {
       importing_ = state.import.open;
       halted_ = state.halted;
+      only_heir_ = lineage::is_only_heir(state);
       if (HeldCopy::is_held(state)) read_copy(state);
       return std::vector<DeviceEvent>();
     };
     amend(look, [this] {
       if (importing_) return done_(fail(Errc::conflict, "the import of {} is not finished", name()));
       if (cases_.empty()) return done_(not_held());
+      if (replacing() && !origin_.id)
+        return done_(fail(Errc::conflict, reason::kNoOriginal,
+                          "the import of {} did not name an original to replace", name()));
       if (!origin_.id || origin_.end) return ask_services();
       find_original();
     });
@@ -72,11 +78,17 @@ class Review : public std::enable_shared_from_this<Review> {
 
   const std::string& name() const { return request_.copy.name; }
 
+  bool replacing() const { return request_.live_original == LiveOriginal::replace; }
+
   Result<Reviewed> not_held() const {
-    if (halted_.empty()) return {};
-    return fail(Errc::conflict,
-                "{} is halted for good, which no acceptance changes: {}. Export it, and import the export",
-                name(), halted_);
+    if (!halted_.empty()) {
+      return fail(Errc::conflict, reason::kHalted,
+                  "{} is halted for good, which no acceptance changes: {}. Export it, and import the export",
+                  name(), halted_);
+    }
+    if (!replacing() || only_heir_) return {};
+    return fail(Errc::conflict, reason::kNoOriginal, "{} is not a held copy, so --replace now fences nothing",
+                name());
   }
 
   void amend(const Amendment& amendment, const std::function<void()>& next) {
@@ -119,7 +131,7 @@ class Review : public std::enable_shared_from_this<Review> {
   // The original may have been given other outlets since the export, and have done there what the copy would
   // do again at its own. While it lives that needs no asking, as the operator must accept all that it does.
   void ask_services() {
-    if (!origin_.end) cases_.resize(in_use_);
+    if (!origin_.end && !replacing()) cases_.resize(in_use_);
     for (Case& each : cases_) {
       each.copy.origin = origin_;
       each.findings->forced = origin_.end ? origin_.end->forced : forced_;
@@ -131,15 +143,35 @@ class Review : public std::enable_shared_from_this<Review> {
       inquire(ports_.outlets.named(outlet), each.copy, senders_[outlet], each.findings,
               [this, self = shared_from_this(), outlet](const Result<>& asked) {
                 if (!asked) trouble_ = {outlet, asked.error().message};
-                if (--unanswered_ == 0) decide();
+                if (--unanswered_ > 0) return;
+                replacing() && !origin_.end && !trouble_ ? replace_original() : decide();
               });
     }
   }
 
+  // A fence cannot be undone, so it comes last: every service has answered, and the copy must be whole on
+  // three disks.
+  void replace_original() {
+    const auto answered = [this, self = shared_from_this()](const std::map<HostId, HostReport>& reports) {
+      const auto is_safe = [&](const VmStatus& vm) {
+        return vm.id == request_.copy.id && vm.fully_protected;
+      };
+      if (reports.empty() || std::ranges::none_of(reports.begin()->second.vms, is_safe)) {
+        return done_(fail(Errc::conflict, reason::kCopyUnprotected,
+                          "{} is not fenced, since {} does not have three current replicas", origin_.name,
+                          name()));
+      }
+      origin_.end = {kAnyGeneration};  // It can be recovered by force until the fence lands.
+      ask_services();
+    };
+    node_.survey({request_.copy.holder}, name(), kSurveyWait, answered);
+  }
+
   bool accepted(const Risk& risk) const {
     const auto given = request_.accepted.find(risk.copy.outlet);
-    return risk.accepted_by(given == request_.accepted.end() ? Consent{}
-                                                             : Consent{given->second, request_.resend_open});
+    if (given == request_.accepted.end()) return risk.accepted_by({});
+    return risk.accepted_by(
+        {given->second, request_.resend_open, request_.live_original == LiveOriginal::beside});
   }
 
   void decide() {
@@ -149,11 +181,7 @@ class Review : public std::enable_shared_from_this<Review> {
       each.risk = assess(each.copy, *each.findings);
       if (refused_ == nullptr && !accepted(each.risk)) refused_ = &each.risk;
     }
-    // A holder of an earlier release would send the open swaps of a copy that has not been started.
-    const bool would_send =
-        !request_.by_operator && node_.level() < kSixthLevel &&
-        std::ranges::any_of(cases_, [](const Case& each) { return !each.risk.copy.open.empty(); });
-    if (refused_ != nullptr || would_send) return conclude(false);
+    if (refused_ != nullptr) return conclude(false);
     origin_.id ? mark_from(marked_) : conclude(true);
   }
 
@@ -175,12 +203,10 @@ class Review : public std::enable_shared_from_this<Review> {
   }
 
   std::string reason_to_hold() const {
-    if (!trouble_ && refused_ == nullptr)
-      return fmt::format("it has open swaps, which it may send as soon as you run `keel vm accept {}`",
-                         name());
     if (!trouble_) return refused_->reason_to_hold(name());
-    return fmt::format("{} has not said what its original did ({}); try `keel vm accept {}`",
-                       service_of(trouble_->first), trouble_->second, name());
+    return fmt::format("{} has not said what its original did ({}); try `keel vm accept {}{}`",
+                       service_of(trouble_->first), trouble_->second, name(),
+                       replacing() ? " --replace" : "");
   }
 
   void conclude(bool may_run) {
@@ -216,6 +242,7 @@ class Review : public std::enable_shared_from_this<Review> {
   const Callback<Reviewed> done_;
   bool importing_ = false;
   std::string halted_;
+  bool only_heir_ = false;
   device::Origin origin_;
   Secrets secrets_;
   std::optional<Generation> forced_;

@@ -7,12 +7,19 @@
 
 namespace keel {
 
+// What an operator wants for an original that is not known to have ended.
+enum class LiveOriginal : uint8_t {
+  unsaid,   // The copy stays held.
+  replace,  // Fence its streams for good.
+  beside,   // Leave it, and run the copy too.
+};
+
 struct ReviewRequest {
   VmRecord copy;
   std::map<std::string, SwapRange> accepted;  // By outlet.
   bool resend_open = false;
   GivenDecisions decisions;
-  bool by_operator = true;  // Not the one that ends an import.
+  LiveOriginal live_original = LiveOriginal::unsaid;
 };
 
 struct Reviewed {

@@ -156,7 +156,7 @@ def test_a_released_cluster_crashes_and_goes_on_under_this_build(site, past, rel
     for vm in ("bulk", "deleted"):
         c.keel("vm", "import", f"{vm}-copy", site.directory / f"{vm}.export", timeout=120)
         assert "could repeat swaps" in c.vm(f"{vm}-copy")["reason"]
-        c.keel("vm", "accept", f"{vm}-copy", "1-")
+        c.keel("vm", "accept", f"{vm}-copy", "1-", beside_original=True)
         c.keel("vm", "start", f"{vm}-copy", timeout=120)
     check_memory_and_disk(site, past, "bulk-copy", "exported")
     check_replies(site, past, "deleted", named="deleted-copy")

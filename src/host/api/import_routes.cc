@@ -70,8 +70,7 @@ void finish(const Services& services, const Exchange& exchange) {
     Result<std::vector<DeviceEvent>> events = end.and_then(imported_events);
     if (!events) return pass_on(events);
     return [&services, parts = end->parts, events = std::move(*events),
-            review = ReviewRequest{.copy = record, .decisions = end->decisions, .by_operator = false}](
-               const Callback<Json>& done) {
+            review = ReviewRequest{.copy = record, .decisions = end->decisions}](const Callback<Json>& done) {
       const auto whole = [&services, review, done](const Result<>& ended) {
         if (!ended) return done(pass_on(ended));
         // The import has succeeded even if this fails. The VM is then held, and says why.
@@ -94,10 +93,22 @@ Result<SwapRange> parse_range(std::string_view text) {
               "swaps must be a range such as 3-7, or 3- for all from 3 on, after NAME: for a named outlet");
 }
 
+Result<LiveOriginal> read_live_original(const Exchange& exchange) {
+  const Result<bool> replace = exchange.flag("replace");
+  if (!replace) return pass_on(replace);
+  const Result<bool> beside = exchange.flag("beside_original");
+  if (!beside) return pass_on(beside);
+  if (*replace && *beside)
+    return fail(Errc::invalid, "a copy replaces its original or runs beside it, not both");
+  return *replace ? LiveOriginal::replace : *beside ? LiveOriginal::beside : LiveOriginal::unsaid;
+}
+
 Result<ReviewRequest> read_consent(const Exchange& exchange) {
   const Result<bool> resend_open = exchange.flag("resend_open");
   if (!resend_open) return pass_on(resend_open);
-  ReviewRequest request{.resend_open = *resend_open};
+  const Result<LiveOriginal> live_original = read_live_original(exchange);
+  if (!live_original) return pass_on(live_original);
+  ReviewRequest request{.resend_open = *resend_open, .live_original = *live_original};
   const std::optional<std::string> swaps = exchange.parameter("swaps");
   if (!swaps) return request;
   for (const std::string& part : swaps->empty() ? OutletNames{""} : split_outlets(*swaps)) {
@@ -119,8 +130,9 @@ void accept(const Services& services, const Exchange& exchange) {
         const std::string& body = exchange.request().body;
         auto decisions = bank::parse(body.empty() ? "{}" : body, read_decisions);
         if (!decisions) return pass_on(decisions);
-        return [&services, review = ReviewRequest{record, consent.accepted, consent.resend_open,
-                                                  std::move(*decisions)}](const Callback<Json>& done) {
+        return [&services,
+                review = ReviewRequest{record, consent.accepted, consent.resend_open, std::move(*decisions),
+                                       consent.live_original}](const Callback<Json>& done) {
           const auto reviewed = [done, vm = review.copy.name](const Result<Reviewed>& result) {
             done(result.map(std::bind_front(review_json, vm)));
           };
@@ -145,7 +157,7 @@ void add_import_routes(Router& router, const Services& services) {
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/accept",
               .handler = on_core(services, accept),
-              .parameters = {"id", "swaps", "resend_open"},
+              .parameters = {"id", "swaps", "resend_open", "replace", "beside_original"},
               .max_body = kMaxEnd});
 }
 

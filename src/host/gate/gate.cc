@@ -27,7 +27,7 @@ namespace {
 constexpr Duration kPoll = 250ms;
 constexpr Duration kReload = 1s;
 constexpr Duration kLongestRead = 2s;  // The lease store's client gives up then.
-constexpr Duration kPortWait = 2s;  // The last gate ends just after its etcd.
+constexpr Duration kPortWait = 2s;     // The last gate ends just after its etcd.
 constexpr Duration kPortRetry = 5ms;
 constexpr size_t kMostStrangers = 1024;
 

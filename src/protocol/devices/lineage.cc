@@ -30,6 +30,10 @@ device::Extension extension_of(const Ancestor& ancestor) {
   return {extension::kAncestor, to_hex(ancestor.id.value), protobuf::encode(ancestor)};
 }
 
+Ancestor ancestor_in(std::string_view value) {
+  return protobuf::decode<Ancestor>(Bytes(std::string(value))).value_or(Ancestor{});
+}
+
 bool has_ancestors(const DeviceState& state) {
   const auto first = state.extensions.lower_bound({extension::kAncestor, ""});
   return first != state.extensions.end() && first->first.first == extension::kAncestor;
@@ -45,7 +49,7 @@ Ancestors of_original(const DeviceState& state) {
   Ancestors all;
   for (const auto& [name, value] : state.extensions) {
     if (name.first != extension::kAncestor) continue;
-    const Ancestor ancestor = protobuf::decode<Ancestor>(Bytes(std::string(value))).value_or(Ancestor{});
+    const Ancestor ancestor = ancestor_in(value);
     if (ancestor.id && ancestor.id == state.origin->id) continue;
     // The acceptance was for that VM. Until it has used it up, a copy of it could repeat the same swaps.
     bool sole = ancestor.sole && ancestor.outlets.size() == ancestor.accepted_until.size();
@@ -54,6 +58,13 @@ Ancestors of_original(const DeviceState& state) {
     sole ? all.sole.push_back(ancestor.id) : void(all.shared = true);
   }
   return all;
+}
+
+bool is_only_heir(const DeviceState& state) {
+  return has_ancestors(state) && std::ranges::all_of(state.extensions, [](const auto& extension) {
+           const auto& [name, value] = extension;
+           return name.first != extension::kAncestor || ancestor_in(value).sole;
+         });
 }
 
 void add_original(DeviceState& state, VmId original) {

@@ -65,6 +65,7 @@ void Findings::learn(Decision decision) {
 
 bool Risk::accepted_by(const Consent& consent) const {
   if (!swaps) return true;
+  if (!copy.origin.end && !consent.beside_original) return false;
   return consent.swaps && consent.swaps->covers(*swaps) && (copy.open.empty() || consent.resend_open);
 }
 

@@ -60,6 +60,7 @@ using GivenDecisions = std::map<std::string, std::vector<Decision>>;
 struct Consent {
   std::optional<SwapRange> swaps;
   bool resend_open = false;
+  bool beside_original = false;  // Both may then pay, so a range alone does not allow it.
 };
 
 struct Risk {

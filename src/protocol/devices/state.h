@@ -82,7 +82,7 @@ struct Origin {
   std::string name;
   VmId id;                 // 0 if the importer did not say.
   Generation generation;   // That cut the export.
-  std::optional<End> end;  // It has been seen to be deleted or halted.
+  std::optional<End> end;  // It was seen to be deleted or halted, or an operator has replaced it.
 };
 // Where a stream of the original stood in the export.
 struct Exported {

@@ -22,6 +22,11 @@ inline constexpr Reason kFailsProbe{"fails_probe"};    // Any other failure of a
 // Rollouts.
 inline constexpr Reason kOvertaken{"overtaken"};  // Another `keel apply` has the rollout.
 
+// Accepting a copy. Each of these has fenced nothing.
+inline constexpr Reason kHalted{"halted"};
+inline constexpr Reason kNoOriginal{"no_original"};
+inline constexpr Reason kCopyUnprotected{"copy_unprotected"};
+
 // The lease store.
 inline constexpr Reason kStoreInService{"store_in_service"};  // It needs no rebuilding.
 
