@@ -2,12 +2,15 @@
 
 import os
 import re
+import signal
 import ssl
 from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from harness import wait_for
+import pytest
+
+from harness import CommandFailed, wait_for
 from test_runbook import open_site
 
 LEASE1 = "127.0.8.11:2379"
@@ -52,3 +55,12 @@ def test_a_shut_gate_drops_the_calls_of_hosts_that_have_given_up(tmp_path):
         with closing(ask(site, "h1", "/metrics")) as link:
             metrics = link.getresponse().read().decode()
         assert re.findall(r"^etcd_server_health_\w+ (\d+)$", metrics, re.M) == ["0", "0"]
+
+
+def test_a_member_does_not_run_without_its_gate(tmp_path):
+    with open_site(tmp_path, members=1) as site:
+        site.shell("keel init cluster.toml --dir prod; install_folder lease1\n"
+                   "ln -sf /bin/false bin/keeld")
+        with pytest.raises(CommandFailed) as ended:
+            site.shell("timeout 10 /etc/keel/lease1/run; exit")
+        assert ended.value.code == 128 + signal.SIGKILL

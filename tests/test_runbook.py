@@ -153,25 +153,6 @@ def test_a_rolling_upgrade(site):
     assert undisturbed(site.cluster, teller)
 
 
-def test_a_member_on_an_older_package_serves_and_is_named_until_it_has_its_gate(site):
-    subprocess.run(["tar", "-C", BUILD / "bin", "-cf", site.folder / "keel.deb", "keeld"], check=True)
-    older = site.folder / "bin/keeld"
-    older.unlink()
-    older.write_text("#!/bin/sh\necho '--config is required' >&2\nexit 2\n")
-    older.chmod(0o755)
-    site.shell("systemctl restart keel@lease1\netcd_at lease1 --command-timeout 30s get /keel/vms/teller")
-    revoke = "keel cert revoke host:h5 --cut-off"
-    with pytest.raises(CommandFailed, match="have no gate: 127.0.8.11:2379") as unsure:
-        site.shell(revoke)
-    assert unsure.value.code == 5
-    site.shell("keel status | grep '127.0.8.11:2379 .*no gate'")
-    site.follow("A rolling upgrade", 2)
-    site.shell("test -z \"$(keel status | grep 'no gate')\"")
-    site.shell(revoke)
-    with pytest.raises(CommandFailed):
-        site.shell("cp /etc/keel/h5/{certificate,key}.pem prod\netcd_at lease1 --command-timeout 1s put a b")
-
-
 def test_renewing_certificates_and_replacing_the_authority(site):
     cluster = site.cluster
     addresses = [server["address"] for server in cluster.servers.values()] + ["127.0.8.11:2379"]

@@ -30,20 +30,12 @@ fi
 if [ -d "${{used%/*}}" ] && [ ! -e "$used" ]; then
   {{ until [ -d {data}/member/wal ]; do kill -0 $$; sleep 0.05; done; sync {data}/member {data} .; touch "$used"; sync "${{used%/*}}"; }} &
 fi
-# A folder can be newer than its machine's package, as after going back to an older release.
-if keeld --help | grep -q etcd-gate; then
-  rm -f etcd-$$:0 etcd-$$:1
-  {{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
-    --peer-listen {listeners} --peer-socket etcd-$$:1 \
-    --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
-  set -- --listen-client-urls unix://etcd-$$:0 --listen-peer-urls unix://etcd-$$:1 "$@"
-else
-  echo "{name} has no gate and accepts revoked keys, until it is restarted with Keel 0.4.0 or later" >&2
-  set -- --listen-client-urls https://{client} --client-cert-auth --client-cert-allowed-hostname {user_name} \
-    --trusted-ca-file "$ca" --cert-file "$certificate" --key-file "$key" \
-    --listen-peer-urls https://{listener_urls} "$@"
-fi
+rm -f etcd-$$:0 etcd-$$:1
+{{ keeld etcd-gate --listen {client} --etcd-socket etcd-$$:0 --etcd-pid $$ --state-dir "$PWD" \
+  --peer-listen {listeners} --peer-socket etcd-$$:1 \
+  --ca "$ca" --cert "$certificate" --key "$key" || kill -KILL $$; }} &
 exec etcd --name {name} --data-dir {data} \
+  --listen-client-urls unix://etcd-$$:0 --listen-peer-urls unix://etcd-$$:1 \
   --advertise-client-urls https://{client} \
   --initial-advertise-peer-urls https://{peer} \
   --initial-cluster {members} \
@@ -128,10 +120,9 @@ std::string etcd_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
   return std::string(kPreamble) +
          fmt::format(kEtcd, "name"_a = member.name, "data"_a = quoted(data.filename()),
                      "client"_a = member.client, "listeners"_a = fmt::join(member.listeners, ","),
-                     "listener_urls"_a = fmt::join(member.listeners, ",https://"), "peer"_a = member.peer,
-                     "members"_a = peer_list(spec), "cluster"_a = spec.name,
+                     "peer"_a = member.peer, "members"_a = peer_list(spec), "cluster"_a = spec.name,
                      "state"_a = quoted(data.has_parent_path() ? data.parent_path() : "."),
-                     "user_name"_a = kEtcdUserName, "peer_name"_a = kEtcdPeerName);
+                     "peer_name"_a = kEtcdPeerName);
 }
 
 std::string etcd_restore_script(const ClusterSpec& spec, const LeaseMemberSpec& member,
