@@ -7,9 +7,9 @@ include(cmake/Targets.cmake)
 # Each folder depends only on those before it.
 foreach(folder
     src/base src/protocol src/control src/storage src/files guest src/vm src/net src/etcd src/config src/client
-    src/outlet src/setup src/host src/bank
+    src/outlet src/setup src/host src/bank src/cli
     examples/guests/settle examples/guests/ledger
-    lab/guests/load lab/guests/testing lab/storage_bench lab/cluster lab/bench lab/sim
-    src/cli packaging tests)
+    lab/guests/load lab/guests/testing lab/storage_bench lab/cluster lab/bench lab/sim lab/cli
+    packaging tests)
   add_subdirectory(${folder})
 endforeach()

@@ -1,5 +1,6 @@
-"""The Debian package, unpacked outside the checkout."""
+"""The Debian packages, unpacked outside the checkout."""
 
+import json
 import os
 import re
 import subprocess
@@ -7,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD
+from harness import BUILD, Teller, tally
+from upgrade.servers import HOSTS, Site, erase_data, write_folders
 
 ROOT = Path(__file__).parents[1]
 ECHO_GUEST = """
@@ -30,11 +32,28 @@ target_link_libraries(echo Keel::guest)
 
 
 @pytest.fixture(scope="module")
-def shell(tmp_path_factory):
-    """Runs a script in an empty folder, as if the package were installed."""
-    root = tmp_path_factory.mktemp("package")
-    subprocess.run(["cpack", "--config", BUILD / "CPackConfig.cmake", "-B", root], check=True)
-    subprocess.run(["dpkg-deb", "--extract", *root.glob("keel_*.deb"), root], check=True)
+def packages(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("packages")
+    subprocess.run(["cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder], check=True)
+    return {file.name.split("_")[0]: file for file in folder.glob("*.deb")}
+
+
+def unpack(root, *files):
+    for file in files:
+        subprocess.run(["dpkg-deb", "--extract", file, root], check=True)
+    return root
+
+
+@pytest.fixture(scope="module")
+def product(packages, tmp_path_factory):
+    """The /usr of a machine without the lab."""
+    return unpack(tmp_path_factory.mktemp("product"), packages["keel"]) / "usr"
+
+
+@pytest.fixture(scope="module")
+def shell(packages, tmp_path_factory):
+    """Runs a script in an empty folder, as if both packages were installed."""
+    root = unpack(tmp_path_factory.mktemp("both"), packages["keel"], packages["keel-lab"])
     environment = {"PATH": f"{root}/usr/bin:/usr/bin", "USR": f"{root}/usr",
                    "PKG_CONFIG_PATH": f"{root}/usr/share/pkgconfig"}
     environment |= {name: value for name, value in os.environ.items() if name.endswith("SAN_OPTIONS")}
@@ -46,6 +65,55 @@ def shell(tmp_path_factory):
         return subprocess.run(["bash", "-ec", script], cwd=folder, env=environment, text=True, check=True,
                               stdout=subprocess.PIPE).stdout
     return run
+
+
+def test_the_product_has_nothing_of_the_lab(product):
+    home = product / "lib/keel"
+    assert {str(file.relative_to(home)) for file in home.rglob("*") if file.is_file()} == {
+        "bin/keel", "bin/keeld", "bin/keel-bank", "bin/keel-runner", "guests/settle", "guests/ledger"}
+
+    def has_faults(program):
+        return b"libkeel-slow-disk" in program.read_bytes()
+    assert has_faults(BUILD / "bin/keel-lab")
+    assert [program.name for program in (home / "bin").iterdir() if has_faults(program)] == []
+
+
+def test_the_product_alone_settles_each_instruction_once_through_a_crash(product, tmp_path):
+    write_folders(product / "bin/keel", tmp_path / "prod")
+    with Site.open(tmp_path / "prod", product) as site:
+        site.start_all()
+        site.keel("vm", "create", "teller", "--program", product / "lib/keel/guests/settle",
+                  "--hosts", ",".join(HOSTS[:3]))
+        with Teller(site.cluster, "teller") as teller:
+            site.crash(HOSTS[0])
+            teller.wait_for_progress(20)
+        assert json.loads(site.keel("--json", "vm", "show", "teller"))["primary"] in HOSTS[1:]
+        assert tally(site.cluster, teller).exactly_once()
+    erase_data(tmp_path / "prod")
+
+
+@pytest.mark.parametrize("command", ["dev up --hosts 3", "dev --help", "bench --chaos", "--json check run"])
+def test_without_the_lab_its_commands_say_what_to_install(product, command, tmp_path):
+    done = subprocess.run([product / "bin/keel", *command.split()], cwd=tmp_path, capture_output=True,
+                          text=True)
+    assert done.returncode == 1 and "Install the package keel-lab" in done.stderr
+    if "--json" in command:
+        assert json.loads(done.stdout)["error"] == "io"
+
+
+def test_the_lab_needs_the_product_of_its_version(packages):
+    def field(package, name):
+        return subprocess.check_output(["dpkg-deb", "--field", packages[package], name], text=True).strip()
+    assert f"keel (= {field('keel', 'Version')})" in field("keel-lab", "Depends")
+    assert "keel-lab" not in field("keel", "Depends") + field("keel", "Recommends")
+
+
+def test_the_bench_runs_and_its_history_is_judged(shell):
+    script = """
+        keel bench $USR/share/keel/workloads/smoke.toml --duration 1 --history run --dir . >&2
+        keel --json check run
+    """
+    assert json.loads(shell(script))["passed"]
 
 
 def test_the_manual_links_only_to_what_is_installed(shell):
@@ -109,6 +177,8 @@ def test_pip_installs_the_client_with_its_types(shell):
 @pytest.mark.parametrize("line, offered", [
     ("keel de", ["dev"]),
     ("keel --json dev res", ["restart", "resume"]),
+    ("keel bench --dr", ["--dry-run"]),
+    ("keel check --ti", ["--timeline"]),
     ("keel dev pause h1 --o", ["--only-daemon"]),
 ])
 def test_completion_offers_commands_and_options(shell, line, offered):

@@ -8,7 +8,7 @@
 #include "bench/report.h"
 #include "bench/run.h"
 #include "bench/workspace.h"
-#include "cli/cli.h"
+#include "cli/lab.h"
 #include "cluster/private_network.h"
 #include "net/descriptors.h"
 
@@ -169,7 +169,7 @@ void add_bench_commands(Cli& cli) {
   constexpr const char* kSeriesHelp = "Add latency by tenths of a second to the JSON report";
 
   const auto bench = std::make_shared<BenchOptions>();
-  CLI::App& run = *cli.command(cli.root(), "bench", "Run a workload, check the promises and report",
+  CLI::App& run = *cli.command(cli.root(), kBench.name, kBench.summary,
                                [&cli, bench] { return bench_command(cli, *bench); });
   run.add_option("file", bench->file, "The workload")->type_name("FILE.toml");
   run.add_option("--seed", bench->seed, "In place of the file's")->check(CLI::NonNegativeNumber);
@@ -194,7 +194,7 @@ void add_bench_commands(Cli& cli) {
       ->excludes("--chaos");
 
   const auto check = std::make_shared<CheckOptions>();
-  CLI::App& judge = *cli.command(cli.root(), "check", "Judge a history that keel bench saved",
+  CLI::App& judge = *cli.command(cli.root(), kCheck.name, kCheck.summary,
                                  [&cli, check] { return check_command(cli, *check); });
   judge.add_option("history", check->history, "The history")->type_name("FILE")->required();
   judge.add_option("--faults", check->faults, "The exact times of faults from outside")

@@ -1,7 +1,7 @@
 // keel dev: a whole cluster on this machine, and faults to inflict on it.
 #include <unistd.h>
 
-#include "cli/cli.h"
+#include "cli/lab.h"
 #include "cli/text.h"
 #include "cluster/private_network.h"
 #include "cluster/supervisor.h"
@@ -38,8 +38,7 @@ std::string show_status(const Json& status) {
 
 class DevCommands {
  public:
-  explicit DevCommands(Cli& cli)
-      : cli_(cli), dev_(cli.group("dev", "Run a cluster on this machine, and inject faults into it")) {
+  explicit DevCommands(Cli& cli) : cli_(cli), dev_(cli.group(kDev.name, kDev.summary)) {
     options_->directory = std::filesystem::path(kLocalProfile).parent_path();
     dev_.add_option("--dir", options_->directory, "The cluster's directory")
         ->envname("KEEL_DEV_DIR")

@@ -8,7 +8,6 @@ keel_library(keel_bank_service
   DEPS keel_bank_client keel_bank_log keel_ledger keel_revocation_file)
 keel_program(keel-bank SOURCES load.cc main.cc DEPS keel_bank_service keel_conformance)
 keel_use_jemalloc(keel-bank)
-install(TARGETS keel-bank)
 
 keel_test(bank_test
   SOURCES conformance_test.cc ledger_test.cc log_test.cc service_test.cc

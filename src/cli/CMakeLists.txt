@@ -1,5 +1,11 @@
 find_package(CLI11 REQUIRED)
 
+# What keel-lab is built on too.
+keel_library(keel_cli
+  SOURCES cli.cc each_vm.cc program.cc selector.cc terminal.cc text.cc
+  DEPS keel_client CLI11::CLI11)
+target_compile_definitions(keel_cli PUBLIC KEEL_VERSION="${PROJECT_VERSION}")
+
 keel_program(keel
   SOURCES
     apply/apply.cc
@@ -12,12 +18,8 @@ keel_program(keel
     apply/serving.cc
     apply/vm_json.cc
     audit.cc
-    ${PROJECT_SOURCE_DIR}/lab/cli/bench.cc
-    cli.cc
     core_file.cc
-    ${PROJECT_SOURCE_DIR}/lab/cli/dev.cc
     doctor.cc
-    each_vm.cc
     encryption.cc
     events.cc
     every_host.cc
@@ -33,10 +35,7 @@ keel_program(keel
     revoke.cc
     root_sender.cc
     run.cc
-    selector.cc
     status.cc
-    terminal.cc
-    text.cc
     top.cc
     trace.cc
     vm_accept.cc
@@ -50,12 +49,10 @@ keel_program(keel
     vm_show.cc
     wait.cc
   DEPS
-    keel_client
-    keel_bench
-    keel_cluster
+    keel_cli
     keel_cpu_check
-    keel_host
-    CLI11::CLI11)
-target_compile_definitions(keel PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
+    keel_host_common
+    keel_setup
+    keel_storage)
 
 keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc encryption.cc encryption_test.cc DEPS keel_protocol)

@@ -69,7 +69,6 @@ std::vector<std::string> unexplained_hosts(ApiClient& api, const std::string& vm
 // From the first call on, SIGINT and SIGTERM only make this true; a second signal ends the process.
 bool interrupted();
 
-void add_dev_commands(Cli& cli);
 void add_init_commands(Cli& cli);
 void add_run_command(Cli& cli);
 void add_status_commands(Cli& cli);
@@ -88,7 +87,6 @@ void add_top_command(Cli& cli);
 void add_trace_command(Cli& cli);
 void add_audit_command(Cli& cli);
 void add_revoke_commands(Cli& cli, CLI::App& cert);
-void add_bench_commands(Cli& cli);
 void add_doctor_command(Cli& cli);
 void add_host_commands(Cli& cli);
 void add_replica_commands(Cli& cli);

@@ -3,21 +3,26 @@ find_package(prometheus-cpp REQUIRED)
 
 keel_library(keel_revocation_file SOURCES durable_file.cc revocation_file.cc DEPS keel_net nlohmann_json::nlohmann_json)
 
+# The parts with which `keel` checks a program, an import or an outlet as a host would.
+keel_library(keel_host_common
+  SOURCES api/environment.cc api/exchange.cc api/import_json.cc api/root_program.cc configured_outlet.cc
+  DEPS keel_client keel_etcd_outlet keel_files keel_outlet keel_vm)
+
 keel_library(keel_host
   SOURCES
     beat_network.cc signed_beat.cc supervisor.cc
-    api/cluster_routes.cc api/deadline.cc api/exchange.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
+    api/cluster_routes.cc api/deadline.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/census.cc gate/gate.cc gate/relay.cc
     api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
-    api/import_json.cc api/import_routes.cc api/recovery_routes.cc
-    api/environment.cc api/on_holder.cc api/program_json.cc api/restart_routes.cc api/root_program.cc
+    api/import_routes.cc api/recovery_routes.cc
+    api/on_holder.cc api/program_json.cc api/restart_routes.cc
     api/spool.cc api/views.cc api/vm_routes.cc api/vm_view.cc
-    daemon.cc address_book.cc configured_outlet.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
+    daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
     threaded_store.cc
   DEPS
-    keel_client keel_control keel_etcd_outlet keel_files keel_etcd keel_outlet keel_protocol keel_storage keel_vm
+    keel_control keel_host_common keel_storage
     keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.
