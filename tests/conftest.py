@@ -1,6 +1,5 @@
 """Fixtures for tests on real processes. lab/harness has the classes that they give."""
 
-import fcntl
 import itertools
 import json
 import shutil
@@ -11,6 +10,8 @@ import pytest
 
 from harness import BUILD, Cluster, network
 from harness.cluster import run
+
+pytest_plugins = ["schedule"]
 
 ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
@@ -30,19 +31,6 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "network_faults: cuts or slows links, which needs user namespaces")
-    config.addinivalue_line("markers", "alone: can saturate the disk or the cores, so nothing runs beside it")
-
-
-def pytest_collection_modifyitems(items):
-    items.sort(key=lambda item: item.get_closest_marker("alone") is not None)
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_protocol(item):
-    """Parallel workers are separate processes, so they take turns through a file lock."""
-    with open(BUILD / "tests.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX if item.get_closest_marker("alone") else fcntl.LOCK_SH)
-        yield
 
 
 def pytest_runtest_setup(item):

@@ -10,6 +10,8 @@ def outcome(case: ElementTree.Element) -> str:
     details = {child.tag for child in case}
     if details & {"failure", "error"}:
         return "failed"
+    if case.find("skipped[@type='pytest.xfail']") is not None:
+        return "failed as expected"
     return "skipped" if "skipped" in details else "passed"
 
 
@@ -20,9 +22,11 @@ def main() -> None:
             counts.update(map(outcome, ElementTree.parse(report).iter("testcase")))
         else:
             counts["failed"] += 1
-    if counts["skipped"]:
-        print(f"{counts['skipped']} skipped")
+    for other in "skipped", "failed as expected":
+        if counts[other]:
+            print(f"{other.capitalize()}: {counts[other]}")
     print(f"{counts['passed']} passed, {counts['failed']} failed")
+    sys.exit(counts["failed"] > 0)
 
 
 if __name__ == "__main__":

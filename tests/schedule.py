@@ -1,0 +1,112 @@
+"""Decides which tests run side by side, and in what order. conftest.py loads it.
+
+A run with --record-durations brings durations.txt up to date for the tests that it ran.
+"""
+
+import fcntl
+import os
+from itertools import accumulate
+from pathlib import Path
+
+import pytest
+from xdist.scheduler import LoadScheduling
+
+from harness import BUILD
+
+# Only how well the workers are used depends on these.
+LONG_S = 20
+USUAL_S = 4
+BATCH_S = 60
+FILE = Path(__file__).with_name("durations.txt")
+DURATIONS = {name: int(s) for s, name in (line.split(maxsplit=1) for line in FILE.read_text().splitlines())}
+
+
+def seconds(nodeid):
+    return DURATIONS.get(nodeid, USUAL_S)
+
+
+def is_alone(item):
+    return item.get_closest_marker("alone") is not None
+
+
+def fills_the_disk(item):
+    return is_alone(item) and item.get_closest_marker("alone").kwargs.get("disk", False)
+
+
+def take_own_cores(lane, lanes):
+    cpus = sorted(os.sched_getaffinity(0))
+    share = len(cpus) // lanes
+    os.sched_setaffinity(0, cpus[lane % lanes * share:][:share])
+
+
+class Batches(LoadScheduling):
+    """Hands tests out by the time that they take. By number, one worker would get all the longest.
+
+    Short tests go in runs, which share their file's fixtures, and the runs shrink towards the end.
+    """
+
+    def schedule(self):
+        super().schedule()
+        for node in self.nodes:  # A worker begins a test only once it knows the next.
+            self.check_schedule(node)
+
+    def _send_tests(self, node, num):
+        if len(self.node2pending[node]) < 2:
+            times = [seconds(self.collection[index]) for index in self.pending]
+            room = min(BATCH_S, sum(times) / len(self.nodes) / 4)
+            super()._send_tests(node, max(1, sum(used <= room for used in accumulate(times))))
+
+
+class Recorder:
+    def pytest_runtest_logreport(self, report):
+        if report.when == "call":
+            DURATIONS[report.nodeid] = round(report.duration)
+
+    def pytest_sessionfinish(self):
+        FILE.write_text("".join(f"{s} {name}\n" for name, s in sorted(DURATIONS.items()) if s >= LONG_S))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--part", choices=["together", "alone"],
+                     help="only the tests without that mark, or only those with it, on cores of their own")
+    parser.addoption("--record-durations", action="store_true", help="rewrites tests/durations.txt")
+
+
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers", "alone(disk=False): can saturate its cores, so shares them with no test; or the disk too")
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("part") == "alone":
+        take_own_cores(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+    if not worker and config.getoption("record_durations"):
+        config.pluginmanager.register(Recorder())
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_make_scheduler(config, log):
+    return Batches(config, log) if config.getoption("dist") == "load" else None
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if part := config.getoption("part"):
+        items[:] = [item for item in items if is_alone(item) == (part == "alone")]
+    if hasattr(config, "workerinput"):
+        items.sort(key=lambda item: -seconds(item.nodeid))
+    items.sort(key=lambda item: (is_alone(item), fills_the_disk(item)))
+
+
+def pytest_sessionfinish(session):
+    """A choice of tests may leave one part empty. scripts/test fails if both are."""
+    if session.config.getoption("part") and session.exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED:
+        session.exitstatus = pytest.ExitCode.OK
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    """Workers are separate processes, so they take turns through a file lock."""
+    has_a_lane = item.config.getoption("part") == "alone"
+    exclusive = fills_the_disk(item) if has_a_lane else is_alone(item)
+    with open(BUILD / "tests.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
+        yield
