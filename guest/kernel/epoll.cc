@@ -32,10 +32,6 @@ class Epoll final : public File {
       return -ELOOP;
     Item& item = known ? items_.at(key) : add(key, file);
     item.event = event;
-    // Go, Tokio and Asio add every socket from its start, edge-triggered and for more than input.
-    // Any level-triggered watch counts as waiting: Node's is still for output until its loop next polls.
-    const bool for_input_alone = (event.events & (EPOLLIN | EPOLLOUT | EPOLLPRI)) == EPOLLIN;
-    item.changes.standing = (event.events & EPOLLET) != 0 && !for_input_alone;
     item.armed = true;
     queue(item);
     return 0;
@@ -52,7 +48,6 @@ class Epoll final : public File {
       const uint32_t events = item.events();
       if (events == 0) continue;
       out[count++].write({events, item.event.data});
-      item.false_alarm = false;
       item.armed = (item.event.events & EPOLLONESHOT) == 0;
       if (item.armed && (item.event.events & EPOLLET) == 0) again.push_back(item);
     }
@@ -72,13 +67,12 @@ class Epoll final : public File {
     File* file = nullptr;  // Null once it is closed.
     epoll_event event{};
     bool armed = false;
-    bool false_alarm = false;
     Watch changes;
     Watch closing;
 
     uint32_t events() const {
       if (file == nullptr || !armed) return 0;
-      return events_among(*file, event.events) | (false_alarm ? event.events & EPOLLIN : 0);
+      return events_among(*file, event.events);
     }
   };
   using Items = boost::intrusive::list<Item, SizeNotKept>;
@@ -89,8 +83,7 @@ class Epoll final : public File {
     item.key = key;
     item.file = &file;
     item.changes.on_change = [this, &item](uint32_t events) {
-      if (events == kFalseAlarm) item.false_alarm = (item.event.events & EPOLLET) != 0;
-      if (item.false_alarm || (events & (item.event.events | POLLHUP | POLLERR)) != 0) queue(item);
+      if ((events & (item.event.events | POLLHUP | POLLERR)) != 0) queue(item);
     };
     item.closing.on_change = [this, &item](uint32_t) {
       item.file = nullptr;

@@ -109,9 +109,9 @@ std::optional<std::string> Launch::variable(std::string_view name) const {
   return std::nullopt;
 }
 
-void prepare_to_end(bool clean) {
+void prepare_to_end(Ending ending) {
   abandon_all_robust_futexes();
-  if (at_end != nullptr) at_end(clean);
+  if (at_end != nullptr) at_end(ending);
 }
 
 const Launch& launch() { return launched; }

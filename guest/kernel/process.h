@@ -3,6 +3,7 @@
 
 #include <sys/resource.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,9 +31,10 @@ struct AtStart {
   static std::vector<void (*)()>& all();
 };
 
-// For an exit or a fatal signal. It is `clean` for an exit with code 0.
-void prepare_to_end(bool clean);
-inline void (*at_end)(bool clean) = nullptr;  // Part of that, if it is set.
+// An exit with code 0, one with another code, or a fatal signal.
+enum class Ending : uint8_t { success, failure, signal };
+void prepare_to_end(Ending ending);
+inline void (*at_end)(Ending ending) = nullptr;  // Part of that, if it is set.
 
 // The guest's exit codes when its program cannot start, as a shell has them.
 inline constexpr int kCannotRun = 126;

@@ -84,7 +84,7 @@ void wake_a_taker(int signal) {
 
 [[noreturn]] void end_with(Thread& thread, int signal, bool fault) {
   if (!fault) thread.turn.address = 0;
-  prepare_to_end(false);
+  prepare_to_end(Ending::signal);
   call_runner(vm::KernelCall::crash, &thread.turn, signal);
   std::abort();
 }
@@ -303,7 +303,6 @@ bool send_signal(const siginfo_t& info, Thread* thread) {
   if (std::ranges::any_of(list, same)) return true;
   if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
   list.push_back(info);
-  if ((signal == SIGKILL || (signal == SIGTERM && !took_term)) && before_term != nullptr) before_term();
   signal_sent.wake();
   if (thread == nullptr) {
     wake_a_taker(signal);

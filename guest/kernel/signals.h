@@ -50,7 +50,5 @@ void deliver_signals(Thread& thread);
 // Finds another thread for the process's signals, when the current one may no longer take them.
 void pass_on_signals();
 bool has_taken_term();  // Whether the program has ever been told of a SIGTERM.
-// Called when a SIGKILL is sent, or a SIGTERM until the program has been told of one. It must not allocate.
-inline void (*before_term)() = nullptr;
 
 }  // namespace keel::kernel

@@ -48,7 +48,7 @@ int64_t sys_clone3(uint64_t address, size_t size) {
 }
 
 int64_t sys_exit_group(int code) {
-  prepare_to_end(code == 0);
+  prepare_to_end(code == 0 ? Ending::success : Ending::failure);
   return forward(SYS_exit_group, code);
 }
 

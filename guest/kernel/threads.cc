@@ -110,6 +110,7 @@ void give_turn(Thread& thread) {
     goes_on = goes_on && (!thread.in_call || try_call(thread));
     if (goes_on) Timer::run_due(time);
   }
+  thread_watcher.stopped(thread);
   if (thread.state == Thread::State::exited) threads.erase(thread.id);
 }
 
@@ -161,8 +162,10 @@ void run_threads() {
       give_turn(next);
       continue;
     }
-    if (before_idle != nullptr) before_idle();
-    if (ready.empty() && call_runner(KernelCall::idle, next_timer(), wants_input()) != 0) on_input();
+    thread_watcher.all_blocked(true);
+    const bool has_input = call_runner(KernelCall::idle, next_timer(), wants_input()) != 0;
+    thread_watcher.all_blocked(false);
+    if (has_input) on_input();
   }
 }
 

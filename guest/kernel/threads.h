@@ -62,7 +62,11 @@ void watch_inputs(uint8_t kinds, void (*look)());
 
 [[noreturn]] void run_threads();
 
-// Called whenever every thread is blocked, if it is set. It must not allocate.
-inline void (*before_idle)() = nullptr;
+// Its functions must neither allocate nor wake a thread.
+struct ThreadWatcher {
+  void (*stopped)(const Thread&) = [](const Thread&) {};  // It has blocked or exited.
+  void (*all_blocked)(bool) = [](bool) {};                // As that begins, and as it ends.
+};
+inline constinit ThreadWatcher thread_watcher;
 
 }  // namespace keel::kernel

@@ -27,19 +27,22 @@ using SizeNotKept = boost::intrusive::constant_time_size<false>;
 // Hears of one queue's events, until either is destroyed.
 struct Watch : boost::intrusive::list_base_hook<AutoUnlink> {
   std::function<void(uint32_t events)> on_change;  // It must not destroy a Watch.
-  bool standing = false;                           // It is there whether or not anything waits for input.
 };
-
-// For `wake`, in place of the bits of poll: only an edge-triggered epoll heeds it, and reports input.
-inline constexpr uint32_t kFalseAlarm = 1U << 24;
 
 class WaitQueue {
  public:
   void add(Watch& watch) { watches_.push_back(watch); }
-  bool is_awaited() const { return !std::ranges::all_of(watches_, &Watch::standing); }
   // For a file, `events` are the bits of poll that may have become true.
   void wake(uint32_t events = UINT32_MAX) {
     for (Watch& watch : watches_) watch.on_change(events);
+  }
+  // Takes the oldest watch out of the queue, and wakes it. False if there is none.
+  bool release_one() {
+    if (watches_.empty()) return false;
+    const Watch& oldest = watches_.front();
+    watches_.pop_front();
+    oldest.on_change(UINT32_MAX);
+    return true;
   }
 
  private:

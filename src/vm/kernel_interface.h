@@ -64,12 +64,15 @@ enum class KernelCall : uint32_t {
   discard_block,
   // (). The program takes a SIGTERM, so an exit may be its answer to that.
   takes_term = 0x198,
-  // (). Returns 1 while a restart holds back new swaps.
+  // (). Returns 1 while a restart holds back new swaps. Only the kernel of 0.4.0 makes this call and the
+  // next.
   holds_swaps,
   // (). The program has ended, so this runner holds back none of its last swaps. A restart that spares swaps
   // kills no guest that has some open.
   passes_hold,
-  // (bool). Whether the program may be between two tries of a swap, and so still waits for its outcome.
+  // (bool). Whether the program has yet to have an outcome that the kernel has taken. A host of 0.4.0 refuses
+  // a
+  // restart for that.
   expects_caller,
 
   // A runner older than wire version 7 gives -ENOSYS for these.
@@ -85,11 +88,12 @@ enum class KernelCall : uint32_t {
 inline constexpr uint64_t kBriefly = uint64_t{1} << 40;
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
-inline constexpr uint64_t kKernelVersion = 2;
+inline constexpr uint64_t kKernelVersion = 3;
 inline bool has_old_kernel(const GuestState& state) {
   return state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion;
 }
-// From this one on, a kernel tells of a SIGTERM, and sends its last swaps and frees its mutexes at the end.
+// From this one on, a kernel tells of a SIGTERM, and frees its mutexes at the end. This one alone may then
+// still have swaps to send.
 inline constexpr uint64_t kFirstToSeeToEnd = 2;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.

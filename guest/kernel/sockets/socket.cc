@@ -171,7 +171,7 @@ int64_t Socket::connect(const Address& address) {
   if (listener.read_shut_) return -ECONNREFUSED;
   // Linux would go on trying in the background. To wait could stop the very thread that is to accept.
   const bool passes_backlog = is_tcp() && (flags & O_NONBLOCK) != 0;
-  if (listener.held_ || (!passes_backlog && listener.waiting_.size() >= listener.backlog_)) return -EAGAIN;
+  if (!passes_backlog && listener.waiting_.size() >= listener.backlog_) return -EAGAIN;
 
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
   other->local = listener.local;
@@ -181,7 +181,9 @@ int64_t Socket::connect(const Address& address) {
     end->ipv4 = address.ipv4;
   }
   if (local.port == 0) local.port = next_free_port();
+  if (listener.on_connection != nullptr) listener.on_connection(other);
   join(*other);
+  if (listener.on_connection != nullptr) return 0;
   listener.waiting_.push_back(other);
   listener.changed.wake(POLLIN);
   return 0;
@@ -194,10 +196,6 @@ void Socket::join(Socket& other) {
     one->remote->family = one->local.family;
   }
   changed.wake(POLLOUT);
-}
-
-void Socket::hold_connections(bool held) {
-  if (std::exchange(held_, held) && !held) listeners_changed().wake();
 }
 
 SocketPointer Socket::accept() {
@@ -235,7 +233,10 @@ int64_t Socket::shutdown(int how) {
   return unconnected ? -ENOTCONN : 0;
 }
 
-size_t Socket::room() const { return kCapacity - (peer_ == nullptr ? 0 : peer_->received_.size()); }
+size_t Socket::room() const {
+  if (peer_ == nullptr) return kCapacity;
+  return peer_->server != nullptr && !peer_->server->has_room() ? 0 : kCapacity - peer_->received_.size();
+}
 
 int64_t Socket::probe() {
   if (listening() || (!is_tcp() && !connected())) return is_tcp() ? -ENOTCONN : -EINVAL;
@@ -243,7 +244,6 @@ int64_t Socket::probe() {
   if (error_ != 0) return -take_error();
   if (read_shut_) return 0;
   if (!connected()) return -ENOTCONN;
-  if (peer_ != nullptr) peer_->peer_missed_ = true;
   if (peer_ != nullptr && (flags & O_NONBLOCK) == 0 && !std::exchange(peer_->peer_waits_, true))
     peer_->changed.wake(0);
   return -EAGAIN;
@@ -255,6 +255,7 @@ int64_t Socket::take(std::span<char> out, size_t skipped) {
   if (peeking) return static_cast<int64_t>(count);
   const bool was_full = received_.size() == kCapacity;
   received_.drop(count);
+  if (peer_ != nullptr && peer_->server != nullptr) peer_->server->note_read(count);
   if (was_full && peer_ != nullptr) peer_->changed.wake(POLLOUT);  // An epoll looks at once.
   return static_cast<int64_t>(count);
 }
@@ -289,7 +290,8 @@ int64_t Socket::write_more(std::string_view bytes) {
   }
   if (room() == 0) return -EAGAIN;
   bytes = bytes.substr(0, room());
-  peer_waits_ = peer_missed_ = false;
+  if (peer_->server != nullptr) return peer_->server->take(bytes);
+  peer_waits_ = false;
   peer_->received_.push(bytes);
   peer_->changed.wake(POLLIN);
   return std::ssize(bytes);

@@ -31,6 +31,18 @@ struct UnixName {
 };
 extern UnixName (*find_unix_name)(const std::string& path, bool create);
 
+// Takes what the program writes to one of the kernel's own sockets, within that write.
+class SocketServer {
+ public:
+  // How many of the bytes it has taken, or -EAGAIN. If it throws std::bad_alloc, it has taken none.
+  virtual int64_t take(std::string_view bytes) = 0;
+  virtual bool has_room() const = 0;         // When this becomes true, call `wake_writer`.
+  virtual void note_read(size_t count) = 0;  // The program has read so many more bytes. It must not throw.
+
+ protected:
+  ~SocketServer() = default;
+};
+
 class Socket : public File, public std::enable_shared_from_this<Socket> {
  public:
   Socket(int family, int flags);
@@ -39,7 +51,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // These return 0 or -errno.
   int64_t bind(Address address);
   virtual int64_t listen(int backlog);
-  // -EAGAIN while the listener is held, or its queue is full. TCP that does not block may overfill that.
+  // -EAGAIN while the listener's queue is full. TCP that does not block may overfill that.
   virtual int64_t connect(const Address& address);
   int64_t shutdown(int how);
   virtual void join(Socket& other);
@@ -47,9 +59,6 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool idle() const { return waiting_.empty() && !read_shut_ && error_ == 0; }
   // Null if no connection is waiting.
   SocketPointer accept();
-
-  // While it is held, a listener takes no connection.
-  void hold_connections(bool held);
 
   std::string_view unread() const { return received_.view(); }
   int64_t read(std::span<char> out) override;
@@ -73,15 +82,11 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool finished() const { return finished_; }
   // These tell the kernel's own sockets more than TCP would.
   bool peer_closed() const { return connected() && peer_ == nullptr; }
-  bool peer_has_read_all() const { return peer_ != nullptr && peer_->received_.empty(); }
+  bool peer_has_finished() const { return read_shut_; }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
-  bool peer_missed() const { return peer_missed_; }    // It has tried to read, and has got nothing since.
-  // That, or it waits in a poll.
-  bool peer_wants_data() const { return peer_ != nullptr && (peer_missed_ || peer_->changed.is_awaited()); }
-  // An edge-triggered epoll reports the other end as readable once, unless a read there would block.
-  void alarm_peer() {
-    if (peer_ != nullptr && (peer_->flags & O_NONBLOCK) != 0) peer_->changed.wake(kFalseAlarm);
+  void wake_writer() {
+    if (peer_ != nullptr) peer_->changed.wake(POLLOUT);
   }
 
   // Woken when a socket begins to listen, or has room for another connection.
@@ -93,6 +98,9 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   // Called as the other end is accepted. If it gives false, that end is closed and nobody sees it, unless
   // poll has shown it on a listener that blocks. As on Linux, `accept` must not wait after that.
   bool (*on_accept)() = nullptr;
+  // A listener with this has no queue. It is given the new end of each connection, which is not joined yet.
+  void (*on_connection)(SocketPointer) = nullptr;
+  SocketServer* server = nullptr;
   bool said_in_progress = false;
   bool peeking = false;  // Reads leave the bytes where they are.
 
@@ -117,7 +125,6 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::vector<std::string> names_;  // That it is bound to.
   std::shared_ptr<void> name_hold_;
   size_t backlog_ = 0;
-  bool held_ = false;
   std::deque<SocketPointer> waiting_;
   Socket* peer_ = nullptr;  // Null once it is closed.
   ByteQueue received_;
@@ -128,7 +135,6 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.
   bool peer_aborted_ = false;
   bool peer_waits_ = false;
-  bool peer_missed_ = false;
   bool polled_ = false;  // While it waited to be accepted.
 };
 

@@ -108,8 +108,7 @@ int64_t sys_bind(int descriptor, uint64_t address, socklen_t size) {
 
 int64_t sys_listen(int descriptor, int backlog) { return socket_at(descriptor).listen(backlog); }
 
-// A connection is made at once or not at all. So even a socket that does not block waits for a held listener,
-// which only the kernel has.
+// A connection is made at once or not at all.
 int64_t sys_connect(int descriptor, uint64_t address, socklen_t size) {
   Socket& socket = socket_at(descriptor);
   const Address wanted = read_address(socket, address, size, ENETUNREACH);

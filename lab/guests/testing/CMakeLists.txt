@@ -1,4 +1,5 @@
 # Guests for the tests and benchmarks of src/vm.
+keel_guest(caller caller.cc)
 keel_guest(compute compute.cc)
 keel_guest(compute-pie compute.cc PIE)
 keel_guest(counter counter.cc)

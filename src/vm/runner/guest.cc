@@ -11,6 +11,7 @@
 namespace keel::vm {
 namespace {
 
+constexpr Duration kTimeForTimers = 100ms;  // For a service that does not sleep.
 constexpr size_t kFewPages = 128;
 constexpr uint32_t kReservedFrames = 16;
 constexpr uint32_t kMostReservedShare = 16;
@@ -51,6 +52,9 @@ void Guest::resume() {
   // The clock goes on from where it was saved. Time spent down counts too, if the wall clocks show any.
   const int64_t down = state.wall_ns == 0 ? 0 : std::max<int64_t>(wall_clock() - state.wall_ns, 0);
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
+  // A library that finds a response and its own overdue timeout together may read the one and report the
+  // other. So a service first sees to its timers, until it sleeps.
+  if (state.owed_table != 0) inputs.withhold_outcomes(host_now() + std::min(Duration(down), kTimeForTimers));
   show_vitals();
 }
 

@@ -39,6 +39,11 @@ std::optional<Inputs::Input> Inputs::end_of_hold() {
   return split(made_up_);
 }
 
+bool Inputs::withholds(std::string_view event) {
+  if (withheld_until_ != Time{} && host_now() >= withheld_until_) withheld_until_ = {};
+  return withheld_until_ != Time{} && field<uint32_t>(event, offsetof(keel_event, type)) == KEEL_OUTCOME;
+}
+
 std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {
   made_up_.clear();
   if (const auto outcome = end_of_hold()) return outcome;
@@ -48,6 +53,8 @@ std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {
       abandon(field<uint64_t>(frame->body, 0));
     } else if (outcomes_only && field<uint32_t>(frame->body, offsetof(keel_event, type)) == KEEL_REQUEST) {
       passed_.emplace_back(frame->body);
+    } else if (withholds(frame->body)) {
+      break;
     } else {
       return split(frame->body);
     }

@@ -27,13 +27,17 @@ class Inputs {
   void take(bool outcomes_only);
   // The ticket of a request that an operator has ended, or 0.
   uint64_t take_abandoned();
+  // Until then, no outcome is given, and nothing that is behind one.
+  void withhold_outcomes(Time until) { withheld_until_ = until; }
 
  private:
+  bool withholds(std::string_view event);
   void abandon(uint64_t ticket);
   std::optional<Input> end_of_hold();
 
   DaemonLink& link_;
   uint64_t& held_outlets_;
+  Time withheld_until_;
   std::string made_up_;             // The event that `peek` has just given, if it is from `end_of_hold`.
   std::deque<std::string> passed_;  // All are older than what the link holds.
   std::vector<uint64_t> abandoned_;

@@ -121,6 +121,7 @@ void KernelHost::idle(int64_t deadline, uint32_t inputs) {
   const auto is_open = [](const SwapNumbers& numbers) { return numbers.open() > 0; };
   const bool dormant =
       std::ranges::none_of(guest_.outlets, is_open) && deadline >= guest_.clock() + kFarTimer.count();
+  if (deadline > guest_.clock()) guest_.inputs.withhold_outcomes({});
   if (dormant) guest_.link.show_dormant_from(host_now() + kLastOutput);
   scheduler_.wait(deadline, inputs);
   if (dormant) guest_.link.show_dormant_from({});

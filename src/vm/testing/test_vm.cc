@@ -117,7 +117,11 @@ void TestVm::resume(Duration lease) {
                               [this](Error error) { failure = std::move(error); },
                               [this] { started = true; },
                               report_up,
-                              trial});
+                              trial,
+                              nullptr,
+                              terminate});
+  machine->hold_swaps(holds_swaps);
+  machine->show_inherited(inherited);
   send_pace();
   machine->lease_until(std::chrono::steady_clock::now() + lease);
   for (const GuestInput& input : untaken_) machine->deliver(input);

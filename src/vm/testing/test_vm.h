@@ -73,6 +73,10 @@ class TestVm {
   std::function<void(const Epoch&)> on_epoch;
   bool report_up = false;
   std::optional<Bytes> trial;
+  // For the next `resume`.
+  std::optional<uint64_t> terminate;
+  bool holds_swaps = false;
+  std::vector<InheritedSwap> inherited;
   ReadPages read_of_other_vms;
 
   boost::asio::io_context io{1};

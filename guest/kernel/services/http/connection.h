@@ -22,9 +22,8 @@ class Reaction {
   Watch watch_;
 };
 
-// Reads requests from the program, or else responses. `on_change` is called once at first.
+// Sends the program a request, and reads its response. `on_change` is called once at first.
 // Nothing is lost when a method throws std::bad_alloc: call it again.
-template <bool Requests>
 class HttpConnection {
  public:
   HttpConnection(SocketPointer socket, size_t body_limit, bool heads_only, std::function<void()> on_change)
@@ -48,28 +47,15 @@ class HttpConnection {
   // Once a response is no longer `waiting`, the connection sees to its own end: destroy this object.
   Progress receive() {
     if (progress_ == Progress::waiting) progress_ = read();
-    if (!Requests && progress_ != Progress::waiting && !finishing_) {
+    if (progress_ != Progress::waiting && !finishing_) {
       hang_up(socket, !reader.message().keep_alive());
       finishing_ = true;
     }
     return progress_;
   }
 
-  void next_message() {
-    reader.next_message();
-    progress_ = Progress::waiting;
-    reaction.soon();
-  }
-
-  // Sends no more, and discards what comes. True once the program has done the same. To close sooner would
-  // fail its writes, and it might never read the response.
-  bool finish() {
-    if (!std::exchange(finishing_, true)) socket->shutdown(SHUT_WR);
-    return discard_input(*socket);
-  }
-
   SocketPointer socket;
-  HttpReader<Requests> reader;
+  HttpReader<false> reader;
   Reaction reaction;
 
  private:

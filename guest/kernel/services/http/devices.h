@@ -6,10 +6,6 @@
 namespace keel::kernel {
 
 void open_outlet();
-// These two are for a program that is ending. The first leaves out the swaps that a restart has held back.
-void drop_held_swaps();
-// Sends each whole form that it has written. False if some wait for room: call it again after an outcome.
-bool send_what_fits();
 
 // Makes the kernel the taker of the VM's events.
 void take_events_for_http();

@@ -13,17 +13,16 @@ constexpr int64_t kEndDataAfter = 2 * kSecond;
 // A response may be endless, and nobody gets it any more.
 constexpr int64_t kCloseAfter = 30 * kSecond;
 
-struct Ending {
+struct Closing {
   SocketPointer socket;
   std::optional<Reaction> reaction;
   std::optional<Timer> end_data;
   std::optional<Timer> close;
 };
 
-std::list<Ending> endings;
+std::list<Closing> closings;
 
-}  // namespace
-
+// Reads and drops all that has come. True once no more can.
 bool discard_input(Socket& socket) {
   std::array<char, 4 * KiB> bytes;
   int64_t count = 1;
@@ -31,22 +30,24 @@ bool discard_input(Socket& socket) {
   return count != -EAGAIN;
 }
 
+}  // namespace
+
 void hang_up(SocketPointer socket, bool will_close) {
   if (discard_input(*socket)) return;
-  const auto ending = endings.emplace(endings.end());
-  ending->socket = std::move(socket);
-  ending->end_data.emplace([ending] { ending->socket->shutdown(SHUT_WR); });
-  ending->end_data->set(will_close ? now() + kEndDataAfter : 0);
-  ending->close.emplace([ending] { endings.erase(ending); });
-  ending->close->set(now() + kCloseAfter);
-  ending->reaction.emplace(ending->socket->changed, [ending] {
-    if (discard_input(*ending->socket)) {
-      endings.erase(ending);
-    } else if (ending->socket->peer_waits() && ending->end_data->deadline() != kNever) {
-      ending->end_data->set(0);
+  const auto closing = closings.emplace(closings.end());
+  closing->socket = std::move(socket);
+  closing->end_data.emplace([closing] { closing->socket->shutdown(SHUT_WR); });
+  closing->end_data->set(will_close ? now() + kEndDataAfter : 0);
+  closing->close.emplace([closing] { closings.erase(closing); });
+  closing->close->set(now() + kCloseAfter);
+  closing->reaction.emplace(closing->socket->changed, [closing] {
+    if (discard_input(*closing->socket)) {
+      closings.erase(closing);
+    } else if (closing->socket->peer_waits() && closing->end_data->deadline() != kNever) {
+      closing->end_data->set(0);
     }
   });
-  ending->reaction->soon();
+  closing->reaction->soon();
 }
 
 }  // namespace keel::kernel

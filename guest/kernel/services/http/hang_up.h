@@ -10,7 +10,4 @@ namespace keel::kernel {
 // that the program closes the connection. Otherwise it is told at once that no other request comes.
 void hang_up(SocketPointer socket, bool will_close);
 
-// Reads and drops all that has come. True once no more can.
-bool discard_input(Socket& socket);
-
 }  // namespace keel::kernel

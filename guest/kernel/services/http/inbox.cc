@@ -10,6 +10,7 @@
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
+#include "kernel/services/http/owed.h"
 #include "kernel/threads.h"
 
 namespace keel::kernel {
@@ -28,7 +29,7 @@ struct Request {
 };
 struct Running {
   uint64_t ticket = 0;
-  std::optional<HttpConnection<false>> connection;
+  std::optional<HttpConnection> connection;
   std::optional<int64_t> short_since;  // Of memory for its response.
 };
 struct Offer {
@@ -89,7 +90,7 @@ bool take_event(bool outcomes_only, int64_t deadline = 0) {
 }
 
 void advance(std::list<Running>::iterator request) {
-  HttpConnection<false>& connection = *request->connection;
+  HttpConnection& connection = *request->connection;
   try {
     connection.send();
     const Progress progress = connection.receive();
@@ -159,28 +160,11 @@ void look() {
   });
 }
 
-// The host makes the swaps that a program leaves open, but knows nothing of those that still wait for room.
-void send_last_swaps() try {
-  drop_held_swaps();
-  if (send_what_fits()) return;
-  note(
-      "the program has ended with swaps that wait for room at an outlet; they are lost if the VM is cut "
-      "short now");
-  do {
-    call_runner(KernelCall::passes_hold);  // Each time, since a failover brings a new runner.
-    take_event(true, kNever);
-    while (take_event(true)) continue;
-  } while (!send_what_fits());
-  note("its last swaps are on their way");
-} catch (const std::bad_alloc&) {
-  note("the program's last swaps were not all made: there was no memory for them");
-}
-
 // An exit closes the program's connections, which is how some responses end. After a failure, such a response
 // may be cut short, so its request is abandoned.
 void send_last_replies(bool clean) {
   for (Running& request : running) {
-    HttpConnection<false>& connection = *request.connection;
+    HttpConnection& connection = *request.connection;
     try {
       Progress progress = connection.receive();
       if (progress == Progress::waiting && clean) {
@@ -207,9 +191,9 @@ void start_http() {
   no_memory_reply = error_reply(http::status::bad_gateway, "no-response",
                                 "the VM had no memory for the response; the request may have run");
   open_outlet();
-  at_end = [](bool clean) {
-    send_last_replies(clean);
-    send_last_swaps();
+  at_end = [](Ending ending) {
+    owed::note_end(ending);
+    send_last_replies(ending == Ending::success);
   };
 }
 

@@ -1,8 +1,8 @@
 // The server at KEEL_OUTLET_URL.
 //
-// From a restart's SIGTERM on, the program may end at any time, and its threads may stop for good long before
-// that. So a form whose caller waits for it under the restart's hold is *parked*: it is no swap yet, and
-// becomes one only if, after the hold, that caller could still hear the outcome.
+// Written means made. The server parses within the program's own write, and the write that completes a new
+// form succeeds only if the host takes the swap. So nothing that the program has written waits here, and its
+// end, however it comes, has nothing to drop.
 #include <boost/url/parse.hpp>
 #include <list>
 
@@ -10,82 +10,20 @@
 #include "kernel/process.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
+#include "kernel/services/http/inherited.h"
+#include "kernel/services/http/owed.h"
 #include "kernel/services/http/swap_book.h"
-#include "kernel/signals.h"
-#include "kernel/threads.h"
 #include "protocol/program/outlets.h"
 
 namespace keel::kernel {
 namespace {
 
 constexpr size_t kMostFormBytes = 32 * KiB;  // The largest swap, with every byte escaped.
-// A caller that closes sooner never meant to wait.
-constexpr int64_t kShortestTimeout = kSecond / 200;
-// To read the second byte, a caller must have come back from reading the first.
-constexpr std::string_view kStartOfResponse = "HT";
+constexpr size_t kParsedAtOnce = 16 * KiB;
+constexpr size_t kMostUnanswered = size_t{2} * KEEL_MAX_OPEN_SWAPS;  // On one connection.
 
-struct Client {
-  std::optional<HttpConnection<true>> connection;
-  std::optional<SwapForm> form;  // Until it is answered.
-  SwapBook* book = nullptr;
-  SwapPointer swap;
-  int64_t asked_at = 0;
-  std::optional<Reaction> waiting;
-  bool told_to_continue = false;
-  bool closing = false;
-  bool asked_before_term = false;
-  bool parked = false;
-  bool alarmed = false;
-  size_t sent_ahead = 0;  // Of kStartOfResponse.
-};
-using Clients = std::list<Client>;
-
-std::optional<Socket> listener;
-std::optional<Reaction> on_connection;
-Clients clients;
 std::deque<SwapBook> books;  // In the order of the program's outlets.
 std::map<std::string, SwapBook*> books_by_path;
-
-void next_request(Client& client, bool closing) {
-  client.closing = closing;
-  client.told_to_continue = client.parked = client.alarmed = false;
-  client.sent_ahead = 0;
-  client.connection->next_message();
-  client.form.reset();
-  client.waiting.reset();
-  client.swap.reset();
-}
-
-void respond(Client& client, std::string response, bool in_step = true) {
-  const HttpMessage& request = client.connection->reader.message();
-  const bool closing = !in_step || !request.keep_alive();
-  if (closing || request.version_1_0)
-    response.insert(response.find('\n') + 1,
-                    closing ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
-  constexpr std::string_view kEndOfHead = "\r\n\r\n";
-  if (request.method == "HEAD") response.resize(response.find(kEndOfHead) + kEndOfHead.size());
-  client.connection->queue(std::string_view(response).substr(client.sent_ahead));
-  next_request(client, closing);
-}
-
-// A form that has been written cannot be refused, since its caller may not wait to hear that.
-void hold_callers_while_full() { listener->hold_connections(std::ranges::any_of(books, &SwapBook::full)); }
-
-// On a busy host, most of a retry's time can be gone before it has written its form.
-bool has_timed_out(const Client& client) {
-  const Socket& socket = *client.connection->socket;
-  if (!socket.peer_closed()) return false;
-  return now() - client.asked_at >= kShortestTimeout ||
-         (socket.peer_missed() && client.book->was_retried(client.form->number));
-}
-
-// The swap goes on, and so do any behind it on the connection.
-void go_on_without_caller(Client& client) {
-  if (!client.swap) client.book->send_when_able(*client.form);
-  if (has_timed_out(client)) client.book->note_caller_left(client.form->number);
-  hold_callers_while_full();
-  next_request(client, !client.connection->reader.message().keep_alive());
-}
 
 // A client may name the whole URL, as it would to a proxy.
 std::string path_of(const std::string& target) {
@@ -93,137 +31,186 @@ std::string path_of(const std::string& target) {
   return url ? std::string(url->encoded_resource()) : target;
 }
 
-void take_request(Client& client) {
-  const HttpMessage& request = client.connection->reader.message();
-  const auto book = books_by_path.find(path_of(request.target));
-  if (book == books_by_path.end()) {
-    return respond(client,
-                   response_text(http::status::not_found, "the program has no outlet at this path\n"));
+// One response, from its request until the program has read its last byte.
+struct Answer {
+  SwapPointer swap;  // Until the response is queued.
+  std::optional<owed::Name> gives;
+  bool closes = false;
+  bool names_connection = false;
+  bool head_only = false;
+  uint64_t end = 0;  // Among the connection's bytes.
+
+  std::string text() const {
+    std::string response = swap->response;
+    if (closes || names_connection)
+      response.insert(response.find('\n') + 1,
+                      closes ? "Connection: close\r\n" : "Connection: keep-alive\r\n");
+    constexpr std::string_view kEndOfHead = "\r\n\r\n";
+    if (head_only) response.resize(response.find(kEndOfHead) + kEndOfHead.size());
+    return response;
   }
-  client.book = book->second;
-  if (request.method == "POST") client.form = read_swap_form(request.body);
-  client.asked_at = now();
-  client.asked_before_term = !has_taken_term();
-  if (client.form) return;
-  respond(client, response_text(http::status::bad_request,
-                                "POST a form with number, key and value, and perhaps expected\n"));
-}
+};
 
-bool restart_holds_swaps() { return call_runner(vm::KernelCall::holds_swaps) == 1; }
+// It lasts until the program has closed its end, since only that shows which responses are never read.
+class Client final : public SocketServer {
+ public:
+  Client(SocketPointer socket, std::function<void()> on_change)
+      : socket_(std::move(socket)), reaction_(socket_->changed, std::move(on_change)) {
+    socket_->server = this;
+    room_.on_change = [this](uint32_t) { socket_->wake_writer(); };
+  }
 
-// Under an edge-triggered epoll, a caller may wait without having tried to read, and then looks like one that
-// will never read. A false alarm makes it try.
-void ask_whether_caller_waits(Client& client) {
-  Socket& socket = *client.connection->socket;
-  if (!(client.swap && client.swap->sent) && !socket.peer_wants_data() && restart_holds_swaps())
-    socket.alarm_peer();
-}
-
-// One that has written more behind its form may only be waiting for room to write.
-bool waits_for_unsent(const Client& client) {
-  const Socket& socket = *client.connection->socket;
-  return client.form && !(client.swap && client.swap->sent) && socket.peer_wants_data() &&
-         socket.unread().empty();
-}
-
-// A JVM stops its other threads long before it exits, and this is the one that does so.
-bool may_stop_threads() {
-  return std::ranges::any_of(all_threads(), [](const auto& entry) {
-    return std::string_view(entry.second->name.data()) == "VM Thread";
-  });
-}
-
-// To ask spoils the response for a caller that takes it in one read, so no other runtime is asked.
-bool caller_still_runs(Client& client) {
-  if (client.sent_ahead == 0 && !may_stop_threads()) return true;
-  if (!client.connection->socket->peer_has_read_all()) return false;
-  if (client.sent_ahead == kStartOfResponse.size()) return true;
-  client.connection->queue(kStartOfResponse.substr(client.sent_ahead, 1));
-  ++client.sent_ahead;
-  client.connection->send();
-  return false;
-}
-
-// False once the connection has no more use.
-bool advance(Clients::iterator client) {
-  HttpConnection<true>& connection = *client->connection;
-  if (!connection.send()) return true;
-  if (client->closing) return !connection.finish();
-  if (!client->form) {
-    const Progress progress = connection.receive();
-    if (progress == Progress::waiting && connection.reader.has_head() &&
-        connection.reader.message().lists("Expect", "100-continue") && !client->told_to_continue) {
-      connection.queue("HTTP/1.1 100 Continue\r\n\r\n");
-      client->told_to_continue = true;
-      connection.send();
+  int64_t take(std::string_view bytes) override {
+    size_t taken = 0;
+    try {
+      while (taken < bytes.size() && !closing_ && has_room())
+        taken += take_part(bytes.substr(taken, kParsedAtOnce));
+    } catch (const std::bad_alloc&) {
+      if (taken == 0) throw;
     }
-    if (progress == Progress::broken) {
-      if (!connection.reader.began()) return false;
-      respond(*client, response_text(http::status::bad_request, "this is not a whole HTTP request\n"), false);
-    }
-    if (progress == Progress::too_large)
-      respond(*client, response_text(http::status::payload_too_large, ""), false);
-    if (progress == Progress::complete) take_request(*client);
-    if (!client->form) return true;
+    // To refuse what follows the last request might keep the program from ever reading the response.
+    return closing_ ? std::ssize(bytes) : taken > 0 ? static_cast<int64_t>(taken) : -EAGAIN;
   }
-  if (client->swap && client->swap->awaited) {  // It has been withdrawn.
-    client->waiting.reset();
-    client->swap.reset();
+
+  bool has_room() const override {
+    return closing_ || (!room_.is_linked() && unsent_.empty() && unanswered_.size() < kMostUnanswered);
   }
-  if (client->parked && connection.socket->unread().empty()) {
-    if (connection.socket->peer_closed()) return false;
-    if (restart_holds_swaps() || !caller_still_runs(*client)) {
-      client->waiting.reset();
-      connection.reaction.later();
-      return true;
+
+  void note_read(size_t count) override {
+    bytes_read_ += count;
+    for (; !unread_.empty() && unread_.front().end <= bytes_read_; unread_.pop_front()) {
+      if (unread_.front().gives) owed::note_read(*unread_.front().gives);
     }
   }
-  client->parked = false;
-  if (!client->swap) client->swap = client->book->ask(*client->form);
-  if (client->swap && !client->swap->response.empty()) {
-    has_timed_out(*client) ? client->book->note_caller_left(client->form->number) : Absence::note_answer();
-    respond(*client, client->swap->response);
+
+  // False once the connection has no more use.
+  bool advance() {
+    if (socket_->peer_closed()) return false;
+    if (!closing_ && socket_->peer_has_finished()) {
+      if (reader_.began()) refuse(Progress::broken, reader_.message());
+      closing_ = true;
+    }
+    full_ |= !has_room();
+    for (decision_.reset(); send() && !unanswered_.empty();) {
+      Answer& next = unanswered_.front();
+      if (next.swap->response.empty()) {
+        decision_.emplace(next.swap->decided, [this] { reaction_.soon(); });
+        break;
+      }
+      const std::string text = next.text();
+      unsent_.push(text);
+      next.end = bytes_queued_ += text.size();
+      next.swap.reset();
+      unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
+    }
+    if (std::exchange(full_, false)) socket_->wake_writer();
+    if (closing_ && unanswered_.empty() && unsent_.empty() && !std::exchange(closed_, true))
+      socket_->shutdown(SHUT_WR);
     return true;
   }
-  client->waiting.emplace(client->swap ? client->swap->decided : client->book->room,
-                          [&connection] { connection.reaction.soon(); });
-  ask_whether_caller_waits(*client);
-  // A program that keeps timing out while the service is down must not fill the VM with connections.
-  if (connection.socket->peer_closed()) go_on_without_caller(*client);
-  return true;
-}
 
-void accept_clients() {
-  while (!listener->idle()) {
-    take_events_for_http();
-    const auto client = clients.emplace(clients.end());
-    client->connection.emplace(listener->accept(), kMostFormBytes, false, [client] {
-      if (!advance(client)) clients.erase(client);
-    });
+ private:
+  // Gives how many of the bytes it has taken, which is none if they complete a form that must wait. It parses
+  // on a copy, so that such a write, or one that finds no memory, changes nothing.
+  size_t take_part(std::string_view bytes) {
+    HttpReader<true> reader = reader_;
+    reader.add(bytes);
+    const Progress progress = reader.read();
+    if (progress == Progress::complete) {
+      if (!take_request(reader.message())) return 0;
+      reader_ = HttpReader<true>(kMostFormBytes);
+      return bytes.size() - reader.unparsed();
+    }
+    if (progress != Progress::waiting) {
+      refuse(progress, reader.message());
+    } else if (reader.has_head() && !reader_.has_head() && reader.message().lists("Expect", "100-continue")) {
+      answer({{.swap = answered("HTTP/1.1 100 Continue\r\n\r\n")}});
+    }
+    reader_ = std::move(reader);
+    return bytes.size();
   }
-}
 
-// A caller may give up because of the signal, and then looks like one that never meant to wait. So this looks
-// as the signal is sent, and then whenever all threads are blocked, which one that posts and closes is not.
-void park_waiting_callers() {
-  if (!restart_holds_swaps()) return;
-  for (Client& client : clients) {
-    // It may have joined its epoll only after it wrote.
-    if (client.form && !std::exchange(client.alarmed, true)) ask_whether_caller_waits(client);
-    if (!waits_for_unsent(client)) continue;
-    if (client.swap) client.swap->awaited = true;
-    if (!std::exchange(client.parked, true)) client.connection->reaction.soon();
+  bool take_request(const HttpMessage& request) {
+    // Nothing may fail once the swap is made.
+    std::list<Answer> fresh{{.closes = !request.keep_alive(),
+                             .names_connection = request.version_1_0,
+                             .head_only = request.method == "HEAD"}};
+    Answer& next = fresh.front();
+    const std::string target = path_of(request.target);
+    const size_t query = target.find('?');
+    const auto book = books_by_path.find(target);
+    if (const auto text = query != std::string::npos && target.substr(0, query) == http_guest::kOutletPath
+                              ? answer_about_inherited(request.method, target.substr(query + 1))
+                              : std::nullopt) {
+      next.swap = answered(*text);
+    } else if (book == books_by_path.end()) {
+      next.swap =
+          answered(response_text(http::status::not_found, "the program has no outlet at this path\n"));
+    } else if (const auto form = request.method == "POST" ? read_swap_form(request.body) : std::nullopt) {
+      next.swap = book->second->ask(*form);
+      if (!next.swap) {
+        book->second->room.add(room_);
+        return false;
+      }
+      if (next.swap->is_outcome) next.gives = {book->second->outlet(), form->number};
+    } else {
+      next.swap = answered(response_text(http::status::bad_request,
+                                         "POST a form with number, key and value, and perhaps expected\n"));
+    }
+    answer(std::move(fresh));
+    return true;
   }
-  std::ranges::for_each(books, &SwapBook::withdraw_awaited);
-  hold_callers_while_full();
-}
 
-void on_term() {
-  before_idle = park_waiting_callers;
-  park_waiting_callers();
-}
+  void refuse(Progress why, const HttpMessage& request) {
+    std::string text = why == Progress::too_large
+                           ? response_text(http::status::payload_too_large, "")
+                           : response_text(http::status::bad_request, "this is not a whole HTTP request\n");
+    answer({{.swap = answered(std::move(text)), .closes = true, .head_only = request.method == "HEAD"}});
+  }
 
-bool has_unsent_swaps() { return std::ranges::any_of(books, &SwapBook::has_unsent); }
+  void answer(std::list<Answer> one) {
+    closing_ = one.front().closes;
+    unanswered_.splice(unanswered_.end(), one);
+    reaction_.soon();
+  }
+
+  // True once nothing is left that could be sent.
+  bool send() {
+    while (!unsent_.empty()) {
+      const int64_t count = socket_->write(unsent_.view());
+      if (count == -EAGAIN) return false;
+      unsent_.drop(count < 0 ? unsent_.size() : count);
+    }
+    return true;
+  }
+
+  SocketPointer socket_;
+  Reaction reaction_;
+  HttpReader<true> reader_{kMostFormBytes};
+  bool closing_ = false;  // It takes no more requests.
+  bool closed_ = false;   // And it has sent its last.
+  bool full_ = false;     // The program may have found no room to write, and has yet to be woken.
+  Watch room_;            // In a book's queue while a form waits for that.
+  std::list<Answer> unanswered_;
+  std::optional<Reaction> decision_;  // Of the first of those.
+  ByteQueue unsent_;
+  std::list<Answer> unread_;
+  uint64_t bytes_queued_ = 0;
+  uint64_t bytes_read_ = 0;
+};
+
+std::optional<Socket> listener;
+std::list<std::optional<Client>> clients;
+
+void serve(SocketPointer socket) {
+  take_events_for_http();
+  std::list<std::optional<Client>> fresh(1);
+  const auto client = fresh.begin();
+  client->emplace(std::move(socket), [client] {
+    if (!(*client)->advance()) clients.erase(client);
+  });
+  clients.splice(clients.end(), fresh);
+}
 
 }  // namespace
 
@@ -234,45 +221,10 @@ void open_outlet() {
   listener.emplace(AF_INET, 0);
   listener->bind(loopback(http_guest::kOutletPort));
   listener->listen(SOMAXCONN);
-  on_connection.emplace(listener->changed, accept_clients);
-  before_term = on_term;
+  listener->on_connection = serve;
+  owed::start();
 }
 
-// A restart has kept these callers waiting so that their swaps are not made behind the program's back.
-void drop_held_swaps() {
-  park_waiting_callers();
-  const bool holds = restart_holds_swaps();
-  for (Client& client : clients) {
-    if (client.swap && client.swap->awaited) client.swap.reset();
-    const bool still_waits = client.asked_before_term && !client.connection->socket->peer_closed();
-    if (client.parked || (holds && client.form && !client.swap && still_waits)) client.closing = true;
-  }
-}
-
-// A form stays in its connection until there is room for it, since there may be no memory for a copy.
-bool send_what_fits() try {
-  accept_clients();
-  bool all = !has_unsent_swaps();
-  for (Client& client : clients) {
-    while (!client.closing && client.connection->receive() == Progress::complete) {
-      if (!client.form) take_request(client);
-      if (!client.form) continue;
-      if (!client.swap && !client.book->ask(*client.form)) {
-        all = false;
-        break;
-      }
-      next_request(client, !client.connection->reader.message().keep_alive());
-    }
-  }
-  return all;
-} catch (const std::bad_alloc&) {
-  if (!has_unsent_swaps()) throw;
-  return false;  // Sending those frees memory.
-}
-
-void on_outcome(const keel_event& event) {
-  books.at(SwapId::unpack(event.number).outlet).on_outcome(event);
-  hold_callers_while_full();
-}
+void on_outcome(const keel_event& event) { books.at(SwapId::unpack(event.number).outlet).on_outcome(event); }
 
 }  // namespace keel::kernel

@@ -52,6 +52,7 @@ class HttpReader {
   const HttpMessage& message() const { return message_; }
   bool began() const { return part_ != Part::first_line || !unparsed_.empty(); }
   bool has_head() const { return part_ > Part::fields; }
+  size_t unparsed() const { return unparsed_.size(); }
   void next_message();
 
  private:

@@ -2,6 +2,9 @@
 
 #include <sys/syscall.h>
 
+#include "kernel/services/http/owed.h"
+#include "protocol/program/outlets.h"
+
 namespace keel::kernel {
 namespace {
 
@@ -13,7 +16,6 @@ constexpr size_t kLeastVerdicts = 8192;
 // Parts of the VM's memory. A counter with no gaps uses next to none of the second.
 constexpr size_t kVerdictShare = 64;
 constexpr size_t kNumberShare = 32;
-constexpr size_t kUnsentShare = 16;
 
 // A lookup or a merge passes over all of them, which the limit keeps short.
 size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / share, 4 * MiB); }
@@ -26,23 +28,7 @@ size_t cost_of(const Swap& swap) {
   return kBookkeeping + swap.response.size();
 }
 
-size_t cost_of(const SwapForm& form) {
-  constexpr size_t kBookkeeping = 400;
-  return kBookkeeping + form.key.size() + form.value.size() + (form.expected ? form.expected->size() : 0);
-}
-
-SwapPointer undecided(uint64_t number, uint64_t hash) {
-  auto swap = std::make_shared<Swap>();
-  swap->number = number;
-  swap->hash = hash;
-  return swap;
-}
-
-SwapPointer answered(std::string response) {
-  auto swap = std::make_shared<Swap>();
-  swap->response = std::move(response);
-  return swap;
-}
+SwapVerdict verdict_of(bool made) { return made ? SwapVerdict::made : SwapVerdict::refused; }
 
 std::string made_text() { return response_text(http::status::ok, ""); }
 
@@ -61,6 +47,12 @@ std::string taken_text() {
 
 }  // namespace
 
+SwapPointer answered(std::string response) {
+  auto swap = std::make_shared<Swap>();
+  swap->response = std::move(response);
+  return swap;
+}
+
 SwapBook::SwapBook(unsigned outlet)
     : outlet_(outlet),
       most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
@@ -68,101 +60,73 @@ SwapBook::SwapBook(unsigned outlet)
   forward(SYS_getrandom, &seed_, sizeof seed_);
 }
 
-std::string SwapBook::response_for_old(uint64_t number, uint64_t hash) const {
-  const auto verdict = std::find_if(verdicts_.rbegin(), verdicts_.rend(),
-                                    [&](const Verdict& one) { return one.number == number; });
-  if (verdict != verdicts_.rend())
-    return verdict->hash != hash ? taken_text()
-           : verdict->made != 0  ? made_text()
-                                 : refused_text("forgotten");
-  if (old_numbers_.has(number) == NumberSet::Has::yes)
-    return response_text(http::status::gone, "this number is too old to remember\n");
-  return response_text(http::status::range_not_satisfiable,
-                       "this number is among old ones that were too scattered to remember one by one\n");
+SwapPointer SwapBook::ask(const SwapForm& form) {
+  const uint64_t hash = form.hash(seed_);
+  const bool is_new = !recent_.contains(form.number) && old_numbers_.has(form.number) == NumberSet::Has::no;
+  if (is_new) return send(form, hash);
+  SwapPointer swap = ask_again(form, hash);
+  // A caller that asks again has not had the outcome, whatever it has read.
+  if (swap->is_outcome && !swap->response.empty())
+    owed::add(outlet_, form, verdict_of(swap->made), swap->stream_number);
+  return swap;
 }
 
-SwapPointer SwapBook::ask(const SwapForm& form) {
-  const uint64_t number = form.number;
-  const uint64_t hash = form.hash(seed_);
-  if (const auto known = recent_.find(number); known != recent_.end()) {
-    if (known->second->hash != hash) return answered(taken_text());
-    known->second->absence.end();
-    return known->second;
+SwapPointer SwapBook::ask_again(const SwapForm& form, uint64_t hash) const {
+  if (const auto known = recent_.find(form.number); known != recent_.end())
+    return known->second->hash == hash ? known->second : answered(taken_text());
+  const auto verdict = std::find_if(verdicts_.rbegin(), verdicts_.rend(),
+                                    [&](const Verdict& one) { return one.number == form.number; });
+  if (verdict != verdicts_.rend()) {
+    if (verdict->hash != hash) return answered(taken_text());
+    SwapPointer swap = answered(verdict->made != 0 ? made_text() : refused_text("forgotten"));
+    swap->is_outcome = true;
+    swap->made = verdict->made != 0;
+    return swap;
   }
-  if (old_numbers_.has(number) != NumberSet::Has::no) return answered(response_for_old(number, hash));
-  SwapPointer swap = undecided(number, hash);
+  if (old_numbers_.has(form.number) == NumberSet::Has::yes)
+    return answered(response_text(http::status::gone, "this number is too old to remember\n"));
+  return answered(
+      response_text(http::status::range_not_satisfiable,
+                    "this number is among old ones that were too scattered to remember one by one\n"));
+}
+
+SwapPointer SwapBook::send(const SwapForm& form, uint64_t hash) {
+  const auto& [number, key, expected, value] = form;
+  auto swap = std::make_shared<Swap>();
+  swap->number = number;
+  swap->hash = hash;
+  swap->is_outcome = true;
+  // Nothing may fail once the swap is made.
   Swaps fresh{{number, swap}};
-  const int64_t sent = send(form, swap);
-  if (sent == -EAGAIN) return nullptr;
-  if (sent < 0) return answered(too_large_text());
+  auto entry = Swaps{{0, swap}}.extract(0);
+  owed::add(outlet_, form, SwapVerdict::open);
+  const int64_t sent = keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
+                                    expected ? expected->size() : 0, value.data(), value.size());
+  if (sent < 0) {
+    owed::withdraw({outlet_, number});
+    return sent == -EAGAIN ? nullptr : answered(too_large_text());
+  }
+  swap->stream_number = SwapId::unpack(sent).number;
+  owed::note_made({outlet_, number}, swap->stream_number);
+  entry.key() = sent;
+  open_.insert(std::move(entry));
   recent_.merge(fresh);
   return swap;
 }
 
-int64_t SwapBook::send(const SwapForm& form, const SwapPointer& swap) {
-  const auto& [number, key, expected, value] = form;
-  auto entry = Swaps{{0, swap}}.extract(0);  // Nothing may fail once the swap is made.
-  const int64_t sent = keel_swap_at(outlet_, key.data(), key.size(), expected ? expected->data() : nullptr,
-                                    expected ? expected->size() : 0, value.data(), value.size());
-  if (sent < 0) return sent;
-  entry.key() = sent;
-  open_.insert(std::move(entry));
-  swap->sent = true;
-  swap->absence.note_sent();
-  return sent;
-}
-
-void SwapBook::send_when_able(const SwapForm& form) {
-  if (ask(form)) return;
-  Swaps fresh{{form.number, undecided(form.number, form.hash(seed_))}};
-  unsent_bytes_ += cost_of(unsent_.emplace_back(form));
-  recent_.merge(fresh);
-}
-
-void SwapBook::note_caller_left(uint64_t number) {
-  if (const auto known = recent_.find(number); known != recent_.end())
-    known->second->absence.begin(known->second->sent);
-}
-
-bool SwapBook::was_retried(uint64_t number) const {
-  const auto known = recent_.find(number);
-  return known != recent_.end() && known->second->absence.came_back();
-}
-
-void SwapBook::withdraw_awaited() {
-  unsent_.remove_if([this](const SwapForm& form) {
-    const auto entry = recent_.find(form.number);
-    Swap& swap = *entry->second;
-    if (!swap.awaited && !swap.absence.keeps_trying()) return false;
-    swap.awaited = true;
-    swap.decided.wake();
-    recent_.erase(entry);
-    unsent_bytes_ -= cost_of(form);
-    return true;
-  });
-}
-
-bool SwapBook::full() const { return has_unsent() && unsent_bytes_ > keel_memory_size() / kUnsentShare; }
-
-void SwapBook::send_unsent() {
-  for (; !unsent_.empty(); unsent_.pop_front()) {
-    const auto swap = recent_.find(unsent_.front().number);
-    const int64_t sent = send(unsent_.front(), swap->second);
-    if (sent == -EAGAIN) return;
-    if (sent < 0) {
-      swap->second->response = too_large_text();
-      swap->second->decided.wake();
-      recent_.erase(swap);
-    }
-    unsent_bytes_ -= cost_of(unsent_.front());
-  }
+// One outcome makes room for one swap, and to wake every writer for that would take time in their square. A
+// writer that is woken may have given up, so all are woken when no later outcome is sure to come.
+void SwapBook::wake_writers(bool all) {
+  while (room.release_one() && all) continue;
 }
 
 void SwapBook::on_outcome(const keel_event& event) {
-  send_unsent();
-  room.wake();
   const auto entry = open_.find(event.number);
-  if (entry == open_.end()) return;  // An earlier program sent it.
+  // An earlier program sent it, or the runner has made it up to say that a hold has ended.
+  if (entry == open_.end()) return wake_writers(true);
+  // The VM's last memory is for system calls, and for the next swap.
+  const bool may_grow = call_runner(vm::KernelCall::can_back, kSpareMemory) != 0;
+  owed::note_decided({outlet_, entry->second->number}, verdict_of(event.swapped != 0), may_grow);
   std::string response = event.swapped != 0            ? made_text()
                          : keel_too_large(&event) != 0 ? refused_text("too-large")
                          : event.found != 0            ? refused_text("value", {event.data, event.size})
@@ -174,8 +138,7 @@ void SwapBook::on_outcome(const keel_event& event) {
   swap.decided.wake();
   decided_bytes_ += cost_of(swap);
   open_.erase(entry);
-  // The VM's last memory is for system calls, and for the next swap.
-  const bool may_grow = call_runner(vm::KernelCall::can_back, kSpareMemory) != 0;
+  wake_writers(open_.empty());
   while (decided_bytes_ > (may_grow ? kRecentBytes : kLeastRecentBytes)) forget_oldest(may_grow);
 }
 

@@ -1,0 +1,195 @@
+#include "kernel/services/http/owed.h"
+
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <map>
+
+#include "kernel/threads.h"
+
+namespace keel::kernel::owed {
+namespace {
+
+using vm::KernelCall;
+
+// Beyond the least, one decided outcome is kept for each so many bytes of the VM's memory. Callers that have
+// timed out may yet come back for more than are listed.
+constexpr size_t kMemoryForEach = 16 * KiB;
+
+enum class Stage : uint8_t { open, unread, read };
+
+// Its hook is for the list of its stage.
+struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
+  vm::OwedEntry shown;
+  Entry* older = nullptr;
+  Entry* newer = nullptr;
+  std::string text;
+  Stage stage = Stage::open;
+  bool reader_went_on = false;
+  int reader = 0;
+
+  Name name() const { return {shown.swap.outlet, shown.swap.number}; }
+};
+using Entries = boost::intrusive::list<Entry, SizeNotKept>;
+
+vm::OwedTable table;
+bool table_is_shown = false;
+std::map<Name, Entry> entries;
+Entry* newest = nullptr;
+uint64_t serials = 0;
+Entries unread, read;  // The oldest first.
+size_t decided = 0;    // In those two.
+bool said_owed = false;
+
+// A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
+void publish(uint64_t& word, uint64_t value) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  word = value;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+// The guest may have begun on a host that is not upgraded yet.
+void show_table() {
+  if (!table_is_shown) table_is_shown = call_runner(KernelCall::set_owed_table, &table) == 0;
+}
+
+// Such a host reads no table, and knows only of open swaps. This makes it refuse a restart for the others.
+void tell_older_host() {
+  const bool owed = decided + table.unread.count + table.read.count > 0;
+  if (std::exchange(said_owed, owed) != owed) call_runner(KernelCall::expects_caller, owed ? 1 : 0);
+}
+
+Entry* find(Name name) {
+  const auto found = entries.find(name);
+  return found == entries.end() ? nullptr : &found->second;
+}
+
+void move_to(Stage stage, Entry& entry) {
+  if (std::exchange(entry.stage, stage) == Stage::open) ++decided;
+  entry.unlink();
+  (stage == Stage::read ? read : unread).push_back(entry);
+  tell_older_host();
+}
+
+void erase(Entry& entry) {
+  publish(entry.newer != nullptr ? entry.newer->shown.older : table.newest_entry, entry.shown.older);
+  (entry.newer != nullptr ? entry.newer->older : newest) = entry.older;
+  if (entry.older != nullptr) entry.older->newer = entry.newer;
+  if (entry.stage != Stage::open) --decided;
+  entries.erase(entry.name());
+}
+
+// Those that have been read go first, since a program that is merely busy loses nothing by that.
+void count_instead_of_listing(size_t most) {
+  while (decided > most) {
+    Entry& entry = (read.empty() ? unread : read).front();
+    vm::Unlisted& unlisted = read.empty() ? table.unread : table.read;
+    unlisted = {unlisted.count + 1, std::max(unlisted.newest_serial, entry.shown.swap.serial)};
+    erase(entry);
+  }
+}
+
+size_t most_decided() {
+  static const size_t kMost = std::max<size_t>(kMostOwedListed, keel_memory_size() / kMemoryForEach);
+  return kMost;
+}
+
+void consume(bool whatever_the_reader_did) {
+  for (auto next = read.begin(); next != read.end();) {
+    Entry& entry = *next++;
+    if (whatever_the_reader_did || entry.reader_went_on) erase(entry);
+  }
+  if (whatever_the_reader_did) table.read = {};
+  tell_older_host();
+}
+
+void note_gone_on(const Thread& thread) {
+  for (Entry& entry : read) entry.reader_went_on |= entry.reader == thread.id;
+}
+
+void on_thread_stopped(const Thread& thread) {
+  const bool parked = thread.state == Thread::State::blocked && thread.in_call &&
+                      thread.turn.registers.rax == SYS_futex && thread.timer.deadline() == kNever;
+  if (has_taken_term() && !parked) note_gone_on(thread);
+}
+
+void on_all_blocked(bool blocked) {
+  if (blocked) consume(!has_taken_term());
+  publish(table.blocked, blocked ? 1 : 0);
+}
+
+}  // namespace
+
+void start() {
+  show_table();
+  thread_watcher = {.stopped = on_thread_stopped, .all_blocked = on_all_blocked};
+}
+
+void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number) {
+  show_table();
+  const Name name{outlet, form.number};
+  if (Entry* known = find(name)) {
+    if (known->stage == Stage::read) move_to(Stage::unread, *known);
+    return;
+  }
+  std::string text = form.key + form.value.substr(0, kOwedValueBytes);
+  Entry& entry = entries[name];
+  entry.text = std::move(text);
+  entry.shown = {.older = table.newest_entry,
+                 .text = as_word(entry.text.data()),
+                 .swap = {.serial = ++serials,
+                          .swap = stream_number,
+                          .number = form.number,
+                          .outlet = outlet,
+                          .verdict = static_cast<uint32_t>(verdict),
+                          .key_size = static_cast<uint32_t>(form.key.size()),
+                          .value_size = static_cast<uint32_t>(form.value.size())}};
+  entry.older = std::exchange(newest, &entry);
+  if (entry.older != nullptr) entry.older->newer = &entry;
+  publish(table.newest_entry, as_word(&entry.shown));
+  if (verdict == SwapVerdict::open) return;
+  table.last_serial = serials;
+  move_to(Stage::unread, entry);
+  count_instead_of_listing(most_decided());
+}
+
+void note_made(Name name, uint64_t stream_number) {
+  entries.at(name).shown.swap.swap = stream_number;
+  table.last_serial = serials;
+}
+
+void withdraw(Name name) { erase(entries.at(name)); }
+
+void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
+  Entry* entry = find(name);
+  if (entry == nullptr || entry->stage != Stage::open) return;
+  entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
+  move_to(Stage::unread, *entry);
+  count_instead_of_listing(may_grow ? most_decided() : kMostOwedListed);
+}
+
+void note_read(Name name) {
+  Entry* entry = find(name);
+  if (entry == nullptr || entry->stage != Stage::unread) return;
+  entry->reader = current_thread().id;
+  entry->reader_went_on = false;
+  move_to(Stage::read, *entry);
+}
+
+void note_end(Ending ending) {
+  const bool answers_term = ending == Ending::failure && has_taken_term();
+  if (answers_term) note_gone_on(current_thread());
+  if (answers_term || ending == Ending::success) consume(ending == Ending::success);
+  // An older host keeps no list, so this line is all that tells of it.
+  if ((newest != nullptr || said_owed) && call_runner(KernelCall::set_owed_table, &table) != 0)
+    note("the program has ended without having had the outcomes of all its swaps");
+}
+
+void acknowledge_inherited(uint64_t serial) {
+  show_table();
+  table.acknowledges = std::max(table.acknowledges, serial);
+}
+
+uint64_t acknowledged_inherited() { return table.acknowledges; }
+
+}  // namespace keel::kernel::owed

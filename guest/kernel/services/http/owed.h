@@ -1,0 +1,42 @@
+// The outcomes that the program is owed (protocol/ports/owed.h).
+//
+// An outcome is *open* until the bank has decided, *unread* until the program has read a whole response that
+// gives it, and *read* until all the threads have blocked. Then it is consumed. No time ends any of these.
+//
+// A runtime that is exiting may stop a thread for good as soon as its read has returned. So once the program
+// has taken a SIGTERM, the reader must also have gone on: it has ended by itself, or has blocked anywhere but
+// in a wait for a futex with no timeout, which is where runtimes keep the threads that they stop.
+#pragma once
+
+#include <keel/guest.h>
+
+#include "kernel/process.h"
+#include "kernel/services/http/messages.h"
+#include "protocol/ports/owed.h"
+
+namespace keel::kernel::owed {
+
+struct Name {
+  uint32_t outlet = 0;
+  uint64_t number = 0;  // The program's.
+
+  auto operator<=>(const Name&) const = default;
+};
+
+void start();
+
+// The program has asked for an outcome, whether or not it has had it before. Only this function allocates.
+void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number = 0);
+// A new swap is added before it is made, so that no checkpoint has the swap alone. One of these two follows.
+void note_made(Name name, uint64_t stream_number);
+void withdraw(Name name);
+
+void note_decided(Name name, SwapVerdict verdict, bool may_grow);
+void note_read(Name name);  // By the current thread.
+void note_end(Ending ending);
+
+// Of what earlier programs were owed.
+void acknowledge_inherited(uint64_t serial);
+uint64_t acknowledged_inherited();
+
+}  // namespace keel::kernel::owed
