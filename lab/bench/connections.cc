@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "os/descriptor.h"
+
 namespace keel::bench {
 namespace {
 
@@ -15,10 +17,9 @@ constexpr size_t kDetoursKeptOpen = 7;
 // to heal faults and to report, so the generator leaves it half.
 bool descriptors_to_spare() {
   rlimit limit{};
-  const int lowest_free = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0);
-  if (lowest_free < 0) return errno != EMFILE;
-  close(lowest_free);
-  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(lowest_free, limit.rlim_cur / 2);
+  const Descriptor lowest_free(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
+  if (!lowest_free) return errno != EMFILE;
+  return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(*lowest_free, limit.rlim_cur / 2);
 }
 
 HttpClientOptions pool_options(size_t spare, size_t kept_open) {

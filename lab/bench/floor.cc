@@ -10,6 +10,7 @@
 
 #include "bench/clocks.h"
 #include "bench/latency.h"
+#include "os/descriptor.h"
 
 namespace keel::bench {
 namespace {
@@ -28,17 +29,13 @@ bool write_durably(int file, size_t block) {
 }
 
 // Blocks that are already written need no change of metadata, which is how a log is kept.
-Result<int> open_prewritten(const std::filesystem::path& directory) {
-  const int file = open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
-  if (file < 0) return fail(Errc::io, "cannot write in {}: {}", directory.string(), std::strerror(errno));
+Result<Descriptor> open_prewritten(const std::filesystem::path& directory) {
   const std::string zeros(kRounds * kBlock, 0);
-  if (write(file, zeros.data(), zeros.size()) == std::ssize(zeros) && fsync(file) == 0) {
-    fcntl(file, F_SETFL, O_DIRECT);
-    return file;
-  }
-  const std::string why = std::strerror(errno);
-  close(file);
-  return fail(Errc::io, "cannot write in {}: {}", directory.string(), why);
+  Descriptor file(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file || write(*file, zeros.data(), zeros.size()) != std::ssize(zeros) || fsync(*file) != 0)
+    return fail(Errc::io, "cannot write in {}: {}", directory.string(), std::strerror(errno));
+  fcntl(*file, F_SETFL, O_DIRECT);
+  return file;
 }
 
 }  // namespace
@@ -48,17 +45,16 @@ Result<double> measure_floor(const std::filesystem::path& directory) {
   tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
   tcp::socket client(context);
   client.connect(acceptor.local_endpoint());
-  const Result<int> file = open_prewritten(directory);
+  const Result<Descriptor> file = open_prewritten(directory);
   if (!file) return pass_on(file);
 
-  std::jthread server([socket = acceptor.accept(), file = *file]() mutable {
+  std::jthread server([socket = acceptor.accept(), file = **file]() mutable {
     char byte = 0;
     boost::system::error_code error;
     for (size_t block = 0; socket.receive(boost::asio::buffer(&byte, 1), 0, error) == 1; ++block) {
       byte = write_durably(file, block) ? 1 : 0;
       socket.send(boost::asio::buffer(&byte, 1), 0, error);
     }
-    close(file);
   });
 
   std::vector<double> times;

@@ -42,24 +42,12 @@ File open_segment(const LogFiles& files, uint64_t index) {
 
 File::File(const std::filesystem::path& path, int flags)
     : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
-  if (descriptor_ < 0) throw_errno("open", path_);
-}
-
-File::File(File&& other) noexcept { *this = std::move(other); }
-
-File& File::operator=(File&& other) noexcept {
-  std::swap(path_, other.path_);
-  std::swap(descriptor_, other.descriptor_);
-  return *this;
-}
-
-File::~File() {
-  if (descriptor_ >= 0) ::close(descriptor_);
+  if (!descriptor_) throw_errno("open", path_);
 }
 
 void File::write(std::string_view bytes, uint64_t offset) const {
   while (!bytes.empty()) {
-    const ssize_t written = ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    const ssize_t written = ::pwrite(*descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (written < 0) throw_errno("write", path_);
     bytes.remove_prefix(written);
     offset += written;
@@ -67,7 +55,7 @@ void File::write(std::string_view bytes, uint64_t offset) const {
 }
 
 void File::sync() const {
-  if (::fdatasync(descriptor_) != 0) throw_errno("sync", path_);
+  if (::fdatasync(*descriptor_) != 0) throw_errno("sync", path_);
 }
 
 // Not by stat: once a file's times have been read, its next write changes them, and the next sync writes
@@ -78,11 +66,11 @@ void File::check_still_there() const {
     if (::statx(start, path, AT_EMPTY_PATH, STATX_INO, &found) != 0) throw_errno("find", path_);
     return std::tuple(found.stx_dev_major, found.stx_dev_minor, found.stx_ino);
   };
-  if (identify(descriptor_, "") == identify(AT_FDCWD, path_.c_str())) return;
+  if (identify(*descriptor_, "") == identify(AT_FDCWD, path_.c_str())) return;
   throw std::system_error(ESTALE, std::generic_category(), fmt::format("{} was replaced", path_.string()));
 }
 
-bool File::try_lock() const { return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0; }
+bool File::try_lock() const { return ::flock(*descriptor_, LOCK_EX | LOCK_NB) == 0; }
 
 SegmentFile::SegmentFile(LogFiles files, uint64_t index)
     : files_(std::move(files)), index_(index), file_(open_segment(files_, index)) {

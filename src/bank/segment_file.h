@@ -3,6 +3,7 @@
 #include <future>
 
 #include "bank/log_reader.h"
+#include "os/descriptor.h"
 
 namespace keel::bank {
 
@@ -10,9 +11,6 @@ namespace keel::bank {
 class File {
  public:
   File(const std::filesystem::path& path, int flags);
-  File(File&& other) noexcept;
-  File& operator=(File&& other) noexcept;
-  ~File();
 
   void write(std::string_view bytes, uint64_t offset) const;
   void sync() const;
@@ -21,7 +19,7 @@ class File {
 
  private:
   std::filesystem::path path_;
-  int descriptor_ = -1;
+  Descriptor descriptor_;
 };
 
 // The segment that a log is being written to. The next one is filled with zeros in the background, so that

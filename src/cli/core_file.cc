@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "os/descriptor.h"
 #include "vm/address_space.h"
 
 namespace keel::cli {
@@ -154,7 +155,7 @@ Result<> write_core(const ReadMemory& read, uint32_t memory_pages, const std::fi
   }
 
   // It holds whatever secrets the guest does.
-  if (close(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)) != 0) {
+  if (!keel::Descriptor(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) {
     return fail(Errc::invalid, "cannot make {}, which must be a new file", file.string());
   }
   std::ofstream out(file, std::ios::binary);

@@ -17,6 +17,7 @@
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
 #include "net/timer.h"
+#include "os/descriptor.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
 
@@ -61,20 +62,18 @@ Result<std::vector<Duration>> time_syncs(const fs::path& folder) {
   constexpr size_t kSamples = 200;
   constexpr Duration kLongest = 3s;
   const std::string block(16 * KiB, 'k');
-  const int file = open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  const Descriptor file(open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
   const auto write_once = [&] {
-    return pwrite(file, block.data(), block.size(), 0) > 0 && fdatasync(file) == 0;
+    return pwrite(*file, block.data(), block.size(), 0) > 0 && fdatasync(*file) == 0;
   };
   std::vector<Duration> times;
-  bool good = file >= 0 && write_once();
+  bool good = file && write_once();
   for (const Time first = steady_now(); good && times.size() < kSamples && steady_now() - first < kLongest;) {
     const Time began = steady_now();
     good = write_once();
     times.push_back(steady_now() - began);
   }
-  const int error = errno;
-  close(file);
-  if (!good) return fail(Errc::io, "cannot write and sync in {}: {}", folder.string(), std::strerror(error));
+  if (!good) return fail(Errc::io, "cannot write and sync in {}: {}", folder.string(), std::strerror(errno));
   std::ranges::sort(times);
   return times;
 }

@@ -27,13 +27,6 @@ off_t least_size(const ImageSizes& sizes, Space space) {
   return offset_of(space == Space::state ? ImageSizes::kStatePages : sizes.pages(space));
 }
 
-bool sync(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const bool synced = file >= 0 && fsync(file) == 0;
-  if (file >= 0) close(file);
-  return synced;
-}
-
 Result<Manifest> parse_manifest(const Json& in) {
   try {
     if (in.at("format") != kFormat)
@@ -71,10 +64,6 @@ Json Manifest::json() const {
   return out;
 }
 
-ExportFolder::~ExportFolder() {
-  for (const int file : files_) close(file);
-}
-
 fs::path ExportFolder::image(Space space) const {
   return path_ / fmt::format("{}.img", kSpaceNames[index_of(space)]);
 }
@@ -86,23 +75,24 @@ tl::unexpected<Error> ExportFolder::io_error() const {
 Result<> ExportFolder::create(const ImageSizes& sizes) {
   for (const Space space : kSpaces) {
     const int file = ::open(image(space).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-    if (file < 0 || ftruncate(files_.emplace_back(file), least_size(sizes, space)) != 0) return io_error();
+    if (file < 0 || ftruncate(*files_.emplace_back(file), least_size(sizes, space)) != 0) return io_error();
   }
   return {};
 }
 
 Result<> ExportFolder::write(Space space, uint32_t page, const char* bytes) {
-  if (pwrite(files_[index_of(space)], bytes, kPageSize, offset_of(page)) != kPageSize) return io_error();
+  if (pwrite(*files_[index_of(space)], bytes, kPageSize, offset_of(page)) != kPageSize) return io_error();
   digests_[index_of(space)] += digest_share(page, bytes);
   return {};
 }
 
 Result<Manifest> ExportFolder::finish(Manifest manifest) {
   std::ranges::transform(digests_, manifest.digests.begin(), to_hex);
-  if (!std::ranges::all_of(files_, [](int file) { return fsync(file) == 0; })) return io_error();
+  if (!std::ranges::all_of(files_, [](const Descriptor& file) { return fsync(*file) == 0; }))
+    return io_error();
   const Result<> written = replace_file(path_ / kManifestName, to_text(manifest.json(), 2) + "\n");
   if (!written) return pass_on(written);
-  if (!sync(path_ / kManifestName) || !sync(path_) || !sync(path_ / "..")) return io_error();
+  if (!sync_path(path_ / kManifestName) || !sync_path(path_) || !sync_path(path_ / "..")) return io_error();
   return manifest;
 }
 
@@ -116,7 +106,7 @@ Result<Manifest> ExportFolder::open() {
     const int opened = ::open(image(space).c_str(), O_RDONLY | O_CLOEXEC);
     if (opened < 0)
       return fail(Errc::invalid, "cannot read {}: {}", image(space).string(), std::strerror(errno));
-    const off_t size = lseek(files_.emplace_back(opened), 0, SEEK_END);
+    const off_t size = lseek(*files_.emplace_back(opened), 0, SEEK_END);
     if (const off_t due = least_size(manifest->sizes(), space);
         size < due || size > offset_of(manifest->sizes().pages(space))) {
       return fail(Errc::invalid, "{} is {}: it has {} bytes, and was written with {}", image(space).string(),
@@ -127,7 +117,7 @@ Result<Manifest> ExportFolder::open() {
 }
 
 Result<> ExportFolder::read(Space space, const PageVisitor& visit) const {
-  const int file = files_[index_of(space)];
+  const int file = *files_[index_of(space)];
   const off_t end = offset_of(manifest_.sizes().pages(space));
   std::string buffer(kReadBytes, '\0');
   uint64_t digest = 0;

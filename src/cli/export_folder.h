@@ -5,6 +5,7 @@
 
 #include "base/changes.h"
 #include "client/json.h"
+#include "os/descriptor.h"
 
 namespace keel::cli {
 
@@ -27,8 +28,6 @@ class ExportFolder {
   using PageVisitor = std::function<Result<>(uint32_t page, const char* bytes)>;
 
   explicit ExportFolder(std::filesystem::path path) : path_(std::move(path)) {}
-  ExportFolder(const ExportFolder&) = delete;
-  ~ExportFolder();
 
   // Writing. The manifest comes last, once all else is durable, so a folder that has one is whole.
   Result<> create(const ImageSizes& sizes);
@@ -46,7 +45,7 @@ class ExportFolder {
   tl::unexpected<Error> io_error() const;
 
   std::filesystem::path path_;
-  std::vector<int> files_;  // By Space.
+  std::vector<Descriptor> files_;  // By Space.
   std::array<uint64_t, kSpaces.size()> digests_{};
   Manifest manifest_;
 };

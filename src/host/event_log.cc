@@ -23,14 +23,10 @@ fs::path older_name(const fs::path& file) { return file.string() + ".1"; }
 class Reader {
  public:
   explicit Reader(const fs::path& file) : descriptor_(::open(file.c_str(), O_RDONLY | O_CLOEXEC)) {
-    if (exists()) fstat(descriptor_, &status_);
-  }
-  Reader(const Reader&) = delete;
-  ~Reader() {
-    if (exists()) close(descriptor_);
+    if (exists()) fstat(*descriptor_, &status_);
   }
 
-  bool exists() const { return descriptor_ >= 0; }
+  bool exists() const { return bool(descriptor_); }
   uint64_t size() const { return status_.st_size; }
   bool holds(uint64_t inode, uint64_t offset) const {
     return exists() && status_.st_ino == inode && offset <= size();
@@ -38,13 +34,13 @@ class Reader {
 
   Result<EventPage> page(uint64_t offset) const {
     if (!exists()) return EventPage{"", "0-0"};
-    auto lines = read_lines_at(descriptor_, offset, std::min<uint64_t>(size() - offset, EventLog::kMaxPage));
+    auto lines = read_lines_at(*descriptor_, offset, std::min<uint64_t>(size() - offset, EventLog::kMaxPage));
     if (!lines) return fail(Errc::io, "cannot read the event log: {}", lines.error().message);
     return EventPage{std::move(lines->text), fmt::format("{}-{}", status_.st_ino, lines->end)};
   }
 
  private:
-  int descriptor_;
+  Descriptor descriptor_;
   struct stat status_ {};
 };
 
@@ -67,11 +63,10 @@ EventLog::EventLog(fs::path file, HostId host, BootId boot, size_t rotate_at)
 void EventLog::reopen() {
   std::error_code ignored;  // The open says why.
   fs::create_directories(file_.parent_path(), ignored);
-  const int fresh = ::open(file_.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640);
-  if (fresh < 0) return spdlog::error("cannot open {}: {}", file_.string(), std::strerror(errno));
-  if (descriptor_ >= 0) close(descriptor_);
-  descriptor_ = fresh;
-  mid_line_ = ends_mid_line(descriptor_);
+  Descriptor fresh(::open(file_.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+  if (!fresh) return spdlog::error("cannot open {}: {}", file_.string(), std::strerror(errno));
+  descriptor_ = std::move(fresh);
+  mid_line_ = ends_mid_line(*descriptor_);
 }
 
 EventLog::~EventLog() {
@@ -81,7 +76,6 @@ EventLog::~EventLog() {
   }
   queued_.notify_one();
   writer_.join();
-  if (descriptor_ >= 0) close(descriptor_);
 }
 
 void EventLog::record(const Event& event) {
@@ -129,12 +123,12 @@ void EventLog::write_until_closed() {
 }
 
 void EventLog::append(std::string lines) {
-  if (struct stat status{}; fstat(descriptor_, &status) != 0 || status.st_nlink == 0) reopen();
+  if (struct stat status{}; fstat(*descriptor_, &status) != 0 || status.st_nlink == 0) reopen();
   if (mid_line_) lines.insert(lines.begin(), '\n');
-  const ssize_t count = write(descriptor_, lines.data(), lines.size());
+  const ssize_t count = write(*descriptor_, lines.data(), lines.size());
   if (count > 0) mid_line_ = lines[count - 1] != '\n';
   if (count != std::ssize(lines)) spdlog::error("events were lost: cannot write all to {}", file_.string());
-  if (lseek(descriptor_, 0, SEEK_CUR) < static_cast<off_t>(rotate_at_)) return;
+  if (lseek(*descriptor_, 0, SEEK_CUR) < static_cast<off_t>(rotate_at_)) return;
 
   const std::lock_guard lock(naming_);
   std::rename(file_.c_str(), older_name(file_).c_str());

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "os/descriptor.h"
 #include "protocol/event.h"
 
 namespace keel::host {
@@ -52,7 +53,7 @@ class EventLog {
   const HostId host_;
   const BootId boot_;
   const size_t rotate_at_;
-  int descriptor_ = -1;        // The writer's.
+  Descriptor descriptor_;      // The writer's.
   bool mid_line_ = false;      // The writer's: a full disk cut the last line short.
   mutable std::mutex naming_;  // Held while the files are renamed, or opened for reading.
 

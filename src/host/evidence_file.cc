@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "config/files.h"
+#include "os/descriptor.h"
 
 namespace keel::host {
 namespace {
@@ -57,10 +58,9 @@ void EvidenceFile::write(const Evidence& evidence) {
 Result<> EvidenceFile::replace(const Evidence& evidence) {
   const std::string bytes = encode(Stored{.position = evidence.position, .evidence = evidence});
   std::string draft = file_.string() + "-XXXXXX";
-  const int descriptor = mkostemp(draft.data(), O_CLOEXEC);
-  if (descriptor < 0) return fail(Errc::io, "cannot create {}: {}", draft, std::strerror(errno));
-  const bool written = ::write(descriptor, bytes.data(), bytes.size()) == std::ssize(bytes);
-  close(descriptor);
+  const Descriptor descriptor(mkostemp(draft.data(), O_CLOEXEC));
+  if (!descriptor) return fail(Errc::io, "cannot create {}: {}", draft, std::strerror(errno));
+  const bool written = ::write(*descriptor, bytes.data(), bytes.size()) == std::ssize(bytes);
   try {
     if (!written) throw std::runtime_error("it has no room");
     ipc::mapped_region mapped(ipc::file_mapping(draft.c_str(), ipc::read_write), ipc::read_write);

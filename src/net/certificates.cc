@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "net/openssl.h"
+#include "os/descriptor.h"
 #include "protocol/limits.h"
 
 namespace keel {
@@ -119,16 +120,14 @@ Result<std::string> read_file(const std::filesystem::path& path) {
 
 Result<> replace_file(const std::filesystem::path& path, const std::string& text, mode_t mode) {
   std::string temporary = path.string() + ".XXXXXX";
-  const int file = ::mkostemp(temporary.data(), O_CLOEXEC);
-  const int folder = ::open(std::filesystem::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
-  const bool ok = file >= 0 && ::write(file, text.data(), text.size()) == std::ssize(text) &&
-                  ::fchmod(file, mode) == 0 && ::fsync(file) == 0 &&
-                  ::rename(temporary.c_str(), path.c_str()) == 0 && ::fsync(folder) == 0;
-  const int error = errno;
-  ::close(file);
-  ::close(folder);
+  const std::filesystem::path folder = std::filesystem::absolute(path).parent_path();
+  const Descriptor file(::mkostemp(temporary.data(), O_CLOEXEC));
+  const bool ok = file && ::write(*file, text.data(), text.size()) == std::ssize(text) &&
+                  ::fchmod(*file, mode) == 0 && ::fsync(*file) == 0 &&
+                  ::rename(temporary.c_str(), path.c_str()) == 0 && sync_path(folder);
   if (ok) return {};
-  if (file >= 0) ::unlink(temporary.c_str());
+  const int error = errno;
+  if (file) ::unlink(temporary.c_str());
   return fail(Errc::io, "cannot write {}: {}", path.string(), std::strerror(error));
 }
 

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "os/descriptor.h"
+
 namespace keel {
 
 void reserve_descriptors(uint64_t expected) {
@@ -13,7 +15,7 @@ void reserve_descriptors(uint64_t expected) {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  close(fcntl(STDERR_FILENO, F_DUPFD, std::min<rlim_t>(limit.rlim_cur, expected) - 1));
+  const Descriptor highest(fcntl(STDERR_FILENO, F_DUPFD, std::min<rlim_t>(limit.rlim_cur, expected) - 1));
 }
 
 uint64_t descriptor_limit() {

@@ -1,7 +1,6 @@
 #include "net/socket.h"
 
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 
@@ -9,36 +8,33 @@
 
 namespace keel {
 
-using Descriptor = boost::asio::posix::stream_descriptor;
+using Watched = boost::asio::posix::stream_descriptor;
 
 struct Socket::Watcher {
-  Descriptor descriptor;
+  Watched descriptor;
   Lifetime lifetime;
 
-  void wait(Descriptor::wait_type type, std::function<void()> ready) {
+  void wait(Watched::wait_type type, std::function<void()> ready) {
     descriptor.async_wait(type, lifetime.guard([ready = std::move(ready)](auto /*error*/) { ready(); }));
   }
 };
 
 Socket::Socket(const Executor& executor, int descriptor) : descriptor_(descriptor) { attach(executor); }
 
-Socket::~Socket() {
-  detach();
-  ::close(descriptor_);
-}
+Socket::~Socket() { detach(); }
 
 Executor Socket::executor() const { return watcher_->descriptor.get_executor(); }
 
 void Socket::set_option(int level, int name, int value) const {
-  ::setsockopt(descriptor_, level, name, &value, sizeof value);
+  ::setsockopt(*descriptor_, level, name, &value, sizeof value);
 }
 
 void Socket::when_readable(std::function<void()> ready) {
-  watcher_->wait(Descriptor::wait_read, std::move(ready));
+  watcher_->wait(Watched::wait_read, std::move(ready));
 }
 
 void Socket::when_writable(std::function<void()> ready) {
-  watcher_->wait(Descriptor::wait_write, std::move(ready));
+  watcher_->wait(Watched::wait_write, std::move(ready));
 }
 
 void Socket::detach() {
@@ -48,7 +44,7 @@ void Socket::detach() {
 
 void Socket::attach(const Executor& executor) {
   detach();
-  watcher_.reset(new Watcher{Descriptor(executor, descriptor_), {}});
+  watcher_.reset(new Watcher{Watched(executor, *descriptor_), {}});
 }
 
 }  // namespace keel

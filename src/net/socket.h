@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "net/executor.h"
+#include "os/descriptor.h"
 
 namespace keel {
 
@@ -14,7 +15,7 @@ class Socket {
   Socket(const Executor& executor, int descriptor);  // Takes the descriptor over.
   ~Socket();
 
-  int descriptor() const { return descriptor_; }  // From any thread.
+  int descriptor() const { return *descriptor_; }  // From any thread.
   Executor executor() const;
   void set_option(int level, int name, int value) const;
 
@@ -28,7 +29,7 @@ class Socket {
  private:
   struct Watcher;
 
-  const int descriptor_;
+  const Descriptor descriptor_;
   std::unique_ptr<Watcher> watcher_;
 };
 

@@ -8,10 +8,10 @@
 #include <filesystem>
 #include <fstream>
 #include <string>
-#include <utility>
 
 #include "base/result.h"
 #include "config/files.h"
+#include "os/descriptor.h"
 
 namespace keel::cluster {
 
@@ -19,27 +19,6 @@ namespace keel::cluster {
 inline tl::unexpected<Error> os_error(std::string_view action) {
   return fail(Errc::io, "cannot {}: {}", action, std::strerror(errno));
 }
-
-// Owns a file descriptor, or the -1 of a call that failed.
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int fd) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor() {
-    if (fd_ >= 0) close(fd_);
-  }
-
-  explicit operator bool() const { return fd_ >= 0; }
-  int operator*() const { return fd_; }
-
- private:
-  int fd_ = -1;
-};
 
 // Empty if the file cannot be read, as when a process has left /proc.
 inline std::string read_text(const std::filesystem::path& path) {

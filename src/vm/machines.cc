@@ -14,6 +14,7 @@
 #include <system_error>
 
 #include "base/lifetime.h"
+#include "os/descriptor.h"
 #include "protocol/program/program.h"
 #include "vm/image_server.h"
 #include "vm/kernel_interface.h"
@@ -407,10 +408,7 @@ Result<Tracker> probe_host() {
   if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
     return fail(Errc::unavailable, "guests need FSGSBASE: Linux 5.9 or later, booted without nofsgsbase");
   }
-  const int fd = open_userfaultfd();
-  if (fd < 0) return Tracker::mprotect;
-  close(fd);
-  return Tracker::userfaultfd;
+  return keel::Descriptor(open_userfaultfd()) ? Tracker::userfaultfd : Tracker::mprotect;
 }
 
 }  // namespace keel

@@ -27,7 +27,8 @@ Spool::Spool(std::filesystem::path folder, Executor files)
       cipher_(nullptr, std::make_shared<storage::segments::Nonces>(GiB), storage::segments::random_key()) {}
 
 Spool::~Spool() {
-  if (descriptor_ >= 0) run_soon(files_, [descriptor = descriptor_] { close(descriptor); });
+  if (descriptor_)
+    run_soon(files_, [file = std::make_shared<Descriptor>(std::move(descriptor_))] { *file = {}; });
 }
 
 storage::ExportSink Spool::sink(Answer answer) {
@@ -87,8 +88,8 @@ Result<> Spool::write_to_file(std::string piece) {
   const Filed filed{keystream_used_, piece.size()};
   keystream_used_ += piece.size();
   cipher_.crypt(filed.in_keystream, piece, piece.data());
-  if (descriptor_ < 0) descriptor_ = open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600);
-  if (descriptor_ < 0 || pwrite(descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
+  if (!descriptor_) descriptor_ = Descriptor(open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!descriptor_ || pwrite(*descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
     return fail(Errc::io, "cannot write a temporary file in {}: {}", folder_.string(), std::strerror(errno));
   filed_.push_back(filed);
   file_size_ += std::ssize(piece);
@@ -108,7 +109,7 @@ Result<std::string> Spool::take() {
   std::string piece(filed.size, '\0');
   filed_.pop_back();
   file_size_ -= std::ssize(piece);
-  if (pread(descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
+  if (pread(*descriptor_, piece.data(), piece.size(), file_size_) != std::ssize(piece))
     return fail(Errc::io, "cannot read a temporary file: {}", std::strerror(errno));
   cipher_.crypt(filed.in_keystream, piece, piece.data());
   return piece;

@@ -7,6 +7,7 @@
 
 #include "net/executor.h"
 #include "net/http.h"
+#include "os/descriptor.h"
 #include "storage/disk_store.h"
 #include "storage/segments/vault.h"
 
@@ -58,7 +59,7 @@ class Spool : public std::enable_shared_from_this<Spool> {
   std::vector<Filed> filed_;     // Those in the file, which is used as a stack.
   uint64_t keystream_used_ = 0;  // It only grows, though places in the file are used again.
   off_t file_size_ = 0;
-  int descriptor_ = -1;
+  Descriptor descriptor_;
 };
 
 }  // namespace keel::host
