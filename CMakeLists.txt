@@ -4,7 +4,7 @@ project(keel VERSION 0.5.0 LANGUAGES C CXX ASM)
 include(cmake/Settings.cmake)
 include(cmake/Targets.cmake)
 
-# Each folder depends only on those before it.
+# scripts/check_layers.py says which folder may include which.
 foreach(folder
     src/base src/protocol src/control src/storage src/files guest src/vm src/net src/etcd src/config src/client
     src/outlet src/setup src/host src/bank src/cli

@@ -7,9 +7,9 @@
 #include <span>
 #include <sstream>
 
-#include "base/standard_streams.h"
 #include "cli/each_vm.h"
 #include "cli/terminal.h"
+#include "os/standard_streams.h"
 
 namespace keel::cli {
 namespace {

@@ -8,14 +8,14 @@
 #include <csignal>
 #include <thread>
 
-#include "base/scheduling.h"
-#include "base/standard_streams.h"
 #include "client/json.h"
 #include "host/daemon.h"
 #include "host/gate/commands.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
 #include "net/descriptors.h"
+#include "os/scheduling.h"
+#include "os/standard_streams.h"
 #include "vm/machines.h"
 
 // Read by jemalloc. The thread gives back what a burst left behind, even if the threads that used it now

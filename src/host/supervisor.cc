@@ -15,8 +15,8 @@
 #include <thread>
 
 #include "base/codec.h"
-#include "base/scheduling.h"
 #include "host/last_words.h"
+#include "os/scheduling.h"
 #include "protocol/timing.h"
 
 namespace keel::host {

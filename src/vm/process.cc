@@ -9,7 +9,7 @@
 #include <system_error>
 #include <utility>
 
-#include "base/scheduling.h"
+#include "os/scheduling.h"
 #include "vm/layout.h"
 
 namespace keel::vm {

@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/result.h"
-#include "base/scheduling.h"
+#include "os/scheduling.h"
 #include "vm/channel.h"
 
 namespace keel::vm {

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <future>
 
-#include "base/scheduling.h"
+#include "os/scheduling.h"
 #include "protocol/program/program.h"
 #include "vm/layout.h"
 #include "vm/loader.h"
