@@ -198,6 +198,7 @@ paths:
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
         - $ref: "#/components/parameters/labels"
+        - {name: concurrency, in: query, schema: {type: integer, minimum: 0, maximum: 2048, default: 0}}
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
         - $ref: "#/components/parameters/restart"
@@ -471,6 +472,19 @@ paths:
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144}}
       responses:
         "200": {$ref: "#/components/responses/Recorded"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/concurrency:
+    parameters: *vm
+    post:
+      operationId: setConcurrency
+      summary: Set how many requests a service is given at once
+      parameters: [{name: concurrency, in: query, required: true, schema: {type: integer, minimum: 0, maximum: 2048}}]
+      responses:
+        "200":
+          description: It is committed
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, concurrency: {type: [integer, "null"]}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/console:
     parameters: *vm
@@ -919,6 +933,8 @@ components:
         open_requests: {type: integer}
         queued_requests: {type: integer}
         stuck_requests: {type: integer}
+        concurrency: {type: [integer, "null"]}
+        places: {type: [integer, "null"]}
         old_kernel: {type: [boolean, "null"]}
         stream_checked: {type: boolean}
         labels: {type: object, additionalProperties: {$ref: "#/components/schemas/Name"}}

@@ -107,12 +107,34 @@ def test_nothing_is_deleted_or_restarted_unasked(c, declare):
     ({"program": "missing"}, "missing"), ({"program": "vms.toml"}, "cannot run"), ({"count": -1}, "count"),
     ({"labels": {"app": "a b"}}, "labels"), ({"env": {"KEEL_X": "1"}}, "KEEL_"), ({"env": {"N": 1}}, "env.N"),
     ({"secrets": {"TOKEN": "hunter2"}}, "secrets.TOKEN"), ({"health": "/ok"}, "needs an HTTP port"),
-    ({"http": 80, "health": "ok"}, "begins with /"),
+    ({"http": 80, "health": "ok"}, "begins with /"), ({"concurrency": 0}, "from 1 to 2048"),
     ({"labels": {"keel.rollout": "1"}}, "a rollout sets")], ids=str)
 def test_a_mistake_in_the_file_is_named_and_changes_nothing(c, declare, keys, complaint):
     code, message = refusal(c, "apply", declare(**keys))
     assert code == USAGE and complaint in message and "vms.toml:" in message and "hunter2" not in message
     assert programs(c) == {}
+
+
+def test_concurrency_is_changed_with_no_restart(c, declare):
+    c.keel("apply", declare(concurrency=5))
+    assert (c.vm("teller")["concurrency"], c.send("teller", "settle places paid")) == (5, "settled 1")
+    for keys, change in ({"concurrency": 40}, "40"), ({}, "the default"):
+        assert c.keel("apply", declare(**keys))["changes"][0]["what"] == [f"set concurrency to {change}"]
+        assert c.vm("teller")["concurrency"] == keys.get("concurrency")
+    assert c.send("teller", "count") == "settled 1 refused 0"
+
+
+def test_a_path_means_what_it_does_to_the_shell_if_the_file_is_behind_a_link(c, tmp_path):
+    for folder, guest in ("releases/42/bin", "settle"), ("bin", "starter"):
+        (tmp_path / folder).mkdir(parents=True)
+        shutil.copy(BUILD / "guests" / guest, tmp_path / folder / "teller")
+    (tmp_path / "releases/42/deploy").mkdir()
+    (tmp_path / "current").symlink_to("releases/42/deploy")
+    file = write_vms(tmp_path / "current", name="teller", program="../bin/teller")
+    c.keel("apply", file, watch=0)
+    assert c.send("teller", "count") == "settled 0 refused 0"
+    (tmp_path / "bin/teller").unlink()
+    assert [c.keel("apply", named)["changes"] for named in (file, file.resolve())] == [[], []]
 
 
 def test_a_rollout_fails_no_request_and_a_bad_program_never_replaces_a_good_one(c, declare):

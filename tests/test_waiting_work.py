@@ -8,7 +8,7 @@ import time
 import uuid
 from collections import defaultdict
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from subprocess import PIPE, Popen
 from threading import Thread
 
@@ -174,9 +174,10 @@ def test_requests_that_a_program_has_not_accepted_go_to_the_next(shared_cluster,
         assert sorted(int(body_of(future)) for future in waiting) == list(range(1, 21))
 
 
-@pytest.mark.parametrize("count, size", [(141, 60000), (INBOX, 1)])
-def test_stuck_requests_keep_nobody_else_out_and_can_be_ended(service, crowd_of, count, size):
+@pytest.mark.parametrize("count, size, concurrency", [(141, 60000, INBOX), (INBOX, 1, INBOX), (INBOX, 1, 17)])
+def test_stuck_requests_keep_nobody_else_out_and_can_be_ended(service, crowd_of, count, size, concurrency):
     c = service.cluster
+    c.keel("vm", "set", service.name, concurrency=concurrency)
     issue(c, "stuck")
     with crowd_of(service, "stuck") as crowd:
         stuck = [crowd.send(number, bytes(size), "?path=/hold") for number in range(1, count + 1)]
@@ -219,7 +220,7 @@ def test_requests_that_take_much_memory_are_given_only_as_it_allows(cluster, pro
 
 def test_a_crowd_of_cheap_requests_does_not_vouch_for_a_crowd_of_dear_ones(
         cluster, program, crowd_of):  # noqa: F811
-    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 128)
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 128, "--concurrency", 16)
     with crowd_of(service) as crowd:
         for first, count, kib in ((1, 100, 1), (101, 200, 4096)):
             with stalled_bank(cluster):
@@ -246,71 +247,73 @@ def test_handlers_that_sit_idle_before_they_take_memory_do_not_look_cheap(
         assert all(json.loads(body_of(future))["status"] == 200 for future in sent)
 
 
-def test_open_requests_may_wait_for_one_that_is_behind_them(service, crowd_of):
+def taken(service, count, of):
+    return service.cluster.wait_for_vm(
+        service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (of, of - count))
+
+
+def payments(crowd, numbers, query):
+    return [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), query) for n in numbers]
+
+
+def test_a_service_is_given_its_number_of_requests_which_can_change_while_it_runs(service, crowd_of):
+    c = service.cluster
     with crowd_of(service) as crowd:
-        held = [crowd.send(number, b"", "?path=/hold") for number in range(1, 401)]
-        open_requests(service, 400)
-        assert service.ask(path="/release").status == 200
+        held = [crowd.send(number, b"", "?path=/hold") for number in range(1, 41)]
+        assert (taken(service, 16, of=40)["places"], c.vm(service.name)["concurrency"]) == (16, None)
+        wait_for(lambda: f"{service.name}: all 16 of its places" in "".join(
+            f"{one['vm']}: {one['reason']}" for one in c.keel("status")["problems"]), "the status to say why")
+        c.keel("vm", "set", service.name, concurrency=30)
+        taken(service, 30, of=40)
+        assert "concurrency  30" in keel(c, "vm", "show", service.name).stdout
+        c.keel("vm", "set", service.name, concurrency=41)
+        taken(service, 40, of=40)
+        assert crowd.send(41, b"", "?path=/release").result(30)[0] == 200
         assert all(body_of(future) == b"" for future in held)
+    assert c.call("POST", f"/v1/vms/{service.name}/concurrency?concurrency=2049").status == 400
+    c.keel("vm", "set", service.name, concurrency=0)
+    assert c.vm(service.name)["places"] == 16
 
 
-def test_a_request_gets_in_although_those_that_wait_for_it_are_large(
-        shared_cluster, program, crowd_of):  # noqa: F811
-    service = Service(shared_cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
+def test_the_number_outlasts_a_restart_a_failover_and_an_export(
+        cluster, program, crowd_of, tmp_path):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--concurrency", 3)
+    cluster.keel("vm", "restart", service.name, program=program, env="KEY=1")
+    cluster.keel("vm", "export", service.name, tmp_path / "export")
+    cluster.keel("vm", "import", "copy", tmp_path / "export")
+    assert cluster.vm("copy")["concurrency"] == 3
     with crowd_of(service) as crowd:
-        held = [crowd.send(number, bytes(60000), "?path=/hold") for number in range(1, 29)]
-        open_requests(service, 28)
-        assert crowd.send(29, b"", "?path=/release").result(8)[0] == 200
-        assert all(body_of(future) == b"" for future in held)
-
-
-@pytest.mark.parametrize("trouble", ["move", "ids"])
-def test_an_awaited_request_is_not_shut_out_by_more_waiters(
-        cluster, program, crowd_of, trouble):  # noqa: F811
-    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 24)
-    with crowd_of(service) as crowd:
-        for number in range(1, 29):
-            crowd.send(number, bytes(60000), "?path=/hold" + (f"/{uuid.uuid4()}" if trouble == "ids" else ""))
-        open_requests(service, 28)
-        if trouble == "move":
-            cluster.keel("vm", "move", service.name)
-            open_requests(service, 28)
-        time.sleep(3)
-        try:
-            assert crowd.send(29, b"", "?path=/release").result(5)[0] == 200
-        finally:
-            cluster.keel("vm", "delete", service.name)
-
-
-def all_get_in_soon(service, crowd_of, count):
-    with crowd_of(service) as crowd:
-        for number in range(1, count + 1):
+        for number in range(1, 11):
             crowd.send(number, b"", "?path=/hold")
-        try:
-            service.cluster.wait_for_vm(
-                service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (count, 0),
-                timeout=10)
-        finally:
-            service.cluster.keel("vm", "delete", service.name)
+        before = taken(service, 3, of=10)
+        crowd.kill(before["primary"])
+        cluster.dev("restart", before["primary"])
+        cluster.wait_for_vm(service.name, lambda vm: vm["generation"] > before["generation"] and
+                            "all 3 of its places" in vm["reason"])
+        taken(service, 3, of=10)
+        cluster.keel("vm", "delete", service.name)
 
 
-def test_requests_of_one_path_that_wait_for_each_other_all_get_in_soon(service, crowd_of):
-    all_get_in_soon(service, crowd_of, 100)
+@pytest.mark.parametrize("count, size, options", [
+    (400, 0, ["--memory", 128]), (28, 60000, []), (100, 0, ["--env", "TICK_MS=500"])], ids=str)
+def test_open_requests_may_wait_for_one_that_is_behind_them(
+        cluster, program, crowd_of, count, size, options):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--concurrency", count + 1, *options)
+    with crowd_of(service) as crowd:
+        held = [crowd.send(number, bytes(size), f"?path=/hold/{uuid.uuid4()}")
+                for number in range(1, count + 1)]
+        cluster.wait_for_vm(
+            service.name, lambda vm: (vm["open_requests"], vm["queued_requests"]) == (count, 0), timeout=10)
+        cluster.keel("vm", "move", service.name)
+        assert crowd.send(count + 1, b"", "?path=/release").result(5)[0] == 200
+        assert all(body_of(future) == b"" for future in held)
 
 
-@open_bug("batch-of-requests-waits-for-minutes, in a program that keeps a timer")
-def test_such_requests_get_in_soon_although_a_timer_ticks(shared_cluster, program, crowd_of):  # noqa: F811
-    service = Service(shared_cluster, program, "--env", "LISTEN=:8080", "--env", "TICK_MS=500")
-    all_get_in_soon(service, crowd_of, 100)
-
-
-@pytest.mark.parametrize("earlier, payments", [
-    (8, 0), pytest.param(0, 0, marks=open_bug("long-polls-hold-up-payments, until the first poll has ended")),
-    pytest.param(7, 1, marks=open_bug("long-polls-hold-up-payments, if each has had a swap in its time"))])
-def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier, payments):
+@pytest.mark.parametrize("earlier, paid", [(8, 0), (0, 0), (7, 1)])
+def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier, paid):
     with crowd_of(service) as crowd:
         sent = [crowd.send(n + 1, b"", "?path=/swap?idle_ms=2000") for n in range(earlier)]
-        sent += [crowd.send(9, b"number=1&key=k&value=v", "?path=/swap?idle_ms=500") for _ in range(payments)]
+        sent += [crowd.send(9, b"number=1&key=k&value=v", "?path=/swap?idle_ms=500") for _ in range(paid)]
         assert all(map(body_of, sent))
         for number in range(11, 19):
             crowd.send(number, b"", "?path=/swap?idle_ms=14000")
@@ -321,40 +324,69 @@ def test_a_request_passes_long_polls_of_its_path(service, crowd_of, earlier, pay
             service.cluster.keel("vm", "delete", service.name)
 
 
-@open_bug("a-dead-outlet-holds-up-payments-to-another, once those for the dead one fill the memory")
-def test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds(
-        cluster, london, program, crowd_of):  # noqa: F811
+@contextmanager
+def dead_outlet(cluster, london, program, memory):  # noqa: F811
     for host in cluster.hosts:
         london.tell(host)
-    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 24, "--outlet", "default",
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", memory, "--outlet", "default",
                       "--outlet", "london")
     assert service.swap(number=0, key="first", value="v", outlet="/london")[0] == 200
     london.stop()
-    with crowd_of(service) as crowd:
-        for n in range(1, 501):
-            crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?outlet=/london")
-        open_requests(service, 500)
-        try:
-            assert crowd.send(501, b"number=1&key=k&value=v", "?path=/swap").result(5)[0] == 200
-        finally:
-            london.start()
+    try:
+        yield service
+    finally:
+        london.start()
+
+
+def test_a_dead_outlet_does_not_take_all_the_places(cluster, london, program, crowd_of):  # noqa: F811
+    with ExitStack() as outage:
+        service = outage.enter_context(dead_outlet(cluster, london, program, 64))
+        with crowd_of(service) as crowd:
+            waiting = payments(crowd, range(1, 101), "?path=/swap?outlet=/london")
+            open_requests(service, 100)
+            assert crowd.send(101, b"number=1&key=k&value=v", "?path=/swap").result(5)[0] == 200
+            outage.close()
+            assert all(json.loads(body_of(future))["status"] == 200 for future in waiting)
+
+
+@pytest.mark.parametrize("kib", [0, 1024])
+def test_requests_for_a_dead_outlet_do_not_use_up_the_memory(
+        cluster, london, program, crowd_of, kib):  # noqa: F811
+    with ExitStack() as outage:
+        service = outage.enter_context(dead_outlet(cluster, london, program, 64))
+        with crowd_of(service) as crowd:
+            waiting = payments(crowd, range(1, 801), f"?path=/swap?outlet=/london%26kib={kib}")
+            open_requests(service, 800)
+            time.sleep(3)  # In which it would die.
+            assert 16 < 800 - open_requests(service, 800)["queued_requests"] < 800
+            outage.close()
+            assert all(json.loads(body_of(future))["status"] == 200 for future in waiting)
+
+
+@open_bug("a-dead-outlet-holds-up-payments-to-another, once those for the dead one fill the memory")
+def test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds(
+        cluster, london, program, crowd_of):  # noqa: F811
+    with ExitStack() as outage:
+        service = outage.enter_context(dead_outlet(cluster, london, program, 24))
+        with crowd_of(service) as crowd:
+            payments(crowd, range(1, 501), "?path=/swap?outlet=/london")
+            open_requests(service, 500)
+            with outage:
+                assert crowd.send(501, b"number=1&key=k&value=v", "?path=/swap").result(5)[0] == 200
 
 
 def test_handlers_that_sleep_for_long_before_they_take_memory_do_not_end_a_service(
         cluster, program, crowd_of):  # noqa: F811
-    service = Service(cluster, program, "--env", "LISTEN=:8080")
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--concurrency", 8)
     cluster.bank("behave", reply_ms=[4000, 4000])
     with crowd_of(service) as crowd:
-        sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(), "?path=/swap?kib=3072%26idle_ms=4000")
-                for n in range(1, 33)]
-        assert all(map(body_of, sent))
+        assert all(map(body_of, payments(crowd, range(1, 33), "?path=/swap?kib=3072%26idle_ms=4000")))
 
 
-@pytest.mark.parametrize("kib", [4096, pytest.param(16384, marks=open_bug(
-    "k1-dear-requests-end-the-service, with requests of which eight overfill the memory"))])
+@pytest.mark.parametrize("kib, concurrency", [(1024, 0), (4096, 8), (16384, 1)])
 def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
-        cluster, program, crowd_of, kib):  # noqa: F811
-    service = Service(cluster, program, "--env", "LISTEN=:8080")
+        cluster, program, crowd_of, kib, concurrency):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--concurrency", concurrency)
     cluster.bank("behave", reply_ms=[100, 110])
     with crowd_of(service) as crowd:
         sent = [crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),

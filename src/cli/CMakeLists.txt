@@ -46,6 +46,7 @@ keel_program(keel
     vm_label.cc
     vm_lifecycle.cc
     vm_move.cc
+    vm_set.cc
     vm_show.cc
     wait.cc
   DEPS

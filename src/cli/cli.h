@@ -60,6 +60,8 @@ void read_numbers_strictly(CLI::App& app);
 // --hosts, for a command that creates a VM.
 void add_hosts_option(CLI::App& command, std::vector<std::string>& hosts);
 
+CLI::Option* add_concurrency_option(CLI::App& command, uint32_t& concurrency);
+
 // Each text is KEY=VALUE. Gives a JSON object, or `complaint`.
 Result<Json> parse_pairs(const std::vector<std::string>& texts, std::string_view complaint);
 
@@ -77,6 +79,7 @@ void add_vm_show_commands(Cli& cli, CLI::App& vm);
 void add_vm_inbox_commands(Cli& cli, CLI::App& vm);
 void add_vm_move_command(Cli& cli, CLI::App& vm);
 void add_vm_label_command(Cli& cli, CLI::App& vm);
+void add_vm_set_command(Cli& cli, CLI::App& vm);
 void add_vm_export_command(Cli& cli, CLI::App& vm);
 void add_vm_import_command(Cli& cli, CLI::App& vm);
 void add_vm_accept_command(Cli& cli, CLI::App& vm);

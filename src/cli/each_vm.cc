@@ -22,7 +22,7 @@ constexpr const char* kYes = "--yes";
 
 // The commands of `keel vm` that can be for many. Any other needs a selector that matches one VM.
 const std::set<std::string> kForMany{"show",  "logs", "clients", "assign", "stop",
-                                     "start", "move", "label",   "grow"};
+                                     "start", "move", "label",   "grow",   "set"};
 // These too, but they destroy what their VMs hold, and so need --yes.
 const std::set<std::string> kDestructive{"restart", "delete", "forget"};
 // These name a VM that has no record.

@@ -16,6 +16,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_inbox_commands(cli, vm);
   add_vm_move_command(cli, vm);
   add_vm_label_command(cli, vm);
+  add_vm_set_command(cli, vm);
   add_vm_export_command(cli, vm);
   add_vm_import_command(cli, vm);
   add_vm_accept_command(cli, vm);

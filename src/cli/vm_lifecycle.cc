@@ -366,6 +366,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   CLI::App& creating = add_program_command(
       cli, vm, "create", "Create a VM, and wait until it is up and protected", options, create);
   add_size_options(creating, spec);
+  add_concurrency_option(creating, spec.concurrency);
   add_hosts_option(creating, spec.hosts);
   add_repeatable_option(creating, "--label", "KEY=VALUE", "A label, for selectors; repeat it for more");
 

@@ -141,6 +141,8 @@ std::string vm_text(const Json& vm) {
       {"checkpoint", fmt::format("{}, committed up to {}", field("checkpoint"), field("committed"))},
       {"swaps", fmt::format("{} issued, {} answered", field("swaps_issued"), field("swaps_answered"))},
       {"inbox", inbox_text(vm)}};
+  if (const Json places = vm.value("places", Json()); !places.is_null())
+    rows.push_back({"concurrency", word(places) + (vm.at("concurrency").is_null() ? " (the default)" : "")});
   if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});
   const auto program = program_rows(vm.at("program"));
   rows.insert(rows.begin() + 2, program.begin(), program.end());

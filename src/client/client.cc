@@ -330,6 +330,7 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
   create.target += fmt::format("&memory_mib={}&disk_mib={}&argv={}", spec.memory_mib, spec.disk_mib,
                                argv_parameter(spec.arguments));
   if (!spec.labels.empty()) create.target += "&labels=" + url_escape(to_text(spec.labels));
+  if (spec.concurrency != 0) create.target += fmt::format("&concurrency={}", spec.concurrency);
   if (!spec.hosts.empty())
     create.target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
   return call(create).and_then(body_json);
@@ -354,6 +355,10 @@ Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> mem
   if (memory_mib) sizes.push_back(fmt::format("memory_mib={}", *memory_mib));
   if (disk_mib) sizes.push_back(fmt::format("disk_mib={}", *disk_mib));
   return json("POST", fmt::format("{}/grow?{}", vm_target(vm), fmt::join(sizes, "&")));
+}
+
+Result<Json> ApiClient::set_concurrency(std::string_view vm, uint32_t concurrency) {
+  return json("POST", fmt::format("{}/concurrency?concurrency={}", vm_target(vm), concurrency));
 }
 
 Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,

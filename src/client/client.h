@@ -28,6 +28,7 @@ struct VmSpec {
   std::optional<std::string> health;          // A path, or empty for none.
   std::optional<std::string> differences_of;  // A root's id, if `program` is its parcel (files/parcel.h).
   std::optional<Duration> start_within;       // For a program with a port to listen there.
+  uint32_t concurrency = 0;                   // 0 for the default. A restart ignores it.
 };
 
 struct RestartOptions {
@@ -83,6 +84,7 @@ class ApiClient {
   Result<Json> restart_back(std::string_view vm, uint64_t release, const RestartOptions& options);
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
+  Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
                        Duration timeout = 300s, const HttpFields& parameters = {},

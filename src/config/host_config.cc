@@ -31,7 +31,8 @@ std::optional<uint64_t> read_mib(const TomlTable& in, std::string_view key) {
 }
 
 bool is_inside(const fs::path& inner, const fs::path& outer) {
-  const fs::path relative = inner.lexically_relative(outer);
+  std::error_code unreadable;  // Opening the folder will say what is wrong.
+  const fs::path relative = fs::relative(inner, outer, unreadable);
   return !relative.empty() && *relative.begin() != "..";
 }
 

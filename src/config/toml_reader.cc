@@ -57,7 +57,8 @@ Result<T> convert(const toml::node& node, const fs::path& file) {
       });
     } else if constexpr (std::is_same_v<T, fs::path>) {
       if (text.empty()) return fail(Errc::invalid, "must name a file or folder");
-      return (fs::absolute(file).parent_path() / text).lexically_normal();
+      // It is not tidied: what `..` means after a link, only the file system knows.
+      return fs::absolute(file).parent_path() / text;
     } else {
       return text;
     }

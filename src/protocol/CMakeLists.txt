@@ -8,7 +8,7 @@ keel_library(keel_protocol
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
-          program/headroom.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
+          program/places.cc holder/primary_admission.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
@@ -16,7 +16,7 @@ keel_library(keel_protocol
   DEPS keel_base nlohmann_json::nlohmann_json)
 
 keel_test(protocol_test
-  SOURCES holder/activity_test.cc program/headroom_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
+  SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -29,6 +29,7 @@ struct NewVm {
   Labels labels;
   Duration start_within = kDefaultStartWithin;
   Bytes executable;
+  uint32_t concurrency = 0;  // 0 for the default.
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but
   // copying a large image on the core thread would cost the host's VMs their leases.
@@ -109,6 +110,7 @@ class Node {
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
   void list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done);
+  void set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done);
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;

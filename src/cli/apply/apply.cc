@@ -64,6 +64,14 @@ Result<> relabel(Crew& crew, const Plan& plan) {
   });
 }
 
+Result<> set_concurrency(Crew& crew, const Plan& plan) {
+  const auto steps = plan.those(&Step::sets_concurrency);
+  return crew.run("setting concurrency", steps.size(), [&](ApiClient& api, size_t index) {
+    const Step& step = *steps[index];
+    return api.set_concurrency(step.name, step.declared->spec.concurrency).map([](const Json&) {});
+  });
+}
+
 // Those that a rollout will not restart.
 Result<> grow_idle(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) { return step.grows && step.replaces.empty(); });
@@ -189,6 +197,7 @@ Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& 
   return (options.no_way_back ? Result<>() : check_way_back(plan))
       .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })
       .and_then([&] { return relabel(crew, plan); })
+      .and_then([&] { return set_concurrency(crew, plan); })
       .and_then([&] { return grow_idle(crew, plan); })
       .and_then([&] { return roll_out(crew, plan, options.rollout, watch, create_and_check); })
       .and_then([&] { return prune(crew, plan, watch); });

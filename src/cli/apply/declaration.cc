@@ -98,6 +98,7 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   in.has("root") ? read_files(in, file, declared) : read_executable(in, declared);
   spec.memory_mib = read_size(in, "memory", kDefaultMemoryMib, kMinMemory, limits::kMemory);
   spec.disk_mib = read_size(in, "disk", spec.has_root ? kRootDiskMib : 0, 0, limits::kDisk);
+  spec.concurrency = static_cast<uint32_t>(in.within<uint64_t>("concurrency", 1, limits::kOpenRequests, 0));
   spec.arguments = in.get<std::vector<std::string>>("args", {});
   spec.environment = read_texts(in.table("env"));
   spec.secrets = read_secrets(in.table("secrets"));

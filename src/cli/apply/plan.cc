@@ -140,6 +140,8 @@ Result<> compare(ApiClient& api, Step& step) {
   const VmSpec& spec = step.declared->spec;
   step.obstacle = obstacle_to(step.now, spec);
   step.labels = label_changes(step.now.at("labels"), spec.labels);
+  step.sets_concurrency =
+      step.now.value("concurrency", Json()) != (spec.concurrency == 0 ? Json() : Json(spec.concurrency));
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
   step.has_run = false;
@@ -176,6 +178,9 @@ std::vector<std::string> Step::changes() const {
                         program_text({{"name", spec.program_name}, {"sha256", declared->digest}}), sizes)};
   std::vector<std::string> all;
   if (!labels.empty()) all.push_back("label " + labels_text(spec.labels));
+  if (sets_concurrency)
+    all.push_back("set concurrency to " +
+                  (spec.concurrency == 0 ? "the default" : std::to_string(spec.concurrency)));
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
   if (has_run) all.emplace_back("do not run the job again: it finished in a rollout that went back");

@@ -12,6 +12,7 @@ struct Step {
   const Declaration* declared = nullptr;  // Null for one that is to be deleted.
   Json now;                               // Null for one that is to be created.
   Json labels = Json::object();           // To set, or with null to remove.
+  bool sets_concurrency = false;
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
   bool has_run = false;               // The declared job finished in a rollout that went back.

@@ -28,6 +28,8 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
   const auto [memory, disk] = *sizes;
   Result<Labels> labels = read_labels(exchange);
   if (!labels) return pass_on(labels);
+  const Result<uint32_t> concurrency = read_concurrency(exchange, 0);
+  if (!concurrency) return pass_on(concurrency);
   const Result<uint64_t> generation = for_import ? exchange.number("generation") : 0;
   if (!generation) return pass_on(generation);
   if (*generation > kLastImported)
@@ -45,6 +47,7 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
       exchange.parameter("request").value_or(""), *generation};
   for (const std::string& variable : loaded->program.environment) asked.push_back(variable);
   if (source == Source::root) asked.push_back(url_escape(loaded->program.name));
+  if (*concurrency != 0) asked.push_back(*concurrency);
   return NewVm{.name = exchange.names().vm,
                .sizes = *sizes,
                .hosts = exchange.hosts("hosts"),
@@ -55,7 +58,8 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
                .up_after = loaded->up_after,
                .labels = std::move(*labels),
                .start_within = loaded->start_within,
-               .executable = std::move(loaded->executable)};
+               .executable = std::move(loaded->executable),
+               .concurrency = *concurrency};
 }
 
 // Takes a loaded program to a VM's record: through the host that was asked, and then the chosen primary.
@@ -166,9 +170,9 @@ void create(const Services& services, const Exchange& exchange) {
 
 void add_program_routes(Router& router, const Services& services) {
   const decltype(ApiRoute::parameters) parameters{
-      "memory_mib",      "disk_mib", "args",    "argv",    "env",    "http",
-      "outlets",         "restart",  "program", "secrets", "labels", "up_after_ms",
-      "start_within_ms", "hosts",    "request", "health"};
+      "memory_mib",      "disk_mib", "args",    "argv",    "env",        "http",
+      "outlets",         "restart",  "program", "secrets", "labels",     "up_after_ms",
+      "start_within_ms", "hosts",    "request", "health",  "concurrency"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

@@ -1,4 +1,4 @@
-// A VM's memory and disk: reading their sizes, and growing them.
+// A VM's memory, disk and concurrency: reading them from a request, and changing them.
 #include "host/api/size_routes.h"
 
 #include "base/growth.h"
@@ -65,7 +65,27 @@ void grow(const Services& services, const Exchange& original) {
   });
 }
 
+void set_concurrency(const Services& services, const Exchange& original) {
+  const Result<uint32_t> number = read_concurrency(original, std::nullopt);
+  if (!number) return original.refuse(number.error());
+  on_holder(services, original, [&services, number = *number](const Exchange& exchange) {
+    const std::string& vm = exchange.names().vm;
+    const auto reply = exchange.then([exchange, vm, number] {
+      exchange.reply({{"name", vm}, {"concurrency", number == 0 ? Json() : Json(number)}});
+    });
+    services.node.set_concurrency(vm, number, while_holding<void>(services, reply));
+  });
+}
+
 }  // namespace
+
+Result<uint32_t> read_concurrency(const Exchange& exchange, std::optional<uint64_t> fallback) {
+  return exchange.number("concurrency", fallback).and_then([](uint64_t number) -> Result<uint32_t> {
+    if (number <= limits::kOpenRequests) return static_cast<uint32_t>(number);
+    return fail(Errc::invalid, "concurrency must be at most {}, which is all that an inbox holds",
+                limits::kOpenRequests);
+  });
+}
 
 Result<ImageSizes> read_sizes(const Exchange& exchange, std::optional<ImageSizes> present) {
   const Result<uint32_t> memory = read_pages(exchange, "memory_mib", kMinMemory, limits::kMemory,
@@ -79,6 +99,7 @@ Result<ImageSizes> read_sizes(const Exchange& exchange, std::optional<ImageSizes
 
 void add_size_routes(Router& router, const Services& services) {
   router.add({"POST", "/v1/vms/{vm}/grow", on_core(services, grow), {"memory_mib", "disk_mib"}});
+  router.add({"POST", "/v1/vms/{vm}/concurrency", on_core(services, set_concurrency), {"concurrency"}});
 }
 
 }  // namespace keel::host

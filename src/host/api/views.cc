@@ -48,6 +48,8 @@ Json guest_json(const VmStatus& status) {
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
           {"stuck_requests", status.stuck_requests},
+          {"concurrency", status.concurrency == 0 ? Json() : Json(status.concurrency)},
+          {"places", status.places == 0 ? Json() : Json(status.places)},
           {"old_kernel", status.old_kernel ? Json(*status.old_kernel) : Json()},
           {"usage", usage_json(status.usage)}};
 }

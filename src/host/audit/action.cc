@@ -37,6 +37,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
+      {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},
       {{"DELETE", "/v1/vms/{vm}/move"}, "vm move --cancel"},
       {{"GET", "/v1/vms/{vm}/console"}, "vm logs"},

@@ -17,7 +17,8 @@ enum Kind : uint32_t {
   kAbsentCaller = 159,
 
   // Admission.
-  kMeasure = 5,
+  kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.
+  kConcurrency = 220,
 
   // Copies.
   kAncestor = 10,  // One for each, by id.

@@ -1,6 +1,5 @@
 #include "protocol/devices/inbox.h"
 
-#include <array>
 #include <charconv>
 
 #include "base/hash.h"
@@ -17,8 +16,6 @@ constexpr size_t kWaitersPerRequest = 16;
 constexpr int kTicketBits = 40;  // For each generation.
 constexpr size_t kReserve = 8;   // The last eighth of a shared inbox is for owners that have less of it.
 constexpr size_t kClientsPerPage = 1000;
-constexpr size_t kKindParts = 12;  // The last is all the rest of the path.
-constexpr size_t kManyValues = 8;  // A segment that has so many among the open requests is taken for an id.
 
 // Each owner's use of the common name has its own entry in the table. No name can contain this.
 constexpr char kBeforeOwner = '@';
@@ -28,29 +25,6 @@ std::string common_entry(std::string_view owner) {
 }
 
 std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(kBeforeOwner)); }
-
-// Requests that differ only in their numbers, queries or bodies are likely to have the same handler.
-std::vector<uint64_t> kind_of(std::string_view body) {
-  const http_guest::Request request = http_guest::unwrap(body).value_or(http_guest::Request{});
-  std::string text = request.method + request.path.substr(0, request.path.find('?'));
-  std::erase_if(text, [](char c) { return c >= '0' && c <= '9'; });
-  std::vector<uint64_t> kind;
-  std::string_view rest = text;
-  for (size_t end = rest.find('/'); end != std::string_view::npos && kind.size() + 1 < kKindParts;
-       end = rest.find('/')) {
-    kind.push_back(hash64(rest.substr(0, end)));
-    rest.remove_prefix(end + 1);
-  }
-  kind.push_back(hash64(rest));
-  return kind;
-}
-
-// One hash for all of a kind but the parts that are `ids`.
-uint64_t hash_without(const std::vector<bool>& ids, const std::vector<uint64_t>& kind) {
-  std::array<uint64_t, kKindParts> parts{};
-  for (size_t part = 0; part < kind.size(); ++part) parts.at(part) = ids[part] ? 1 : kind[part];
-  return hash64(std::string_view(reinterpret_cast<const char*>(parts.data()), sizeof parts));
-}
 
 tl::unexpected<Error> reused(const RequestKey& key) {
   return fail(Errc::conflict, reason::kNumberUsed, "client {} has used number {} for another request",
@@ -128,8 +102,6 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     return std::nullopt;
   }
   if (request != open_.end()) {
-    if (request->second.taken && request->second.kind.empty())
-      request->second.kind = kind_of(submission.body);
     wait(request->second, {digest, std::move(done)});
     return std::nullopt;
   }
@@ -162,21 +134,19 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
 
 void Inbox::hold(GuestRequest request) {
   if (!queued_.contains(request.ticket)) return;  // An operator has ended it.
-  out_of_turn_.erase(request.ticket);
-  const Kind& kind = open_.at(queued_.at(request.ticket)).kind = kind_of(request.body);
   Load& load = loads_.at(request.owner);
   ++load.waiting;
   load.given_bytes -= request.body.size();
   ++waiting_count_;
   auto& line = waiting_[request.owner];
   const uint64_t ticket = request.ticket;
-  line.emplace(ticket, Waiting{std::move(request), kind});
+  line.emplace(ticket, std::move(request));
 }
 
 std::optional<GuestRequest> Inbox::stop_waiting(const std::string& owner, uint64_t ticket) {
   const auto line = waiting_.find(owner);
   if (line == waiting_.end() || !line->second.contains(ticket)) return std::nullopt;
-  GuestRequest request = std::move(line->second.extract(ticket).mapped().request);
+  GuestRequest request = std::move(line->second.extract(ticket).mapped());
   if (line->second.empty()) waiting_.erase(line);
   Load& load = loads_.at(request.owner);
   --load.waiting;
@@ -185,83 +155,37 @@ std::optional<GuestRequest> Inbox::stop_waiting(const std::string& owner, uint64
   return request;
 }
 
-std::optional<GuestRequest> Inbox::give(const std::function<bool(const Demand&)>& fits) {
-  if (waiting_.empty()) return std::nullopt;
+const GuestRequest& Inbox::next_in_line() const {
   const auto line = std::ranges::min_element(waiting_, {}, [this](const auto& each) {
     return std::pair(loads_.at(each.first).given(), each.second.begin()->first);
   });
-  const GuestRequest& next = line->second.begin()->second.request;
+  return line->second.begin()->second;
+}
+
+std::optional<GuestRequest> Inbox::give(const std::function<bool(const Demand&)>& fits) {
+  if (waiting_.empty()) return std::nullopt;
+  const GuestRequest& next = next_in_line();
   if (fits && !fits(demand_with(next))) return std::nullopt;
-  return stop_waiting(line->first, next.ticket);
+  return stop_waiting(next.owner, next.ticket);
 }
 
-std::vector<bool> Inbox::find_ids() const {
-  std::array<std::set<uint64_t>, kKindParts> values;
-  std::vector<bool> ids(kKindParts);
-  for (const auto& [key, request] : open_) {
-    for (size_t part = 1; part < request.kind.size(); ++part) {
-      if (ids[part]) continue;
-      values.at(part).insert(request.kind[part]);
-      ids[part] = values.at(part).size() >= kManyValues;
-    }
-  }
-  return ids;
-}
-
-// A request that passes may turn out to wait too, and then keeps its place for good. So the last place is
-// only for one that differs by more than an id, from those that have passed as well.
-std::optional<GuestRequest> Inbox::give_unlike(const std::vector<uint64_t>& silent, size_t most) {
-  const size_t passed = out_of_turn_.size();
-  if (silent.empty() || waiting_.empty() || passed >= 2 * most) return std::nullopt;
-  const auto is_silent = [&](uint64_t ticket) { return std::ranges::find(silent, ticket) != silent.end(); };
-  if (passed >= most && !std::ranges::all_of(out_of_turn_, is_silent)) return std::nullopt;
-
-  const bool is_last = passed + 1 >= most;
-  const std::vector<bool> ids = is_last ? find_ids() : std::vector<bool>(kKindParts);
-  std::set<uint64_t> kinds;
-  const auto note = [&](uint64_t ticket) {
-    if (is_open(ticket)) kinds.insert(hash_without(ids, open_.at(journal_.state().open.at(ticket).key).kind));
-    if (queued_.contains(ticket)) kinds.insert(hash_without(ids, open_.at(queued_.at(ticket)).kind));
-  };
-  std::ranges::for_each(silent, note);
-  if (is_last) std::ranges::for_each(out_of_turn_, note);
-  for (const auto& [owner, line] : waiting_) {
-    const Kind* last = nullptr;  // A long line is mostly of one kind.
-    const auto unlike = std::ranges::find_if(line, [&](const auto& each) {
-      const Kind& kind = each.second.kind;
-      if (last != nullptr && *last == kind) return false;
-      last = &kind;
-      return !kinds.contains(hash_without(ids, kind));
-    });
-    if (unlike == line.end()) continue;
-    const uint64_t ticket = unlike->first;
-    out_of_turn_.insert(ticket);
-    return stop_waiting(owner, ticket);
-  }
-  return std::nullopt;
+std::optional<Demand> Inbox::next_demand() const {
+  return waiting_.empty() ? std::nullopt : std::optional(demand_with(next_in_line()));
 }
 
 Demand Inbox::demand_with(const GuestRequest& request) const {
   const size_t size = request.body.size();
-  const auto demand_of = [&](const Load& load) {
-    return Demand{load.given(), load.given_bytes + load.unsized * size};
-  };
-  Demand all{1, size, open_.size() == waiting_count_};
-  Demand most;  // Of any one owner, in each respect.
+  Demand demand{.waited = now_ - open_.at(queued_.at(request.ticket)).since};
   for (const auto& [owner, load] : loads_) {
-    const Demand one = demand_of(load);
-    all.requests += one.requests;
-    all.bytes += one.bytes;
-    most = {std::max(most.requests, one.requests), std::max(most.bytes, one.bytes)};
+    Demand::Part part{load.given(), load.given_bytes + load.unsized * size};
+    if (owner == request.owner) {
+      demand.own = part = {part.requests + 1, part.bytes + size};
+    } else if (part.requests > demand.largest.requests) {
+      demand.largest = part;
+    }
+    demand.all = {demand.all.requests + part.requests, demand.all.bytes + part.bytes};
   }
-  const Demand own = demand_of(loads_.at(request.owner));
-  if (own.requests * kReserve < most.requests) all.requests -= most.requests * 3 / 4;
-  if (own.bytes * kReserve < most.bytes) all.bytes -= most.bytes * 3 / 4;
-  all.before_swap = all.requests;
-  for (const auto& [outlet, stream] : journal_.state().streams)
-    all.before_swap -= std::min<uint64_t>(all.before_swap, stream.swaps.size());
-  all.waited = now_ - open_.at(queued_.at(request.ticket)).since;
-  return all;
+  return demand;
 }
 
 std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_t digest,
@@ -354,7 +278,6 @@ RequestKey Inbox::unqueue(uint64_t ticket) {
 }
 
 void Inbox::unload(const Open& request) {
-  out_of_turn_.erase(request.ticket);
   const auto load = loads_.find(request.owner);
   request.size ? load->second.given_bytes -= *request.size : --load->second.unsized;
   if (--load->second.open == 0) loads_.erase(load);
@@ -363,8 +286,8 @@ void Inbox::unload(const Open& request) {
 void Inbox::withdraw_unsuited() {
   std::vector<uint64_t> unsuited;
   for (const auto& [owner, line] : waiting_) {
-    for (const auto& [ticket, waiting] : line) {
-      if (!suits_program(waiting.request.body)) unsuited.push_back(ticket);
+    for (const auto& [ticket, request] : line) {
+      if (!suits_program(request.body)) unsuited.push_back(ticket);
     }
   }
   for (const uint64_t ticket : unsuited) {

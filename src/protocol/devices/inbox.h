@@ -7,14 +7,17 @@
 
 namespace keel {
 
-// What a guest would have open if it were given one more request. An owner that has little open is not held
-// back by all that the largest has.
+// What a guest would have open if it were given one more request.
 struct Demand {
-  uint64_t requests = 0;
-  uint64_t bytes = 0;        // Of their bodies.
-  bool alone = false;        // The guest has no other.
-  uint64_t before_swap = 0;  // The requests less the open swaps.
-  Duration waited{};         // By the one more.
+  struct Part {
+    uint64_t requests = 0;
+    uint64_t bytes = 0;  // Of their bodies.
+  };
+
+  Part all;
+  Part own;           // Of that request's owner.
+  Part largest;       // Of the other owner that has the most requests.
+  Duration waited{};  // By that request.
 };
 
 // A request is waiting (the inbox holds it), given (a machine has it), taken (the journal has it) and then
@@ -36,10 +39,8 @@ class Inbox {
   void hold(GuestRequest request);
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
-  // Out of turn: a waiting request whose method and path are unlike those of all the `silent` tickets.
-  // `most` such requests may be open, or twice as many if they are all silent and unlike each other.
-  std::optional<GuestRequest> give_unlike(const std::vector<uint64_t>& silent, size_t most);
-  void recall_open();  // The requests that the journal shows as taken.
+  std::optional<Demand> next_demand() const;  // Nothing if no request is waiting.
+  void recall_open();                         // The requests that the journal shows as taken.
   void taken(const GuestRequest& request);
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
   bool suits_program(std::string_view body) const;
@@ -75,8 +76,6 @@ class Inbox {
     Callback<std::string> done;
   };
 
-  using Kind = std::vector<uint64_t>;  // Hashes of a method, and of each segment of a path.
-
   // Admitted, and not yet replied to.
   struct Open {
     uint64_t digest = 0;
@@ -86,12 +85,6 @@ class Inbox {
     uint64_t ticket = 0;
     std::optional<size_t> size;  // Of its body, unless an earlier holder admitted it.
     Time since;
-    Kind kind{};  // Empty if an earlier holder admitted it, until its client repeats it.
-  };
-
-  struct Waiting {
-    GuestRequest request;
-    Kind kind;
   };
 
   struct Load {
@@ -114,7 +107,7 @@ class Inbox {
                                              const std::string& owner) const;
   Result<> check_room(const Submission& submission) const;
   Demand demand_with(const GuestRequest& request) const;
-  std::vector<bool> find_ids() const;
+  const GuestRequest& next_in_line() const;
   std::optional<GuestRequest> stop_waiting(const std::string& owner, uint64_t ticket);
   RequestKey unqueue(uint64_t ticket);
   void take(uint64_t ticket);
@@ -132,8 +125,7 @@ class Inbox {
   std::map<RequestKey, Open> open_;
   std::map<uint64_t, RequestKey> queued_;  // Those not yet taken, by ticket.
   size_t queued_bytes_ = 0;
-  std::map<std::string, std::map<uint64_t, Waiting>> waiting_;  // By owner and ticket.
-  std::set<uint64_t> out_of_turn_;                              // Tickets.
+  std::map<std::string, std::map<uint64_t, GuestRequest>> waiting_;  // By owner and ticket.
   size_t waiting_count_ = 0;
   std::map<std::string, Load> loads_;  // By owner.
   Time now_;

@@ -254,67 +254,6 @@ TEST_F(InboxTest, GivesFirstToTheOwnerThatHasBeenGivenLeast) {
   EXPECT_EQ(order, (std::vector<uint64_t>{1, 4, 2, 5, 3}));
 }
 
-class InboxTurnTest : public InboxTest {
- protected:
-  void SetUp() override {
-    journal.record(Program{.environment = {fmt::format("{}=8080", http_guest::kPortVariable)}});
-    start();
-  }
-
-  void arrive(uint64_t number, const std::string& path) {
-    send(number, http_guest::wrap({.method = "POST", .path = path}));
-    for (GuestRequest& request : std::exchange(queue, {})) inbox->hold(std::move(request));
-  }
-
-  // The guest takes the first 8, and answers none.
-  void crowd(const std::function<std::string(char)>& path) {
-    for (uint64_t number = 1; number <= 26; ++number)
-      arrive(number, path(static_cast<char>('a' + number - 1)));
-    while (silent.size() < 8) take(inbox->give().value());
-  }
-
-  void take(const GuestRequest& request) {
-    inbox->taken(request);
-    silent.push_back(request.ticket);
-  }
-
-  // Gives the number of the last to pass.
-  uint64_t let_pass() {
-    uint64_t last = 0;
-    while (const auto request = inbox->give_unlike(silent, 2)) {
-      take(*request);
-      last = request->number;
-    }
-    return last;
-  }
-
-  std::vector<uint64_t> silent;
-};
-
-TEST_F(InboxTurnTest, WaitersWithIdsInTheirPathsLeaveAPlaceForTheAwaitedRequest) {
-  crowd([](char id) { return fmt::format("/api/jobs/{}/wait", id); });
-  let_pass();
-  EXPECT_EQ(silent.size(), 9);
-  arrive(99, "/api/jobs/a/finish");
-  EXPECT_EQ(let_pass(), 99);
-}
-
-TEST_F(InboxTurnTest, WaitersLeaveAPlaceAfterAFailoverThoughNoClientRepeatsThoseThatWereTaken) {
-  crowd([](char) { return "/hold"; });
-  reload();
-  for (uint64_t number = 9; number <= 26; ++number) arrive(number, "/hold");
-  let_pass();
-  arrive(99, "/release");
-  EXPECT_EQ(let_pass(), 99);
-}
-
-TEST_F(InboxTurnTest, OtherWaitersThatPassedMakeWayUpToALimit) {
-  crowd([](char) { return "/hold"; });
-  uint64_t number = 30;
-  for (const char* path : {"/poll", "/watch", "/listen", "/release", "/more"}) arrive(++number, path);
-  EXPECT_EQ(let_pass(), 34);
-}
-
 TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
   const std::array slots{send(1), send(2), send(3)};
   inbox->taken(queue[0]);

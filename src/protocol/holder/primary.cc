@@ -17,10 +17,11 @@ namespace {
 constexpr size_t kMaxHeld = 4 * limits::kOpenRequests;
 
 // An outlet's trouble is the likely reason why requests are stuck.
-std::string trouble_of(size_t stuck_requests, std::string at_outlets) {
-  if (!at_outlets.empty() || stuck_requests == 0) return at_outlets;
-  return fmt::format("{} of its requests have had no answer for over {} s; see `keel vm requests`",
-                     stuck_requests, timing::kSubmit / 1s);
+std::string trouble_of(size_t stuck_requests, std::string at_outlets, std::string at_inbox) {
+  if (!at_outlets.empty()) return at_outlets;
+  if (stuck_requests == 0) return at_inbox;
+  return fmt::format("{} of its requests have had no answer for over {} s; see `keel vm requests`{}{}",
+                     stuck_requests, timing::kSubmit / 1s, at_inbox.empty() ? "" : "; ", at_inbox);
 }
 
 // Names share these, so that any number of forgets takes little memory.
@@ -262,6 +263,8 @@ void Primary::describe(VmStatus& status) const {
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);
+  status.concurrency = declared_concurrency(state);
+  if (serves_http()) status.places = static_cast<uint32_t>(places().count());
   if (!state.exit) status.old_kernel = old_kernel_;
   status.exit = state.exit;
   if (const auto& program = state.program)
@@ -315,7 +318,7 @@ void Primary::describe(VmStatus& status) const {
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }
   if (machine_ && started_ && failures_ < 2)
-    return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble()));
+    return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble(), why_requests_wait()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
   if (restart_ && restart_->pauses_old)
     return set(VmState::starting, "its old program is paused for the new one's rehearsal");

@@ -6,7 +6,7 @@
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
 #include "protocol/holder/pacer.h"
-#include "protocol/program/headroom.h"
+#include "protocol/program/places.h"
 #include "protocol/program/program_trial.h"
 
 namespace keel {
@@ -42,6 +42,7 @@ class Primary {
   void list_requests(Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   void restart(RestartRequest request, Callback<> done);
+  void set_concurrency(uint32_t concurrency, Callback<> done);
   // Commits the sizes that the guest has now, so that the VM's may grow.
   void pin_sizes(Callback<> done);
   void import_part(uint64_t number, Bytes changes, Callback<> done);
@@ -195,6 +196,10 @@ class Primary {
   void answer_waiters(const Result<>& result);
   void end_restart(const Result<>& result);
 
+  // primary_admission.cc
+  Places places() const;
+  std::string why_requests_wait() const;  // Empty unless one has waited for a place or for memory.
+
   // primary_programs.cc
   Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
   bool knows_clock();
@@ -226,7 +231,6 @@ class Primary {
   Activity& activity_;
   Journal journal_;
   Inbox inbox_;
-  Headroom headroom_{journal_};
   Streams streams_;
   Pacer pacer_;
   std::deque<Held> held_;

@@ -140,19 +140,13 @@ void Primary::give_requests() {
   const std::optional<Vitals> vitals = machine_->vitals();
   if (vitals) old_kernel_ = vitals->old_kernel;
   if (holds_requests() || !inbox_.has_waiting()) return;
-  const uint64_t memory = uint64_t{guest_sizes().memory_pages} * kPageSize;
   std::function<bool(const Demand&)> fits;
   if (serves_http()) {
-    if (vitals)
-      headroom_.observe({vitals->free_bytes, inbox_.given_untaken(), 0, vitals->dormant}, context_.now());
-    fits = [&](const Demand& demand) {
-      return inbox_.given_untaken() < kMostUnaccepted && headroom_.admits(demand, memory, context_.now());
+    fits = [this, now = places()](const Demand& demand) {
+      return inbox_.given_untaken() < kMostUnaccepted && now.admit(demand);
     };
   }
   while (auto request = inbox_.give(fits)) machine_->deliver(untaken_.emplace_back(std::move(*request)));
-  if (!serves_http()) return;
-  while (auto request = inbox_.give_unlike(headroom_.silent(), headroom_.most_out_of_turn(memory)))
-    machine_->deliver(untaken_.emplace_back(std::move(*request)));
 }
 
 void Primary::take_back_requests() {
@@ -181,11 +175,7 @@ void Primary::on_epoch(Epoch epoch) {
   }
   const Haste haste = haste_of(epoch);
   note_activity(epoch);
-  const size_t open = inbox_.open_requests();
   record_epoch(epoch);
-  const size_t replies = open - inbox_.open_requests();
-  if (const auto vitals = machine_->vitals(); vitals && serves_http())
-    headroom_.observe({vitals->free_bytes, inbox_.given_untaken(), replies}, context_.now());
   ++epochs_;
   epoch_bytes_ += epoch.changes.size();
   cut(std::move(epoch.changes), haste);

@@ -63,7 +63,6 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   journal_.record(start_of(program, up_after));
   take_back_requests();
   inbox_.withdraw_unsuited();
-  headroom_.reset();
   old_kernel_ = false;
   vitals_ = {};
   return Bytes(std::move(changes));

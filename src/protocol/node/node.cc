@@ -153,6 +153,7 @@ void NewVm::record_program() {
   journal.record(program);
   if (!import_after) journal.record(pin(sizes));
   if (!import_after) journal.record(start_of(program, up_after));
+  if (concurrency != 0) journal.record(concurrency_event(concurrency));
   Bytes shelved;
   if (!import_after) {
     Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
@@ -268,6 +269,11 @@ void Node::list_requests(const std::string& name, Callback<std::vector<OpenReque
 void Node::abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done) {
   Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->abandon_requests(filter, std::move(done)) : done(not_yet());
+}
+
+void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done) {
+  Primary* primary = if_leased(parts_->primary(name));
+  primary != nullptr ? primary->set_concurrency(concurrency, std::move(done)) : done(not_yet());
 }
 
 Version Node::level() const { return parts_->context.level(); }

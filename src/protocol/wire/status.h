@@ -119,6 +119,8 @@ struct VmStatus {
   uint64_t stuck_requests = 0;     // and those older than a client's wait.
   std::optional<bool> old_kernel;  // Nothing until this holder has looked.
   std::string restart_failure;     // Why the latest restart failed, unless another is under way.
+  uint32_t concurrency = 0;        // As declared. 0 for the default.
+  uint32_t places = 0;             // The number that holds, for a service.
 };
 
 // How much a replica's log is worth in a takeover.
