@@ -761,6 +761,7 @@ paths:
                 properties:
                   revocations: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
                   gates: {type: object, description: By address. Null for a member that does not answer}
+                  one_way_gates: {type: array, items: {type: string}, description: "With gates, the members whose own calls bypass theirs"}
                   old_banks: {type: array, items: {type: string}, description: "With gates, the addresses of banks that are too old to heed revocations"}
                   stored: {type: boolean}
         default: {$ref: "#/components/responses/Error"}

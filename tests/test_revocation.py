@@ -350,7 +350,7 @@ def test_a_members_revoked_key_is_refused_at_the_peer_ports(start_cluster):
         tls.check_hostname = False
         tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
         run_script = (cluster.directory / "servers/lease2/run").read_text()
-        address = re.search(r"--listen-peer-urls https://([\d.:]+)", run_script)[1]
+        address = re.search(r"--peer-listen ([\d.:]+)", run_script)[1]
         with closing(HTTPSConnection(address, context=tls, timeout=5)) as link, suppress(OSError):
             link.request("GET", "/members")
             return link.getresponse().status == 200
@@ -362,7 +362,6 @@ def test_a_members_revoked_key_is_refused_at_the_peer_ports(start_cluster):
     cluster.create_vm("teller")
 
 
-@open_bug("known-k12-revoked-keys-work-at-etcd-and-bank, from the member's own address")
 def test_a_revoked_member_can_no_longer_write_from_its_own_machine(start_cluster):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.keel("cert", "revoke", "etcd:lease1", cut_off=True)
@@ -371,15 +370,21 @@ def test_a_revoked_member_can_no_longer_write_from_its_own_machine(start_cluster
     assert subprocess.run(put, cwd=socket.parent, capture_output=True).returncode != 0
 
 
-def test_a_gate_whose_own_certificate_is_revoked_learns_of_later_revocations(cluster):
+def test_a_gate_whose_own_certificate_is_revoked_learns_of_later_revocations(start_cluster):
+    """Only a lone member keeps its quorum then. Hosts no longer call it, so the test writes the list."""
+    cluster = start_cluster(lease_members=1)
+
     def takes(host):
         put = etcdctl(cluster, "lease1", cluster.directory / "servers" / host, "put", "a", "b")
         return subprocess.run(put, capture_output=True).returncode == 0
 
     cluster.keel("cert", "revoke", "etcd:lease1", cut_off=True)
-    cluster.keel("cert", "revoke", "host:h4", cut_off=True)
-    wait_for(lambda: takes("h3"), "the member")
-    assert not takes("h4")
+    assert takes("h4")
+    later = json.dumps({"holder": "host:h4", "issued_until_ns": time.time_ns(), "keep": ""})
+    for key, value in (("/keel/revoked/later", later + "\n"), ("/keel/revoked-digest", "changed")):
+        run(*etcdctl(cluster, "lease1", cluster.directory, "put", key, value))
+    wait_for(lambda: not takes("h4"), "the gate to learn of it", 3)
+    assert takes("h3")
 
 
 def test_hosts_that_stall_together_serve_again_without_the_lease_store(cluster):

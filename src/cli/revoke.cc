@@ -7,7 +7,6 @@
 #include "client/revocation_time.h"
 #include "net/certificates.h"
 #include "net/timer.h"
-#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -58,54 +57,65 @@ Result<> check_silent(const std::set<std::string>& down, bool stored) {
               some_of(down));
 }
 
-// Before 0.4.0 a host trusted its list however long it was cut off, and a primary ran whatever was passed on.
-Result<> check_upgraded(ApiClient& api, const std::set<std::string>& down) {
-  if (down.empty()) return {};
-  std::set<std::string> older = down;
-  if (const Result<Json> listed = api.get("/v1/hosts")) {
-    for (const Json& host : listed->at("hosts")) {
-      const std::string name = host.at("name");
-      older.erase(name);
-      if (host.value("wire_version", uint64_t{0}) < kSixthLevel) older.insert(name);
-    }
-  }
-  if (older.empty()) return {};
-  return fail(Errc::unknown,
-              "the revocation is in force on every host that answers. {} does not, and {} is not known to be "
-              "upgraded: if the silent host still runs, requests that it takes may run too",
-              some_of(down), some_of(older));
-}
-
-// A member with no gate takes any key that the authority has signed, and so does an old bank.
-Result<> check_other_servers(EveryHost& hosts, const std::string& holder) {
-  bool told = false;
+// What the hosts that answer have found out about etcd's members and the banks.
+struct OtherServers {
+  bool told = false;  // By a host that knows of one-way gates, if the holder is a member.
+  std::map<std::string, bool> answers;
   std::set<std::string> bare;
+  std::set<std::string> one_way;
   std::set<std::string> old_banks;
+};
+
+Result<OtherServers> ask_about_other_servers(EveryHost& hosts, Role revoked) {
+  OtherServers found;
   for (const auto& [host, address] : hosts.addresses()) {
     if (hosts.down.contains(host)) continue;
     hosts.ask(host, "/revocations?gates=1", 5s, [&](const Result<std::string>& body) {
       const Result<Json> answer = body.and_then(parse_json);
-      if (!answer || !answer->contains("gates")) return;
-      told = true;
+      if (!answer || !answer->contains(revoked == Role::etcd ? "one_way_gates" : "gates")) return;
+      found.told = true;
       for (const auto& [member, gated] : answer->at("gates").items()) {
-        if (gated == false) bare.insert(member);
+        found.answers[member] |= !gated.is_null();
+        if (gated == false) found.bare.insert(member);
       }
-      for (const Json& bank : answer->value("old_banks", Json::array())) old_banks.insert(word(bank));
+      for (const Json& member : answer->value("one_way_gates", Json::array()))
+        found.one_way.insert(word(member));
+      for (const Json& bank : answer->value("old_banks", Json::array())) found.old_banks.insert(word(bank));
     });
   }
-  if (Result<> answered = hosts.wait(); !answered) return answered;
-  if (!old_banks.empty() && parse_holder(holder)->role != Role::etcd) {
-    return fail(Errc::unknown,
-                "the revocation is in force on every host that answers, but the bank at {} is of an earlier "
-                "release, and accepts the certificate: finish the runbook's rolling upgrade",
-                some_of(old_banks));
+  return hosts.wait().map([&] { return found; });
+}
+
+// Why a server may still accept the certificate. Empty if none is known to.
+std::string doubt_about(const OtherServers& found, const Json& revocation, Role revoked) {
+  const auto upgrade = [](const std::string& why) { return why + ". Finish the runbook's rolling upgrade"; };
+  if (!found.told) return upgrade("none says whether etcd's members have gates");
+  if (!found.bare.empty())
+    return upgrade("these etcd members have no gate, and accept the certificate: " + some_of(found.bare));
+  if (revoked != Role::etcd) {
+    if (found.old_banks.empty()) return "";
+    return upgrade("the bank at " + some_of(found.old_banks) +
+                   " is of an earlier release, and accepts the certificate");
   }
-  if (told && bare.empty()) return {};
-  return fail(Errc::unknown,
-              "the revocation is in force on every host that answers, but {}. A member with no gate accepts "
-              "the certificate: finish the runbook's rolling upgrade",
-              told ? "these etcd members have no gate: " + some_of(bare)
-                   : "none says whether etcd's members have gates");
+  if (!found.one_way.empty())
+    return upgrade("these etcd members accept the certificate in their own calls: " + some_of(found.one_way));
+  // Hosts no longer hear a member that is cut off. Any other that is silent could form a majority with it.
+  std::set<std::string> silent;
+  for (const auto& [member, answers] : found.answers) {
+    if (!answers) silent.insert(member);
+  }
+  if (silent.size() <= (is_blank(revocation.at("keep")) ? 1 : 0)) return "";
+  return "these etcd members do not answer, and accept the certificate until they rejoin the others: " +
+         some_of(silent);
+}
+
+Result<> check_other_servers(EveryHost& hosts, const Json& revocation) {
+  const Role revoked = parse_holder(revocation.at("holder").get<std::string>())->role;
+  return ask_about_other_servers(hosts, revoked).and_then([&](const OtherServers& found) -> Result<> {
+    const std::string doubt = doubt_about(found, revocation, revoked);
+    if (doubt.empty()) return {};
+    return fail(Errc::unknown, "the revocation is in force on every host that answers, but {}", doubt);
+  });
 }
 
 Result<std::string> revoke_target(const Options& options) {
@@ -168,10 +178,9 @@ Result<std::set<std::string>> await_hosts(const Cli& cli, ApiClient& api, const 
   };
   return wait_for(wait, look)
       .and_then([&] { return check_silent(down, stored); })
-      .and_then([&] { return check_upgraded(api, down); })
       .and_then([&] {
         const std::string holder = revocation.at("holder");
-        return calls_other_servers(holder) ? check_other_servers(**hosts, holder) : Result<>();
+        return calls_other_servers(holder) ? check_other_servers(**hosts, revocation) : Result<>();
       })
       .map([&] { return down; });
 }

@@ -76,9 +76,17 @@ void list(const Services& services, const Exchange& exchange) {
   const Result<uint64_t> with_gates = exchange.number("gates", 0);
   if (!with_gates) return exchange.refuse(with_gates.error());
   if (*with_gates == 0) return exchange.reply({{"revocations", std::move(all)}});
-  ask_for_gates(services, 2s, [&services, exchange, all](const Json& gates) {
-    ask_for_old_banks(services, 2s, [exchange, all, gates](const Json& banks) {
-      exchange.reply({{"revocations", all}, {"gates", gates}, {"old_banks", banks}});
+  ask_for_gates(services, 2s, [&services, exchange, all](const GateCensus& census) {
+    Json answer{{"revocations", all}, {"gates", Json::object()}, {"one_way_gates", Json::array()}};
+    for (const auto& [member, gating] : census) {
+      answer["gates"][to_string(member)] = gating == Gating::silent ? Json() : Json(gating != Gating::none);
+      if (gating == Gating::inward || gating == Gating::ready)
+        answer["one_way_gates"].push_back(to_string(member));
+    }
+    ask_for_old_banks(services, 2s, [exchange, answer](const Json& banks) {
+      Json whole = answer;
+      whole["old_banks"] = banks;
+      exchange.reply(whole);
     });
   });
 }

@@ -84,6 +84,8 @@ class ServerWriter {
     // The mark that `run` leaves here is of use only if it can outlast the data.
     if (!spec_.state_dir.empty()) KEEL_TRY(make_directory(folder / "marks"));
     KEEL_TRY(write_script(folder / "run", etcd_script(spec_, member, data)));
+    KEEL_TRY(replace_file(folder / "members", etcd_members_file(spec_, member)));
+    KEEL_TRY(write_script(folder / "gate-calls", etcd_gate_calls_script(spec_, member, data)));
     KEEL_TRY(write_script(folder / "restore", etcd_restore_script(spec_, member, data)));
     return write_script(folder / "rejoin", etcd_rejoin_script(spec_, member, data));
   }

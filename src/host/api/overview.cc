@@ -76,7 +76,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   void ask_about_store() {
     services_.leases.members(part<std::vector<EtcdMember>>(
         [this](auto members) { overview_.lease_members = std::move(members); }));
-    ask_for_gates(services_, kSurveyWait, part<Json>([this](Json gates) { gates_ = std::move(gates); }));
+    ask_for_gates(services_, kSurveyWait,
+                  part<GateCensus>([this](GateCensus gates) { gates_ = std::move(gates); }));
     services_.leases.get(kSealKey, from_store<Entry>(kStoreWait, [this](const auto& seal) {
                            if (seal) overview_.level = decode_seal(*seal).level;
                          }));
@@ -103,8 +104,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       return ended_();
     }
     for (EtcdMember& member : overview_.lease_members) {
-      if (member.problem.empty() && gates_[to_string(member.address)] == false)
-        member.problem = "it has no gate, and accepts revoked keys";
+      if (member.problem.empty()) member.problem = problem_of(gates_[member.address]);
     }
     overview_.hosts.insert(services_.addresses.records().begin(), services_.addresses.records().end());
     services_.on_worker([self = shared_from_this()] { self->finish(); });
@@ -182,7 +182,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   const std::vector<Gatherings::Caller> callers_;
   const std::function<void()> ended_;
   Overview overview_;
-  Json gates_;
+  GateCensus gates_;
   bool whole_cluster_ = false;
   int awaited_ = 1;
 };

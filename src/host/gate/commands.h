@@ -12,12 +12,14 @@ class GateCommands {
   explicit GateCommands(CLI::App& app);
   GateCommands(const GateCommands&) = delete;
 
-  bool chosen() const { return gate_->parsed(); }
+  bool chosen() const { return gate_->parsed() || check_->parsed(); }
   // Errc::invalid for a bad argument or certificate.
   Result<> run();
 
  private:
   CLI::App* gate_;
+  CLI::App* check_;
+  std::vector<std::string> checked_;
   std::string listen_;
   std::vector<std::string> peer_listen_;
   TlsFiles files_;

@@ -12,6 +12,7 @@
 #include "etcd/etcd_lease_store.h"
 #include "etcd/grpc_channel.h"
 #include "host/api/deadline.h"
+#include "host/gate/calls.h"
 #include "host/gate/census.h"
 #include "host/gate/relay.h"
 #include "host/revocation_file.h"
@@ -49,11 +50,6 @@ struct Stranger {
   Timer deadline;
 };
 
-std::optional<std::string> show_gate(std::string_view request) {
-  if (!request.starts_with(fmt::format("GET {} ", kGateTarget))) return std::nullopt;
-  return "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
-}
-
 class Gate {
  public:
   Gate(const Executor& executor, const GateOptions& options, const Tls& tls)
@@ -61,7 +57,8 @@ class Gate {
         options_(options),
         tls_(tls),
         file_(options.state_dir, tls.revocations()),
-        poller_(executor) {}
+        poller_(executor),
+        calls_(executor, tls, std::bind_front(&Gate::called, this)) {}
   Gate(const Gate&) = delete;
   ~Gate() { disk_.stop(); }
 
@@ -71,10 +68,13 @@ class Gate {
     for (const Address& address : options_.peer_listen)
       listening = listening.and_then([&] { return open_port(address, options_.peer_socket, is_member); });
     if (!listening) return listening;
+    // Only the owner of the ports may replace the sockets.
     remove_old_sockets();
+    if (Result<> served = members().and_then(std::bind_front(&MemberCalls::serve, &calls_)); !served)
+      return served;
     store_ = EtcdLeaseStore::start(executor_, tls_, {{private_socket(options_.etcd_socket)}});
     poll();
-    keep_certificates_fresh();
+    keep_files_fresh();
     return {};
   }
 
@@ -111,8 +111,28 @@ class Gate {
       Stranger& met = known.mapped();
       const Result<Identity> identity = greeted.and_then([&] { return met.caller->peer(); });
       if (identity && admits(*identity))
-        relay(std::move(met.caller), *identity, std::move(met.etcd), {.intercept = show_gate});
+        relay(std::move(met.caller), *identity, std::move(met.etcd),
+              {.intercept = std::bind_front(&Gate::show_gate, this)});
     });
+  }
+
+  std::optional<std::string> show_gate(std::string_view request) const {
+    if (!request.starts_with(fmt::format("GET {} ", kGateTarget))) return std::nullopt;
+    const std::string_view body = gate_answer(options_.members.empty()   ? Gating::inward
+                                              : options_.etcd_has_no_key ? Gating::both_ways
+                                                                         : Gating::ready);
+    return fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}", body.size(),
+                       body);
+  }
+
+  Result<std::vector<Address>> members() const {
+    return options_.members.empty() ? std::vector<Address>() : read_members(options_.members);
+  }
+
+  // A host on the member's machine has a certificate for the same address.
+  void called(std::unique_ptr<TlsStream> member, std::unique_ptr<Socket> etcd) {
+    if (const Result<Identity> identity = member->peer(); identity && is_member(*identity))
+      relay(std::move(member), *identity, std::move(etcd), {});
   }
 
   void relay(std::unique_ptr<TlsStream> party, const Identity& identity, std::unique_ptr<Socket> etcd,
@@ -142,12 +162,16 @@ class Gate {
     });
   }
 
-  // As etcd does. Nobody restarts a member that fails its health check, as one with an expired certificate
-  // does. Files that are half installed change nothing.
-  void keep_certificates_fresh() {
+  // Nobody restarts a member that fails its health check, as one with an expired certificate does, nor while
+  // another is being replaced. Files that are half installed change nothing.
+  void keep_files_fresh() {
     run_after(disk_.executor(), kReload, [this] {
       if (const Result<> read = tls_.reload(); !read) spdlog::debug("certificates: {}", read.error().message);
-      keep_certificates_fresh();
+      run_soon(executor_, [this, listed = members()] {
+        if (const Result<> served = listed.and_then(std::bind_front(&MemberCalls::serve, &calls_)); !served)
+          spdlog::warn("members: {}", served.error().message);
+      });
+      keep_files_fresh();
     });
   }
 
@@ -181,6 +205,7 @@ class Gate {
   IoThread disk_{"keel-disk"};
   RevocationFile file_;  // The disk thread's.
   Timer poller_;
+  MemberCalls calls_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::unique_ptr<EtcdLeaseStore>
       store_;  // Not through this gate, which may refuse the member's own certificate.
