@@ -16,4 +16,9 @@ would close this, and end every VM's service in each longer outage of the store.
 
 **Cost.** While the store is down, a VM's first request after a pause of 3 s waits for one round trip, and a host that lacks both majorities answers 503 after a second.
 
-**Test.** The three tests from `test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other` on, in tests/test_revocation.py. `test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_meanwhile` is expected to fail.
+**Test.** The three tests from `test_hosts_on_two_racks_that_are_cut_off_together_do_not_vouch_for_each_other` on, in tests/test_revocation.py.
+
+**It is a stated condition.** The same argument covers one host that is cut off with the lease store: it gets the same messages as when all other hosts have died, and must then let an operator in to mend the cluster.
+Two tests demanded a refusal in these runs, and were expected to fail: `test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_meanwhile` and
+`test_a_host_that_is_cut_off_with_the_lease_store_refuses_what_was_revoked_meanwhile`. The first contradicts `test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revocation`.
+`test_the_command_succeeds_only_once_hosts_that_are_cut_off_together_refuse` replaces both, with the same two cuts: the command exits with 5 while it cannot reach those hosts, and they refuse once it exits with 0.

@@ -17,7 +17,6 @@ from harness import BUILD, CommandFailed, keel
 from harness.api import Api, tls_context
 from harness.cluster import run, wait_for
 from harness.teller import Teller, tally
-from open_bugs import open_bug
 from test_calls import dropping
 
 REFUSED, UNKNOWN = 3, 5
@@ -268,27 +267,27 @@ def test_two_hosts_of_a_vm_serve_it_with_nobody_else_and_so_must_hear_of_a_revoc
     cluster.dev("restart", "h1", "h2")
 
 
-@open_bug("two hosts of one VM that are cut off together accept a revoked certificate")
 @pytest.mark.network_faults
-def test_two_hosts_of_a_vm_that_are_cut_off_together_refuse_what_was_revoked_meanwhile(start_cluster):
+@pytest.mark.parametrize("island", [("h1", "h2"), ("h1", "lease-store")], ids="+".join)
+def test_the_command_succeeds_only_once_hosts_that_are_cut_off_together_refuse(start_cluster, island):
+    """They cannot tell the cut from the loss of all the others, in which they must serve."""
     cluster = start_cluster(hosts=5, stand_ins=True)
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    east = issue(cluster, "east")
-    cluster.dev("partition", "h1", "h2")
-    assert cluster.call("POST", "/v1/revocations?holder=client:east", via=["h4"]).status == 200
-    time.sleep(3.2)
-    assert status(cluster, east, "h1", "PUT", "/v1/vms/teller/inbox/east/1") in (403, 503)
-
-
-@open_bug("a host that is cut off together with the lease store accepts a revoked certificate")
-@pytest.mark.network_faults
-def test_a_host_that_is_cut_off_with_the_lease_store_refuses_what_was_revoked_meanwhile(start_cluster):
-    cluster = start_cluster(hosts=5, stand_ins=True)
+    wait_for(lambda: all(len(cluster.get("/v1/hosts", via=[host])["hosts"]) == 5 for host in cluster.hosts),
+             "the hosts to meet")
     ana = issue(cluster, "ana", operator=True)
-    cluster.dev("partition", "h4", "lease-store")
-    assert cluster.call("POST", "/v1/revocations?holder=operator:ana", via=["h1"]).status == 200
-    time.sleep(3.2)
-    assert status(cluster, ana, "h4", target="/v1/hosts/h4/audit") != 200
+    hosts = [name for name in island if name in cluster.hosts]
+    addresses = ", ".join(cluster.servers[host]["address"].split(":")[0] for host in hosts)
+    cluster.dev("partition", *island)
+    with dropping("wall", f"ip saddr 127.0.0.1 ip daddr {{ {addresses} }}"):
+        with pytest.raises(CommandFailed, match=", ".join(hosts) + " do") as unsure:
+            cluster.keel("cert", "revoke", "operator:ana")
+    assert unsure.value.code == UNKNOWN
+
+    assert cluster.keel("cert", "revoke", "operator:ana")["hosts_down"] == []  # From their side too.
+    for host in hosts:
+        assert status(cluster, ana, host, "PUT", "/v1/vms/teller/inbox/ana/1") == 403
+        assert status(cluster, ana, host, target=f"/v1/hosts/{host}/audit") == 403
 
 
 def etcdctl(cluster, member, folder, *arguments):
