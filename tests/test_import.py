@@ -58,9 +58,9 @@ def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, 
 
 
 @pytest.mark.network_faults
-def test_an_export_during_a_takeover_has_every_reply(cluster, tmp_path):
+def test_an_export_during_a_takeover_has_every_reply(start_cluster, tmp_path):
     """Backups hear of a commit later than clients do. A stalled disk then holds up the takeover."""
-    c = cluster
+    c = start_cluster(stand_ins=False)  # One would take the stalled disk's place, and nothing be held up.
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     with Teller(c, "teller", per_s=1000) as teller, ThreadPoolExecutor() as pool:
         stall = c.dev("slow-disk", "h3", mib_per_s=0)["fault"]
