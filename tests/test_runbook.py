@@ -100,7 +100,17 @@ class Site:
             self.shell(f"systemctl stop keel@{server}")
             shutil.rmtree(self.folder / "lib" / server / "data")
 
+    def forget_ended_units(self):
+        """Another process may have been given such a unit's pid."""
+        for unit in (self.folder / "units").glob("*.pid"):
+            with suppress(OSError):
+                working_folder = Path(f"/proc/{int(unit.read_text())}/cwd").readlink()
+                if working_folder.is_relative_to(self.folder.resolve()):
+                    continue
+            unit.unlink()
+
     def close(self):
+        self.forget_ended_units()
         for host in HOSTS:
             with suppress(OSError):
                 self.cut_power(host)
