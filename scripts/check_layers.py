@@ -33,7 +33,8 @@ def folder_of(path: Path) -> str | None:
 
 def locate(root: Path, includer: Path, name: str) -> Path | None:
     """The file of ours that an include names, relative to the root."""
-    candidates = (Path(os.path.normpath(Path(base, name))) for base in [includer.parent, *INCLUDE_PATHS])
+    bases = [str(includer.parent), *INCLUDE_PATHS]
+    candidates = (Path(os.path.normpath(f"{base}/{name}")) for base in bases)
     return next((path for path in candidates if (root / path).is_file()), None)
 
 
