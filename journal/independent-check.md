@@ -93,7 +93,7 @@ found nothing that breaks one:
 | The controller gives up a joining host whose disk is full | Fewer members | It takes the path that a host that is away already took |
 | The bench keeps a host's converted times in order | A hidden step back in generations | Times now follow the log's own order, which is the true one |
 
-Each run on f3682a0 was made once, and passed; [testing.md](../docs/testing.md#long-runs) has the figures. The independent
+Each run on f3682a0 was made once, and passed; [past-figures.md](past-figures.md#long-runs-of-release-010) has the figures. The independent
 check's 488 faults included 79 storms, and it judged 40 exports. The chaos runs had 1,874 failovers, and these outages
 over 3 s:
 
@@ -116,7 +116,7 @@ promise 5. A drain that passed over slow replicas might have avoided the first.
 The one-minute run then failed once, and was right: its own reading of the guest's counter had exposed
 [a fault in the runner](dirty-tracking.md#a-reader-that-changed-what-it-read). After that fix and the changes to the
 [copy's brake](catch-up.md#a-brake-that-stopped-the-output), a reviewer who wrote none of them ran three new seeds on d938557;
-[testing.md](../docs/testing.md#long-runs) has those figures in place of the ones above. Its VMs are too small to reach the brake, so
+[past-figures.md](past-figures.md#long-runs-of-release-010) has those figures in place of the ones above. Its VMs are too small to reach the brake, so
 the reviewer also crashed a primary during a braked pass and after one, under `keel bench`. Nothing was lost or repeated.
 
 ## After lives and suspects
@@ -229,7 +229,7 @@ The change that lets a replica which is being deleted drop a stale write without
 It is as strict for members. A former member must still be unchanged by the write, and only its refusal is no longer required.
 
 ## Power loss on separate machines
-[testing.md](../docs/testing.md#power-loss-on-separate-machines) has the set-up. This first run was on cb3124f, with 192,427 requests and 180,008 instructions. The cluster came back whole 31 times: 10 after one host
+[past-figures.md](past-figures.md#power-loss-on-separate-machines) has the set-up. This first run was on cb3124f, with 192,427 requests and 180,008 instructions. The cluster came back whole 31 times: 10 after one host
 was cut, 1 after two, 1 after the bank, 9 after all hosts with etcd, and 10 after all those with the bank. The run was made once.
 
 | Question | Options | Chosen |

@@ -187,3 +187,54 @@ ledger runs each had an 8-core virtual machine with ext4. The simulator's
 The chaos runs had outages over 3 s on four occasions. Twice one replica's host had been wiped while another host's disk was
 slowed. Twice every host and lease store member had just crashed, and further hosts crashed or were down as they restarted;
 those took 3.4 s.
+
+## Long runs before release 0.5.0
+
+In each, nothing was duplicated, lost or resent. They shared one busy 32-core machine. The simulator's [seeds](../docs/simulator.md#many-seeds) have their own page.
+
+| Run | Worst outage |
+|---|---|
+| `keel bench --chaos`, for 17 minutes | 4.8 s, when a host froze just after a rebuild had made every replica suspect |
+| The [independent check](../docs/testing.md#the-independent-check) with `--stand-ins`, each kind of fault for 150 s or more, but for the forced recovery | 2.1 s |
+
+## Power loss on separate machines
+
+Killing a process leaves its unsynced writes in the page cache, so this run cut the power of virtual machines. Four hosts had 3 AMD EPYC cores
+each and ext4 on a loop device. Three etcd members shared a fifth machine, the bank had a sixth, and the clients a seventh. Traffic went through
+software tunnels, with round trips of about 2 ms. Each boot emptied the host's files in `/dev/shm`. The run was made once, with 37 cuts.
+
+The [independent check](../docs/testing.md#the-independent-check)'s guests and clients ran throughout, beside [`keel bench`](../docs/bench.md#a-running-cluster) with
+`workloads/power-loss.toml` or a load that overwrites full VMs. They made 124,505 requests and 180,782 instructions.
+**None was lost or repeated, no disk was found damaged, and no VM ran twice.** Promise 5 did not always hold.
+
+| The power was cut | Longest silence of a VM that had its quorums |
+|---|---|
+| On all hosts and etcd, four times during the conversion of data directories that release 0.1.0 had made | 1.6 s after the last start. Four stopped VMs exported the same bytes before and after |
+| On one host | 0.4 s for the benchmark's VMs, and 1.0 s for the check's |
+| On two hosts within a second, on all with etcd, and on all with the bank | 1.7 s |
+| On a host while it was being repaired, on another host, and on all | 2.9 s |
+| On all, four times, with each disk limited to 2,000 operations a second | 1.7 s twice, 3.0 s and **3.1 s** |
+| On one or all while their disks were nearly full, some of them between the two writes of a root | **3.5 to 7.5 s** after three cuts. After the last, three of the four hosts had no room to vote, and **no VM ran until an operator freed room**, 55 s later |
+
+The store now keeps room for votes however often it restarts, which a unit test shows. The run has not been repeated with that.
+The [journal](independent-check.md#power-loss-after-the-rewrites) has the details.
+
+## `scripts/etcd-chaos` before release 0.5.0
+
+| Run, on a loaded 32-core machine with tmpfs | Faults | Failovers | Instructions | Violations | Longest wait, faults included |
+|---|---|---|---|---|---|
+| `--seconds 600 --seed 2` | 234 | 266 | 240,498 | 0 | 7.4 s |
+| `--seconds 600 --seed 3` | 252 | 268 | 240,858 | 0 | 8.7 s |
+| `--seconds 600 --seed 4` | 238 | 255 | 239,775 | 0 | 5.6 s |
+| `--per-s 600`, with the comparison of `last` removed from the outlet | 20 | 25 | 34,625 | 6 swaps decided twice | 5.7 s |
+
+Of eleven more runs without that comparison, ten failed, most of them by a timeout.
+
+With seeds 3 and 4 every VM answered within 2.3 s of a fault's end, or within 3.8 s where etcd and every host had
+to start again. Seed 2 had one unexplained recovery of 7.1 s, while the machine's load was above 50.
+
+## Twenty Java rollouts before release 0.5.0
+
+The command was `python3 -m pytest -s tests/test_java_rollouts.py --rollouts 20 --fault-seed 1`.
+In one such run on a busy 32-core machine, all 186,792 confirmed payments were in the ledger and at the bank once. The 2,188 that the bad releases failed, all on the first VM, were in neither.
+Rolling two changed lines of the 225 MiB root out to both VMs took 130 KiB or less between `keel` and the hosts, counting both directions and TLS.

@@ -16,7 +16,8 @@ from harness import BUILD
 # Only how well the workers are used depends on these.
 LONG_S = 20
 USUAL_S = 4
-BATCH_S = 60
+RUN_S = 60
+LEAD = 1.5
 FILE = Path(__file__).with_name("durations.txt")
 DURATIONS = {name: int(s) for s, name in (line.split(maxsplit=1) for line in FILE.read_text().splitlines())}
 
@@ -39,11 +40,8 @@ def take_own_cores(lane, lanes):
     os.sched_setaffinity(0, cpus[lane % lanes * share:][:share])
 
 
-class Batches(LoadScheduling):
-    """Hands tests out by the time that they take. By number, one worker would get all the longest.
-
-    Short tests go in runs, which share their file's fixtures, and the runs shrink towards the end.
-    """
+class ByTime(LoadScheduling):
+    """Hands tests out by the time that they take. By number, one worker would get all the longest."""
 
     def schedule(self):
         super().schedule()
@@ -51,10 +49,29 @@ class Batches(LoadScheduling):
             self.check_schedule(node)
 
     def _send_tests(self, node, num):
-        if len(self.node2pending[node]) < 2:
-            times = [seconds(self.collection[index]) for index in self.pending]
-            room = min(BATCH_S, sum(times) / len(self.nodes) / 4)
-            super()._send_tests(node, max(1, sum(used <= room for used in accumulate(times))))
+        if self.pending and len(self.node2pending[node]) < 2:
+            chosen = self.next_for(node)
+            self.pending.sort(key=lambda test: (test not in chosen, test))
+            super()._send_tests(node, len(chosen))
+
+    def next_for(self, node):
+        long = sorted(filter(self.is_long, self.pending))
+        short = sorted(set(self.pending).difference(long))
+        left = sum(map(self.seconds, self.pending))
+        # Long tests use the most cores, so only enough workers take them that they end well before the rest.
+        wanted = len(self.nodes) * LEAD * sum(map(self.seconds, long)) / left
+        busy = sum(any(map(self.is_long, self.node2pending[other])) for other in self.nodes if other != node)
+        if busy < wanted or not short:
+            return long[:1]
+        # Short tests go in runs, which share their file's fixtures. The runs shrink towards the end.
+        room = min(RUN_S, left / len(self.nodes) / 4)
+        return short[:max(1, sum(used <= room for used in accumulate(map(self.seconds, short))))]
+
+    def seconds(self, test):
+        return seconds(self.collection[test])
+
+    def is_long(self, test):
+        return self.seconds(test) >= LONG_S
 
 
 class Recorder:
@@ -84,7 +101,7 @@ def pytest_configure(config):
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_make_scheduler(config, log):
-    return Batches(config, log) if config.getoption("dist") == "load" else None
+    return ByTime(config, log) if config.getoption("dist") == "load" else None
 
 
 @pytest.hookimpl(trylast=True)

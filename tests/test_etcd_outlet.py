@@ -15,6 +15,7 @@ from harness.etcd_chaos.run import run
 from keel_client import Client
 
 
+@pytest.mark.alone
 def test_each_instruction_is_decided_once_through_every_fault(start_cluster):
     cluster = start_cluster(etcd_outlet=True)
     record = run(cluster, seconds=0, seed=1, per_s=600, say=print)
