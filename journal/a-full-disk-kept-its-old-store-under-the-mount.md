@@ -1,5 +1,7 @@
 # A full disk kept its old store under the mount
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `disks`, a model. Case: `mount-over-a-full-disk`.
 
 **How it showed.** Three hosts with full disks were given volumes. After a power cut with late mounts, a VM that had confirmed 21 answered 2.

@@ -1,5 +1,7 @@
 # A late mount set the real store aside
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `assumptions`, a model, with `late-mount-sets-the-real-store-aside`.
 
 **How it showed.** Hosts started before their volumes, and made empty stores in the bare folders. When the volumes came, each real store was moved to `set-aside-XXXXXX`, and the VM was gone.

@@ -1,5 +1,7 @@
 # A late volume hid the bare folders' VMs
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 What was left of `late-mount-sets-the-real-store-aside` and `late-mount-sets-aside-a-paused-vm`, which the testers `assumptions` and `frames`, both models, found.
 
 **How it showed.** Hosts ran without their volumes. One VM waited for the volumes, and another was created on the bare folders or went on there. Mounting brought back the first and hid the second,

@@ -1,5 +1,7 @@
 # A mount displaced the live store
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `salvage`, a model, with `late-mount-drops-the-live-store`. The tester `damage`, also a model, read the case of a stranger's store.
 
 **How it showed.** Three hosts were rebooted in turn without their volumes, and each was refilled on its bare folder. When the volumes were mounted, each went over to its stale store, and the VM paused for good.

@@ -1,5 +1,7 @@
 # A returning volume needs room for two stores
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `volumes`, a model. Case: `remount-needs-double-room`. It is open.
 
 **How it shows.** A host has gone on in its bare folder, and its volume is mounted again, over half full. The host stays down until room is freed. If it is restarted meanwhile it starts empty, with its data under the mount.

@@ -1,5 +1,7 @@
 # A second mount moved nothing
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Read out of the code by a tester, a model. It is part of `late-mount-sets-the-real-store-aside`, and was in no release.
 
 **How it showed.** A volume that was mounted late had no room for a replica of the bare folder. The operator unmounted it, made room and mounted it again. The replica stayed hidden, now without a word in the log, and its VM stayed paused.

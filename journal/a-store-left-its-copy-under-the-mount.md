@@ -1,5 +1,7 @@
 # A store left its old copy under the mount
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `volumes`, a model. Case: `late-mount-over-own-copy`.
 
 **How it showed.** Running hosts were given empty volumes, and wrote their files to them. After a power cut the volumes were mounted 2 s late. A VM answered from its old state, and the real stores were set aside.

@@ -1,5 +1,7 @@
 # An unmounted volume kept its old store
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `disks`, a model. Cases: `unmount-then-reboot`, `unmount-remount-late`.
 
 **How it showed.** After `umount -l` under three hosts, they went on in their bare folders. The next boot mounted the volumes, and a VM that had confirmed 21 answered 2.

@@ -1,5 +1,7 @@
 # One refilled VM set a late volume aside
 
+**Superseded:** [a store now has one place](a-store-has-one-place.md), and follows no mount.
+
 Found by the tester `frames`, a model. Case: `late-mount-sets-aside-a-paused-vm`.
 
 ## How it showed

@@ -209,7 +209,8 @@ class OwnDisk:
 
     def __init__(self, cluster, host):
         script = Path(cluster.servers[host]["data"]).parent / "run"
-        mounting = "exec unshare --mount sh -ec 'mount -t tmpfs -o size=4g keel data; exec \"$@\"' - keeld"
+        mounting = ("exec unshare --mount sh -ec 'mount -t tmpfs -o size=4g keel data; "
+                    "keeld init-disk --config keeld.toml; exec \"$@\"' - keeld")
         script.write_text(script.read_text().replace("exec keeld", mounting))
         cluster.dev("restart", host)
         cluster.get("/readyz", via=[host])

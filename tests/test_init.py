@@ -3,6 +3,7 @@
 import os
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -26,6 +27,8 @@ def init(folder, text):
 def start_server():
     with ExitStack() as servers:
         def start(server):
+            if (config := Path(server["folder"]) / "keeld.toml").exists():
+                subprocess.run([BUILD / "bin/keeld", "init-disk", "--config", config], check=True)
             process = servers.enter_context(subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", server["folder"] + "/run"], stderr=subprocess.DEVNULL,
                 env=os.environ | {"PATH": f"{BUILD}/bin:{os.environ['PATH']}"}))

@@ -75,8 +75,10 @@ def test_a_disk_that_goes_back_under_a_host_that_stays_up_is_not_vouched_for(clu
         crashed_ns = cluster.dev("kill", "h1")["time_ns"]
         killed = cluster.dev("kill", "h2", only_daemon=True)["fault"]
         data = cluster.directory / "servers/h2/data"
-        data.rename(cluster.directory / f"snapshots/{snapshot}/newer")
-        (cluster.directory / f"snapshots/{snapshot}/h2").rename(data)
+        for file in data.iterdir():  # In place, as a snapshot of its block device would be put back.
+            file.unlink()
+        for file in (cluster.directory / f"snapshots/{snapshot}/h2").iterdir():
+            file.rename(data / file.name)
         cluster.dev("heal", killed, cut)
         load.assert_unanswered(crashed_ns, WATCH_S)
         assert_paused_for(cluster, "h1", via="h3")
@@ -98,10 +100,10 @@ def test_a_disk_from_before_a_failover_forgets_no_promise(cluster):
         cluster.dev("heal")
 
 
-def undo_a_reply_on_two_disks(cluster, away=("h3",), after_s=0):
+def undo_a_reply_on_two_disks(cluster, after_s):
     """Returns that reply."""
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
-    cluster.dev("kill", *away)
+    cluster.dev("kill", "h3")
     cluster.send("vm", "count")
     snapshots = {host: cluster.dev("snapshot", host)["snapshot"] for host in ("h1", "h2")}
     confirmed = cluster.send("vm", "count")
@@ -185,12 +187,20 @@ def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluste
         assert not cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True), "h1 was given up"
 
 
-@open_bug("two disks go back unnoticed while the third is behind, before the lease store has heard")
-def test_two_old_disks_and_a_laggard_do_not_undo_a_reply(start_cluster):
+def test_two_disks_that_go_back_unseen_pay_nothing_twice(start_cluster):
+    """With the lease store down too, only the bank can show that this was no power cut."""
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
-    confirmed = undo_a_reply_on_two_disks(cluster, away=("h3", "lease-store"))
-    with contextlib.suppress(TimeoutError):  # To stay paused is right too.
-        assert cluster.send("vm", "count", timeout=WATCH_S) != confirmed
+    cluster.create_vm("vm", hosts=["h1", "h2", "h3"])
+    cluster.dev("kill", "h3", "lease-store")
+    assert cluster.send("vm", "settle first paid") == "settled 1"
+    snapshot = cluster.dev("snapshot", "h1", "h2")["snapshot"]
+    assert cluster.send("vm", "settle second paid") == "settled 2"
+    cluster.dev("kill", "h1", "h2", restore=snapshot)
+    cluster.dev("heal")
+    cluster.wait_for_vm("vm", lambda vm: vm["state"] == "halted")
+    with contextlib.suppress(TimeoutError):
+        assert cluster.call("PUT", "/v1/vms/vm/inbox/again/1", b"settle second paid", timeout=1).status != 200
+    assert [entry["number"] for entry in cluster.audit() if entry["kind"] in ("applied", "resent")] == [1, 2]
 
 
 def test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed(start_cluster):

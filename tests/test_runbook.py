@@ -41,7 +41,8 @@ class Site:
 
     def start(self):
         self.shell("keel init cluster.toml --dir prod\n"
-                   "for s in $members bank $hosts; do install_folder $s; systemctl start keel@$s; done")
+                   "for s in $members bank $hosts; do install_folder $s; systemctl start keel@$s; done\n"
+                   "for host in $hosts; do keeld init-disk --config /etc/keel/$host/keeld.toml; done")
         servers = [{"name": host, "kind": "host", "address": f"127.0.8.{host[1:]}:7401",
                     "events": self.folder / "lib" / host / "log/events.jsonl"} for host in HOSTS]
         servers.append({"name": "bank", "kind": "bank", "address": "127.0.8.20:7500"})
@@ -370,11 +371,29 @@ def test_encrypting_a_machine_that_is_in_use(site):
     with Teller(site.cluster, "teller") as teller:
         for server in ("h1", "lease1"):
             site.shell(block.replace("/var/lib/keel", f"/var/lib/keel/{server}"))
+        assert len(site.cluster.events(kind="disk_renewed", host="h1")) == 1  # When it was empty.
         teller.wait_for_progress()
     assert site.cluster.keel("audit", all=True)["actions"][:len(before)] == before
     assert site.shell("etcd_at lease1 member list") == member
     assert not list((site.folder / "lib").glob("*.plain"))
     assert undisturbed(site.cluster, teller)
+
+
+def test_moving_a_store_and_replacing_a_disk(site):
+    cluster = site.cluster
+    (site.folder / "lib/fast").mkdir()
+    with Teller(cluster, "teller") as teller:
+        site.follow("Moving a store")
+        assert list((site.folder / "lib/fast/h1").glob("key-*"))
+        assert len(cluster.events(kind="disk_renewed", host="h1")) == 1  # When it was empty.
+
+        site.shell("systemctl stop keel@h1; rm /var/lib/keel/h1/data; systemctl start keel@h1")
+        wait_for(lambda: "has no store" in (site.folder / "units/keel@h1.log").read_text(), "h1 to wait")
+        site.follow("A host waits for its store")
+        wait_for(lambda: cluster.events(kind="disk_renewed", host="h1")[1:], "h1 to use its new store")
+        cluster.wait_until_protected("teller")
+        teller.wait_for_progress()
+    assert undisturbed(cluster, teller)
 
 
 RESTART_HOSTS = ("for h in {0}; do systemctl stop keel@$h & done; wait\n"

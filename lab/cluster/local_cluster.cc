@@ -103,7 +103,10 @@ bool LocalCluster::State::answers(const Server& server, const char* host_route) 
 Result<> LocalCluster::State::await(const Server& server, const char* host_route) {
   for (Time limit = Time::clock::now() + kStartTimeout; !answers(server, host_route);) {
     std::unique_lock lock(mutex);
-    if (servers.at(server.name)->status().state != ServerState::up || Time::clock::now() > limit) {
+    const LocalServer& local = *servers.at(server.name);
+    const bool waits = !local.awaited_store().empty();
+    if (waits && std::string_view(host_route) == "/healthz") return {};  // It runs, which is all that asks.
+    if (waits || local.status().state != ServerState::up || Time::clock::now() > limit) {
       std::string log = read_text(server.log);
       return fail(Errc::io, "{} did not start. {} ends with:\n{}", server.name, server.log.string(),
                   log.substr(log.size() - std::min(log.size(), kLogTail)));
@@ -217,6 +220,11 @@ Result<ServerStatus> LocalCluster::status(std::string_view name) const {
   std::lock_guard lock(state_->mutex);
   KEEL_TRY(state_->check_names({std::string(name)}));
   return state_->servers.find(name)->second->status();
+}
+
+std::string LocalCluster::awaited_store(const std::string& name) const {
+  std::lock_guard lock(state_->mutex);
+  return state_->servers.contains(name) ? state_->servers.at(name)->awaited_store() : "";
 }
 
 Result<std::string> LocalCluster::lease_leader() const {

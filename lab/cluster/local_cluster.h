@@ -102,7 +102,8 @@ class LocalCluster {
   TlsFiles operator_credentials() const;
 
   Result<ServerStatus> status(std::string_view name) const;
-  Result<std::string> lease_leader() const;  // A member's name.
+  std::string awaited_store(const std::string& name) const;  // Why that host waits, if it does.
+  Result<std::string> lease_leader() const;                  // A member's name.
   Usage usage() const;
 
   // Whether this machine can inject such a fault. It ignores the targets, so it can be asked in advance.

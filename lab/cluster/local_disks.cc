@@ -95,7 +95,8 @@ Result<> LocalCluster::State::make_clone(Clone& clone) {
   KEEL_TRY(write_clone(plan, clone.host, *place));
   auto server = LocalServer::create(*place, options, plan.isolated);
   if (!server) return pass_on(server);
-  KEEL_TRY((*server)->replace_disk(clone.disk ? snapshot_path(*clone.disk) / clone.host : "", trash));
+  KEEL_TRY((*server)->clone_disk(*servers.at(clone.host),
+                                 clone.disk ? snapshot_path(*clone.disk) / clone.host : "", trash));
   if (clone.disk) KEEL_TRY(trash.throw_away(snapshot_path(*clone.disk)));
   clone.name = place->name;
   servers[clone.name] = std::move(*server);

@@ -1,14 +1,18 @@
 #include "cluster/local_server.h"
 
+#include <boost/algorithm/string/trim.hpp>
 #include <csignal>
 #include <thread>
 
 #include "base/bytes.h"
+#include "client/json.h"
+#include "cluster/host_disk.h"
 #include "cluster/mirror.h"
 #include "cluster/usage.h"
 #include "protocol/timing.h"
 #include "setup/files.h"
 #include "setup/init.h"
+#include "storage/placed_folder.h"
 
 namespace keel::cluster {
 namespace {
@@ -121,11 +125,13 @@ Result<> LocalServer::start() {
   process_.reset();                                   // Its ports and locks are free only once it has gone.
   if (off_) drop_memory(server_.data.parent_path());  // Its last system call may have made the file anew.
   if (exists(file(kNextDisk))) KEEL_TRY(move_file(file(kNextDisk), server_.data));
+  if (runs_keeld(server_.kind)) KEEL_TRY(prepare_disk(server_.data, std::exchange(to_adopt_, false)));
   Command command = command_;
   if (exists(file(kLostDisk)) && !exists(server_.data / "member" / "wal")) {
     fs::remove_all(server_.data);
     command.arguments.front() = file("rejoin");
   }
+  logged_before_ = exists(server_.log) ? file_size(server_.log) : 0;
   auto started = Process::start(command, server_.log);
   if (!started) return pass_on(started);
   process_ = std::move(*started);
@@ -185,8 +191,25 @@ Result<> LocalServer::delay_syncs(double mib_per_s) {
 Result<> LocalServer::replace_disk(const fs::path& copy, Trash& trash) {
   KEEL_TRY(trash.throw_away(server_.data));
   KEEL_TRY(trash.throw_away(file(kNextDisk)));
+  if (copy.empty() || fs::is_empty(copy)) {
+    wiped_ = true;
+    to_adopt_ = false;
+    return {};
+  }
+  if (runs_keeld(server_.kind)) KEEL_TRY(pass_for_block_copy(copy, copy));
+  to_adopt_ = wiped_;  // The copy may be of a place that the host has disowned since.
   // It goes into place at the next start, since the killed process may still be finishing a system call.
-  return copy.empty() ? Result<>() : move_file(copy, file(kNextDisk));
+  return move_file(copy, file(kNextDisk));
+}
+
+Result<> LocalServer::clone_disk(const LocalServer& host, const fs::path& copy, Trash& trash) {
+  KEEL_TRY(trash.throw_away(server_.data));
+  KEEL_TRY(copy.empty() ? make_directory(server_.data) : move_file(copy, server_.data));
+  KEEL_TRY(pass_for_block_copy(server_.data, server_.data));
+  KEEL_TRY(pass_for_block_copy(server_.data,
+                               exists(host.file(kNextDisk)) ? host.file(kNextDisk) : host.server_.data));
+  if (fs::is_empty(server_.data)) fs::remove(server_.data);
+  return {};
 }
 
 Result<> LocalServer::set_rejoining(bool rejoining) {
@@ -216,6 +239,16 @@ ServerStatus LocalServer::status() const {
     return {yielded ? ServerState::yielded : ServerState::exited};
   }
   return {freeze_ == Freeze::none ? ServerState::up : ServerState::paused, process_->pid()};
+}
+
+std::string LocalServer::awaited_store() const {
+  if (!runs_keeld(server_.kind) || status().state != ServerState::up) return "";
+  const std::string log = boost::trim_right_copy(read_text(server_.log));
+  const size_t last_line = log.rfind('\n') + 1;
+  const Json line = parse_json(std::string_view(log).substr(last_line)).value_or(Json());
+  const std::string message =
+      line.is_object() && last_line >= logged_before_ ? line.value("message", "") : "";
+  return message.starts_with(storage::kAwaitsStore) ? message : "";
 }
 
 Usage LocalServer::usage() const {

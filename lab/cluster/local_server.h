@@ -26,6 +26,8 @@ class LocalServer {
 
   // While it is down. An empty path leaves the disk empty; otherwise that copy is moved into place.
   Result<> replace_disk(const std::filesystem::path& copy, Trash& trash);
+  // The same for a clone that has yet to start. Its disk is in the place that `host` has.
+  Result<> clone_disk(const LocalServer& host, const std::filesystem::path& copy, Trash& trash);
   // For a lease store member with an empty disk: whether it starts by joining the others, or founds a store.
   Result<> set_rejoining(bool rejoining);
   // For a lease store member that is down. `label` tells this restore from all others.
@@ -34,6 +36,8 @@ class LocalServer {
   Result<> copy_disk(const std::filesystem::path& copy) const;
 
   ServerStatus status() const;
+  // The daemon's reason, while a host waits for its store. Otherwise empty.
+  std::string awaited_store() const;
   Usage usage() const;
 
  private:
@@ -50,8 +54,11 @@ class LocalServer {
   std::unique_ptr<DiskQueue, DiskQueue::Unmap> disk_queue_;
   std::unique_ptr<Process> process_;  // Kept after a crash, since waiting for a large process to go is slow.
   std::unique_ptr<Process> tracer_;
+  size_t logged_before_ = 0;  // The length of the log at the last start.
   bool down_ = true;
-  bool off_ = true;  // The whole machine is down.
+  bool off_ = true;     // The whole machine is down.
+  bool wiped_ = false;  // At any time.
+  bool to_adopt_ = false;
   Freeze freeze_ = Freeze::none;
   std::optional<double> disk_mib_per_s_;
   Usage spent_;  // By earlier processes.

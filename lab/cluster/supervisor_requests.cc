@@ -55,7 +55,7 @@ Json describe(const LocalCluster& cluster, const Server& server) {
           {"rack", server.rack},
           {"address", to_string(Address{server.address, server.port})},
           {"state", status.state},
-          {"reason", ended ? last_line(server) : ""},
+          {"reason", ended ? last_line(server) : cluster.awaited_store(server.name)},
           {"pid", status.pid},
           {"data", server.data},
           {"log", server.log},

@@ -49,7 +49,9 @@ Result<> init(const Cli& cli, const InitOptions& options) {
   for (const auto& host : spec->hosts) list(host.name, host.api);
   std::string profile = options.directory / cluster::kProfileFile;
   cli.print({{"profile", profile}, {"servers", servers}},
-            text + fmt::format("The operator's profile: {}\n", profile));
+            text + fmt::format("Each new host then waits for `keeld init-disk --config FOLDER/keeld.toml`.\n"
+                               "The operator's profile: {}\n",
+                               profile));
   return {};
 }
 

@@ -99,15 +99,15 @@ struct Lasting {
   const Tls& tls;
   OutletTrust outlet_trust;
   fs::path runner;
-  std::shared_ptr<storage::DataFolder> folder;
   Metrics metrics;  // Or no alert would ever see the event that ended a life.
 };
 
 // One life of the host.
 class Daemon : Observer {
  public:
-  explicit Daemon(Lasting& lasting)
+  Daemon(Lasting& lasting, const storage::PlacedFolder& folder)
       : lasting_(lasting),
+        folder_(folder),
         config_(lasting.config),
         tls_(lasting.tls),
         metrics_(lasting.metrics),
@@ -130,7 +130,7 @@ class Daemon : Observer {
     await_signal();
     tick();
     core_.run();
-    return ended_.map([this] { return disk_failed_ ? Ending::disk_failed : Ending::stopped; });
+    return ended_.map([this] { return ending_; });
   }
 
  private:
@@ -138,11 +138,15 @@ class Daemon : Observer {
 
   Result<> open_disk() {
     auto opened = open_threaded_store(
-        lasting_.folder, core_.executor(),
-        {.settings = {.least = config_.log_mib * MiB, .owner = config_.name.value},
+        folder_.files(), core_.executor(),
+        {.settings = {.least = config_.log_mib * MiB},
          .scrub_bytes_per_s = config_.scrub_mib_per_s * MiB,
          .on_failure = [this](const std::string& why) { on_disk_failure(why); },
          .on_corrupt = [this](VmId vm, const std::string& why) { node_->replica_damaged(vm, why); }});
+    if (!opened && opened.error().code == Errc::busy) {
+      return reword(opened.error(), "{}. Make room on the volume, and delete any copy of the store there",
+                    opened.error().message);
+    }
     if (!opened) return pass_on(opened);
     store_ = std::move(opened->store);
     recovered_ = std::move(opened->recovered);
@@ -152,9 +156,14 @@ class Daemon : Observer {
 
   void on_disk_failure(const std::string& why) {
     spdlog::error("the disk is out of service: {}", why);
-    disk_failed_ = true;
+    ending_ = Ending::disk_failed;
     node_->disk_failed(why);
     restart_when_ready();
+  }
+
+  void on_disowned() {
+    ending_ = Ending::disowned;
+    core_.stop();
   }
 
   // Until the disk takes writes again the host stays up, to say what is wrong. The Node hands over its VMs
@@ -162,7 +171,7 @@ class Daemon : Observer {
   void restart_when_ready() {
     prober_.after(kProbeEvery, [this] {
       run_soon(files_.executor(), [this] {
-        run_soon(core_.executor(), [this, takes_writes = lasting_.folder->probe().has_value()] {
+        run_soon(core_.executor(), [this, takes_writes = folder_.files()->probe().has_value()] {
           if (phase_ != Phase::serving) return;
           const auto works = [this](const VmStatus& vm) { return has_two_backups(vm, config_.name); };
           if (!takes_writes || std::ranges::any_of(node_->report().vms, works)) return restart_when_ready();
@@ -279,7 +288,9 @@ class Daemon : Observer {
                              .copy_bytes_per_s = config_.copy_mib_per_s * MiB,
                              .most_replicas = self.most_replicas,
                              .address = self.peer_address,
-                             .probe = std::bind_front(&Daemon::look_for_rival, this)},
+                             .probe = std::bind_front(&Daemon::look_for_rival, this),
+                             .place = folder_.place(),
+                             .on_disowned = std::bind_front(&Daemon::on_disowned, this)},
                   ports, std::move(recovered_));
     const std::chrono::duration<double> repair_after(config_.repair_after_s);
     control_.emplace(ControlConfig{.self = self,
@@ -394,6 +405,7 @@ class Daemon : Observer {
   void service_failed(ServiceError error) override { metrics_.service_failed(error); }
 
   Lasting& lasting_;
+  const storage::PlacedFolder& folder_;
   const HostConfig& config_;
   const Tls tls_;
   Metrics& metrics_;
@@ -419,7 +431,7 @@ class Daemon : Observer {
   Time phase_ends_;
   Time asked_to_stop_at_ = kLongAgo;
   Result<> ended_;
-  bool disk_failed_ = false;
+  Ending ending_ = Ending::stopped;
 
   std::unique_ptr<EventLog> events_;
   std::unique_ptr<storage::DiskStore> store_;
@@ -447,12 +459,10 @@ class Daemon : Observer {
 Result<> run_daemon(const HostConfig& config, const Tls& tls) {
   const Result<fs::path> runner = pin_runner();
   if (!runner) return pass_on(runner);
-  const auto folder = storage::DataFolder::at(config.data_dir, config.name.value);
-  if (!folder) return pass_on(folder);
   const Result<OutletTrust> outlet_trust = load_outlet_trust(config);
   if (!outlet_trust) return pass_on(outlet_trust);
-  Lasting lasting{config, tls, *outlet_trust, *runner, *folder};
-  return live(**folder, [&] { return Daemon(lasting).run(); });
+  Lasting lasting{config, tls, *outlet_trust, *runner};
+  return live(config, [&](const storage::PlacedFolder& folder) { return Daemon(lasting, folder).run(); });
 }
 
 }  // namespace keel::host

@@ -10,7 +10,7 @@
 namespace keel::host {
 
 // Runs until SIGTERM or SIGINT, and then until its VMs are handed over and open requests answered. If its
-// disk fails, it starts anew within the process (lives.h).
+// disk fails, it starts anew within the process, and without its store it waits (lives.h).
 Result<> run_daemon(const HostConfig& config, const Tls& tls);
 
 }  // namespace keel::host

@@ -36,21 +36,49 @@ class StopRequest {
   bool came_ = false;
 };
 
-// A life cannot end while one of its threads waits for a stalled disk. So this ends the process if a stop
-// takes too long, which is no worse than a crash unless files are yet to be written back.
-class StopLimit {
+// Holds the store's folder from one life to the next.
+//
+// A life cannot end while one of its threads waits for a stalled disk. So this also ends the process if a
+// stop takes too long, which is no worse than a crash unless files are yet to be written back.
+class Keeper {
  public:
-  explicit StopLimit(storage::DataFolder& folder) : folder_(folder) {
+  explicit Keeper(const HostConfig& config) : config_(config) {
     stopping_.async_wait([this](const auto&, int) { end_after(kLongestStop); });
     thread_ = std::jthread([this] { context_.run(); });
   }
-  ~StopLimit() { context_.stop(); }
+  ~Keeper() { context_.stop(); }
 
-  Result<> mend() {
+  const std::optional<storage::PlacedFolder>& folder() const { return folder_; }
+  bool has_only_copy() const { return folder_ && folder_->files()->has_only_copy(); }
+
+  // Takes the folder that the path now leads to, unless it holds one.
+  Result<> find() {
+    if (folder_) return {};
+    auto found = storage::PlacedFolder::open(config_.data_dir, config_.name);
+    if (!found) return pass_on(found);
+    if (found->place() == disowned_) {
+      return fail(Errc::not_found,
+                  "{} is not where this host last kept its store. Mount that volume; or, to give that store "
+                  "up, run `keeld adopt-disk --config FILE`",
+                  config_.data_dir.native());
+    }
     const std::lock_guard lock(mending_);
-    return folder_.mend().map([](const std::string& done) {
-      if (!done.empty()) spdlog::warn("{}", done);
-    });
+    folder_ = std::move(*found);
+    return {};
+  }
+
+  void disown() { disowned_ = folder_->place(); }
+
+  // It lets go of a folder that no life can use, so that a volume can be released or the folder adopted.
+  Result<> mend() {
+    if (!folder_) return {};
+    const std::lock_guard lock(mending_);
+    const Result<std::string> done = folder_->mend();
+    if (done && !done->empty()) spdlog::warn("{}", *done);
+    const bool useless = folder_->files()->astray() || folder_->place() == disowned_;
+    if (!useless || has_only_copy()) return done.map([](const std::string&) {});
+    folder_.reset();
+    return {};
   }
 
  private:
@@ -58,12 +86,14 @@ class StopLimit {
     timer_.expires_after(delay);
     timer_.async_wait([this](const auto&) {
       const std::unique_lock lock(mending_, std::try_to_lock);
-      if (lock && !folder_.has_only_copy()) std::_Exit(EXIT_FAILURE);
+      if (lock && !has_only_copy()) std::_Exit(EXIT_FAILURE);
       end_after(kLongestStop);
     });
   }
 
-  storage::DataFolder& folder_;
+  const HostConfig& config_;
+  std::optional<storage::PlacedFolder> folder_;  // It changes only under the lock.
+  std::optional<Place> disowned_;
   std::mutex mending_;
   boost::asio::io_context context_{1};
   boost::asio::signal_set stopping_{context_, SIGTERM, SIGINT};
@@ -71,25 +101,42 @@ class StopLimit {
   std::jthread thread_;
 };
 
+// False if the daemon is asked to stop first.
+// It listens to nobody meanwhile: clients go round a host that is down sooner than round one that refuses.
+bool await_store(Keeper& keeper, StopRequest& stop) {
+  std::string said;
+  for (Result<> found; !(found = keeper.find());) {
+    if (std::exchange(said, found.error().message) != found.error().message)
+      spdlog::error("{}{}", storage::kAwaitsStore, said);
+    if (stop.comes_within(kTryAgain)) return false;
+  }
+  return true;
+}
+
 bool may_pass(const Error& error) {
   return error.code != Errc::fenced && error.code != Errc::conflict && error.code != Errc::invalid;
 }
 
 }  // namespace
 
-Result<> live(storage::DataFolder& folder, const std::function<Result<Ending>()>& life) {
+Result<> live(const HostConfig& config, const RunLife& life) {
   StopRequest stop;
-  StopLimit limit(folder);
-  Result<Ending> ended = life();
-  for (bool again = ended == Ending::disk_failed; again && !stop.comes_within(ended ? 0s : kTryAgain);) {
-    spdlog::info("opening the disk again");
-    ended = limit.mend().and_then(life);
-    again = ended ? *ended == Ending::disk_failed : may_pass(ended.error());
+  Keeper keeper(config);
+  const auto next_life = [&] { return await_store(keeper, stop) ? life(*keeper.folder()) : Ending::stopped; };
+  if (Result<> found = keeper.find(); !found && found.error().code != Errc::not_found) return found;
+  Result<Ending> ended = next_life();
+  for (bool again = ended && *ended != Ending::stopped; again;) {
+    if (ended == Ending::disowned) keeper.disown();
+    if (stop.comes_within(ended ? 0s : kTryAgain)) break;
+    if (ended != Ending::disowned) spdlog::info("opening the disk again");
+    ended = keeper.mend().and_then(next_life);
+    again = ended ? *ended != Ending::stopped : may_pass(ended.error());
     if (again && !ended) spdlog::error("{}", ended.error().message);
   }
   // Files that vanished in the last moment would go with the process.
-  Result<> left = folder.check().or_else([&](const Error&) { return limit.mend(); });
-  for (; !left && folder.has_only_copy(); left = limit.mend()) {
+  Result<> left;
+  if (keeper.folder() && !keeper.folder()->files()->check()) left = keeper.mend();
+  for (; !left && keeper.has_only_copy(); left = keeper.mend()) {
     spdlog::error("not exiting, since this process has the only copy of deleted files: {}",
                   left.error().message);
     std::this_thread::sleep_for(kTryAgain);

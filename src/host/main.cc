@@ -1,8 +1,10 @@
+#include <grp.h>
 #include <spdlog/async.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -16,6 +18,7 @@
 #include "net/descriptors.h"
 #include "os/scheduling.h"
 #include "os/standard_streams.h"
+#include "storage/placed_folder.h"
 #include "vm/machines.h"
 
 // Read by jemalloc. The thread gives back what a burst left behind, even if the threads that used it now
@@ -74,6 +77,25 @@ int run_gate(keel::host::GateCommands& gate) {
   return ran ? exit_code : complain(ran.error(), exit_code);
 }
 
+// The daemon could not open files that root had made. Its user owns its configuration.
+keel::Result<> become_owner_of(const std::string& file) {
+  struct stat status {};
+  if (geteuid() != 0 || stat(file.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  if (setgroups(0, nullptr) == 0 && setgid(status.st_gid) == 0 && setuid(status.st_uid) == 0) return {};
+  return keel::fail(keel::Errc::io, "cannot become the owner of {}: {}", file, std::strerror(errno));
+}
+
+int run_disk_step(const std::string& file, decltype(keel::storage::init_place) step) {
+  using namespace keel;
+  const Result<HostConfig> config = load_host_config(file);
+  if (!config) return complain(config.error(), kBadConfiguration);
+  const Result<> done = become_owner_of(file).and_then([&] { return step(config->data_dir, config->name); });
+  if (!done) return complain(done.error(), EXIT_FAILURE);
+  fmt::print("{} keeps its store in {} once its daemon runs there. Any earlier place is then disowned.\n",
+             config->name, config->data_dir.native());
+  return EXIT_SUCCESS;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -89,6 +111,10 @@ int main(int argc, char** argv) {
   app.add_flag("--supervise", supervised,
                "Run the daemon as a child, and tell the other hosts when it has ended");
   host::GateCommands gate(app);
+  const CLI::App* init = app.add_subcommand("init-disk", "Make an empty store in data_dir")->fallthrough();
+  const CLI::App* adopt =
+      app.add_subcommand("adopt-disk", "Use the store that was copied or put back to data_dir")
+          ->fallthrough();
   try {
     app.parse(argc, argv);
     if (!gate.chosen() && app.count("--config") == 0) throw CLI::RequiredError("--config");
@@ -97,6 +123,8 @@ int main(int argc, char** argv) {
   }
 
   if (gate.chosen()) return run_gate(gate);
+  if (*init && !check_only) return run_disk_step(file, storage::init_place);
+  if (*adopt && !check_only) return run_disk_step(file, storage::adopt_place);
   if (supervised && !check_only && std::getenv(host::kSupervisorVariable) == nullptr) {
     const Result<int> ended = host::supervise(argv);
     return ended ? *ended : complain(ended.error(), EXIT_FAILURE);

@@ -1,6 +1,6 @@
 keel_library(keel_protocol
   SOURCES wire/checkpoint.cc records/directory.cc flow/path.cc records/life_record.cc flow/link.cc records/guarded_store.cc records/quorum.cc records/record.cc records/salvage.cc wire/status.cc
-          records/stored_json.cc wire/version.cc wire/wire.cc
+          records/place.cc records/stored_json.cc wire/version.cc wire/wire.cc
           replica/copier.cc replica/feeder.cc replica/log.cc replica/replica.cc replica/replica_copy.cc
           replica/mender.cc replica/replica_damage.cc replica/replica_log.cc replica/replica_snapshots.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
@@ -18,5 +18,6 @@ keel_library(keel_protocol
 keel_test(protocol_test
   SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
+          records/place_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

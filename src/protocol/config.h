@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "protocol/records/place.h"
 
 namespace keel {
 
@@ -15,6 +16,9 @@ struct NodeConfig {
   std::string address;                    // Where it listens to other hosts.
   // Whether a daemon answers at another address under this host's name. It takes a second at most.
   std::function<void(const std::string& address, std::function<void(bool answers)> done)> probe;
+  Place place;  // Where its store lies.
+  // The host's record names another place, so this Node will never vote.
+  std::function<void()> on_disowned = [] {};
 };
 
 }  // namespace keel

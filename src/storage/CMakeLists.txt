@@ -18,7 +18,8 @@ keel_library(keel_storage_core
   DEPS keel_protocol keel_storage_messages OpenSSL::Crypto)
 
 keel_library(keel_storage
-  SOURCES data_folder.cc directory.cc dump.cc posix_file_system.cc thread_workers.cc transplant.cc watched_file.cc
+  SOURCES data_folder.cc directory.cc dump.cc place_file.cc placed_folder.cc posix_file_system.cc thread_workers.cc
+          watched_file.cc
   DEPS keel_storage_core nlohmann_json::nlohmann_json Threads::Threads)
 
 keel_library(keel_storage_fake
@@ -28,7 +29,7 @@ keel_library(keel_storage_fake
 keel_test(storage_test
   SOURCES crash_test.cc data_folder_test.cc directory_test.cc disk_store_test.cc
           format_1/migration_test.cc recovery_test.cc segments/vault_test.cc segments/write_size_test.cc test_host.cc
-          segments/exporter_test.cc unreadable_test.cc
+          placed_folder_test.cc segments/exporter_test.cc unreadable_test.cc
   DEPS keel_storage keel_storage_fake)
 
 keel_fuzzer(storage_recovery_fuzz

@@ -8,9 +8,8 @@
 
 #include "base/changes.h"
 #include "storage/disk_store.h"
+#include "storage/place_file.h"
 #include "storage/posix_file_system.h"
-#include "storage/segments/survey.h"
-#include "storage/transplant.h"
 #include "storage/try.h"
 
 namespace keel::storage {
@@ -27,10 +26,6 @@ constexpr Duration kLongestPassingError = 1min;
 // least two: a page and its sum, or a frame and the mark.
 constexpr size_t kSamplesOfAnotherWriter = 2;
 
-std::string path_of_descriptor(const File& file) {
-  return fmt::format("/proc/self/fd/{}", file.descriptor());
-}
-
 struct stat status_of(const File& file) {
   struct stat status {};
   status.st_nlink = 1;  // If it cannot be told, nothing is punched out of it.
@@ -40,40 +35,7 @@ struct stat status_of(const File& file) {
 
 bool is_deleted(const File& file) { return status_of(file).st_nlink == 0; }
 
-// Keys have numbers in their names, as have the logs and images of format 1. The files of an empty store do
-// not.
-bool is_of_a_replica(const std::string& name) {
-  return is_store_file(name) && name.find_first_of("0123456789") != std::string::npos;
-}
-
-Result<segments::Survey> look_into(FileSystem& files) {
-  return segments::survey(files, segments::Settings().segment);
-}
-
-using Replicas = std::map<VmId, DataFolder::Progress>;
-
-Replicas stamped_replicas(const segments::Survey& store) {
-  Replicas vms;
-  for (const auto& [vm, replica] : store.contents.catalog.replicas) {
-    const ReplicaMeta& meta = replica.meta;
-    if (meta.stamp) vms[vm] = {{meta.stamp, meta.copying_over.value_or(replica.last())}, meta.name};
-  }
-  return vms;
-}
-
-Replicas stamped_replicas_in(FileSystem& files) {
-  return look_into(files).map(stamped_replicas).value_or(Replicas{});
-}
-
-// Those that `others` lack, or have less of.
-std::set<VmId> fresher(const Replicas& some, const Replicas& others) {
-  std::set<VmId> vms;
-  for (const auto& [vm, progress] : some) {
-    const auto other = others.find(vm);
-    if (other == others.end() || other->second.log < progress.log) vms.insert(vm);
-  }
-  return vms;
-}
+bool is_ours(const std::string& name) { return name == kPlaceName || is_store_file(name); }
 
 // Keeps holes. `on_copied` hears how far it has come. Errc::corrupt if it is the source that fails. Unless
 // `every_block` is needed, one that cannot be read becomes zeros.
@@ -105,7 +67,7 @@ Result<> copy_contents(File& from, File& to, bool every_block,
 
 // The store may have it open only for reading.
 Result<> punch_out(const File& file, uint64_t end) {
-  const std::string path = path_of_descriptor(file);
+  const std::string path = path_of_descriptor(file.descriptor());
   const int writable = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
   if (writable < 0) return os_error(Errc::io, "open", path);
   Result<> punched;
@@ -132,37 +94,10 @@ Result<fs::path> move_aside(const fs::path& folder, const std::vector<std::strin
   return aside;
 }
 
-// For a full disk, where the directory cannot grow. The files that hold nothing of a replica's own make room
-// in it for the longer names.
-Result<> rename_in_place(const fs::path& folder, const std::vector<std::string>& names) {
-  for (const std::string& name : names) {
-    if (name == "acknowledged" || name.starts_with("snapshot-")) unlink((folder / name).c_str());
-  }
-  for (const std::string& name : names) {
-    std::string unused = "_" + name;
-    for (std::error_code error; fs::exists(folder / unused, error);) unused.insert(0, 1, '_');
-    if (std::rename((folder / name).c_str(), (folder / unused).c_str()) != 0 && errno != ENOENT)
-      return os_error(Errc::io, "rename", name);
-  }
-  return {};
-}
-
-fs::path path_of_directory(DIR& directory) { return fmt::format("/proc/self/fd/{}", dirfd(&directory)); }
-
-// Hides these files from any start, durably, and says where they are. They are not deleted, since the place
-// of the other copy may not outlast a reboot.
-Result<std::string> retire(DIR& directory, const std::vector<std::string>& names) {
-  const fs::path folder = path_of_directory(directory);
-  const auto aside = move_aside(folder, names);
-  if (!aside) KEEL_TRY(rename_in_place(folder, names));
-  if (fsync(dirfd(&directory)) != 0) return os_error(Errc::io, "sync", folder);
-  return aside ? "in " + aside->filename().native() : "named _*";
-}
-
 }  // namespace
 
-Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path, std::string owner) {
-  const std::shared_ptr<DataFolder> folder(new DataFolder(path, std::move(owner)));
+Result<std::shared_ptr<DataFolder>> DataFolder::at(const fs::path& path) {
+  const std::shared_ptr<DataFolder> folder(new DataFolder(path));
   KEEL_TRY(folder->enter());
   KEEL_TRY(folder->hold_all());
   return folder;
@@ -172,7 +107,7 @@ Result<> DataFolder::hold_all() {
   const auto names = list();
   KEEL_TRY(names);
   for (const std::string& name : *names) {
-    if (is_store_file(name)) KEEL_TRY(open(name, Access::read));
+    if (is_ours(name)) KEEL_TRY(open(name, Access::read));
   }
   return {};
 }
@@ -185,19 +120,27 @@ Result<DataFolder::Inode> DataFolder::inode_at(const fs::path& path) {
 
 // Takes whichever directory the path now leads to.
 Result<> DataFolder::enter() {
-  KEEL_TRY(make_private_directory(path_));
-  const auto folder = inode_at(path_);
-  KEEL_TRY(folder);
-  if (files_ && *folder == folder_) return {};
   DIR* const opened = opendir(path_.c_str());
-  if (opened == nullptr) return os_error(Errc::io, "open", path_);
+  if (opened == nullptr) return os_error(errno == ENOENT ? Errc::not_found : Errc::io, "open", path_);
   const std::shared_ptr<DIR> directory(opened, closedir);
-  return open_posix_file_system(path_).map([&](auto files) {
+  const fs::path through = path_of_descriptor(dirfd(opened));
+  const auto folder = inode_at(through);
+  KEEL_TRY(folder);
+  return open_posix_file_system(path_, through).map([&](auto files) {
     directory_ = directory;
     files_ = std::move(files);
     folder_ = *folder;
   });
 }
+
+fs::path DataFolder::held_path() const { return path_of_descriptor(dirfd(directory_.get())); }
+
+bool DataFolder::unlinked() const {
+  struct stat status {};
+  return fstat(dirfd(directory_.get()), &status) == 0 && status.st_nlink == 0;
+}
+
+bool DataFolder::astray() const { return inode_at(path_) != folder_ && !unlinked(); }
 
 Result<DataFolder::Held> DataFolder::open_anew(const std::string& name, Access access) {
   auto file = files_->open(name, access);
@@ -302,7 +245,8 @@ Result<> DataFolder::check_contents() {
 }
 
 Result<> DataFolder::probe() const {
-  KEEL_TRY(make_private_directory(path_));
+  if (astray()) return {};  // Nothing more is to be written.
+  if (unlinked()) KEEL_TRY(make_private_directory(path_));
   const int file = ::open(path_.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (file < 0) return os_error(Errc::io, "write in", path_);
   Result<> took;
@@ -316,32 +260,10 @@ Result<std::string> DataFolder::mend() {
     if (!held.file->sync()) held.watch->forget();
   }
   std::ignore = check_contents();  // For the files that it marks.
-  const Inode before = folder_;
-  if (inode_at(path_) != folder_) {
-    served_ = stamped_replicas_in(*files_);
-    covered_ = files_;
-    Origin& origin = origins_[folder_];
-    origin.directory = directory_;
-    for (const auto& [name, held] : held_) origin.files[name] = held.inode;
+  if (unlinked()) {
+    KEEL_TRY(make_private_directory(path_));
+    KEEL_TRY(enter());
   }
-  KEEL_TRY(enter());
-  const auto yields = yields_to_newcomer();
-  KEEL_TRY(yields);
-  if (*yields) {
-    held_.clear();
-    origins_.clear();
-    // An unmount is how an operator reaches what had to stay under the mount, and must not empty the volume.
-    const bool goes_back = folder_ == left_;
-    left_ = goes_back ? std::nullopt : std::optional(before);
-    const std::string moved = goes_back ? "" : bring_replicas_along();
-    covered_.reset();
-    served_.clear();
-    return hold_all().map([&] {
-      return fmt::format("{} now leads to another store, which this host uses from now on{}", path_.native(),
-                         moved);
-    });
-  }
-  covered_.reset();
   // All go before any comes back. A crash in between then leaves files missing, which a start notices, and
   // not a mix of old and new ones.
   auto done = set_aside_strangers();
@@ -352,7 +274,7 @@ Result<std::string> DataFolder::mend() {
   for (auto next = held_.begin(); next != held_.end();) {
     const auto entry = next++;
     auto& [name, held] = *entry;
-    if (inode_at(path_ / name) != held.inode) {
+    if (inode_at(held_path() / name) != held.inode) {
       const auto back = put_back(name, held);
       if (!back && back.error().code != Errc::corrupt) return pass_on(back);
       if (!back) {
@@ -369,93 +291,7 @@ Result<std::string> DataFolder::mend() {
   }
   if (put > 0)
     *done += fmt::format("{}put {} files back in {}", done->empty() ? "" : ", and ", put, path_.native());
-  for (const auto& [inode, origin] : origins_) {
-    if (inode == folder_) continue;
-    const auto left = set_aside_covered(origin);
-    if (!left) {
-      return fail(Errc::io,
-                  "the store is both in {} and where that led before, and a later start could run VMs from "
-                  "their past; make both places writable: {}",
-                  path_.native(), left.error().message);
-    }
-    *done += *left;
-  }
-  origins_.clear();
   return done;
-}
-
-// The kernel still gives a directory that has been mounted over the path that it had.
-bool DataFolder::has_our_path(DIR& directory) const {
-  std::error_code error;
-  const fs::path was = fs::read_symlink(path_of_directory(directory), error);
-  return !error && was == fs::weakly_canonical(path_, error);
-}
-
-// A start before the next mount would take the originals for the store, and run VMs from their past.
-Result<std::string> DataFolder::set_aside_covered(const Origin& origin) const {
-  if (!has_our_path(*origin.directory)) return "";
-  const fs::path old = path_of_directory(*origin.directory);
-  std::vector<std::string> names;
-  for (const auto& [name, inode] : origin.files) {
-    const auto held = held_.find(name);
-    if (inode_at(old / name) == inode && (held == held_.end() || held->second.inode != inode))
-      names.push_back(name);
-  }
-  if (names.empty()) return "";
-  return retire(*origin.directory, names).map([](const std::string& where) {
-    return fmt::format("; the old files are {} under the mount", where);
-  });
-}
-
-// A host that starts before its volume is mounted makes a store in the bare folder, and that one must not
-// displace the real one. Giving way destroys nothing: this store has no replica, or lies whole under the
-// mount.
-Result<bool> DataFolder::yields_to_newcomer() {
-  auto found = files_->list();
-  KEEL_TRY(found);
-  std::erase_if(*found, std::not_fn(is_of_a_replica));
-  // One that shares a replica with this store is an older copy of it.
-  if (found->empty() ||
-      std::ranges::any_of(*found, [this](const auto& name) { return held_.contains(name); }))
-    return false;
-  if (const auto outranks = outranks_newcomer(); !outranks || *outranks)
-    return outranks.map(std::logical_not());
-  // The store that this one displaced is uncovered again.
-  if (folder_ == left_ && !has_only_copy()) return true;
-  std::error_code error;
-  const fs::path folder = fs::canonical(path_, error);
-  return std::ranges::all_of(held_, [&](const auto& entry) {
-    const auto& [name, held] = entry;
-    // The kernel still gives a file that has been mounted over the path that it had.
-    const bool covered = fs::read_symlink(path_of_descriptor(*held.file), error) == folder / name;
-    return inode_at(path_ / name) != held.inode && (covered || !is_of_a_replica(name));
-  });
-}
-
-// VMs may have been created on the bare folders, or have gone on there.
-std::string DataFolder::bring_replicas_along() {
-  if (!covered_) return "";
-  const std::set<VmId> vms = fresher(served_, stamped_replicas_in(*files_));
-  if (vms.empty()) return "";
-  const auto stay = transplant(vms, covered_, files_, owner_);
-  if (stay.empty()) left_.reset();
-  std::string done = fmt::format(", and has moved {} replicas into", vms.size() - stay.size());
-  for (const auto& [vm, why] : stay)
-    done += fmt::format("; that of {} stays under the mount: {}", served_.at(vm).name, why);
-  return done;
-}
-
-// A VM that has refilled this store has gone on without the newcomer's replica. One that has not may be
-// waiting for it.
-Result<bool> DataFolder::outranks_newcomer() {
-  if (std::ranges::none_of(held_, [](const auto& entry) { return is_of_a_replica(entry.first); }))
-    return false;
-  return look_into(*files_).map([this](const segments::Survey& newcomer) {
-    // Releases before 0.4.0 name no owner.
-    const std::string owner = newcomer.found ? newcomer.found->root.owner() : "";
-    return (!owner.empty() && owner != owner_) ||
-           (!served_.empty() && fresher(stamped_replicas(newcomer), served_).empty());
-  });
 }
 
 // They may be somebody's backup, or another host's data, so they are never deleted.
@@ -465,14 +301,15 @@ Result<std::string> DataFolder::set_aside_strangers() {
   std::erase_if(*names, [this](const std::string& name) {
     const auto found = held_.find(name);
     const bool own =
-        found != held_.end() && !found->second.spoiled && inode_at(path_ / name) == found->second.inode;
-    return own || !is_store_file(name);
+        found != held_.end() && !found->second.spoiled && inode_at(held_path() / name) == found->second.inode;
+    return own || !is_ours(name);
   });
   if (names->empty()) return "";
-  const auto aside = move_aside(path_, *names);
+  const auto aside = move_aside(held_path(), *names);
   KEEL_TRY(aside);
   KEEL_TRY(files_->sync());
-  return fmt::format("moved {} files that cannot be trusted to {}", names->size(), aside->native());
+  return fmt::format("moved {} files that cannot be trusted to {}", names->size(),
+                     (path_ / aside->filename()).native());
 }
 
 // A deleted file keeps its room, and the volume may have none for a second copy. So each part of it is freed
@@ -497,8 +334,8 @@ Result<> DataFolder::put_back(const std::string& name, Held& held) {
   constexpr uint64_t kStatBlock = 512;
   // A file that was only moved frees nothing, but if it is still on this volume it can have its name again.
   if (!held.draft && status_of(*held.file).st_blocks * kStatBlock > files_->free_bytes() &&
-      linkat(AT_FDCWD, path_of_descriptor(*held.file).c_str(), AT_FDCWD, (path_ / name).c_str(),
-             AT_SYMLINK_FOLLOW) == 0)
+      linkat(AT_FDCWD, path_of_descriptor(held.file->descriptor()).c_str(), AT_FDCWD,
+             (held_path() / name).c_str(), AT_SYMLINK_FOLLOW) == 0)
     return files_->sync();
   // What cannot be read of a deleted file goes for good, so the error first gets time to pass.
   const Time now = std::chrono::steady_clock::now();
@@ -519,8 +356,8 @@ Result<> DataFolder::put_back(const std::string& name, Held& held) {
   held.file = std::exchange(held.draft, nullptr);
   const struct stat status = status_of(*held.file);
   held.inode = {status.st_dev, status.st_ino};
-  if (inode_at(path_ / kDraftName) != held.inode) return displaced(kDraftName);
-  KEEL_TRY(move_file(path_ / kDraftName, path_ / name));
+  if (inode_at(held_path() / kDraftName) != held.inode) return displaced(kDraftName);
+  KEEL_TRY(move_file(held_path() / kDraftName, held_path() / name));
   return files_->sync();
 }
 

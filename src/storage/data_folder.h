@@ -2,8 +2,8 @@
 //
 // An open file outlives its name: writes to one that was deleted, replaced or unmounted go on succeeding, and
 // are gone at the next start. So the folder holds each of the store's files open, notices when its path leads
-// elsewhere, and can then write it back from the descriptor. It looks into the files only to choose
-// between two stores.
+// elsewhere, and can write a file back from its descriptor. It never takes the store to another directory
+// while its own exists.
 #pragma once
 
 #include <dirent.h>
@@ -11,7 +11,6 @@
 #include <filesystem>
 #include <map>
 
-#include "base/ids.h"
 #include "base/time.h"
 #include "storage/watched_file.h"
 
@@ -20,24 +19,22 @@ namespace keel::storage {
 // It may serve one store after another.
 class DataFolder final : public FileSystem {
  public:
-  struct Progress {
-    std::pair<Generation, uint64_t> log;  // Its stamp and its length.
-    std::string name;
-  };
+  // Keeps the directory locked. Errc::conflict if it already is, and Errc::not_found if there is none.
+  static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path);
 
-  // Makes the directory if need be, and keeps it locked. Errc::conflict if it already is.
-  // `owner` is that of the store's settings.
-  static Result<std::shared_ptr<DataFolder>> at(const std::filesystem::path& path, std::string owner = {});
-
+  // It leads to the directory that is held, wherever the path now leads.
+  std::filesystem::path held_path() const;
+  // The directory still exists, but was moved, unmounted or mounted over.
+  bool astray() const;
   // Fails unless a start would find, under the path, the very files that the store has been writing.
   // For one thread at a time.
   Result<> check();
-  // Fails unless the disk under the path takes a write and a sync. For any thread.
+  // Fails unless the disk that `mend` would use takes a write and a sync. For any thread.
   Result<> probe() const;
-  // Makes `check` pass again, and says what that took; nothing if all was well. Files that were deleted or
-  // replaced are written back. Whatever stood in their place, and files that others wrote into, are set aside
-  // in a subfolder. But another store that has come late to the path is taken in place of this one, and is
-  // given the replicas that it lacks. No store may be open. It can be repeated after a failure.
+  // Makes `check` pass again, unless the folder is astray, and says what that took; nothing if all was well.
+  // Files that were deleted or replaced are written back, and a deleted directory is made anew at the path.
+  // Whatever stood in their place, and files that others wrote into, are set aside in a subfolder. No store
+  // may be open. It can be repeated after a failure.
   Result<std::string> mend();
   // Whether some file has lost its name, and would go with the process.
   bool has_only_copy();
@@ -61,42 +58,26 @@ class DataFolder final : public FileSystem {
     std::optional<Time> unreadable_since;
   };
 
-  // Where the files were, before the path came to lead elsewhere.
-  struct Origin {
-    std::shared_ptr<DIR> directory;
-    std::map<std::string, Inode> files;
-  };
-
-  DataFolder(std::filesystem::path path, std::string owner)
-      : path_(std::move(path)), owner_(std::move(owner)) {}
+  explicit DataFolder(std::filesystem::path path) : path_(std::move(path)) {}
 
   static Result<Inode> inode_at(const std::filesystem::path& path);
   Result<> enter();
+  bool unlinked() const;
   Result<Held> open_anew(const std::string& name, Access access);
   std::map<std::string, Held> all_held();
   bool still_held(const std::string& name, const Held& held);
   tl::unexpected<Error> displaced(const std::string& name) const;
   Result<> check_contents();
   Result<std::string> set_aside_strangers();
-  bool has_our_path(DIR& directory) const;
-  Result<std::string> set_aside_covered(const Origin& origin) const;
   Result<> hold_all();
-  Result<bool> yields_to_newcomer();
-  Result<bool> outranks_newcomer();
-  std::string bring_replicas_along();
   Result<> put_back(const std::string& name, Held& held);
   Result<> copy_to_draft(Held& held, bool every_block);
 
   const std::filesystem::path path_;
-  const std::string owner_;
   std::shared_ptr<FileSystem> files_;
-  std::shared_ptr<DIR> directory_;   // That of `files_`. It leads there even under a mount.
-  std::map<Inode, Origin> origins_;  // Until all files have been put back, and the originals set aside.
+  std::shared_ptr<DIR> directory_;  // That of `files_`.
   Inode folder_;
-  std::optional<Inode> left_;  // The folder of the store that gave way, until the path is back there.
-  std::shared_ptr<FileSystem> covered_;  // While a change of the path is being mended: where this store lies,
-  std::map<VmId, Progress> served_;      // and the replicas of it that VMs had filled.
-  std::mutex mutex_;                     // Guards `held_`, and is never held while waiting for the disk.
+  std::mutex mutex_;  // Guards `held_`, and is never held while waiting for the disk.
   std::map<std::string, Held> held_;
 };
 

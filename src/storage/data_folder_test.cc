@@ -21,6 +21,7 @@ class Folder : public testing::Test {
   Folder() {
     std::string name = KEEL_BUILD_DIR "/folder-test-XXXXXX";
     root = mkdtemp(name.data());
+    fs::create_directory(root / "data");
     folder = DataFolder::at(root / "data").value();
     write('a');
     EXPECT_EQ(shell("cp -a data old"), 0);
@@ -79,8 +80,31 @@ TEST_P(Displaced, FilesAreMissedAndPutBack) {
 
 INSTANTIATE_TEST_SUITE_P(By, Displaced,
                          testing::Values("rm data/mark", "rm data/*", "rm -r data",
-                                         "mv data/log-1 data/log-2", "mv data gone", "mv old/* data",
-                                         "mv data gone && mv old data", "mv data gone && ln -s old data"));
+                                         "mv data/log-1 data/log-2", "mv old/* data",
+                                         "rm -r data && mv old data", "rm -r data && ln -s old data"));
+
+class Astray : public Folder, public testing::WithParamInterface<const char*> {};
+
+TEST_P(Astray, TheStoreStaysWholeWhereItIsAndNothingIsWrittenAtThePath) {
+  ASSERT_EQ(shell(GetParam()), 0);
+  ASSERT_EQ(shell("ls -lH --full-time data > before 2>&1; true"), 0);
+  write('c');
+  EXPECT_THAT(complaint(), HasSubstr("was deleted, moved"));
+  EXPECT_TRUE(folder->probe());
+  EXPECT_TRUE(folder->mend());
+  EXPECT_TRUE(folder->astray());
+  EXPECT_FALSE(folder->has_only_copy());
+  EXPECT_EQ(shell("ls -lH --full-time data 2>&1 | cmp before"), 0);
+  for (const auto& [name, access] : kFiles)
+    EXPECT_TRUE(found_at(fs::path("gone") / name) == contents('c')) << name;
+  ASSERT_EQ(shell("rm -rf data && mv gone data"), 0);
+  EXPECT_EQ(complaint(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(By, Astray,
+                         testing::Values("mv data gone", "mv data gone && mkdir data",
+                                         "mv data gone && mv old data", "mv data gone && ln -s old data",
+                                         "mv data gone && mv old data && rm gone/mark"));
 
 class Overwritten : public Folder, public testing::WithParamInterface<const char*> {};
 
@@ -141,28 +165,10 @@ TEST_F(Folder, AReaderIsNeverGivenAStrangerUnderItsFilesName) {
 }
 
 TEST_F(Folder, WhatStoodInTheWayIsKept) {
-  ASSERT_EQ(shell("touch old/log-9 old/notes && mv data gone && mv old data"), 0);
+  ASSERT_EQ(shell("touch old/log-9 old/notes && rm -r data && mv old data"), 0);
   EXPECT_THAT(folder->mend().value(), HasSubstr("moved 3 files"));
   EXPECT_EQ(shell("test -e data/notes && test ! -e data/log-9 && mv data/set-aside-* kept"), 0);
   EXPECT_TRUE(found_at("kept/mark") == contents('a'));
-}
-
-TEST_F(Folder, AStoreWithNoReplicaGivesWayToOneThatComesLate) {
-  ASSERT_TRUE(folder->remove("log-1"));
-  ASSERT_EQ(shell("mv data bare && mv old data"), 0);
-  EXPECT_THAT(folder->mend().value(), HasSubstr("another store"));
-  EXPECT_EQ(complaint(), "");
-  for (const auto& [name, access] : kFiles)
-    EXPECT_TRUE(found_at(fs::path("data") / name) == contents('a')) << name;
-}
-
-TEST_F(Folder, AStoreThatGaveWayIsTakenUpAgainWhenItIsBack) {
-  ASSERT_TRUE(folder->remove("log-1"));
-  ASSERT_EQ(shell("mv data first && mv old data && touch first/log-2"), 0);
-  ASSERT_THAT(folder->mend().value(), HasSubstr("another store"));
-  ASSERT_EQ(shell("mv data old && mv first data"), 0);
-  EXPECT_THAT(folder->mend().value(), HasSubstr("another store"));
-  EXPECT_TRUE(found_at("data/mark") == contents('b'));
 }
 
 TEST_F(Folder, ADeletedFileOutlastsAPassingReadError) {
@@ -182,7 +188,7 @@ TEST_F(Folder, ADeletedFileOutlastsAPassingReadError) {
 
 TEST_F(Folder, AnotherDaemonsFolderIsLeftAlone) {
   const auto other = DataFolder::at(root / "old").value();
-  ASSERT_EQ(shell("mv data gone && ln -s old data"), 0);
+  ASSERT_EQ(shell("rm -r data && ln -s old data"), 0);
   EXPECT_EQ(folder->mend().error().code, Errc::conflict);
   EXPECT_TRUE(other->check());
 }
@@ -207,7 +213,7 @@ TEST_F(Folder, TheStoresOwnWorkIsNeverTakenForAnothers) {
     const uint64_t at = random() % 6 * kBlockSize + (access == Access::write ? random() % kBlockSize : 0);
     const uint64_t dice = random() % 20;
     ASSERT_TRUE(dice == 0   ? folder->remove(name)
-                : dice == 1 ? file->clear()
+                : dice == 1 ? file->resize(0)
                 : dice == 2 ? file->resize(at)
                             : file->write(at, std::string(1 + random() % 6000, static_cast<char>(step))));
   }

@@ -2,12 +2,15 @@
 
 #include <random>
 
+#include "storage/posix_file_system.h"
 #include "storage/thread_workers.h"
+#include "storage/try.h"
 
 namespace keel::storage {
 
 Result<OpenedStore> open_directory(const std::filesystem::path& path,
                                    const boost::asio::any_io_executor& core, Options options) {
+  KEEL_TRY(make_private_directory(path));
   return DataFolder::at(path).and_then(
       [&](const auto& folder) { return open_directory(folder, core, std::move(options)); });
 }

@@ -19,5 +19,7 @@ Result<OpenedStore> open_directory(const std::shared_ptr<DataFolder>& folder,
 
 // What a restart would find in the directory of a stopped host, as a JSON document. It changes nothing.
 Result<std::string> dump_directory(const std::filesystem::path& path);
+// The identity that it would find there. This changes nothing either.
+Result<DiskIdentity> identity_in(FileSystem& files);
 
 }  // namespace keel::storage

@@ -61,4 +61,13 @@ Result<std::string> dump_directory(const std::filesystem::path& path) {
   return describe(survey->pool.format, survey->contents.catalog, survey->damage);
 }
 
+Result<DiskIdentity> identity_in(FileSystem& files) {
+  const auto old = is_format_1(files);
+  KEEL_TRY(old);
+  if (*old) return scan_directory(files).map([](const Scan& scan) { return scan.catalog.identity; });
+  return segments::survey(files, segments::Settings().segment).map([](const segments::Survey& survey) {
+    return survey.contents.catalog.identity;
+  });
+}
+
 }  // namespace keel::storage

@@ -45,8 +45,6 @@ class File {
 
   virtual Result<uint64_t> size() = 0;
   virtual Result<> resize(uint64_t size) = 0;
-  // Makes the whole file one hole, without shrinking it under those who have it mapped.
-  virtual Result<> clear() = 0;
   // Sets blocks aside for a range, so that writing there needs no more room. The file grows to cover it.
   virtual Result<> reserve(uint64_t offset, uint64_t size) = 0;
   // Makes a range of whole blocks a hole.

@@ -69,7 +69,7 @@ class SyncingDescriptors {
   Result<> with_one(int original, const std::filesystem::path& path, Use use) {
     std::unique_lock lock(mutex_);
     for (; opened_ < kDurableWriters; ++opened_) {
-      const int fd = open(fmt::format("/proc/self/fd/{}", original).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC);
+      const int fd = open(path_of_descriptor(original).c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC);
       if (fd < 0) return write_error("open again", path);
       idle_.emplace_back(fd);
     }
@@ -134,10 +134,6 @@ class PosixFile final : public File {
     forget_allocated(size / kBlockSize, UINT64_MAX);
     if (TEMP_FAILURE_RETRY(ftruncate(fd_.get(), size)) != 0) return write_error("resize", path_);
     return {};
-  }
-
-  Result<> clear() override {
-    return size().and_then([this](uint64_t size) { return discard(0, round_up_to_block(size)); });
   }
 
   Result<> reserve(uint64_t offset, uint64_t size) override {
@@ -284,8 +280,8 @@ class PosixFile final : public File {
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path path)
-      : path_(std::move(path)), fd_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+  PosixFileSystem(std::filesystem::path path, const std::filesystem::path& through)
+      : path_(std::move(path)), fd_(::open(through.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
   Result<> check_open() const {
     if (fd_.get() < 0) return os_error(errno == ENOENT ? Errc::not_found : Errc::io, "open", path_);
@@ -327,8 +323,8 @@ class PosixFileSystem final : public FileSystem {
   Result<std::vector<std::string>> list() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-         entry.increment(error)) {
+    for (std::filesystem::directory_iterator entry(path_of_descriptor(fd_.get()), error), end;
+         !error && entry != end; entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
     if (error) return fail(Errc::io, "list {}: {}", path_.native(), error.message());
@@ -355,7 +351,7 @@ Result<> make_directories(const std::filesystem::path& path) {
   if (access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return {};
   KEEL_TRY(make_directories(path.parent_path()));
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return write_error("make", path);
-  PosixFileSystem parent(path.parent_path());
+  PosixFileSystem parent(path.parent_path(), path.parent_path());
   KEEL_TRY(parent.check_open());
   return parent.sync();
 }
@@ -366,8 +362,13 @@ tl::unexpected<Error> os_error(Errc code, std::string_view action, const std::fi
   return fail(code, "{} {}: {}", action, path.native(), std::generic_category().message(errno));
 }
 
-Result<std::shared_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& path) {
-  auto files = std::make_shared<PosixFileSystem>(path);
+std::filesystem::path path_of_descriptor(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+Result<std::shared_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& path,
+                                                           const std::filesystem::path& through) {
+  auto files = std::make_shared<PosixFileSystem>(path, through.empty() ? path : through);
   KEEL_TRY(files->check_open());
   KEEL_TRY(files->lock());
   return files;

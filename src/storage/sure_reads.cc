@@ -61,7 +61,6 @@ class SureFile final : public File {
     return refuse();
   }
   Result<> resize(uint64_t /*size*/) override { return refuse(); }
-  Result<> clear() override { return refuse(); }
   Result<> reserve(uint64_t /*offset*/, uint64_t /*size*/) override { return refuse(); }
   Result<> discard(uint64_t /*offset*/, uint64_t /*size*/) override { return refuse(); }
   Result<> write_back(uint64_t offset, uint64_t size) override { return file_->write_back(offset, size); }

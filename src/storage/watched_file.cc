@@ -48,11 +48,6 @@ class WatchedFile final : public File {
     return noting_failure(file_->resize(size)).map([&] { watch_->after_resize(size); });
   }
 
-  Result<> clear() override {
-    watch_->before_write(0, UINT64_MAX);
-    return noting_failure(file_->clear());
-  }
-
   Result<> reserve(uint64_t offset, uint64_t size) override {
     return noting_failure(file_->reserve(offset, size));
   }

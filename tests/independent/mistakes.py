@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 from harness import BUILD, keel, wait_for
 from harness.api import Api, tls_context
@@ -45,11 +46,17 @@ class Mistakes(Stage):
         with self.window("serving"):
             subprocess.run(["cp", "-r", self.home(host) / "data", copy])
             self.dev("kill", host)
-            shutil.rmtree(self.home(host) / "data")
-            copy.rename(self.home(host) / "data")
+            self.put_in_place(copy, host)
             self.dev("heal")
             self.await_protection()
             self.cluster.keel("vm", "move", self.vm, to=host, timeout=60)
+
+    def put_in_place(self, copy: Path, host: str) -> None:
+        """The folder stays the same one, so that the copy is for the protocol to judge."""
+        data = self.home(host) / "data"
+        subprocess.run(["find", data, "-mindepth", "1", "!", "-name", "place", "-delete"], check=True)
+        subprocess.run(["cp", "-rn", f"{copy}/.", data], check=True)
+        shutil.rmtree(copy)
 
     def old_root_over_new_data(self) -> None:
         self.put_back_some_files(lambda name: name != "data")
@@ -92,8 +99,8 @@ class Mistakes(Stage):
             self.await_protection()
             self.dev("kill", host)
             self.dev("pause", source)
-            shutil.rmtree(self.home(host) / "data")
-            subprocess.run(["cp", "-r", self.home(source) / "data", self.home(host)], check=True)
+            subprocess.run(["cp", "-r", self.home(source) / "data", self.folder / "copy"], check=True)
+            self.put_in_place(self.folder / "copy", host)
             self.dev("heal")
             self.await_exit(host)
             self.expect("the lease store's error", self.cluster.get("/v1/vms")["lease_store_error"], None)

@@ -1,7 +1,6 @@
 """Volumes that are missing, mixed up or partly spoilt, and the evidence that a clean stop leaves."""
 
 import os
-import shutil
 import signal
 import time
 from collections.abc import Iterator, Sequence
@@ -30,18 +29,22 @@ class Volumes(Stage):
         wait_for(lambda: all(self.cluster.server(host)["state"] == "exited" for host in hosts), "the stop")
         self.dev("kill", *hosts)
 
+    def await_refusal(self, host: str, reason: str) -> None:
+        wait_for(lambda: reason in self.cluster.server(host)["reason"], f"{host} to wait for its store")
+
     def boot_without_volumes(self, hosts: Sequence[str]) -> None:
         """After a site's power cut they start on empty mount points, until an operator notices."""
         self.dev("kill", *self.cluster.hosts)
         for host in hosts:
             self.data(host).rename(self.home(host) / "volume")
+            self.data(host).mkdir()
         self.dev("heal")
         for host in hosts:
-            self.cluster.call("GET", "/readyz", via=[host])
+            self.await_refusal(host, "has no store")
         time.sleep(PAST_THE_LEASE_S)
         self.dev("kill", *hosts, only_daemon=True)
         for host in hosts:
-            shutil.rmtree(self.data(host))
+            self.data(host).rmdir()
             (self.home(host) / "volume").rename(self.data(host))
 
     def one_volume_not_mounted(self) -> None:
@@ -65,7 +68,7 @@ class Volumes(Stage):
         swap()
         self.dev("heal")
         for host in pair:
-            self.await_exit(host)
+            self.await_refusal(host, "holds the store of")
         swap()
 
     @contextmanager

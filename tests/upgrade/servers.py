@@ -33,6 +33,9 @@ def write_folders(keel: Path, directory: Path) -> None:
                            '[[lease_member]]\nname = "lease"\nrack = "r1"\naddress = "127.0.9.10"\n'
                            '[capacity]\nmemory_mib = 65536\ndisk_mib = 65536\n')
     run(keel, "init", description, "--dir", directory)
+    if "init-disk" in run(keel.with_name("keeld"), "--help"):
+        for host in HOSTS:
+            run(keel.with_name("keeld"), "init-disk", "--config", directory / "servers" / host / "keeld.toml")
 
 
 def group_has_ended(group: int) -> bool:

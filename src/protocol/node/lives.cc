@@ -15,7 +15,8 @@ Lives::Lives(Context& context, const Recovered& recovered, Hooks hooks)
     : context_(context),
       hooks_(std::move(hooks)),
       boot_{context.ports.clock.random()},
-      identity_(recovered.identity),
+      found_(recovered.identity),
+      identity_(found_),
       saved_serial_(identity_.boots),
       damage_(recovered.damage),
       position_at_start_(context.ports.store.position()),
@@ -80,8 +81,10 @@ void Lives::check_owner(const LifeRecord& own, const Callback<>& done) {
           return decode_life(entry).value_or(LifeRecord{}).disk;
         });
         if (owner == all->end() || owner->key == life_key(context_.self())) return done({});
-        exit(fmt::format("the data directory is that of {}: put back the one of {}, or empty it",
-                         owner->key.substr(kLifeKeyPrefix.size()), context_.self()));
+        exit(
+            fmt::format("the data directory is that of {}: put back the one of {}, or empty it and run "
+                        "`keeld init-disk`",
+                        owner->key.substr(kLifeKeyPrefix.size()), context_.self()));
         done(keel::fail(Errc::unavailable, "{}", reason_to_exit_));
       }));
 }
@@ -97,7 +100,7 @@ void Lives::on_checked() {
   if (const Result<> admitted = seal.admits(own_versions()); !admitted && reason_to_exit_.empty())
     return exit(admitted.error().message);
   if (reason_to_exit_.empty()) context_.ports.store.allow_level(seal.level);
-  if (stage_ >= Stage::stopping || !has_no_rival(stored)) return;
+  if (stage_ >= Stage::stopping || !has_no_rival(stored) || !has_its_place(stored)) return;
   // A rebuild needs its address, and a lift its version, although it cannot begin a life. The store may have
   // been restored again between two checks that both find a rebuild.
   const std::pair seen{seal.state, context_.leases.seal_revision()};
@@ -146,6 +149,32 @@ bool Lives::has_no_rival(const LifeRecord& before) {
   return false;
 }
 
+// Before the host tells a rebuild of its replicas, too.
+bool Lives::has_its_place(const LifeRecord& before) {
+  if (stage_ == Stage::renewing) return false;
+  if (context_.life || stage_ >= Stage::registering) return true;
+  const StoreAge age = is_old_copy(before)   ? StoreAge::old
+                       : evidence_of(before) ? StoreAge::current
+                                             : StoreAge::unknown;
+  const PlaceVerdict verdict = judge_place(context_.config.place, found_, age, before);
+  if (verdict == PlaceVerdict::disowned) {
+    enter(Stage::over, "its store has another place");
+    context_.note(EventKind::host_superseded, context_.trouble);
+    context_.config.on_disowned();
+    return false;
+  }
+  if (verdict == PlaceVerdict::own || identity_.id != found_.id) return true;
+  // The old id must be gone from the disk before the record names this place, or a crash would bring it back.
+  enter(Stage::renewing, kStarting);
+  damage_ = "the adopted store cannot show that it is current";
+  context_.disk = identity_.id = {context_.ports.clock.random()};
+  context_.ports.store.save_identity(identity_, stage_lifetime_.guard([this] {
+    enter(Stage::waiting, kStarting);
+    on_checked();
+  }));
+  return false;
+}
+
 // It must be the very last life's, so that this life's swap uses it up. A rebuild makes all evidence void.
 std::optional<Evidence> Lives::evidence_of(const LifeRecord& before) const {
   const std::optional<Evidence>& evidence = before.left ? before.left : in_memory_;
@@ -157,15 +186,16 @@ std::optional<Evidence> Lives::evidence_of(const LifeRecord& before) const {
 std::string Lives::sign_of_loss(const LifeRecord& before) const {
   if (!damage_.empty()) return damage_;
   if (!identity_.id) return "the disk is empty";
-  if (before.serial < identity_.boots || !before.disk) return {};  // The record is from before a rebuild.
-  // The host has used another meanwhile, as when its volume was not mounted. This one is old at worst, and
-  // has no evidence.
-  if (before.disk != identity_.id) return {};
+  return is_old_copy(before) ? "the disk is an old copy" : "";
+}
+
+bool Lives::is_old_copy(const LifeRecord& before) const {
+  if (before.serial < identity_.boots || !before.disk) return false;  // The record is from before a rebuild.
+  // The host has used another meanwhile. This one is old at worst, and has no evidence.
+  if (before.disk != identity_.id) return false;
   const std::optional<Evidence> evidence = evidence_of(before);
-  const bool behind =
-      identity_.boots < before.follows || (!context_.life && position_at_start_ < before.reached) ||
-      (evidence && (identity_.boots < evidence->life.value || position_at_start_ < evidence->position));
-  return behind ? "the disk is an old copy" : "";
+  return identity_.boots < before.follows || (!context_.life && position_at_start_ < before.reached) ||
+         (evidence && (identity_.boots < evidence->life.value || position_at_start_ < evidence->position));
 }
 
 void Lives::register_after(const LifeRecord& before) {
@@ -189,7 +219,12 @@ void Lives::register_after(const LifeRecord& before) {
                 .version = own_versions().newest,
                 .unknown = before.unknown,
                 .reached = before.disk == identity_.id ? before.reached : 0,
-                .commits = before.commits};
+                .commits = before.commits,
+                .place = context_.config.place.id};
+  if (before.version >= kSeventhLevel) {
+    const bool moved_on = before.place != unwritten_->place && before.disk != identity_.id;
+    unwritten_->former_place = moved_on ? before.place : before.former_place;
+  }
   context_.lone_commits = before.commits;
   write();
 }

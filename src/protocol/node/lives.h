@@ -3,7 +3,7 @@
 // A life begins with a swap of the host's record in the lease store. Its replicas are suspect unless the life
 // before left evidence that this disk has all that it acknowledged. A disk that is known to be empty, damaged
 // or old gets a new id, and so does every replica on it: they keep their data, but vote only after being
-// added again.
+// added again. No life begins in a folder that is not the store's place (records/place.h).
 #pragma once
 
 #include "base/lifetime.h"
@@ -40,15 +40,17 @@ class Lives {
   const std::string& reason_to_exit() const { return reason_to_exit_; }
 
  private:
-  enum class Stage : uint8_t { waiting, held, registering, saving, living, stopping, over };
+  enum class Stage : uint8_t { waiting, renewing, held, registering, saving, living, stopping, over };
 
   void check_owner(const LifeRecord& own, const Callback<>& done);
   void on_checked();
   void enter(Stage stage, std::string trouble);
   void exit(std::string why);
   bool has_no_rival(const LifeRecord& before);
+  bool has_its_place(const LifeRecord& before);
   void register_after(const LifeRecord& before);
   std::optional<Evidence> evidence_of(const LifeRecord& before) const;
+  bool is_old_copy(const LifeRecord& before) const;
   std::string sign_of_loss(const LifeRecord& before) const;
   void probe_disk();
   void note_position();
@@ -61,6 +63,7 @@ class Lives {
   Context& context_;
   Hooks hooks_;
   const BootId boot_;
+  const DiskIdentity found_;  // At the start.
   DiskIdentity identity_;
   uint64_t saved_serial_;  // The latest that the disk would still have after a power cut.
   std::string damage_;

@@ -32,7 +32,9 @@ LifeRecord parse_life(json in) {
                     .address = take(in, "address"),
                     .lost = take(in, "lost"),
                     .version = take_or(in, "version", kUnstatedVersion),
-                    .reached = take_or(in, "reached", uint64_t{0})};
+                    .reached = take_or(in, "reached", uint64_t{0}),
+                    .place = {from_hex(take_or(in, "place", "0"))},
+                    .former_place = {from_hex(take_or(in, "former_place", "0"))}};
   if (in.contains("stopped_at")) {
     record.left = Evidence{record.life, disk, take(in, "stopped_at")};
     for (const json& vm : take(in, "suspects")) record.left->suspects.push_back({from_hex(vm)});
@@ -67,6 +69,8 @@ std::string encode_life(const LifeRecord& record) {
            {"lost", record.lost},
            {"version", record.version}};
   if (record.reached > 0) out["reached"] = record.reached;
+  if (record.place) out["place"] = to_hex(record.place.value);
+  if (record.former_place) out["former_place"] = to_hex(record.former_place.value);
   for (const auto& [vm, at] : record.commits)
     out["commits"][to_hex(vm.value)] = json::array({at.generation.value, at.number});
   if (record.left) {

@@ -6,6 +6,7 @@
 
 #include "protocol/ports/evidence.h"
 #include "protocol/ports/lease_store.h"
+#include "protocol/records/place.h"
 #include "protocol/wire/version.h"
 
 namespace keel {
@@ -36,6 +37,10 @@ struct LifeRecord {
   std::string unknown;                 // The fields of later versions (stored_json.h).
   uint64_t reached = 0;  // A position that the disk's store has had. Only an old copy opens at a lower one.
   LoneCommits commits;   // Of this host's primaries, in this life or an earlier one, and on any disk.
+  // Where the store lies, and the last place that the host left for a disk of another id. Both are void if
+  // `version` is below 7.
+  PlaceId place;
+  PlaceId former_place;
 
   // It counts as a new life, so a daemon that is in fact running has no vote, and exits.
   LifeRecord declared_lost() const;

@@ -16,7 +16,9 @@ using protobuf::Schema;
 using Lines = std::map<std::string, std::string>;  // Hexadecimal bytes, by the name of what they encode.
 
 template <class T>
-concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires { Schema<T>::kNumbers; };
+concept HasFields = std::is_class_v<T> && !kIsA<T, std::variant> && requires {
+  Schema<T>::kNumbers;
+};
 
 std::string hex(const std::string& bytes) { return boost::algorithm::hex_lower(bytes); }
 
@@ -221,6 +223,12 @@ TEST(Formats, EachRecordKeepsItsText) {
                         .version = 4};
   EXPECT_EQ(encode_life(life), life_text);
   EXPECT_EQ(decode_life({"key", life_text, 1}), life);
+  const std::string placed_text =
+      R"({"address":"","boot":"0000000000000000","disk":"0000000000000000","follows":0,"format":2,)"
+      R"("former_place":"0000000000000002","life":0,"lost":false,"place":"0000000000000001","serial":0,"version":7})";
+  const LifeRecord placed{.revision = 1, .version = 7, .place = {1}, .former_place = {2}};
+  EXPECT_EQ(encode_life(placed), placed_text);
+  EXPECT_EQ(decode_life({"key", placed_text, 1}), placed);
 
   const std::string seal_text =
       R"({"cluster":"0000000000000003","era":2,"format":2,"least":6,"level":5,"state":"rebuilding"})";

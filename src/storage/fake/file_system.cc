@@ -116,10 +116,6 @@ class FakeFileSystem::OpenFile final : public File {
     });
   }
 
-  Result<> clear() override {
-    return disk_.begin_change().map([&] { inode_->drop_from(0); });
-  }
-
   Result<> reserve(uint64_t offset, uint64_t size) override {
     static const Version kZeros = std::make_shared<Block>();
     if (auto allowed = disk_.begin_change(); !allowed) return allowed;

@@ -35,7 +35,6 @@ struct Settings {
   // The most patches that are read to make one page.
   size_t longest_chain = 16;
   std::function<Key()> new_key = random_key;
-  std::string owner;  // The host's name, for the root.
 
   // Random, and never 0.
   uint64_t new_nonce() const { return std::bit_cast<std::array<uint64_t, 2>>(new_key())[0] | 1; }

@@ -31,7 +31,6 @@ class Starter {
     if (survey_.found) {
       // Either copy may be stale, or in the device's own cache alone.
       root_ = std::move(survey_.found->root);
-      root_.set_owner(settings_.owner);
       salt_ = root_.salt();
       KEEL_TRY(write_root(files_, root_, survey_.pool.format, survey_.found->copy));
     } else {
@@ -195,7 +194,6 @@ class Starter {
     for (const stored::Record& record : survey_.records) {
       if (kept(record)) *records.Add() = record;
     }
-    root_.set_owner(settings_.owner);
     root_.set_purged(survey_.pool.purged);
     root_.set_segment_size(survey_.pool.segment_size);
     for (const auto& [vm, replay] : survey_.replays) add_leaves(root_, vm, *replay.leaves);

@@ -268,7 +268,6 @@ void Sweeper::start() {
   swept_at_ = writer_.logged();
   round.root = contents_.root(++root_serial_, writer_.salt(), writer_.end());
   round.root.set_segment_size(size);
-  round.root.set_owner(settings_.owner);
   round.may_free = unpinned();
   round.pinned = pinned();
 
