@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/changes.h"
+#include "os/descriptor.h"
 #include "storage/disk_store.h"
 #include "storage/place_file.h"
 #include "storage/posix_file_system.h"
@@ -68,13 +69,11 @@ Result<> copy_contents(File& from, File& to, bool every_block,
 // The store may have it open only for reading.
 Result<> punch_out(const File& file, uint64_t end) {
   const std::string path = path_of_descriptor(file.descriptor());
-  const int writable = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
-  if (writable < 0) return os_error(Errc::io, "open", path);
-  Result<> punched;
-  if (fallocate(writable, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(end)) != 0)
-    punched = os_error(Errc::io, "free the room of", path);
-  close(writable);
-  return punched;
+  const Descriptor writable(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!writable) return os_error(Errc::io, "open", path);
+  if (fallocate(*writable, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(end)) != 0)
+    return os_error(Errc::io, "free the room of", path);
+  return {};
 }
 
 Result<> move_file(const fs::path& from, const fs::path& to) {
@@ -247,12 +246,10 @@ Result<> DataFolder::check_contents() {
 Result<> DataFolder::probe() const {
   if (astray()) return {};  // Nothing more is to be written.
   if (unlinked()) KEEL_TRY(make_private_directory(path_));
-  const int file = ::open(path_.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (file < 0) return os_error(Errc::io, "write in", path_);
-  Result<> took;
-  if (write(file, "?", 1) != 1 || fdatasync(file) != 0) took = os_error(Errc::io, "write in", path_);
-  close(file);
-  return took;
+  const Descriptor file(::open(path_.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file || write(*file, "?", 1) != 1 || fdatasync(*file) != 0)
+    return os_error(Errc::io, "write in", path_);
+  return {};
 }
 
 Result<std::string> DataFolder::mend() {

@@ -20,6 +20,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "os/descriptor.h"
 #include "storage/try.h"
 
 namespace keel::storage {
@@ -45,21 +46,6 @@ tl::unexpected<Error> write_error(std::string_view action, const std::filesystem
   return os_error(passing ? Errc::busy : Errc::io, action, path);
 }
 
-class Descriptor {
- public:
-  explicit Descriptor(int value) : value_(value) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (value_ >= 0) close(value_);
-  }
-
-  int get() const { return value_; }
-
- private:
-  const int value_;
-};
-
 // Linux reports a failed write-back once to each open file. So threads that sync at the same time each need
 // their own, or one could take the news of another's loss.
 class SyncingDescriptors {
@@ -77,7 +63,7 @@ class SyncingDescriptors {
     std::list<Descriptor> own;
     own.splice(own.end(), idle_, idle_.begin());
     lock.unlock();
-    Result<> result = use(own.front().get());
+    Result<> result = use(*own.front());
     lock.lock();
     idle_.splice(idle_.begin(), own);
     returned_.notify_one();
@@ -98,7 +84,7 @@ class PosixFile final : public File {
 
   Result<> read(uint64_t offset, std::span<char> out) override {
     while (!out.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(pread(fd_.get(), out.data(), out.size(), offset));
+      const ssize_t count = TEMP_FAILURE_RETRY(pread(*fd_, out.data(), out.size(), offset));
       if (count < 0) return read_error(path_);
       if (count == 0) break;
       offset += count;
@@ -112,7 +98,7 @@ class PosixFile final : public File {
     if (direct_) return write_aligned(offset, pieces);
     for (const std::string_view piece : pieces) {
       KEEL_TRY(allocate(offset / kBlockSize, round_up_to_block(offset + piece.size()) / kBlockSize));
-      KEEL_TRY(write_all(fd_.get(), offset, piece));
+      KEEL_TRY(write_all(*fd_, offset, piece));
       offset += piece.size();
     }
     return {};
@@ -121,18 +107,18 @@ class PosixFile final : public File {
   // O_DSYNC waits only for these bytes, where a sync would wait for those of other threads too.
   Result<> write_durably(uint64_t offset, std::string_view bytes) override {
     KEEL_TRY(allocate(offset / kBlockSize, round_up_to_block(offset + bytes.size()) / kBlockSize));
-    return syncing_.with_one(fd_.get(), path_, [&](int fd) { return write_all(fd, offset, bytes); });
+    return syncing_.with_one(*fd_, path_, [&](int fd) { return write_all(fd, offset, bytes); });
   }
 
   Result<uint64_t> size() override {
     struct stat status {};
-    if (fstat(fd_.get(), &status) != 0) return os_error(Errc::io, "stat", path_);
+    if (fstat(*fd_, &status) != 0) return os_error(Errc::io, "stat", path_);
     return status.st_size;
   }
 
   Result<> resize(uint64_t size) override {
     forget_allocated(size / kBlockSize, UINT64_MAX);
-    if (TEMP_FAILURE_RETRY(ftruncate(fd_.get(), size)) != 0) return write_error("resize", path_);
+    if (TEMP_FAILURE_RETRY(ftruncate(*fd_, size)) != 0) return write_error("resize", path_);
     return {};
   }
 
@@ -145,12 +131,12 @@ class PosixFile final : public File {
   Result<> discard(uint64_t offset, uint64_t size) override {
     forget_allocated(offset / kBlockSize, (offset + size) / kBlockSize);
     constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    if (size == 0 || TEMP_FAILURE_RETRY(fallocate(fd_.get(), kPunch, offset, size)) == 0) return {};
+    if (size == 0 || TEMP_FAILURE_RETRY(fallocate(*fd_, kPunch, offset, size)) == 0) return {};
     return write_error("clear", path_);
   }
 
   Result<std::optional<uint64_t>> next_data(uint64_t offset) override {
-    const off_t found = lseek(fd_.get(), static_cast<off_t>(offset), SEEK_DATA);
+    const off_t found = lseek(*fd_, static_cast<off_t>(offset), SEEK_DATA);
     if (found >= 0) return found;
     if (errno == ENXIO) return std::nullopt;
     return os_error(Errc::io, "seek in", path_);
@@ -162,28 +148,27 @@ class PosixFile final : public File {
   }
 
   Result<> write_back(uint64_t offset, uint64_t size) override {
-    return synced(
-        sync_file_range(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), kWriteAndWait));
+    return synced(sync_file_range(*fd_, static_cast<off_t>(offset), static_cast<off_t>(size), kWriteAndWait));
   }
 
-  Result<> sync() override { return synced(fdatasync(fd_.get())); }
+  Result<> sync() override { return synced(fdatasync(*fd_)); }
 
   // The kernel drops only clean pages, so the dirty ones are written first. Those that fail are then clean
   // too.
   void drop_cache() override {
-    sync_file_range(fd_.get(), 0, 0, kWriteAndWait);
-    posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    sync_file_range(*fd_, 0, 0, kWriteAndWait);
+    posix_fadvise(*fd_, 0, 0, POSIX_FADV_DONTNEED);
   }
 
   void prefetch(uint64_t offset, uint64_t size) override {
-    posix_fadvise(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+    posix_fadvise(*fd_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
   }
 
   void evict(uint64_t offset, uint64_t size) override {
-    posix_fadvise(fd_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
+    posix_fadvise(*fd_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
   }
 
-  int descriptor() const override { return fd_.get(); }
+  int descriptor() const override { return *fd_; }
 
  private:
   // Those that have all of `flags`, in order.
@@ -196,7 +181,7 @@ class PosixFile final : public File {
       map.fm_start = offset;
       map.fm_length = end - offset;
       map.fm_extent_count = kExtents;
-      if (ioctl(fd_.get(), FS_IOC_FIEMAP, &map) != 0 || map.fm_mapped_extents == 0) break;
+      if (ioctl(*fd_, FS_IOC_FIEMAP, &map) != 0 || map.fm_mapped_extents == 0) break;
       for (const fiemap_extent& extent : std::span(&map.fm_extents[0], map.fm_mapped_extents)) {
         offset = extent.fe_logical + extent.fe_length;
         if ((extent.fe_flags & flags) == flags) ranges.emplace_back(extent.fe_logical, offset);
@@ -207,7 +192,7 @@ class PosixFile final : public File {
 
   // To SEEK_HOLE, a block that was allocated and never written is a hole. Not all file systems list extents.
   bool has_blocks(off_t offset, off_t size) const {
-    if (lseek(fd_.get(), offset, SEEK_HOLE) > offset + size - off_t{kBlockSize}) return true;
+    if (lseek(*fd_, offset, SEEK_HOLE) > offset + size - off_t{kBlockSize}) return true;
     uint64_t reached = offset;
     for (const auto& [from, to] : extents(offset, size)) {
       if (from <= reached) reached = to;
@@ -225,7 +210,7 @@ class PosixFile final : public File {
     if (std::find(from, to, false) == to) return {};
     const auto offset = static_cast<off_t>(first * kBlockSize);
     const auto size = static_cast<off_t>((end - first) * kBlockSize);
-    if (TEMP_FAILURE_RETRY(fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, offset, size)) != 0) {
+    if (TEMP_FAILURE_RETRY(fallocate(*fd_, FALLOC_FL_KEEP_SIZE, offset, size)) != 0) {
       const auto refused = write_error("make room in", path_);
       // A full XFS refuses even blocks that the file already has.
       if (!has_blocks(offset, size)) return refused;
@@ -259,13 +244,13 @@ class PosixFile final : public File {
         piece.remove_prefix(count);
         filled += count;
         if (filled < kDirectPiece) break;
-        KEEL_TRY(write_all(fd_.get(), offset, {buffer.get(), filled}));
+        KEEL_TRY(write_all(*fd_, offset, {buffer.get(), filled}));
         offset += std::exchange(filled, 0);
       }
     }
     const size_t padded = round_up_to_block(filled);
     std::memset(buffer.get() + filled, 0, padded - filled);
-    return write_all(fd_.get(), offset, {buffer.get(), padded});
+    return write_all(*fd_, offset, {buffer.get(), padded});
   }
 
   Result<> synced(int status) const { return status == 0 ? Result<>{} : os_error(Errc::io, "sync", path_); }
@@ -284,13 +269,13 @@ class PosixFileSystem final : public FileSystem {
       : path_(std::move(path)), fd_(::open(through.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
   Result<> check_open() const {
-    if (fd_.get() < 0) return os_error(errno == ENOENT ? Errc::not_found : Errc::io, "open", path_);
+    if (!fd_) return os_error(errno == ENOENT ? Errc::not_found : Errc::io, "open", path_);
     return {};
   }
 
   Result<> lock() {
     const Time deadline = std::chrono::steady_clock::now() + kLockWait;
-    while (flock(fd_.get(), LOCK_EX | LOCK_NB) != 0) {
+    while (flock(*fd_, LOCK_EX | LOCK_NB) != 0) {
       if (errno != EWOULDBLOCK) return os_error(Errc::io, "lock", path_);
       if (std::chrono::steady_clock::now() > deadline) {
         return fail(Errc::conflict, "the data directory {} is in use by a running daemon", path_.native());
@@ -304,7 +289,7 @@ class PosixFileSystem final : public FileSystem {
     const int flags = access == Access::read ? O_RDONLY : O_RDWR | O_CREAT;
     const int direct = access == Access::direct ? O_DIRECT : 0;
     const std::filesystem::path path = path_ / name;
-    const int fd = openat(fd_.get(), name.c_str(), flags | direct | O_NOATIME | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    const int fd = openat(*fd_, name.c_str(), flags | direct | O_NOATIME | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (fd < 0) {
       const bool absent = errno == ENOENT && access == Access::read;
       return absent ? os_error(Errc::not_found, "open", path) : write_error("open", path);
@@ -315,15 +300,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> remove(const std::string& name) override {
-    if (unlinkat(fd_.get(), name.c_str(), 0) != 0 && errno != ENOENT)
-      return write_error("remove", path_ / name);
+    if (unlinkat(*fd_, name.c_str(), 0) != 0 && errno != ENOENT) return write_error("remove", path_ / name);
     return {};
   }
 
   Result<std::vector<std::string>> list() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(path_of_descriptor(fd_.get()), error), end;
+    for (std::filesystem::directory_iterator entry(path_of_descriptor(*fd_), error), end;
          !error && entry != end; entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
@@ -333,13 +317,13 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<> sync() override {
-    if (fsync(fd_.get()) != 0) return os_error(Errc::io, "sync", path_);
+    if (fsync(*fd_) != 0) return os_error(Errc::io, "sync", path_);
     return {};
   }
 
   uint64_t free_bytes() override {
     struct statvfs status {};
-    return fstatvfs(fd_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+    return fstatvfs(*fd_, &status) == 0 ? status.f_bavail * status.f_frsize : 0;
   }
 
  private:
