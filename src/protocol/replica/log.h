@@ -23,7 +23,6 @@ class Log {
 
   // Of those held.
   uint64_t bytes_after(CheckpointNumber number) const;
-  uint64_t bytes_pushed() const { return bytes_pushed_; }
 
   void push(Checkpoint checkpoint, Time now);
   void restart_clock(CheckpointNumber first, Time now);  // As if it and the later ones were pushed now.
