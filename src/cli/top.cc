@@ -2,9 +2,8 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "cli/cli.h"
+#include "cli/poll.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "net/timer.h"
@@ -83,8 +82,7 @@ Result<> top(const Cli& cli, ApiClient& api, const Options& options) {
     dprintf(STDOUT_FILENO, "\033[H\033[2J");
     cli.print({}, listing ? screen(listing->at("vms"), options.rows.value_or(rows_that_fit()))
                           : listing.error().message + "\n");
-    for (const Time next = steady_now() + kRefresh; steady_now() < next && !interrupted();)
-      std::this_thread::sleep_for(50ms);
+    poll_until({.pause = 50ms, .patience = kRefresh}, interrupted);
   }
   return {};
 }
