@@ -31,6 +31,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An HTTP service on {{ $labels.instance }} answers most requests with an error. See `keel status`."
+      - alert: KeelSwapsOwed
+        expr: keel_vms_owed > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A program on {{ $labels.instance }} ended without the outcomes of some swaps. See `keel status` and `keel vm swaps`."
       - alert: KeelVmExited
         expr: keel_vms{state="exited"} > 0
         for: 1m

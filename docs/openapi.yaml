@@ -203,6 +203,9 @@ paths:
         - $ref: "#/components/parameters/outlets"
         - $ref: "#/components/parameters/restart"
         - $ref: "#/components/parameters/health"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/reconciles"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
@@ -252,12 +255,16 @@ paths:
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
         - {name: once, in: query, description: Do not run a finished job again if it is the current or the withdrawn release, schema: {type: boolean, default: false}}
+        - {name: kill, in: query, description: End an unfinished job or a stopped program that cannot end by itself, schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: spare_requests, in: query, description: Answer 429 instead of abandoning a request, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
         - $ref: "#/components/parameters/restart"
         - $ref: "#/components/parameters/health"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/reconciles"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
@@ -269,6 +276,55 @@ paths:
         - {name: request, in: query, description: Tells a repeat from a second restart, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *recorded
+  /v1/vms/{vm}/declare:
+    parameters: *vm
+    post:
+      operationId: declareProgram
+      summary: Change the present program's declarations, with no restart
+      parameters:
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/reconciles"
+      responses: *recorded
+  /v1/vms/{vm}/swaps:
+    parameters: *vm
+    get:
+      operationId: listOwedSwaps
+      summary: List the swaps whose outcomes its programs have not had
+      responses: &owed
+        "200":
+          description: By rising id
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vm: {$ref: "#/components/schemas/Name"}
+                  through: {type: integer, description: The id that acknowledges them all}
+                  held: {type: boolean}
+                  swaps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: integer}
+                        program: {enum: [ended, present]}
+                        outlet: {type: string}
+                        number: {type: [integer, "null"], description: The program's own}
+                        outcome: {enum: [made, refused, open]}
+                        key: {type: string}
+                        key_base64: {type: string}
+                        value: {type: string, description: Its first 256 bytes}
+                        value_base64: {type: string}
+                        value_size: {type: integer}
+                        unlisted: {type: integer, description: The entry only stands for up to so many swaps}
+                        unreported: {type: boolean, description: An old kernel made those}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: acknowledgeSwaps
+      summary: Take the swaps up to an id off that list
+      parameters: [{name: acknowledge, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      responses: *owed
   /v1/vms/{vm}/withdrawn:
     parameters: *vm
     get:
@@ -861,6 +917,9 @@ components:
     outlets: {name: outlets, in: query, description: "The program's outlets, with commas between", schema: {type: string}}
     health: {name: health, in: query, description: "A path, or empty for none", schema: {type: string}}
     restart: {name: restart, in: query, schema: {enum: [never, on-failure, always]}}
+    kind: {name: kind, in: query, description: Of a program without a port, schema: {enum: [job, worker, ""]}}
+    run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
+    reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     start_within_ms: {name: start_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
     up_after_ms: {name: up_after_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
@@ -921,8 +980,15 @@ components:
             release: {type: [integer, "null"]}
             previous: {type: [integer, "null"]}
             kept: {type: boolean}
+            kind: {enum: [job, worker, null]}
+            run: {type: [string, "null"]}
+            not_run: {type: boolean}
+            reconciles: {type: boolean}
             root: {type: [string, "null"]}
         restart_failure: {type: [string, "null"]}
+        in_doubt: {type: boolean}
+        owed_swaps: {type: integer}
+        held: {type: boolean}
         restarting: {type: [string, "null"]}
         primary: {type: [string, "null"]}
         generation: {type: integer}

@@ -141,6 +141,14 @@ def a_handler_panics(c):
     c.send("shop", "pay")
 
 
+@fault("KeelSwapsOwed")
+def a_service_crashes_before_it_reads_an_outcome(c):
+    output(GO, "build", "-o", c.directory / "debtor", SOURCES / "debtor.go")
+    c.keel("vm", "create", "debtor", program=c.directory / "debtor", http=8080, restart="always")
+    for number, path in enumerate(["/post?1", "/crash"], 1):
+        c.call("PUT", f"/v1/vms/debtor/inbox/desk/{number}?path={path}", patience=30)
+
+
 @fault("KeelVmStuckStarting")
 def an_import_is_abandoned(c):
     assert c.call("PUT", "/v1/vms/copy/import?memory_mib=8&generation=1&hosts=h1,h2,h3").status == 201

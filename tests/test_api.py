@@ -151,6 +151,7 @@ OWN_CALLS = {
     "acceptImport": ("/v1/vms/copy/accept", b""),
     "revoke": ("/v1/revocations?holder=client:gone", b""),
     "abandonRequests": ("/v1/vms/teller/abandon?client=a", b""),
+    "acknowledgeSwaps": ("/v1/vms/teller/swaps?acknowledge=0", b""),
     "declareLoss": ("/v1/hosts/h4/lost?as_of=1", b""),
     "planDiscard": (f"/v1/vms/teller/discard?id={1:016x}", b""),
     "discardReplicas": (f"/v1/vms/teller/discard?id={1:016x}", b""),

@@ -63,6 +63,8 @@ LATE_QUERIES = {
     ("POST", "/v1/vms/{vm}/inbox/{client}"): "?owner=client:late",
     ("POST", "/v1/vms/{vm}/abandon"): "?client=waits",
     ("POST", "/v1/vms/{vm}/restart"): "?back=1&finish_within_ms=0",
+    ("POST", "/v1/vms/{vm}/declare"): "?kind=worker",
+    ("POST", "/v1/vms/{vm}/swaps"): "?acknowledge=0",
     ("POST", "/v1/vms/{vm}/labels"): "?labels=%7B%22late%22:%22yes%22%7D",
     ("POST", "/v1/vms/{vm}/grow"): "?memory_mib=32",
     ("POST", "/v1/revocations"): "?holder=operator:late",

@@ -166,7 +166,8 @@ def test_arguments_are_kept_unless_replaced_and_are_shown(shared_cluster):
                                        "argv": "one%00two%20words%00caf%E9%1B%00", "env": {}, "http": None,
                                        "outlets": ["default"], "restart": "never", "restarts": 0,
                                        "release": 1, "previous": None, "kept": True,
-                                       "secrets": [], "outgrown": False, "health": None, "root": None}
+                                       "secrets": [], "outgrown": False, "health": None, "root": None,
+                                       "kind": None, "run": None, "not_run": False, "reconciles": False}
     shown = keel(c, "vm", "show", "kept").stdout
     assert f"starter, sha256 {digest}" in shown and r"one 'two words' $'caf\xe9\x1b'" in shown
     started(c, "restart", "kept", "--")

@@ -8,9 +8,8 @@ from pathlib import Path
 import pytest
 
 from conftest import running_cluster
-from harness import wait_for
-from open_bugs import open_bug
 from test_languages import GO, SOURCES, output
+from test_owed_swaps import acknowledge, check_books, refusal
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
 from test_restart_releases import releases
 from test_services import exported_journal, parsed, start_example
@@ -18,7 +17,6 @@ from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
 CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
-IN_DOUBT = "cannot tell whether it had finished"
 
 
 @pytest.fixture(scope="module")
@@ -67,90 +65,87 @@ def slow_bank(c):
     c.bank("behave", reply_ms=[0, 0])
 
 
+def start_payer(c, vm, manner, tmp_path):
+    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
+    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
+    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{manner}", patience=30).status == 200
+
+
+def unbooked(c, vm, tmp_path):
+    """The numbers on the owed list, which must have all that the payer has not booked."""
+    return check_books(c, vm, tmp_path, number_in=lambda key: int(key[19:]))  # After the time.
+
+
 @pytest.mark.parametrize("manner", [
-    "", "graceful", "stubborn", "cancelling", "impatient", "hesitant", "persistent", "lingering", "unheeding",
-    pytest.param("unhurried", marks=open_bug("calls-after-sigterm-are-held-and-then-paid, with close=900")),
-    pytest.param("sleepy", marks=open_bug("held-swaps-are-paid-behind-the-books, with a long first pause"))])
+    "", "graceful", "cancelling", "impatient", "hesitant", "persistent", "lingering"])
 def test_a_service_that_always_has_a_swap_open_is_restarted_with_true_books(c, slow_bank, manner, tmp_path):
     vm = f"busy{manner}"
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
-    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{manner}").status == 200
-    c.wait_for_vm(vm, lambda now: now["swaps_issued"] > (7 if manner == "sleepy" else 20))
-    started(c, "restart", vm, "--grace", 2 if manner == "stubborn" else 30, program="/payer")
-    assert len(exported_file(c, vm, "/ledger", tmp_path / "export").split()) == c.vm(vm)["swaps_issued"]
-    assert ("was killed" in keel(c, "vm", "logs", vm).stdout) == (manner == "stubborn")
+    start_payer(c, vm, manner, tmp_path)
+    c.wait_for_vm(vm, lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", vm, program="/payer")
+    assert not unbooked(c, vm, tmp_path)
+    assert "was killed" not in keel(c, "vm", "logs", vm).stdout
 
 
-@pytest.mark.parametrize("manner", [
-    "forgetful", pytest.param("lapsed", marks=open_bug("one-retry-blocks-later-restarts"))])
-def test_a_service_that_never_comes_back_for_its_outcomes_is_restarted(c, slow_bank, manner, tmp_path):
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", manner, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
-    assert c.call("PUT", f"/v1/vms/{manner}/inbox/desk/1?path=/pay?{manner}").status == 200
-    try:
-        c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
-        started(c, "restart", manner, program="/payer")
-    finally:
-        c.keel("vm", "stop", manner)
+def test_one_that_ignores_sigterm_is_killed_with_true_books(c, slow_bank, tmp_path):
+    """Go parks a thread that has read as an exiting JVM does, so the list may have booked swaps."""
+    start_payer(c, "stubborn", "stubborn", tmp_path)
+    c.wait_for_vm("stubborn", lambda now: now["swaps_issued"] > 20)
+    restart = start(c, "restart", "stubborn", "--grace", 2, program="/payer")
+    assert bool(unbooked(c, "stubborn", tmp_path)) == c.vm("stubborn")["held"] == (restart.returncode != 0)
+    books = exported_file(c, "stubborn", "/ledger", tmp_path / "export")
+    assert len(books.split()) == c.vm("stubborn")["swaps_issued"]
+    assert "was killed" in keel(c, "vm", "logs", "stubborn").stdout
 
 
-def test_a_restart_loses_no_retried_payment_beside_calls_that_are_given_up(c, slow_bank, tmp_path):
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", "mixed", "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
-    c.bank("behave", reply_ms=[700, 701])
-    assert c.call("PUT", "/v1/vms/mixed/inbox/desk/1?path=/pay?mixed", patience=30).status == 200
-    assert start(c, "restart", "mixed", program="/payer").returncode in (0, REFUSED)
-    c.keel("vm", "stop", "mixed")
-    assert len(exported_file(c, "mixed", "/ledger", tmp_path / "export").split()) == 2
+@pytest.mark.parametrize("manner", ["unheeding", "unhurried"])
+def test_a_service_that_exits_with_calls_in_flight_holds_its_successor(c, slow_bank, manner, tmp_path):
+    start_payer(c, manner, manner, tmp_path)
+    c.wait_for_vm(manner, lambda now: now["swaps_issued"] > 20)
+    assert refusal(c, manner, program="/payer") == "held"
+    assert unbooked(c, manner, tmp_path)
+    acknowledge(c, manner)
+    c.wait_for_vm(manner, lambda now: now["state"] == "running" and now["program"]["up"])
 
 
-@pytest.mark.parametrize("vm, retried", [
-    ("reformed", 2), pytest.param("relapsed", 3, marks=open_bug("gaveup, amid a run of given-up calls"))])
-def test_a_first_retry_is_awaited_although_an_earlier_call_was_given_up(c, slow_bank, tmp_path, vm, retried):
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", vm, "--root", tmp_path / "root", "--disk", 32, "--http", 8080, program="/payer")
-    c.bank("behave", reply_ms=[700, 701])
-    assert c.call("PUT", f"/v1/vms/{vm}/inbox/desk/1?path=/pay?{vm}", patience=30).status == 200
-    started(c, "restart", vm, "--up-after", 0, program="/payer")
-    assert retried in map(int, exported_file(c, vm, "/ledger", tmp_path / "export").split())
+@pytest.mark.parametrize("manner", ["sleepy", "forgetful", "lapsed", "mixed", "reformed", "relapsed", "away"])
+def test_a_service_that_is_owed_an_outcome_is_ended_only_when_told(c, slow_bank, manner, tmp_path):
+    if manner in ("mixed", "reformed", "relapsed", "away"):
+        c.bank("behave", reply_ms=[700, 701])
+    start_payer(c, manner, manner, tmp_path)
+    c.wait_for_vm(manner, lambda now: now["swaps_answered"] > 1)
+    assert refusal(c, manner, program="/payer") == "swaps_owed"
+    assert refusal(c, manner, "--finish-within", 0.5, program="/payer") == "held"
+    assert unbooked(c, manner, tmp_path)
 
 
-def expect_to_need_start(c, vm):
-    def refusal():
-        # The command repeats a refused call, and its timeout may cut the last one off.
-        refused = start(c, "restart", vm, "--timeout", 3, program="/payer")
-        assert refused.returncode != 0
-        return "no host answers" not in refused.stderr and refused.stderr
-
-    assert "it must be started" in wait_for(refusal, "a host's answer", timeout=90)
+def test_a_service_that_never_reads_its_outcomes_is_restarted_if_it_reconciles(c, slow_bank, tmp_path):
+    start_payer(c, "reconciles", "lapsed", tmp_path)
+    c.wait_for_vm("reconciles", lambda now: now["swaps_issued"] > 20)
+    started(c, "restart", "reconciles", "--reconciles", program="/payer")
+    assert unbooked(c, "reconciles", tmp_path)
 
 
 def test_a_service_that_was_stopped_with_a_caller_away_must_be_started_first(c, slow_bank, tmp_path):
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(c, "create", "gave-up", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
-            program="/payer")
-    assert c.call("PUT", "/v1/vms/gave-up/inbox/desk/1?path=/pay?once").status == 200
+    start_payer(c, "gave-up", "once", tmp_path)
     c.wait_for_vm("gave-up", lambda now: now["swaps_answered"] == 1)
-    time.sleep(1)  # For the guest to take the outcome.
     c.keel("vm", "stop", "gave-up")
     for _ in range(2):
-        expect_to_need_start(c, "gave-up")
+        assert refusal(c, "gave-up", program="/payer") == "needs_start"
         c.keel("vm", "move", "gave-up")
+    assert unbooked(c, "gave-up", tmp_path) == {1}
+    acknowledge(c, "gave-up")
     c.keel("vm", "start", "gave-up")
     started(c, "restart", "gave-up", program="/payer")
 
 
 def test_a_caller_that_is_away_is_known_if_its_vm_is_stopped_during_a_failover(cluster, tmp_path):
-    output(GO, "build", "-o", tmp_path / "root/payer", SOURCES / "payer.go")
-    started(cluster, "create", "away", "--root", tmp_path / "root", "--disk", 32, "--http", 8080,
-            program="/payer")
-    primary = cluster.wait_until_protected("away")["primary"]
     cluster.bank("behave", reply_ms=[700, 701])
-    assert cluster.call("PUT", "/v1/vms/away/inbox/desk/1?path=/pay?away", patience=30).status == 200
+    start_payer(cluster, "away", "away", tmp_path)
+    primary = cluster.wait_until_protected("away")["primary"]
     cluster.dev("kill", primary)
     cluster.keel("vm", "stop", "away")
-    expect_to_need_start(cluster, "away")
+    assert refusal(cluster, "away", program="/payer") == "needs_start"
 
 
 @pytest.mark.parametrize("end", ["grace=0", "grace=1", "outgrow"])
@@ -190,7 +185,7 @@ def test_a_slow_bank_does_not_prolong_the_grace_for_ever(cluster, tmp_path):
     cluster.bank("behave", reply_ms=[900, 901])
     assert cluster.call("PUT", "/v1/vms/hangs/inbox/desk/1?path=/pay?stubborn").status == 200
     cluster.wait_for_vm("hangs", lambda now: now["swaps_issued"] > 0)
-    started(cluster, "restart", "hangs", "--grace", 3, "--timeout", 40, program="/payer")
+    started(cluster, "restart", "hangs", "--grace", 3, "--timeout", 40, "--reconciles", program="/payer")
     books = exported_file(cluster, "hangs", "/ledger", tmp_path / "export")
     assert len(books.split()) == cluster.vm("hangs")["swaps_issued"]
 
@@ -203,18 +198,36 @@ def test_an_example_records_a_credit_that_was_made_after_it_ended(c, language, t
         cut = pool.submit(put, c, service.name, 1, f"{language} 7")
         c.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 2)
         started(c, "restart", service.name, "--finish-within", 0, "--grace", 0, "--up-after", 0,
-                program=service.program)
+                "--reconciles", program=service.program)
         assert cut.result().status == 409
     assert parsed(put(c, service.name, 2, f"{language} 1").body).body == b"13\n"
     assert exported_journal(service, language, tmp_path / "export") == {language: [5, 12, 13]}
 
 
-def park(c, vm, *options):
-    """Leaves a stopped VM whose restart waits for its start."""
-    started(c, "create", vm, *options, *CLOSING)
+@pytest.mark.parametrize("vm, steps", [("swaps", ["swap-on-term"]), ("stays", ["stay-on-term"])])
+def test_a_stopped_program_that_cannot_end_by_itself_is_left_as_it_is(c, vm, steps):
+    started(c, "create", vm, "--disk", 1, "--", "save-on-term", *steps)
     c.send(vm, "count")
     c.keel("vm", "stop", vm)
-    assert "goes on at" in start(c, "restart", vm, "--env", "V=2", "--").stderr
+    assert refusal(c, vm, "--grace", 1, program=STARTER) == "needs_start"
+    c.keel("vm", "start", vm)
+    # Its handler would have written the block.
+    assert [c.send(vm, text) for text in ("count", "block")] == ["2", "0"]
+    c.keel("vm", "stop", vm)
+    started(c, "restart", vm, "--grace", 1, "--kill")
+    c.keel("vm", "start", vm)
+    assert (c.send(vm, "count"), c.vm(vm)["swaps_issued"]) == ("1", 0)
+
+
+def park(c, vm):
+    """Leaves a VM that was stopped in its old program's grace, so that the restart waits for its start."""
+    started(c, "create", vm, *CLOSING)
+    c.send(vm, "count")
+    with ThreadPoolExecutor() as pool, stalled_bank(c):
+        restart = pool.submit(start, c, "restart", vm, "--env", "V=2", "--")
+        c.wait_for_vm(vm, lambda now: now["swaps_issued"] == 1)
+        c.keel("vm", "stop", vm)
+        assert "goes on at" in restart.result().stderr
 
 
 def test_a_failed_restart_does_not_cancel_one_that_waits(c):
@@ -234,7 +247,7 @@ def test_a_restart_that_waits_does_not_hold_up_a_move(c):
 
 
 def test_a_stopped_vm_goes_back_if_its_new_program_fails_once_started(c):
-    started(c, "create", "late", "--disk", 1, "--env", "V=1", "--", "save-on-term")
+    started(c, "create", "late", "--kind", "worker", "--disk", 1, "--env", "V=1", "--", "save-on-term")
     c.send("late", "count")
     c.keel("vm", "stop", "late")
     started(c, "restart", "late", "--env", "V=2", "--", "abort-on-block=1")
@@ -247,7 +260,8 @@ def test_a_stopped_vm_goes_back_if_its_new_program_fails_once_started(c):
 
 
 def test_the_monotonic_clock_goes_on_through_restarts(c):
-    started(c, "create", "clock", "--restart", "on-failure", "--disk", 1, "--", "save-on-term")
+    started(c, "create", "clock", "--kind", "worker", "--restart", "on-failure", "--disk", 1, "--",
+            "save-on-term")
     time.sleep(2)
     readings = [int(c.send("clock", "clock"))]
     c.send("clock", "then abort")
@@ -283,78 +297,6 @@ def test_a_rehearsal_that_the_old_programs_writes_outrun_does_not_pass(start_clu
         assert put(cluster, "writer", 1, "do write=0").status == 200
         assert restart.result().returncode == REFUSED
     assert cluster.send("writer", "count") == "2"
-
-
-def test_a_job_that_ignores_sigterm_and_finishes_in_its_grace_does_not_run_again(c):
-    started(c, "create", "job", "--up-after", 0.1, "--", "ignore-term", "swap=bonus", "sleep=3000", "exit=0")
-    started(c, "restart", "job", "--")
-    c.keel("vm", "restart", "job", back=True)
-    vm = c.wait_for_vm("job", lambda vm: vm["state"] == "exited")
-    assert vm["swaps_issued"] == 1
-
-
-def goes_back_in_doubt(c, vm):
-    back = keel(c, "vm", "restart", vm, "--back")
-    return back.returncode == REFUSED and IN_DOUBT in back.stderr and c.vm(vm)["state"] == "exited"
-
-
-@pytest.mark.parametrize("work_left_ms, first", [
-    (1500, "say=1"), (0, "say=1"),
-    pytest.param(1, "await-request", marks=open_bug("a job that has waited for a request runs again"))])
-def test_a_job_that_handles_sigterm_and_finishes_regardless_does_not_run_again(c, work_left_ms, first):
-    vm = f"handler-{work_left_ms}"
-    # The signal ends the first sleep.
-    started(c, "create", vm, "--up-after", 0.1, "--", first, "handle-term", "swap=bonus", "sleep=600000",
-            f"sleep={work_left_ms}", "exit=0")
-    started(c, "restart", vm, "--")
-    assert goes_back_in_doubt(c, vm) and c.vm(vm)["swaps_issued"] == 1
-
-
-def test_a_job_that_is_stopped_and_started_late_in_its_grace_does_not_run_again(c):
-    started(c, "create", "resumed", "--up-after", 0.1, "--", "handle-term", "swap=bonus", "sleep=600000",
-            "swap=signalled", "sleep=2000", "swap=last", "exit=0")
-    with ThreadPoolExecutor() as pool:
-        pool.submit(start, c, "restart", "resumed", "--")
-        c.wait_for_vm("resumed", lambda now: now["swaps_issued"] == 2)
-        time.sleep(1.5)
-        c.keel("vm", "stop", "resumed")
-        c.keel("vm", "start", "resumed")
-    assert c.send("resumed", "count") == "1"
-    assert goes_back_in_doubt(c, "resumed") and c.vm("resumed")["swaps_issued"] == 3
-
-
-@open_bug("a-periodic-worker-stays-down")
-def test_a_worker_that_takes_no_requests_runs_again(c):
-    started(c, "create", "periodic", "--up-after", 0.1, "--restart", "on-failure", "--", "handle-term",
-            "swap=round", "sleep=600000", "exit=0")
-    started(c, "restart", "periodic", "--")
-    c.keel("vm", "restart", "periodic", back=True)
-    assert c.vm("periodic")["state"] == "running"
-
-
-def test_a_worker_that_a_failed_restart_leaves_in_doubt_is_reported_and_can_be_run(c):
-    started(c, "create", "worker", "--up-after", 0.1, "--disk", 1, "--", "handle-term", "swap=round",
-            "sleep=600000", "note=1", "exit=0")
-    failed = start(c, "restart", "worker", "--up-after", 5, "--", "abort-on-block=1")
-    assert failed.returncode == REFUSED and IN_DOUBT in failed.stderr
-    assert IN_DOUBT in c.vm("worker")["reason"]
-    started(c, "restart", "worker", "--up-after", 0.1)
-    assert c.wait_for_vm("worker", lambda vm: vm["swaps_issued"] == 2)["state"] == "running"
-
-
-def test_a_server_that_is_slow_to_stop_runs_again(c):
-    started(c, "create", "slow", "--disk", 1, "--", "swap=opened", "save-on-term", "slow-term")
-    started(c, "restart", "slow", "--")
-    c.keel("vm", "restart", "slow", back=True)
-    assert c.send("slow", "count") == "1"
-
-
-@pytest.mark.parametrize("way", ["signalfd", "sigpending"])
-def test_a_server_that_sees_sigterm_without_taking_it_runs_again(c, way):
-    started(c, "create", way, "--up-after", 0.1, "--", "await-request", "swap=opened", f"watch-term={way}")
-    started(c, "restart", way, "--")
-    c.keel("vm", "restart", way, back=True)
-    assert c.wait_for_vm(way, lambda vm: vm["swaps_issued"] == 2)["state"] == "running"
 
 
 def test_a_restart_that_changes_nothing_makes_no_release(c, tmp_path):

@@ -57,7 +57,8 @@ def test_a_program_that_ignores_sigterm_is_killed_and_requests_wait_for_that(sha
 def test_a_program_that_fails_after_its_rehearsal_gives_way_to_the_old_release(shared_cluster, tmp_path):
     c = shared_cluster
     (tmp_path / "secret").write_text("41")
-    started(c, "create", "picky", "--disk", 1, "--secret", f"OLD={tmp_path}/secret", "--", "save-on-term")
+    started(c, "create", "picky", "--kind", "worker", "--disk", 1, "--secret", f"OLD={tmp_path}/secret", "--",
+            "save-on-term")
     before = c.vm("picky")["program"]
     count_to(c, "picky", 2)
     failed = start(c, "restart", "picky", "--unset-env", "OLD", "--secret", f"NEW={tmp_path}/secret", "--",

@@ -9,7 +9,9 @@ from conftest import running_cluster
 from open_bugs import open_bug
 from test_apply import refusal, write_vms
 from test_languages import GO, SOURCES, output
-from test_restart import STARTER, keel, start, started
+from test_owed_swaps import acknowledge, owed
+from test_owed_swaps import refusal as restart_refusal
+from test_restart import STARTER, started
 from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
@@ -31,44 +33,44 @@ def booked(c, vm, tmp_path):
     return len(exported_file(c, vm, "/ledger", tmp_path / "export").split())
 
 
-def test_a_service_that_was_stopped_before_it_booked_a_payment_books_it(c, tmp_path):
+def test_a_service_that_was_stopped_before_it_booked_a_payment_is_not_ended(c, tmp_path):
     start_paying(c, "ponders", "/pay", tmp_path)
-
-    def stop_and_restart():
-        """Gives the payments at the stop, or 0 if that fell into one."""
-        before = c.vm("ponders")["swaps_issued"]
-        c.keel("vm", "start", "ponders")
-        c.wait_for_vm("ponders", lambda vm: vm["swaps_answered"] > before)
-        c.keel("vm", "stop", "ponders")
-        paid = c.vm("ponders")["swaps_issued"]
-        restart = start(c, "restart", "ponders", program="/app")
-        assert restart.returncode == 0 or "it must be started" in restart.stderr
-        return paid if restart.returncode == 0 else 0
-
-    paid = next(filter(None, (stop_and_restart() for _ in range(50))))
-    assert (c.vm("ponders")["state"], c.vm("ponders")["swaps_issued"]) == ("stopped", paid)
-    assert booked(c, "ponders", tmp_path) == paid
+    c.keel("vm", "stop", "ponders")
+    assert restart_refusal(c, "ponders", program="/app") == "needs_start"
+    assert c.vm("ponders")["swaps_issued"] in [swap["number"] for swap in owed(c, "ponders")["swaps"]]
+    c.keel("vm", "start", "ponders")
+    started(c, "restart", "ponders", program="/app")
+    assert booked(c, "ponders", tmp_path) == c.vm("ponders")["swaps_issued"]
 
 
-@pytest.mark.parametrize("work_ms", [
-    2000, pytest.param(60000, marks=open_bug("restarts, with a loop that is busy for over 5 s"))])
-def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_path, work_ms):
-    vm = f"computes-{work_ms}"
-    start_paying(c, vm, f"/work?{work_ms}", tmp_path)
-    started(c, "restart", vm, "--up-after", 0, program="/app")
-    assert booked(c, vm, tmp_path) == 1
+def test_a_service_that_computes_before_it_books_a_payment_is_waited_for(c, tmp_path):
+    start_paying(c, "computes", "/work?2000", tmp_path)
+    started(c, "restart", "computes", "--up-after", 0, program="/app")
+    assert booked(c, "computes", tmp_path) == 1
 
 
-@open_bug("busy-is-refused")
-def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted(c, tmp_path):
+def test_one_that_computes_for_longer_is_not_ended(c, tmp_path):
+    start_paying(c, "broods", "/work?60000", tmp_path)
+    try:
+        assert restart_refusal(c, "broods", program="/app") == "swaps_owed"
+        assert [swap["number"] for swap in owed(c, "broods")["swaps"]] == [1]
+        acknowledge(c, "broods")
+        started(c, "restart", "broods", "--up-after", 0, program="/app")
+    finally:
+        c.keel("vm", "stop", "broods")
+
+
+def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted_if_it_reconciles(c, tmp_path):
     start_paying(c, "spins", "/spin", tmp_path)
-    restart = start(c, "restart", "spins", "--up-after", 0, program="/app")
-    c.keel("vm", "stop", "spins")
-    assert restart.returncode == 0, restart.stderr
+    try:
+        assert restart_refusal(c, "spins", program="/app") == "swaps_owed"
+        started(c, "restart", "spins", "--up-after", 0, "--reconciles", program="/app")
+    finally:
+        c.keel("vm", "stop", "spins")
 
 
-@pytest.mark.parametrize("then", [
-    "start", pytest.param("start-stop", marks=open_bug("first-timeout-with-its-answer, with a second stop"))])
+@open_bug("Go drops a response that it reads as its timeout falls", race=True)
+@pytest.mark.parametrize("then", ["start", "start-stop"])
 def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, tmp_path, then):
     with stalled_bank(c):
         start_paying(c, then, "/retry", tmp_path)
@@ -78,27 +80,27 @@ def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, t
     for command in then.split("-"):
         c.keel("vm", command, then)
         time.sleep(0.2)  # For the guest to take the outcome.
+    if then == "start-stop" and not booked(c, then, tmp_path):
+        assert restart_refusal(c, then, program="/app") == "needs_start"
+        c.keel("vm", "start", then)
     started(c, "restart", then, "--up-after", 0, program="/app")
     assert booked(c, then, tmp_path) == 1
 
 
-@pytest.mark.parametrize("wanted", ["1", "2"])
-def test_a_restart_that_waits_for_a_start_leaves_its_rollout_unfinished(c, tmp_path, wanted):
+def test_a_rollout_fails_at_a_stopped_vm_that_needs_a_swap_to_end(c, tmp_path):
     def declare(version):
-        return write_vms(tmp_path, name=f"to{wanted}", count=2, program=str(STARTER), disk=1,
+        return write_vms(tmp_path, name="closer", program=str(STARTER), disk=1,
                          args=["save-on-term", "swap-on-term"], env={"V": version})
 
-    vms = [f"to{wanted}-1", f"to{wanted}-2"]
     c.keel("apply", declare("1"), watch=0)
-    c.keel("vm", "stop", vms[1])
-    for version in ("2", wanted):
-        status, message = refusal(c, "apply", declare(version), yes=True, watch=0)
-        assert status == 1 and "keel vm start" in message
-        assert "keel.rollout" in c.vm(vms[1])["labels"]
-    c.keel("vm", "start", vms[1])
-    assert [c.send(vm, "variable V") for vm in vms] == [wanted, wanted]
-    c.keel("apply", declare(wanted), yes=True, watch=0)
-    assert not any(c.vm(vm)["labels"] for vm in vms)
+    c.keel("vm", "stop", "closer")
+    status, message = refusal(c, "apply", declare("2"), yes=True, watch=0)
+    assert status != 0 and "must be started first" in message
+    assert (c.vm("closer")["program"]["release"], c.vm("closer")["swaps_issued"]) == (1, 0)
+    c.keel("vm", "start", "closer")
+    c.keel("apply", declare("2"), yes=True, watch=0)
+    assert c.send("closer", "variable V") == "2"
+    assert not c.vm("closer")["labels"]
 
 
 def test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back(c, tmp_path):
@@ -111,18 +113,20 @@ def test_a_release_that_awaits_its_start_does_not_run_when_it_is_taken_back(c, t
     assert booked(c, "unstarted", tmp_path) == 1
 
 
-@pytest.mark.parametrize("job", ["job", pytest.param("renamed", marks=open_bug("parked-job-twice"))])
-def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job):
+@pytest.mark.parametrize("job, rest", [
+    ("pays", ["swap=last"]), ("renamed", ["swap=last"]), ("slow", ["sleep=600000"])])
+def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job, rest):
     def declare(version, program=STARTER):
-        steps = ["handle-term", "sleep=600000", "swap=bonus", "exit=0"]  # The signal ends the sleep.
-        return write_vms(tmp_path, name=job, program=str(program), up_after_s=0.1, args=steps,
+        steps = ["handle-term", "swap=bonus", "sleep=600000", *rest, "exit=0"]  # The signal ends the sleep.
+        return write_vms(tmp_path, name=job, program=str(program), up_after_s=0.1, grace_s=1, args=steps,
                          env={"V": version})
 
     c.keel("apply", declare("1"), watch=0)
     c.keel("vm", "stop", job)
+    assert "must be started first" in refusal(c, "apply", declare("2"), yes=True, watch=0)[1]
     program = shutil.copy(STARTER, tmp_path / "old") if job == "renamed" else STARTER
-    for version in ("2", "1"):
-        assert refusal(c, "apply", declare(version, program), yes=True, watch=0)[0] == 1
-    keel(c, "vm", "start", job)
-    vm = c.wait_for_vm(job, lambda now: now["state"] == "exited" and not now["restarting"])
-    assert (vm["swaps_issued"], vm["program"]["env"]["V"]) == (1, "1")
+    c.keel("apply", declare("1", program), yes=True, watch=0)
+    c.keel("vm", "start", job)
+    vm = c.vm(job)
+    assert (vm["swaps_issued"], vm["program"]["env"]["V"], vm["restarting"]) == (1, "1", None)
+    assert not c.events(vm=job, kind="restarted")

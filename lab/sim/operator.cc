@@ -1,5 +1,6 @@
 #include "sim/operator.h"
 
+#include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 
 #include "control/rebuild.h"
@@ -143,6 +144,9 @@ RestartRequest Operator::restart_request(const std::string& vm, Prelude prelude)
                          .with = load_program(world_.sim, world_.audit, find(vm)->record().sizes, prelude),
                          .finish_within = kDefaultFinishWithin};
   request.with.program.environment = choose_settings();
+  // A VM's first program is undeclared, so a failed restart may leave that one down.
+  request.with.program.environment.push_back(
+      fmt::format("{}={}", declared::kKindVariable, declared::kWorker));
   request.with.up_after = kDefaultUpAfter;
   return request;
 }
@@ -173,6 +177,7 @@ void Operator::restart(const std::string& vm) {
   if (random.chance(0.3)) request.with.files = {request.with.image, find(vm)->record().sizes.memory_pages};
   if (random.chance(0.2)) request.back = random.between(1, 3);
   request.finish_within = random.one_of<Duration>({0ms, 5ms, 1s});
+  request.kills = request.id % 2 == 0;
   if (!fails) request.with.up_after = random.one_of<Duration>({0ms, 2ms, kDefaultUpAfter, kDefaultUpAfter});
   send_restart(vm, request, kIgnore);
   world_.sim.after(random.spread(1ms, 2s), [this, vm, request, first = find(vm)] {

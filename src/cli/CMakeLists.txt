@@ -48,6 +48,7 @@ keel_program(keel
     vm_move.cc
     vm_set.cc
     vm_show.cc
+    vm_swaps.cc
     wait.cc
   DEPS
     keel_cli

@@ -29,6 +29,7 @@ struct Options {
   RunOptions run;
   std::optional<Duration> finish_within;
   std::optional<Duration> grace;
+  bool kill = false;
   bool back = false;
   bool judges_restart = false;
   bool accept_loss = false;
@@ -118,6 +119,8 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
         wanted == "running") {
       return guest_has_ended(api, now);
     }
+    if (wanted == "running" && now.value("held", false))
+      return fail(Errc::conflict, "{}", describe_state(now));
     if (state != wanted && state != "exited") return describe_state(now);
     const Json& program = now.at("program");
     if (state == "running" && !program.is_null() && !program.at("up") && options.spec.up_after != Duration{})
@@ -212,12 +215,13 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
   if (!vm) return pass_on(vm);
   const RestartOptions manner{.finish_within = options.finish_within,
                               .timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h,
-                              .grace = options.grace};
+                              .grace = options.grace,
+                              .kill = options.kill};
   options.back = options.back || options.release;
   const Result<Json> recorded =
       options.back ? go_back(api, *vm, options, manner) : go_forward(api, *vm, command, options, manner);
   // The message may quote the new program's console.
-  if (!recorded) return fail(recorded.error().code, "{}", printable(recorded.error().message));
+  if (!recorded) return reword(recorded.error(), "{}", printable(recorded.error().message));
   return settle(cli, api, recorded, options, recorded->at("goal").at("run") ? "running" : "stopped");
 }
 
@@ -327,6 +331,7 @@ CLI::App& add_program_command(Cli& cli, CLI::App& vm, const std::string& name, c
       .add_option("--health", options->spec.health,
                   "A path that must answer a GET with 2xx before the program counts as serving")
       ->type_name("PATH");
+  add_declaration_options(command, options->spec.declarations);
   add_wait_option(command, "--up-after", options->spec.up_after,
                   "A program without a port that does not ask for input counts as up after this long",
                   kDefaultUpAfter);
@@ -406,6 +411,8 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
                   "How long the old program may take over its open requests", kDefaultFinishWithin);
   add_wait_option(restarting, "--grace", options->grace,
                   "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
+  restarting.add_flag("--kill", options->kill,
+                      "Even if it is an unfinished job, or is stopped and cannot end by itself");
   restarting.get_option("--program")->required(false);
   restarting.get_option("--timeout")->default_str(fmt::to_string(kRestartTimeoutS));
   CLI::Option* back =
@@ -415,8 +422,8 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
                                          "The same for the release with this number; safe to repeat")
                              ->type_name("NUMBER")
                              ->excludes(back);
-  const std::set<std::string> manners{"VM",      "--help",    "--back",   "--release", "--finish-within",
-                                      "--grace", "--timeout", "--no-wait"};
+  const std::set<std::string> manners{"VM",      "--help", "--back",    "--release", "--finish-within",
+                                      "--grace", "--kill", "--timeout", "--no-wait"};
   for (CLI::Option* option : restarting.get_options()) {
     if (!manners.contains(option->get_name())) option->excludes(back)->excludes(release);
   }
@@ -435,7 +442,7 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       [&cli, options](ApiClient& api) { return remove(cli, api, options->spec.name, options->accept_loss); });
   deleting.add_option("VM", spec.name)->required();
   deleting.add_flag("--accept-loss", options->accept_loss,
-                    "Even if it has ended with swaps that its outlet lacks");
+                    "Even if it has ended with swaps that its outlet lacks, or has an owed list");
 }
 
 }  // namespace keel::cli

@@ -8,14 +8,27 @@ namespace {
 struct Options {
   std::string vm;
   uint32_t concurrency = 0;
+  Declarations declarations;
 };
 
-Result<> set(const Cli& cli, ApiClient& api, const Options& options) {
-  return api.set_concurrency(options.vm, options.concurrency).map([&](const Json& answer) {
-    cli.print(answer, options.concurrency == 0
-                          ? fmt::format("{} has the default concurrency\n", options.vm)
-                          : fmt::format("{} has a concurrency of {}\n", options.vm, options.concurrency));
-  });
+Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_concurrency) {
+  const auto& [kind, run, reconciles] = options.declarations;
+  const bool declares = kind || run || reconciles;
+  if (!declares && !sets_concurrency)
+    return fail(Errc::invalid, "give --concurrency, --kind or --reconciles");
+  Result<Json> answer;
+  std::string text;
+  if (declares) {
+    answer = api.declare_vm(options.vm, options.declarations);
+    text = fmt::format("{} has its new declarations\n", options.vm);
+  }
+  if (answer && sets_concurrency) {
+    answer = api.set_concurrency(options.vm, options.concurrency);
+    text += options.concurrency == 0
+                ? fmt::format("{} has the default concurrency\n", options.vm)
+                : fmt::format("{} has a concurrency of {}\n", options.vm, options.concurrency);
+  }
+  return answer.map([&](const Json& last) { cli.print(last, text); });
 }
 
 }  // namespace
@@ -29,12 +42,31 @@ CLI::Option* add_concurrency_option(CLI::App& command, uint32_t& concurrency) {
       ->check(CLI::Range(size_t{0}, limits::kOpenRequests).description(""));
 }
 
+void add_declaration_options(CLI::App& command, Declarations& declarations) {
+  command
+      .add_option_function<std::string>(
+          "--kind",
+          [&declarations](const std::string& kind) { declarations.kind = kind == "none" ? "" : kind; },
+          "Without a port: a job, whose runs start at most once, a worker, which can always run again, or "
+          "none")
+      ->type_name("KIND");
+  command.add_option("--run", declarations.run, "A name for a job's run. No name starts twice")
+      ->type_name("NAME");
+  command.add_flag_function(
+      "--reconciles", [&declarations](int64_t count) { declarations.reconciles = count > 0; },
+      "The program finds out what became of earlier programs' swaps, so a restart needs no operator");
+}
+
 void add_vm_set_command(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *cli.api_command(vm, "set", "Change a VM's concurrency, with no restart",
-                                       [&cli, options](ApiClient& api) { return set(cli, api, *options); });
+  CLI::App& command =
+      *cli.api_command(vm, "set", "Change a VM's concurrency or its program's declarations, with no restart",
+                       [&cli, &vm, options](ApiClient& api) {
+                         return set(cli, api, *options, vm.get_subcommand("set")->count("--concurrency") > 0);
+                       });
   command.add_option("VM", options->vm)->required();
-  add_concurrency_option(command, options->concurrency)->required();
+  add_concurrency_option(command, options->concurrency);
+  add_declaration_options(command, options->declarations);
 }
 
 }  // namespace keel::cli

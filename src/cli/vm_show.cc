@@ -119,6 +119,9 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
          fmt::format("{}{}{}", word(release), program.at("kept") ? "" : ", of which the cluster has no copy",
                      previous.is_null() ? "" : "; the one before is " + word(previous))});
   }
+  if (const Json kind = program.value("kind", Json()); !kind.is_null())
+    rows.push_back({"kind", word(kind) + (kind == "job" ? "; its run is " + word(program.at("run")) : "")});
+  if (program.value("reconciles", false)) rows.push_back({"reconciles", "yes"});
   if (program.at("outgrown")) rows.push_back({"outgrown", "it has the old sizes until it is restarted"});
   if (const Json port = program.value("http", Json()); !port.is_null())
     rows.push_back({"HTTP port", word(port)});
@@ -143,6 +146,8 @@ std::string vm_text(const Json& vm) {
       {"inbox", inbox_text(vm)}};
   if (const Json places = vm.value("places", Json()); !places.is_null())
     rows.push_back({"concurrency", word(places) + (vm.at("concurrency").is_null() ? " (the default)" : "")});
+  if (const uint64_t owed = vm.value("owed_swaps", uint64_t{0}); owed > 0)
+    rows.push_back({"owed", fmt::format("the outcomes of {} swaps; see `keel vm swaps`", owed)});
   if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});
   const auto program = program_rows(vm.at("program"));
   rows.insert(rows.begin() + 2, program.begin(), program.end());

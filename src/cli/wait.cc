@@ -47,6 +47,13 @@ Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions
 }
 
 Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
+  if (vm.value("owed_swaps", 0) > 0 && !vm.at("program").value("reconciles", false)) {
+    return fail(
+        Errc::conflict,
+        "{0} has a list of swaps whose outcomes its program never had, which would go with it. Acknowledge "
+        "them with `keel vm swaps {0}`, or use `keel vm delete --accept-loss`",
+        word(vm.at("name")));
+  }
   const auto owed = [](const Json& now) {
     uint64_t count = 0;
     for (const Json& stream : now.value("streams", Json::array())) {

@@ -62,8 +62,17 @@ std::string stop_parameters(const RestartOptions& options) {
   std::string query = options.spare_requests ? "&spare_requests=true" : "";
   if (options.once) query += "&once=true";
   if (options.probe) query += "&probe=true";
+  if (options.kill) query += "&kill=true";
   if (options.finish_within) query += fmt::format("&finish_within_ms={}", *options.finish_within / 1ms);
   if (options.grace) query += fmt::format("&grace_ms={}", *options.grace / 1ms);
+  return query;
+}
+
+std::string declaration_parameters(const Declarations& declarations) {
+  std::string query;
+  if (declarations.kind) query += "&kind=" + url_escape(*declarations.kind);
+  if (declarations.run) query += "&run=" + url_escape(*declarations.run);
+  if (declarations.reconciles) query += fmt::format("&reconciles={}", *declarations.reconciles);
   return query;
 }
 
@@ -75,6 +84,7 @@ HttpCall program_call(std::string method, std::string_view target, const VmSpec&
   if (spec.outlets) query += "&outlets=" + url_escape(*spec.outlets);
   if (spec.restart) query += "&restart=" + url_escape(*spec.restart);
   if (spec.health) query += "&health=" + url_escape(*spec.health);
+  query += declaration_parameters(spec.declarations);
   if (spec.differences_of) query += "&root=" + *spec.differences_of;
   if (spec.start_within) query += fmt::format("&start_within_ms={}", *spec.start_within / 1ms);
   if (spec.up_after) query += fmt::format("&up_after_ms={}", *spec.up_after / 1ms);
@@ -347,6 +357,12 @@ Result<Json> ApiClient::restart_back(std::string_view vm, uint64_t release, cons
   const std::string target =
       fmt::format("{}/restart?back={}&{}{}", vm_target(vm), release, new_request(), stop_parameters(options));
   return call({.method = "POST", .target = target, .timeout = options.timeout}).and_then(body_json);
+}
+
+Result<Json> ApiClient::declare_vm(std::string_view vm, const Declarations& declarations) {
+  std::string query = declaration_parameters(declarations);
+  if (!query.empty()) query.front() = '?';
+  return json("POST", vm_target(vm) + "/declare" + query);
 }
 
 Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,

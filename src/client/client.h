@@ -9,6 +9,13 @@
 
 namespace keel {
 
+// Each stays as it is unless it is given, except that a restart keeps no run's name.
+struct Declarations {
+  std::optional<std::string> kind;  // "job" or "worker", or empty for neither.
+  std::optional<std::string> run;
+  std::optional<bool> reconciles;
+};
+
 struct VmSpec {
   std::string name;
   std::string program;  // The executable's bytes.
@@ -29,6 +36,7 @@ struct VmSpec {
   std::optional<std::string> differences_of;  // A root's id, if `program` is its parcel (files/parcel.h).
   std::optional<Duration> start_within;       // For a program with a port to listen there.
   uint32_t concurrency = 0;                   // 0 for the default. A restart ignores it.
+  Declarations declarations;
 };
 
 struct RestartOptions {
@@ -39,6 +47,7 @@ struct RestartOptions {
   std::optional<Duration> grace;  // From SIGTERM until the old program is killed.
   bool once = false;              // A job that has finished does not run again. It needs level 6.
   bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
+  bool kill = false;   // It may end an unfinished job, or a stopped program that cannot end by itself.
 };
 
 struct Reply {
@@ -82,6 +91,7 @@ class ApiClient {
   Result<Json> restart_vm(const VmSpec& spec, const RestartOptions& options);
   // The same for a release that the VM keeps. Nothing is done if it runs that already.
   Result<Json> restart_back(std::string_view vm, uint64_t release, const RestartOptions& options);
+  Result<Json> declare_vm(std::string_view vm, const Declarations& declarations);  // With no restart.
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
   Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);

@@ -76,6 +76,8 @@ void add_condition(Registry& out, const Readings& readings) {
       std::ranges::count_if(report.vms, output_waits));
   put(gauges(out, "keel_vms_failing", "HTTP services held here whose latest replies are mostly errors."), {},
       std::ranges::count_if(report.vms, [](const VmStatus& vm) { return vm.usage.latest.failing(); }));
+  put(gauges(out, "keel_vms_owed", "VMs held here with owed swaps that wait for an operator."), {},
+      std::ranges::count_if(report.vms, has_debts_to_settle));
   put(gauges(out, "keel_replicas", "Replicas on this host."), {}, report.replicas.size());
   put(gauges(out, "keel_replicas_waiting", "Replicas whose VM has a silent holder and no successor yet."), {},
       std::ranges::count_if(report.replicas, [](const ReplicaStatus& r) { return !r.waiting.empty(); }));

@@ -10,6 +10,7 @@ keel_library(keel_protocol
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
           program/places.cc holder/primary_admission.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
+          devices/debts.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/vm_record.cc node/watchdog.cc

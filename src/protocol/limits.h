@@ -13,6 +13,7 @@ inline constexpr size_t kDisk = 256 * GiB;
 inline constexpr size_t kProgram = 64 * MiB;
 inline constexpr size_t kRoot = 512 * MiB;
 inline constexpr size_t kRememberedRestarts = 64;
+inline constexpr size_t kNamedRuns = 16384;  // Of one VM's jobs.
 inline constexpr size_t kLabels = 16;
 
 inline constexpr size_t kRequest = 64 * KiB;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/config.h"
+#include "protocol/devices/debts.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/state.h"
 #include "protocol/holder/activity.h"
@@ -116,6 +117,9 @@ class Node {
   Result<Releases> releases(VmId vm) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);
+  // These two are as in Primary.
+  void declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done);
+  void owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.
   void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done);
   Result<ImageSizes> guest_sizes(VmId vm) const;

@@ -2,7 +2,7 @@
 // /pay has it pay without end, and compute a little between each outcome and its line.
 // /work?MS has it pay once, and compute for that long.
 // /spin has it compute, and pay each second with a timeout of 2 s.
-// /retry has it pay once. An outcome that takes over half a second counts as a timeout, and is asked for again.
+// /retry has it pay once. Its first try times out after half a second, and the next comes two seconds later.
 package main
 
 import (
@@ -22,9 +22,12 @@ func compute(milliseconds int) {
 
 var life = time.Now().UnixNano()
 
+func form(number int) url.Values {
+	return url.Values{"number": {fmt.Sprint(number)}, "key": {fmt.Sprint(life, number)}, "value": {"paid"}}
+}
+
 func post(number int) {
-	form := url.Values{"number": {fmt.Sprint(number)}, "key": {fmt.Sprint(life, number)}, "value": {"paid"}}
-	response, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form)
+	response, err := http.PostForm(os.Getenv("KEEL_OUTLET_URL"), form(number))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -74,8 +77,8 @@ func main() {
 	})
 	http.HandleFunc("/retry", func(http.ResponseWriter, *http.Request) {
 		go func() {
-			began := time.Now()
-			if post(1); time.Since(began) > 500*time.Millisecond {
+			client := http.Client{Timeout: 500 * time.Millisecond}
+			if _, err := client.PostForm(os.Getenv("KEEL_OUTLET_URL"), form(1)); err != nil {
 				time.Sleep(2 * time.Second)
 				post(1)
 			}

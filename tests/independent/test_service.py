@@ -89,6 +89,7 @@ def test_a_release_with_a_lock_file_can_go_back(cluster: Cluster) -> None:
     """A rehearsal would find the running program's lock, which is the 9 in its first block."""
     steps = ["abort-on-block=9", "write=9", "save-on-term"]
     cluster.create_vm("vm", "starter", disk_mib=1, args=steps)
+    cluster.keel("vm", "set", "vm", kind="worker")
     cluster.keel("vm", "restart", "vm", program=BUILD / "guests/starter", env="FEE=7", up_after=0)
     assert [cluster.send("vm", text) for text in ("variable FEE", "block")] == ["7", "9"]
     cluster.keel("vm", "restart", "vm", back=True)

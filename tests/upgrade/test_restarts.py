@@ -1,20 +1,16 @@
-"""Guests that release 0.2.0 loaded get SIGTERM too, though the cluster has no copy of their programs."""
-
-import shutil
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+"""Restarts of guests that earlier releases loaded."""
 
 import pytest
 
-from harness import BUILD, CommandFailed, wait_for
+from harness import BUILD, CommandFailed
 from harness.cluster import run
 from test_apply import write_vms
 from test_languages import GO, SOURCES, output
-from test_restart import STARTER
+from test_owed_swaps import acknowledge, owed, refusal
+from test_restart import STARTER, keel, started
 from test_restart_releases import padded
 from test_rollouts import ask as visit
 from upgrade.servers import Site, erase_data, released_build, write_folders
-from upgrade.test_rolling import exported_file
 from upgrade.test_upgrade import ask
 
 # A setting gives a guest the larger of the two kernels.
@@ -39,10 +35,6 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
             def restart(vm, *arguments, program=STARTER):
                 assert ask(site, vm, "count") == "2"
                 site.keel("vm", "restart", vm, "--program", program, "--", *arguments)
-            restart("small")
-            with pytest.raises(CommandFailed, match="raise-level"):
-                site.keel("vm", "restart", "small", "--back")
-            site.keel("host", "raise-level")
             for vm in VMS:
                 shown = site.cluster.wait_for_vm(vm, lambda now: (now["program"] or {}).get("release"))
                 assert (shown["program"]["kept"], shown["program"]["previous"]) == (False, None)
@@ -51,54 +43,17 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
             with pytest.raises(CommandFailed, match="--no-way-back"):
                 site.keel("apply", tmp_path / "vms.toml", "--yes")
 
+            restart("small")
+            with pytest.raises(CommandFailed, match="keeps no earlier release"):
+                site.keel("vm", "restart", "small", "--back")
             restart("large")
+            site.keel("vm", "set", "same", "--kind", "worker")
             with pytest.raises(CommandFailed, match="started afresh"):
                 restart("same", "abort-on-block=2")
             with pytest.raises(CommandFailed, match="has no copy"):
                 restart("lost", "abort-on-block=2", program=padded(tmp_path, 1))
             site.keel("vm", "restart", "lost", "--program", STARTER, "--")
             assert [ask(site, vm, "block") for vm in VMS] == ["2"] * len(VMS)
-    finally:
-        erase_data(directory)
-
-
-@pytest.mark.parametrize("then", ["nothing", "raise", "raise and restart"])
-def test_apply_notices_a_root_that_a_released_host_has_laid(tmp_path, then):
-    directory, released = tmp_path / "prod", released_build("0.2.0")
-    write_folders(released / "bin/keel", directory)
-    for root in ("declared", "other"):
-        (tmp_path / root).mkdir()
-        shutil.copy(STARTER, tmp_path / root / "app")
-        (tmp_path / root / "version").write_text(root)
-    vms = tmp_path / "vms.toml"
-    vms.write_text('[[vm]]\nname = "vm"\nroot = "declared"\nprogram = "/app"\ndisk = 32\n')
-
-    @contextmanager
-    def running(build):
-        with Site.open(directory, build) as site:
-            site.start_all()
-            yield site
-
-    def apply(site):
-        site.keel("apply", vms, "--yes", "--watch", 0, "--no-way-back")
-        return exported_file(site.cluster, "vm", "/version", tmp_path / "files")
-    try:
-        with running(released):  # Which keeps the cluster at level 4.
-            pass
-        with running(BUILD) as site:
-            assert apply(site) == "declared"
-        with running(released) as site:
-            site.cluster.wait_until_protected("vm", timeout=120)
-            site.keel("vm", "restart", "vm", "--program", "/app", "--root", tmp_path / "other")
-        with running(BUILD) as site:
-            site.cluster.wait_until_protected("vm", timeout=120)
-            if then != "nothing":
-                site.keel("host", "raise-level")
-                site.cluster.wait_for_vm("vm", lambda now: (now["program"] or {}).get("release"))
-            if then == "raise and restart":  # Which records a release that has the old name for its files.
-                site.keel("vm", "restart", "vm", "--program", "/app")
-            assert apply(site) == "declared"
-            assert (site.cluster.vm("vm")["program"]["root"] is None) == (then == "nothing")
     finally:
         erase_data(directory)
 
@@ -138,77 +93,34 @@ def test_a_batch_does_not_come_again_through_what_release_0_3_0_did_or_asks(tmp_
         erase_data(directory)
 
 
-@contextmanager
-def below_level_5(tmp_path):
-    directory, released = tmp_path / "prod", released_build("0.2.0")
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release):
+    directory, released, debtor = tmp_path / "prod", released_build(release), tmp_path / "debtor"
     write_folders(released / "bin/keel", directory)
+    output(GO, "build", "-o", debtor, SOURCES / "debtor.go")
+    vms = {"idle": 0, "acknowledged": 2, "forced": 2, "crashed": 2}
     try:
         with Site.open(directory, released) as site:
             site.start_all()
+            for vm, swaps in vms.items():
+                site.keel("vm", "create", vm, "--program", debtor, "--http", 8080, "--timeout", 120)
+                site.keel("vm", "send", vm, "", "--path", f"/post?{swaps}")
         with Site.open(directory, BUILD) as site:
             site.start_all()
-            yield site
+            c = site.cluster
+            for vm in vms:
+                c.wait_until_protected(vm, timeout=120)
+            started(c, "restart", "idle", program=debtor)
+
+            assert refusal(c, "acknowledged", program=debtor) == "old_kernel"
+            acknowledge(c, "acknowledged")
+            started(c, "restart", "acknowledged", program=debtor)
+            assert owed(c, "idle")["swaps"] == owed(c, "acknowledged")["swaps"] == []
+
+            assert refusal(c, "forced", "--finish-within", 1, program=debtor) == "held"
+            keel(c, "vm", "send", "crashed", "", "--path", "/crash")
+            for vm in ("forced", "crashed"):
+                entry, = owed(c, vm)["swaps"]
+                assert entry == {"id": 1, "program": "ended", "unlisted": 2, "unreported": True}
     finally:
         erase_data(directory)
-
-
-def test_a_crash_does_not_make_one_restart_start_its_program_twice(tmp_path):
-    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
-        site.keel("vm", "create", "vm", "--program", STARTER, "--timeout", 120)
-        restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "swap=batch",
-                              "sleep=3000")
-        wait_for(lambda: any(one["kind"] == "applied" for one in site.cluster.audit()), "the batch", 60)
-        primary = site.cluster.vm("vm")["primary"]
-        site.crash(primary)
-        restart.result()
-        assert ask(site, "vm", "count") == "1"
-        site.start(primary)
-        assert site.cluster.wait_until_protected("vm", timeout=120)["swaps_issued"] == 1
-
-
-def test_a_later_holder_knows_that_the_old_program_was_told_to_end(tmp_path):
-    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
-        site.keel("vm", "create", "vm", "--program", STARTER, "--disk", 1, "--restart", "always", "--timeout",
-                  120, "--", "swap=batch", "save-on-term", "slow-term")
-        restart = pool.submit(site.keel, "vm", "restart", "vm", "--program", STARTER, "--", "sleep=4000")
-        wait_for(lambda: "ending" in site.keel("vm", "logs", "vm"), "SIGTERM", 60)
-        seen = site.cluster.vm("vm")
-        site.crash(seen["primary"])
-        restart.result()
-        site.start(seen["primary"])
-        assert site.cluster.wait_until_protected("vm", timeout=120)["swaps_issued"] == 1
-
-
-def test_a_failed_restart_of_an_ended_program_leaves_its_own_files(tmp_path):
-    for root in ("old", "new"):
-        (tmp_path / root).mkdir()
-        shutil.copy(STARTER, tmp_path / root / "app")
-        (tmp_path / root / "version").write_text(root)
-    with below_level_5(tmp_path) as site:
-        site.keel("vm", "create", "vm", "--root", tmp_path / "old", "--program", "/app", "--disk", 32,
-                  "--timeout", 120, "--", "exit=0")
-        with pytest.raises(CommandFailed, match="keeps its old program"):
-            site.keel("vm", "restart", "vm", "--root", tmp_path / "new", "--program", "/app", "--http", 8080,
-                      "--up-after", 0)
-        assert exported_file(site.cluster, "vm", "/version", tmp_path / "files") == "old"
-
-
-def test_no_checkpoint_has_half_a_switch(tmp_path):
-    """An export is a checkpoint, so it has what a host of 0.2.0 could be left with."""
-    root, count = tmp_path / "root", 1500
-    (root / "lib").mkdir(parents=True)
-    shutil.copy(STARTER, root / "app")
-
-    def release(verb, *options):
-        for n in range(count):
-            (root / f"lib/{n}").write_text(verb)
-        site.keel("vm", verb, "vm", "--root", root, "--program", "/app", "--timeout", 120, *options)
-    with below_level_5(tmp_path) as site, ThreadPoolExecutor() as pool:
-        release("create", "--disk", 64)
-        restart = pool.submit(release, "restart")
-        while not restart.done():
-            site.keel("vm", "export", "vm", tmp_path / "export")
-            listing = run("/sbin/debugfs", "-R", "ls -p /lib", tmp_path / "export/disk.img")
-            assert listing.count("/100644/") == count
-            shutil.rmtree(tmp_path / "export")
-        restart.result()

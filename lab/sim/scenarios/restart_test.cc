@@ -1,5 +1,7 @@
 // Replacing a VM's program, and hosts that cannot run one.
 #include "base/codec.h"
+#include "protocol/program/declarations.h"
+#include "protocol/wire/reasons.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
@@ -149,17 +151,22 @@ TEST_F(Restart, GoingBackNeedsNothingAndIsSafeToRepeat) {
   EXPECT_EQ(vm().programs_killed(), 0);
 }
 
-TEST_F(Restart, AStoppedProgramThatNeedsASwapEndsOnceTheVmIsStarted) {
+TEST_F(Restart, AStoppedProgramThatNeedsASwapToEndIsLeftAsItIs) {
   EXPECT_TRUE(insist(operate.restart_request("vm", {.stop_swaps = 1})));
   operate.set_running("vm", false);
   wait(1s);
   const uint64_t applied = applied_at_bank();
   const RestartRequest request = operate.restart_request("vm", {});
-  EXPECT_FALSE(insist(request));
+  const GuestState before = vm().final_guest();
+  const Result<> refused = insist(request);
+  EXPECT_TRUE(!refused && refused.error().is(reason::kNeedsStart));
   wait(1s);
   EXPECT_EQ(applied_at_bank(), applied);
+  EXPECT_EQ(vm().final_guest().epoch, before.epoch);
   operate.set_running("vm", true);
-  EXPECT_TRUE(within(kPromised, [&] { return program() == request.with.program.name; }));
+  wait(1s);
+  EXPECT_TRUE(insist(request));
+  EXPECT_EQ(program(), request.with.program.name);
   wait(1s);
   EXPECT_EQ(vm().programs_killed(), 0);
 }
@@ -236,6 +243,27 @@ TEST_P(RestartCutShort, LeavesOneWholeProgramAndARepeatFinishesIt) {
   EXPECT_TRUE(insist(request));
   EXPECT_EQ(program(), request.with.program.name);
   EXPECT_EQ(recover(), "");
+}
+
+TEST_P(RestartCutShort, StartsANamedRunOnceHoweverOftenItIsAskedFor) {
+  const auto job = [this] {
+    RestartRequest request = operate.restart_request("vm", {.steps = 10});
+    request.with.program.environment = {fmt::format("{}={}", declared::kKindVariable, declared::kJob),
+                                        fmt::format("{}=monday", declared::kRunVariable)};
+    request.with.up_after = {};
+    request.kills = true;
+    return request;
+  };
+  const RestartRequest first = job();
+  send(first);
+  wait(GetParam() * 1ms);
+  A.lose_power();
+  EXPECT_TRUE(insist(first));
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_TRUE(insist(job()));
+  wait(1s);
+  EXPECT_EQ(status().state, VmState::exited);
+  EXPECT_TRUE(status().program->not_run);
 }
 
 INSTANTIATE_TEST_SUITE_P(AtAnyMoment, RestartCutShort, testing::Range(0, 20));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/sha256.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/outlets.h"
 #include "protocol/program/restart_policy.h"
@@ -96,19 +97,65 @@ Result<> change_policy(Variables& variables, const std::string& policy) {
   return {};
 }
 
+// After the port and the policy, on which a kind depends.
+Result<> change_declarations(Variables& variables, const Declarations& given) {
+  if (given.reconciles) variables.erase(declared::kReconcilesVariable);
+  if (given.reconciles == true) variables[declared::kReconcilesVariable] = "1";
+  const bool has_port = variables.contains(http_guest::kPortVariable);
+  const auto kept = variables.extract(declared::kKindVariable);
+  const std::string kind = given.kind.value_or(kept && !has_port ? kept.mapped() : "");
+  if (!kind.empty() && kind != declared::kJob && kind != declared::kWorker)
+    return fail(Errc::invalid, "kind must be job or worker, or empty for neither");
+  if (!kind.empty() && has_port)
+    return fail(Errc::invalid, "a program with an HTTP port is a service, and neither a job nor a worker");
+  if (!kind.empty()) variables[declared::kKindVariable] = kind;
+  if (kind != declared::kJob) {
+    variables.erase(declared::kRunVariable);
+    return given.run ? fail(Errc::invalid, "only a job's run has a name") : Result<>();
+  }
+  if (variables.contains(restart_policy::kVariable))
+    return fail(Errc::invalid, "a job's run starts at most once, so its restart policy must be never");
+  if (given.run && !limits::valid_name(*given.run))
+    return fail(Errc::invalid, "a run's name is {}", limits::kNameRule);
+  if (given.run) variables[declared::kRunVariable] = *given.run;
+  return {};
+}
+
+Environment as_list(const Variables& variables) {
+  Environment environment;
+  for (const auto& [name, value] : variables) environment.push_back(fmt::format("{}={}", name, value));
+  return environment;
+}
+
+Result<Declarations> read_declarations(const Exchange& exchange) {
+  return exchange.flag("reconciles").map([&](bool reconciles) {
+    return Declarations{exchange.parameter("kind"), exchange.parameter("run"),
+                        exchange.parameter("reconciles") ? std::optional(reconciles) : std::nullopt};
+  });
+}
+
 }  // namespace
 
+Result<Environment> redeclare(const Exchange& exchange, const Environment& old) {
+  Variables variables = by_name(old);
+  return read_declarations(exchange)
+      .and_then([&](const Declarations& given) { return change_declarations(variables, given); })
+      .map([&] { return as_list(variables); });
+}
+
 Settings settings_of(const VmSpec& spec) {
-  return {to_text(spec.environment), spec.http_port, spec.outlets, spec.restart,
-          to_text(spec.secrets),     spec.health};
+  return {to_text(spec.environment), spec.http_port, spec.outlets,     spec.restart,
+          to_text(spec.secrets),     spec.health,    spec.declarations};
 }
 
 Result<Environment> read_environment(const Exchange& exchange, const Environment& old) {
+  const Result<Declarations> declarations = read_declarations(exchange);
+  if (!declarations) return pass_on(declarations);
   return exchange.number("http", http_guest::port_in(old)).and_then([&](uint64_t port) {
     return change_environment(old,
                               {exchange.parameter("env").value_or("{}"), port, exchange.parameter("outlets"),
                                exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}"),
-                               exchange.parameter("health")});
+                               exchange.parameter("health"), *declarations});
   });
 }
 
@@ -124,17 +171,15 @@ Result<> check_outlets(const Environment& environment, const HostConfig& config)
 Result<Environment> change_environment(const Environment& old, const Settings& settings) {
   Variables variables = by_name(old);
   variables.erase(restart_policy::kCountVariable);
+  variables.erase(declared::kRunVariable);
   return change_variables(variables, settings.variables, false)
       .and_then([&] { return change_variables(variables, settings.secrets, true); })
       .and_then([&] { return settings.restart ? change_policy(variables, *settings.restart) : Result<>(); })
       .and_then([&] { return settings.port ? change_port(variables, *settings.port) : Result<>(); })
       .and_then([&] { return change_health(variables, settings.health); })
       .and_then([&] { return settings.outlets ? change_outlets(variables, *settings.outlets) : Result<>(); })
-      .map([&] {
-        Environment environment;
-        for (const auto& [name, value] : variables) environment.push_back(fmt::format("{}={}", name, value));
-        return environment;
-      });
+      .and_then([&] { return change_declarations(variables, settings.declarations); })
+      .map([&] { return as_list(variables); });
 }
 
 Environment environment_with_files() { return {std::string(vm::kRootVariable) + "=1"}; }

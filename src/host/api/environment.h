@@ -16,11 +16,14 @@ struct Settings {
   std::optional<std::string> restart;
   std::string secrets = "{}";         // Like `variables`.
   std::optional<std::string> health;  // Empty for none.
+  Declarations declarations;
 };
 
 Settings settings_of(const VmSpec& spec);
 
-// What the parameters `env`, `secrets`, `http`, `health`, `outlets` and `restart` make of `old`.
+// What the parameters `kind`, `run` and `reconciles` make of `old`.
+Result<Environment> redeclare(const Exchange& exchange, const Environment& old);
+// The same for a new program, with `env`, `secrets`, `http`, `health`, `outlets` and `restart` too.
 Result<Environment> read_environment(const Exchange& exchange, const Environment& old);
 Result<Environment> change_environment(const Environment& old, const Settings& settings);
 // Refuses a program that is given an outlet which the host does not have.

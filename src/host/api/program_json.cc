@@ -94,7 +94,11 @@ Json program_json(const ProgramStatus& status) {
            {"restarts", status.restarts},
            {"release", status.release == 0 ? Json() : Json(status.release)},
            {"previous", status.previous == 0 ? Json() : Json(status.previous)},
-           {"kept", status.kept}};
+           {"kept", status.kept},
+           {"kind", status.kind.empty() ? Json() : Json(status.kind)},
+           {"run", status.run.empty() ? Json() : Json(status.run)},
+           {"not_run", status.not_run},
+           {"reconciles", status.reconciles}};
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));

@@ -169,10 +169,26 @@ void create(const Services& services, const Exchange& exchange) {
 }  // namespace
 
 void add_program_routes(Router& router, const Services& services) {
-  const decltype(ApiRoute::parameters) parameters{
-      "memory_mib",      "disk_mib", "args",    "argv",    "env",        "http",
-      "outlets",         "restart",  "program", "secrets", "labels",     "up_after_ms",
-      "start_within_ms", "hosts",    "request", "health",  "concurrency"};
+  const decltype(ApiRoute::parameters) parameters{"memory_mib",
+                                                  "disk_mib",
+                                                  "args",
+                                                  "argv",
+                                                  "env",
+                                                  "http",
+                                                  "outlets",
+                                                  "restart",
+                                                  "program",
+                                                  "secrets",
+                                                  "labels",
+                                                  "up_after_ms",
+                                                  "start_within_ms",
+                                                  "hosts",
+                                                  "request",
+                                                  "health",
+                                                  "concurrency",
+                                                  "kind",
+                                                  "run",
+                                                  "reconciles"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

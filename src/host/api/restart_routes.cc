@@ -12,6 +12,7 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "vm/loaded_arguments.h"
 
 namespace keel::host {
@@ -47,7 +48,7 @@ void find_old_arguments(const Services& services, const VmRecord& record, const 
 // A repeat is the same request, so arguments that are merely kept are no part of this.
 uint64_t id_of(const Exchange& exchange, const Program& program) {
   const auto given = [&](std::string_view name) { return exchange.parameter(name); };
-  return hash64(
+  const uint64_t id = hash64(
       encode(std::vector{given("request"),
                          given("args"),
                          given("argv"),
@@ -59,6 +60,9 @@ uint64_t id_of(const Exchange& exchange, const Program& program) {
                          given("root"),
                          given("health"),
                          {has_files(program.environment) ? program.sha256 + program.name : program.sha256}}));
+  // Without these it is the id that a host of 0.4.0 gives the same request.
+  const std::vector declarations{given("kind"), given("run"), given("reconciles")};
+  return declarations == decltype(declarations)(3) ? id : hash64(encode(declarations), id);
 }
 
 // The parts of a request that do not depend on its program. `with` has only its times.
@@ -73,21 +77,20 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
     if (!given) return pass_on(given);
     *wait = *given;
   }
-  const Result<bool> spare = exchange.flag("spare_requests");
-  if (!spare) return pass_on(spare);
-  request.spares_requests = *spare;
-  const Result<bool> once = exchange.flag("once");
-  if (!once) return pass_on(once);
-  request.once = *once;
+  for (const auto& [name, flag] : {std::pair("spare_requests", &request.spares_requests),
+                                   {"once", &request.once},
+                                   {"probe", &request.probes},
+                                   {"kill", &request.kills}}) {
+    const Result<bool> given = exchange.flag(name);
+    if (!given) return pass_on(given);
+    *flag = *given;
+  }
   request.spares_swaps = !exchange.parameter("finish_within_ms");
-  const Result<bool> probe = exchange.flag("probe");
-  if (!probe) return pass_on(probe);
-  request.probes = *probe;
   if (!exchange.parameter("back"))
-    return *probe ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
+    return request.probes ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
   const auto is_about_program = [](const auto& parameter) {
-    return !std::set<std::string>{"back", "request", "finish_within_ms", "grace_ms", "spare_requests",
-                                  "once", "probe"}
+    return !std::set<std::string>{
+        "back", "request", "finish_within_ms", "grace_ms", "spare_requests", "once", "probe", "kill"}
                 .contains(parameter.first);
   };
   if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
@@ -98,10 +101,10 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
   });
 }
 
-// A rehearsal, a start and the old release's start can each take their time. Any longer, and the caller
-// repeats.
+// Requests, swaps before SIGTERM and swaps before a kill each have `finish_within`. A rehearsal, a start and
+// the old release's start can each take their time. Any longer, and the caller repeats.
 Duration longest_time(const RestartRequest& request) {
-  return request.finish_within + request.grace +
+  return 3 * request.finish_within + request.grace +
          3 * std::max(request.with.up_after, request.with.start_within);
 }
 
@@ -170,6 +173,21 @@ void restart(const Services& services, const Exchange& original) {
   on_holder(services, original, serve, longest_time(*manner));
 }
 
+void declare(const Services& services, const Exchange& original) {
+  on_holder(services, original, [&services](const Exchange& exchange) {
+    find_record(services, exchange.names().vm, exchange.then([&services, exchange](const VmRecord& record) {
+      const Result<std::optional<Program>> program = services.node.program(record.id);
+      if (!program) return exchange.refuse(program.error());
+      const Environment old = program->value_or(Program{}).environment;
+      const Result<Environment> wanted =
+          exchange.still_wanted().and_then([&] { return redeclare(exchange, old); });
+      if (!wanted) return exchange.refuse(wanted.error());
+      const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
+      services.node.declare(record.id, old, *wanted, while_holding<void>(services, reply));
+    }));
+  });
+}
+
 Json withdrawn_json(const Exchange& exchange, const Releases& releases) {
   if (!releases.previous || !releases.previous->withdrawn) return {{"program", nullptr}};
   const Program& job = releases.previous->program;
@@ -179,7 +197,10 @@ Json withdrawn_json(const Exchange& exchange, const Releases& releases) {
                                .environment = job.environment,
                                .release = releases.previous->number,
                                .kept = releases.previous->kept(),
-                               .knows_root = true});
+                               .knows_root = true,
+                               .run = releases.previous->run,
+                               .kind = declared::kind(job.environment),
+                               .reconciles = declared::reconciles(job.environment)});
   if (const auto salt = exchange.parameter("salt"))
     program["secrets_sha256"] = secrets_digest(job.environment, *salt);
   return {{"program", program}};
@@ -200,6 +221,7 @@ void show_withdrawn(const Services& services, const Exchange& original) {
 
 void add_restart_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/withdrawn", on_core(services, show_withdrawn), {"salt"}});
+  router.add({"POST", "/v1/vms/{vm}/declare", on_core(services, declare), {"kind", "run", "reconciles"}});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
@@ -209,7 +231,8 @@ void add_restart_routes(Router& router, const Services& services) {
                              "grace_ms", "up_after_ms", "start_within_ms",
                              "back",     "secrets",     "spare_requests",
                              "health",   "root",        "whole_root",
-                             "once",     "probe"},
+                             "once",     "probe",       "kill",
+                             "kind",     "run",         "reconciles"},
               .max_body = limits::kRoot});
 }
 

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "files/tree.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/environment.h"
 #include "vm/loader.h"
 #include "vm/services.h"
@@ -105,6 +106,7 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
 bool is_same_program(Program one, Program other) {
   for (Program* program : {&one, &other}) {
     (program->has_root() ? program->sha256 : program->name).clear();
+    declared::remove_all(program->environment);
     name_release(*program, files::root_of(release_in(program->environment)));
   }
   return one == other;

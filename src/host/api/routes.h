@@ -16,6 +16,7 @@ std::function<void(const Exchange&)> on_named_host(const Services& services, Han
 void add_inbox_routes(Router& router, const Services& services);
 void add_program_routes(Router& router, const Services& services);
 void add_restart_routes(Router& router, const Services& services);
+void add_swap_routes(Router& router, const Services& services);
 void add_file_routes(Router& router, const Services& services);
 void add_size_routes(Router& router, const Services& services);
 void add_trace_routes(Router& router, const Services& services);
@@ -31,6 +32,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_inbox_routes(router, services);  // First, since routes are tried in order.
   add_program_routes(router, services);
   add_restart_routes(router, services);
+  add_swap_routes(router, services);
   add_file_routes(router, services);
   add_size_routes(router, services);
   add_trace_routes(router, services);

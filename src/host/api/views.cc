@@ -45,6 +45,9 @@ Json guest_json(const VmStatus& status) {
           {"program", status.program ? program_json(*status.program) : Json()},
           {"restarting", status.restarting.empty() ? Json() : Json(status.restarting)},
           {"restart_failure", status.restart_failure.empty() ? Json() : Json(status.restart_failure)},
+          {"in_doubt", status.in_doubt},
+          {"owed_swaps", status.owed_swaps},
+          {"held", status.held},
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
           {"stuck_requests", status.stuck_requests},
@@ -158,20 +161,26 @@ std::string recent_errors(const VmView& view) {
 std::string concern(const VmView& view) {
   std::string reason = view.reason();
   if (reason.empty() && !view.is_protected()) reason = why_unprotected(view);
-  const std::string errors = recent_errors(view);
-  return reason + (reason.empty() || errors.empty() ? "" : "; ") + errors;
+  std::vector<std::string> parts{reason, recent_errors(view)};
+  if (view.status != nullptr && view.status->owed_swaps > 0 && !view.status->held) {
+    parts.push_back(
+        fmt::format("an earlier program may not have had the outcomes of {} swaps; see `keel vm swaps`",
+                    view.status->owed_swaps));
+  }
+  std::erase(parts, "");
+  return fmt::to_string(fmt::join(parts, "; "));
 }
 
 // Lower is worse; nothing for a VM that needs no attention.
 std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::halted) return 0;
   if (view.state() == VmState::paused || !view.state()) return 1;
-  if (view.state() == VmState::starting) return 2;
+  if (view.state() == VmState::starting || view.status->held) return 2;
   if (output_waits(*view.status)) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
-  if (view.status->usage.latest.failing()) return 4;
+  if (view.status->usage.latest.failing() || has_debts_to_settle(*view.status)) return 4;
   if (!view.is_protected()) return 5;
-  return recent_errors(view).empty() ? std::nullopt : std::optional(6);
+  return recent_errors(view).empty() && view.status->owed_swaps == 0 ? std::nullopt : std::optional(6);
 }
 
 Json problems_json(const std::vector<VmView>& views) {

@@ -55,6 +55,10 @@ bool output_waits(const VmStatus& vm) {
          std::ranges::any_of(vm.streams, owes);
 }
 
+bool has_debts_to_settle(const VmStatus& vm) {
+  return vm.owed_swaps > 0 && !(vm.program && vm.program->reconciles);
+}
+
 std::string shared_rack(const VmRecord& vm, const std::map<HostId, HostRecord>& hosts) {
   std::set<std::string_view> racks;
   for (const Member& member : vm.members) {

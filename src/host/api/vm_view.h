@@ -32,6 +32,8 @@ struct VmView {
 std::string shared_rack(const VmRecord& vm, const std::map<HostId, HostRecord>& hosts);
 
 bool output_waits(const VmStatus& vm);
+// Its owed list needs an operator, since its program does not see to that itself.
+bool has_debts_to_settle(const VmStatus& vm);
 
 // By name, without deleted VMs.
 std::vector<VmView> view_vms(const Overview& overview);

@@ -15,6 +15,9 @@ enum Kind : uint32_t {
   kInterim = 25,
   kClock = 30,
   kAbsentCaller = 159,
+  kDebt = 200,  // One for each, by id.
+  kDebtAccount = 201,
+  kRun = 202,  // One for each, by name.
 
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.

@@ -1,5 +1,7 @@
 #include "protocol/devices/releases.h"
 
+#include "protocol/devices/runs.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/wire/wire_schema.h"
@@ -9,15 +11,14 @@ namespace keel {
 KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
 KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
 KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable),
-            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt));
+            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt), (200, run), (201, not_run));
 KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));
 KEEL_FIELDS(RestartProgress, (1, id), (2, phase), (3, next), (4, brings_files), (5, sizes),
             (6, finish_within), (7, grace), (8, spares_requests), (9, before), (10, old_exit), (11, failure),
-            (45, spares_swaps), (46, stops_for), (110, once), (111, was_busy));
+            (45, spares_swaps), (46, stops_for), (110, once), (111, was_busy), (200, kills));
 KEEL_FIELDS(GuestClock, (1, monotonic_ns), (2, wall_ns));
-KEEL_FIELDS(InterimProgress, (1, vm), (2, generation), (3, restart));
 
 namespace {
 
@@ -33,9 +34,14 @@ bool valid(const RestartProgress& restart) {
   return restart.phase >= RestartPhase::finishing && valid(restart.next) && valid(restart.before);
 }
 
-bool valid(const InterimProgress& interim) { return valid(interim.restart); }
-
 bool valid(const GuestClock& clock) { return clock.monotonic_ns >= 0; }
+
+// With a root, the environment names the files. The hash is only that of an archive, if one came.
+Program essence_of(Program program) {
+  (program.has_root() ? program.sha256 : program.name).clear();
+  declared::remove_all(program.environment);
+  return program;
+}
 
 // An import can bring any state at all.
 template <class T>
@@ -57,6 +63,34 @@ const Release* Releases::find(uint64_t number) const {
 
 bool Releases::needs(shelf::Place place) const {
   return (current && current->executable == place) || (previous && previous->executable == place);
+}
+
+bool has_finished(const Release& release, const std::optional<GuestExit>& exit) {
+  const Environment& environment = release.program.environment;
+  return exit == GuestExit{} && http_guest::port_in(environment) == 0 && !declared::is_worker(environment);
+}
+
+bool may_stay_ended(const Program& program) {
+  return !declared::is_worker(program.environment) && !declared::run(program.environment);
+}
+
+bool repeats_work(const Release& next, const Release& old) {
+  return may_stay_ended(next.program) && essence_of(next.program) == essence_of(old.program);
+}
+
+bool is_same_release(const Release& old, const Release& next) {
+  return old.run == next.run && old.program.name == next.program.name &&
+         essence_of(old.program) == essence_of(next.program);
+}
+
+std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release) {
+  if (const auto end = release.run.empty() ? std::nullopt : runs::end_of(state, release.run)) return end;
+  return release.finished ? std::optional(GuestExit{}) : std::nullopt;
+}
+
+// A host of 0.4.0 would run the job again.
+tl::unexpected<Error> too_early_for_jobs() {
+  return fail(Errc::conflict, "a job can be declared only after `keel host raise-level`");
 }
 
 device::Starting start_of(const Program& program, Duration up_after) {
@@ -84,14 +118,6 @@ device::Extension as_event(const Releases& releases) {
 
 device::Extension as_event(const std::optional<RestartProgress>& restart) {
   return {extension::kRestart, "", restart ? protobuf::encode(*restart) : ""};
-}
-
-std::optional<InterimProgress> interim_restart_in(const DeviceState& state) {
-  return read<InterimProgress>(state, extension::kInterim);
-}
-
-device::Extension as_event(const std::optional<InterimProgress>& interim) {
-  return {extension::kInterim, "", interim ? protobuf::encode(*interim) : ""};
 }
 
 GuestClock clock_in(const DeviceState& state) {

@@ -1,5 +1,4 @@
-// The releases that a VM keeps, and how far a restart has come. Both are extensions of its state, which are
-// written only from level 5 on: an older holder would replace the program and leave them as they were.
+// The releases that a VM keeps, and how far a restart has come. Both are extensions of its state.
 #pragma once
 
 #include <boost/describe/enum.hpp>
@@ -18,13 +17,15 @@ struct Release {
   // The root that its environment names is the last that was laid. Not sure of one from below level 5: a host
   // of 0.2.0 may have laid another since, and left the name as it was.
   bool knows_root = false;
-  bool finished =
-      false;  // It was a job that had done its work when it was replaced, so going back must not run it.
+  // It had no port and had exited with 0 when it was replaced, so going back must not run it.
+  bool finished = false;
   bool withdrawn =
-      false;  // Such a job, which a failed rollout then took back. A retry must not run it either.
-  // It exited with 0 after a restart's SIGTERM: as a job that had finished, or as a worker that stopped. Of
-  // the current release: it has not run since.
+      false;  // Such a program, or a job, that a failed rollout took back. A retry must not run it.
+  // Its kind is not declared, and it exited with 0 after a restart's SIGTERM: as a job that had finished, or
+  // as a worker that stopped. Of the current release: it has not run since.
   bool in_doubt = false;
+  std::string run;       // Of a declared job, and of nothing else (runs.h).
+  bool not_run = false;  // Of the current release: its run had started before it was loaded.
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }
@@ -33,7 +34,7 @@ struct Release {
 // Part of the reason of a VM whose current release is `in_doubt`.
 inline constexpr const char* kMayBeUnfinished =
     "after a restart's SIGTERM, and was not run again, because Keel cannot tell whether it had finished. "
-    "`keel vm restart` with its program runs it, and the policy `always` spares a worker this";
+    "Declare it with `keel vm set --kind`: a worker then runs again, and a job does not";
 
 struct Releases {
   std::optional<Release> current;  // Nothing if the VM's program is not recorded at all.
@@ -75,8 +76,20 @@ struct RestartProgress {
   bool spares_swaps = false;
   std::optional<uint64_t> stops_for;  // An earlier restart, which has already sent the old program SIGTERM.
   bool once = false;                  // As in RestartRequest.
-  bool was_busy = false;              // The old program's swaps had to be held, for it to have none open.
+  bool was_busy = false;              // The old program is a service that has made swaps.
+  bool kills = false;                 // As in RestartRequest.
 };
+
+// Whether it has no port, may be a job, and has exited with 0.
+bool has_finished(const Release& release, const std::optional<GuestExit>& exit);
+// False for a worker, and for a job whose run has a given name: that alone decides whether it starts.
+bool may_stay_ended(const Program& program);
+// Whether `next` may stay ended, and would do what `old` did. A file's name makes no difference to that.
+bool repeats_work(const Release& next, const Release& old);
+bool is_same_release(const Release& old, const Release& next);
+// For a release that is about to be loaded: how it ended, if it must not run again.
+std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& release);
+tl::unexpected<Error> too_early_for_jobs();
 
 // For a program that has just been loaded.
 device::Starting start_of(const Program& program, Duration up_after);
@@ -88,16 +101,6 @@ std::optional<RestartProgress> restart_in(const DeviceState& state);
 
 device::Extension as_event(const Releases& releases);
 device::Extension as_event(const std::optional<RestartProgress>& restart);
-
-// Below level 5, an older holder may end a restart and leave its record. So there the record names who wrote
-// it, and counts only if that holder also cut the VM's last checkpoint.
-struct InterimProgress {
-  VmId vm;
-  Generation generation;
-  RestartProgress restart;
-};
-std::optional<InterimProgress> interim_restart_in(const DeviceState& state);
-device::Extension as_event(const std::optional<InterimProgress>& interim);
 
 // Where the clock stood when the VM's memory was last emptied.
 GuestClock clock_in(const DeviceState& state);

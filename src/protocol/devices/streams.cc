@@ -65,6 +65,7 @@ void Streams::change_program(const Program& program, std::deque<GuestInput>& unt
 }
 
 void Streams::answered(const std::string& outlet, Outcome outcome) {
+  hooks_.decided(outlet, outcome);
   const OutletNames& outlets = state().outlets;
   const size_t place = std::ranges::find(outlets, outlet) - outlets.begin();
   if (place == outlets.size()) {  // The program that made the swap is gone, and so is its outlet.

@@ -11,6 +11,7 @@ class Streams {
  public:
   struct Hooks {
     std::function<void(Outcome)> deliver;  // As the program numbers its swaps.
+    std::function<void(const std::string& outlet, const Outcome&)> decided;  // Whichever program made it.
     std::function<void()> cut;
     std::function<void(std::string)> halt;
   };

@@ -6,6 +6,7 @@
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
 #include "protocol/wire/reasons.h"
@@ -61,6 +62,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                       activity_.answered(outcome, context_.now());
                       offer(std::move(outcome));
                     },
+                .decided = std::bind_front(&Debts::decided, &debts_),
                 .cut = [this] { cut({}); },
                 .halt = [this](std::string reason) { halt(std::move(reason)); }}),
       pacer_(context, local, group) {
@@ -99,9 +101,7 @@ void Primary::count_leased_time() {
 }
 
 void Primary::cut(Bytes changes, Haste haste) {
-  // A holder of an earlier release would note no refusal, and the swap would pass for applied.
-  if (auto made = activity_.take_ties(); context_.level() >= kSixthLevel)
-    ties::add(journal_, std::move(made));
+  ties::add(journal_, activity_.take_ties());
   group_.append(std::move(changes), journal_.take_changes(), haste);
   pacer_.cut();
   after_commit(streams_.release());
@@ -266,6 +266,9 @@ void Primary::describe(VmStatus& status) const {
   status.concurrency = declared_concurrency(state);
   if (serves_http()) status.places = static_cast<uint32_t>(places().count());
   if (!state.exit) status.old_kernel = old_kernel_;
+  if (!state.exit) status.first_kernel = old_kernel_ == false ? false : first_kernel_;
+  status.owed_swaps = debts_.count();
+  status.held = debts_.holds_program() && group_.record().goal.run;
   status.exit = state.exit;
   if (const auto& program = state.program)
     status.program = {program->name,
@@ -275,16 +278,22 @@ void Primary::describe(VmStatus& status) const {
                       program->environment,
                       guest_sizes() != local_.meta().sizes,
                       restart_policy::count_in(program->environment)};
-  if (status.program && keeps_releases()) {
+  if (status.program) {
     const Releases all = releases();
     status.program->release = all.current ? all.current->number : 0;
     status.program->previous = all.previous && all.previous->kept() ? all.previous->number : 0;
     status.program->kept = all.current && all.current->kept();
     status.program->knows_root = all.current && all.current->knows_root;
+    status.program->kind = declared::kind(state.program->environment);
+    status.program->run = all.current ? all.current->run : "";
+    status.program->reconciles = declared::reconciles(state.program->environment);
+    status.program->not_run = state.exit && all.current && all.current->not_run;
+    status.in_doubt = state.exit && all.current && all.current->in_doubt && status.program->kind.empty();
   }
   const bool awaits_first_start = in_phase(RestartPhase::starting) && !group_.record().goal.run;
-  if (restart_ && !awaits_first_start)
-    status.restarting = boost::describe::enum_to_string(restart_->phase, "");
+  const Restart::Wait wait = restart_ ? restart_->wait() : Restart::Wait::nothing;
+  if (restart_ && !awaits_first_start && wait != Restart::Wait::acknowledgement)
+    status.restarting = boost::describe::enum_to_string(restart_->phase(), "");
   if (!restart_ && !state.restarts.empty())
     status.restart_failure = first_sentence(state.restarts.back().failure);
   status.usage = activity_.usage();
@@ -300,27 +309,34 @@ void Primary::describe(VmStatus& status) const {
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);
   if (state.import.open) return set(VmState::starting, kImportUnfinished);
   if (awaits_first_start && !machine_) return set(VmState::stopped, "stopped by an operator");
-  if (restart_ && restart_->awaits_outlet)
+  if (status.held && !restarting())
+    return set(VmState::stopped, fmt::format("its program is loaded, but {}", kHeldForDebts));
+  if (wait == Restart::Wait::outlet)
     return set(VmState::starting, "its old program waits for an outlet before it ends");
-  if (in_phase(RestartPhase::stopping) && restart_->awaits_start)
+  if (in_phase(RestartPhase::stopping) && wait == Restart::Wait::start && !machine_)
     return set(VmState::stopped, "its restart goes on once it is started");
-  if (restart_ && (restart_->phase >= RestartPhase::stopping || runs_to_note())) {
+  if (restart_ &&
+      (restart_->phase() >= RestartPhase::stopping || restart_->guest() == Restart::Guest::runs)) {
     status.exit.reset();
     return set(VmState::starting,
-               restart_->phase <= RestartPhase::stopping ? "waiting for its old program to end"
-               : restart_->phase < RestartPhase::failed  ? "waiting for its new program to be up"
-                                                         : "starting its old release afresh");
+               restart_->phase() <= RestartPhase::stopping ? "waiting for its old program to end"
+               : restart_->phase() < RestartPhase::failed  ? "waiting for its new program to be up"
+                                                           : "starting its old release afresh");
   }
   if (state.exit) {
-    if (const auto current = releases().current; current && current->in_doubt)
+    if (status.in_doubt)
       return set(VmState::exited, fmt::format("the guest {} {}", to_string(*state.exit), kMayBeUnfinished));
+    if (status.program && status.program->not_run) {
+      return set(VmState::exited, fmt::format("its run {} had started before and {}, so it was not run again",
+                                              status.program->run, to_string(*state.exit)));
+    }
     const std::string next = policy_restarts() ? "; its policy will restart it" + policy_.trouble : "";
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }
   if (machine_ && started_ && failures_ < 2)
     return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble(), why_requests_wait()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
-  if (restart_ && restart_->pauses_old)
+  if (restart_ && restart_->pauses_old_program())
     return set(VmState::starting, "its old program is paused for the new one's rehearsal");
   if (!replicated()) return set(VmState::starting, "making its three replicas");
   // Its replicas are no protection until some host has shown that it can run the guest.

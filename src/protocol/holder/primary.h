@@ -2,12 +2,13 @@
 // until that checkpoint is committed.
 #pragma once
 
+#include "protocol/devices/debts.h"
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
 #include "protocol/holder/pacer.h"
+#include "protocol/holder/restart.h"
 #include "protocol/program/places.h"
-#include "protocol/program/program_trial.h"
 
 namespace keel {
 
@@ -20,15 +21,13 @@ class Primary {
   // Releases what is committed, and starts, paces or stops the guest.
   void advance(bool handing_over);
   // No guest is running, and the log holds all that it did.
-  bool at_rest() const { return !machine_ && !(restart_ && restart_->trial); }
+  bool at_rest() const { return !machine_ && !(restart_ && restart_->has_trial()); }
   // A restart is under way, and will end by itself.
   bool restarting() const {
-    return restart_ && !restart_->awaits_start && !restart_->awaits_outlet && journal_.state().halted.empty();
+    return restart_ && restart_->wait() == Restart::Wait::nothing && journal_.state().halted.empty();
   }
   // A restart keeps new requests waiting.
-  bool holds_requests() const {
-    return restart_ && (restart_->phase >= RestartPhase::finishing || restart_->earlier);
-  }
+  bool holds_requests() const { return restart_ && restart_->holds_requests(); }
   // The guest should run, and this host's runner keeps failing or does not start.
   bool cannot_run() const;
   bool leased() const { return context_.now() < group_.lease_deadline(); }
@@ -43,6 +42,11 @@ class Primary {
   void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   void restart(RestartRequest request, Callback<> done);
   void set_concurrency(uint32_t concurrency, Callback<> done);
+  // Gives the present program other declarations (program/declarations.h), if its environment is still
+  // `seen`.
+  void declare(const Environment& seen, const Environment& wanted, Callback<> done);
+  // Gives what is still owed once the ids up to `acknowledged` are.
+  void owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
   // Commits the sizes that the guest has now, so that the VM's may grow.
   void pin_sizes(Callback<> done);
   void import_part(uint64_t number, Bytes changes, Callback<> done);
@@ -61,60 +65,20 @@ class Primary {
   void describe(VmStatus& status) const;
 
  private:
+  friend class Restart;  // It is the part of a primary that lasts for one restart.
+
   // Waits for a checkpoint to commit.
   struct Held {
     CheckpointNumber number;
     std::function<void()> action;
   };
-  struct Kill {
-    Duration since{};  // By `leased_`, like the next.
-    Duration progress{};
-    uint64_t answered = 0;   // Swaps.
-    bool by_kernel = false;  // Else the program just ends where it is.
-  };
-  struct Restart : RestartProgress {
-    std::optional<NewProgram> with;  // A later holder has it only once the caller has repeated its request.
-    std::vector<Callback<>> waiters;
-    size_t abandoned = 0;  // Requests that the old program left open.
-    // The VM is stopped, and its old program cannot end without a swap, or its new one has yet to be judged.
-    bool awaits_start = false;
-    bool awaits_outlet = false;  // The old program has SIGTERM, and a swap that gets no answer.
-    // One that awaited either. It goes on unless this one passes its rehearsal, and no guest runs until then.
-    std::unique_ptr<Restart> earlier;
-    bool probes = false;      // As in RestartRequest.
-    bool pauses_old = false;  // For a second rehearsal, since its writes outran the first one's disk.
-    uint64_t answered = 0;    // Swaps.
-    Duration heard_outlet{};  // By `leased_`, like the next two.
-    Duration saw_open_swap{};
-    std::optional<Duration> holds_swaps_since;  // In the present phase.
-    // For `finishing`.
-    bool outlet_was_silent = false;
-    bool notes_while_stopped = false;  // See `runs_to_note`.
-    bool cannot_note = false;          // That run has failed, or made a swap in spite of the hold.
-    std::optional<std::map<std::string, uint64_t>> first_swaps;  // How many each outlet had by then.
-    Duration waited_for_outlet{};
-    Duration looked_at{};                   // For `stopping`, by `leased_`.
-    std::optional<NewProgram> old_release;  // In `failed`, once it is loaded.
 
-    // For the present phase.
-    Duration since{};  // By `leased_`.
-    std::unique_ptr<ProgramTrial> trial;
-    bool asked = false;  // For a snapshot or an image, which `life` guards.
-    uint32_t pages_stored = 0;
-    CheckpointNumber last_stored = 0;
-    bool overdue = false;
-    std::optional<Kill> kill;
-    std::optional<std::map<uint32_t, std::string>> switched;  // Patches that `lay_files` holds, by block.
-    Lifetime life;
-
-    void drop_work() {
-      trial.reset();
-      life.renew();
-      asked = overdue = false;
-      kill.reset();
-      switched.reset();
-    }
+  // Waits to learn what the present program is owed.
+  struct Inquiry {
+    std::optional<uint64_t> acknowledged;
+    Callback<DebtReport> done;
   };
+  static constexpr size_t kMostInquiries = 64;
 
   // Waits for the guest's last epoch, which shows what it has taken.
   struct Abandonment {
@@ -145,56 +109,28 @@ class Primary {
   bool has_started();  // False for a copy until its first start, which it records.
   void take_snapshots();
   void drive_machine(bool handing_over);
+  bool is_let_run() const { return group_.record().goal.run && !debts_.holds_program(); }
   bool should_run() const;
   bool images_ready();
   MachineStart machine_start(const OutletNames& outlets) const;
   void start_machine();
   void note_vitals();
-  bool may_be_a_job() const;
 
   // primary_restart.cc
-  bool keeps_releases() const;
-  bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase == phase; }
-  // The old program may run to its end even if the VM is stopped, since its memory can hold confirmed writes.
-  bool runs_to_stop() const { return in_phase(RestartPhase::stopping) && !restart_->awaits_start; }
-  // A stop can fall between an outcome and a service's note of it. So it runs on first, with its swaps held.
-  bool runs_to_note() const {
-    return in_phase(RestartPhase::finishing) && restart_->notes_while_stopped && !group_.record().goal.run;
-  }
-  bool has_requests_to_finish() const;
-  std::pair<uint64_t, uint64_t> count_swaps() const;
-  bool has_open_swaps() const;
-  bool awaits_outcome() const;
-  bool outlet_is_silent();
-  bool holds_swaps() const;
-  bool settles_swaps();
-  Result<> may_stop_program() const;
-  bool replace_earlier_restart();
-  bool is_overdue(Duration limit);
+  bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase() == phase; }
   Result<Release> choose_release(const RestartRequest& request) const;
+  Result<> may_name_run(const std::string& name) const;
   void resume_restart();
-  void record_progress();
   void drive_restart(bool handing_over);
-  void enter(RestartPhase phase, Bytes changes = {});
-  void rehearse();
-  void begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock);
-  void store_executable();
-  void finish_requests();
-  void stop_old_program();
-  bool defers_stop(const Epoch& epoch);
-  void stage();
-  std::optional<Result<>> lay_files(const NewProgram& with, ImageSizes sizes);
-  Bytes with_switch(Bytes changes) const;
-  void await_new_program();
-  void load_old_release();
-  void await_old_release();
-  void load(const Release& release, ImageSizes sizes, Callback<Bytes> done);
-  std::optional<std::string> start_verdict(const Release& release);
-  void fail_restart(const std::string& why);
-  void refuse_restart(const Error& error);
-  void settle_restart(const Result<>& result, bool final = true);
-  void answer_waiters(const Result<>& result);
-  void end_restart(const Result<>& result);
+  bool drop_restart_if_over();
+
+  // primary_debts.cc
+  bool knows_owing();
+  void forget_owing();
+  bool has_collected_debts();  // False while a program that has ended may be owed swaps that the list lacks.
+  void drive_debts();
+  void note_owing(Owing owing, bool last);
+  void answer_inquiries(const Owing& owing);
 
   // primary_admission.cc
   Places places() const;
@@ -202,9 +138,8 @@ class Primary {
 
   // primary_programs.cc
   Bytes install(const Program& program, Duration up_after, const Bytes& image, std::string_view why);
-  bool knows_clock();
+  bool may_install();
   bool bring_to_rest();
-  bool kill_program(const std::string& why);
   bool policy_restarts() const;
   void follow_policy();
   void restart_by_policy(const Program& program, const Result<Bytes>& image);
@@ -216,6 +151,7 @@ class Primary {
   void take_back_requests();
   void look_at_kernel();
   void on_epoch(Epoch epoch);
+  void take_epoch(Epoch epoch);
   void note_activity(const Epoch& epoch);
   void record_epoch(Epoch& epoch);
   void record_exit(GuestExit exit);
@@ -231,6 +167,7 @@ class Primary {
   Activity& activity_;
   Journal journal_;
   Inbox inbox_;
+  Debts debts_{journal_};
   Streams streams_;
   Pacer pacer_;
   std::deque<Held> held_;
@@ -238,10 +175,13 @@ class Primary {
   std::deque<Held> snapshots_;      // These wait for their checkpoints to reach the images.
   std::deque<GuestInput> untaken_;  // A later machine on this host gets them again.
   std::optional<bool> old_kernel_;  // As a runner last said, or else the images.
+  std::optional<bool> first_kernel_;
   std::optional<Lifetime> kernel_reading_;
+  std::optional<Owing> owing_;  // Of the guest in the log, while no machine runs.
+  std::optional<Lifetime> owing_reading_;
+  std::vector<Inquiry> inquiries_;
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
-  std::optional<Duration> resumed_amid_swaps_;  // When the present program last was, by `leased_`.
   bool handing_over_ = false;
   uint64_t forgets_ = 0;
   std::map<uint64_t, uint64_t> last_forgets_;  // By group of names.
@@ -262,6 +202,8 @@ class Primary {
   std::optional<Duration> started_;
   Duration own_time_at_files_{};
   bool finishing_ = false;
+  bool asked_for_list_ = false;
+  uint64_t shown_debts_ = 0;  // Their edition.
   Secrets secrets_;
   Time lease_ = kLongAgo;
   Pace pace_;

@@ -1,5 +1,6 @@
 // An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
 #include "protocol/devices/lineage.h"
+#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -31,7 +32,6 @@ void Primary::import_part(uint64_t number, Bytes changes, Callback<> done) {
   if (!shelf::importable(changes.view(), local_.meta().sizes)) {
     return done(fail(Errc::invalid, "the part is malformed, or does not fit the VM"));
   }
-  if (!keeps_releases() && shelf::touched_by(changes.view())) return done(too_new());
   if (!so_far.open && !lineage::as_imported(journal_.state())) return done(has_run());
   if (number > so_far.parts) {
     if (!so_far.open) return done(fail(Errc::conflict, "the VM is not being imported"));
@@ -51,9 +51,11 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
   }
   if (so_far.open) {
-    if (!keeps_releases() && std::ranges::any_of(events, is_about_releases)) return done(too_new());
+    if (context_.level() < kSeventhLevel && std::ranges::any_of(events, runs::is_about_a_run))
+      return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));
     inbox_.recall_open();
+    debts_.recall();
     resume_restart();
     streams_.start_from_state();
     cut({});

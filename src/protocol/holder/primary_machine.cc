@@ -3,10 +3,10 @@
 
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/inbox_notes.h"
+#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
-#include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
 
 namespace keel {
@@ -30,6 +30,7 @@ Haste haste_of(const Epoch& epoch) {
 
 void Primary::drive_machine(bool handing_over) {
   note_vitals();
+  if (!handing_over) drive_debts();
   if (restart_) drive_restart(handing_over);
   handing_over_ = handing_over;
   if (!handing_over) follow_policy();
@@ -40,35 +41,40 @@ void Primary::drive_machine(bool handing_over) {
     start_machine();
   }
   if (!run && bring_to_rest()) return;
-  machine_->hold_swaps(holds_swaps());
+  machine_->hold_swaps(restart_ && restart_->holds_swaps());
+  if (std::exchange(shown_debts_, debts_.edition()) != debts_.edition() && serves_http())
+    machine_->show_inherited(debts_.for_successor());
   if (const auto up_after = journal_.state().up_after;
-      up_after && started_ && !serves_http() &&
+      up_after && started_ && !serves_http() && is_let_run() &&
       has_run_for(*machine_, *up_after, leased_ - *started_, own_time_at_files_)) {
     journal_.record(device::Starting{});
     cut({});
   }
-  // An older holder would keep too few of them for retries.
-  if (context_.level() >= kSixthLevel) machine_->allow_large_replies();
+  machine_->allow_large_replies();
   if (const Time deadline = group_.lease_deadline(); std::exchange(lease_, deadline) != deadline) {
     machine_->lease_until(deadline);
   }
   while (!unapplied_epochs_.empty() && unapplied_epochs_.front() <= local_.applied())
     unapplied_epochs_.pop_front();
   const Room room = pacer_.room();
-  const Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
-                  epochs_ - unapplied_epochs_.size()};
+  Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
+            epochs_ - unapplied_epochs_.size()};
+  if (restart_) pace = restart_->pace().value_or(pace);
   if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
 }
 
 void Primary::note_vitals() {
-  if (machine_) vitals_ = machine_->vitals().value_or(vitals_);
+  if (const std::optional<Vitals> vitals = machine_ ? machine_->vitals() : std::nullopt) {
+    vitals_ = *vitals;
+    first_kernel_ = vitals->owing.first_kernel;
+  }
 }
 
 bool Primary::should_run() const {
   const DeviceState& state = journal_.state();
-  return (group_.record().goal.run || runs_to_note() || runs_to_stop()) && !state.exit &&
-         state.halted.empty() && !state.import.open && replicated() &&
-         !(restart_ && (restart_->earlier || restart_->pauses_old));
+  const Restart::Guest wish = restart_ ? restart_->guest() : Restart::Guest::follows_goal;
+  return (wish == Restart::Guest::follows_goal ? is_let_run() : wish == Restart::Guest::runs) &&
+         !state.exit && state.halted.empty() && !state.import.open && replicated();
 }
 
 // A machine starts from the image files, so they must hold everything.
@@ -96,12 +102,12 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
 
 void Primary::start_machine() {
   launched_at_ = leased_;
-  if (has_open_swaps() && !journal_.state().up_after) resumed_amid_swaps_ = leased_;
+  forget_owing();
   started_.reset();
   own_time_at_files_ = {};
   clock_ = {};
-  finishing_ = false;
-  vitals_.expects_caller = absent_caller::in(journal_.state());  // Until its runner has resumed.
+  finishing_ = asked_for_list_ = false;
+  shown_debts_ = 0;
   secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
   pace_ = {};
@@ -113,8 +119,7 @@ void Primary::start_machine() {
   start.on_started = [this] { started_ = leased_; };
   // After a failure, that also brings forward the epoch which shows that all is well.
   start.report_up = journal_.state().up_after || failures_ > 0;
-  if (in_phase(RestartPhase::stopping)) start.terminate = restart_->stops_for.value_or(restart_->id);
-  start.kill = restart_ && restart_->kill;
+  if (restart_) restart_->prepare(start);
   machine_ = context_.ports.machines.start(std::move(start));
   if (serves_http()) {
     for (const uint64_t ticket : inbox_notes::ended_tickets(journal_.state())) machine_->abandon(ticket);
@@ -160,13 +165,18 @@ void Primary::on_epoch(Epoch epoch) {
   runner_trouble_.clear();
   failures_ = 0;
   context_.runner_failed_at = kLongAgo;
-  if (!bring_forward(epoch, untaken_) || !streams_.plausible(epoch, untaken_)) {
+  if (!restart_ || !restart_->keeps_back(epoch)) take_epoch(std::move(epoch));
+  wake();
+}
+
+void Primary::take_epoch(Epoch epoch) {
+  const bool corrupt = !bring_forward(epoch, untaken_) || !streams_.plausible(epoch, untaken_);
+  if (corrupt) {
     // The guest has overwritten its runner. That is its own crash, so it causes no failover.
     epoch = {.console = "keel: the guest has corrupted its devices\n",
              .exit = GuestExit{.signal = SIGSYS},
              .last = true};
   }
-  if (defers_stop(epoch)) return wake();
   note_vitals();
   // A program's time counts from when it has its files.
   if (epoch.switching && started_ && leased_ - launched_at_ < kFilesPatience) {
@@ -185,7 +195,8 @@ void Primary::on_epoch(Epoch epoch) {
       local_.note(EventKind::guest_stopped, group_.generation());
     machine_.reset();
   }
-  wake();
+  // An epoch that was made up above has no word from the kernel.
+  if (!corrupt) note_owing(std::move(epoch.owing), !machine_);
 }
 
 void Primary::note_activity(const Epoch& epoch) {
@@ -229,34 +240,23 @@ void Primary::record_epoch(Epoch& epoch) {
   if (!epoch.console.empty()) journal_.record(device::Printed{secrets_.hide(epoch.console)});
   if (journal_.state().up_after && (epoch.up || epoch.exit == GuestExit{}))
     journal_.record(device::Starting{});
-  // A job that has run to its end in its grace must not be run again if the restart is taken back.
-  if (epoch.exit == GuestExit{} && in_phase(RestartPhase::stopping) && !serves_http() &&
-      (vitals_.took_no_term || may_be_a_job())) {
-    if (auto& old = restart_->before.current) old->in_doubt = !vitals_.took_no_term;
-    restart_->old_exit = epoch.exit;
-    record_progress();
-  }
+  debts_.acknowledge_inherited(epoch.owing.acknowledges);
   // A failure can make any epoch the last.
   if (epoch.expects_caller != absent_caller::in(journal_.state()))
     journal_.record(absent_caller::as_event(epoch.expects_caller));
   if (epoch.exit) record_exit(*epoch.exit);
 }
 
-// A program that has seen the signal may have exited because of it, or regardless, and nothing that it does
-// shows which. A job that is run again pays again, so the operator is left to decide.
-bool Primary::may_be_a_job() const {
-  return vitals_.only_swaps && restart_policy::of(program()->environment) != restart_policy::kAlways;
-}
-
 void Primary::record_exit(GuestExit exit) {
   if (in_phase(RestartPhase::stopping)) {
-    restart_->abandoned = journal_.state().open.size();
+    restart_->note_exit(exit);
   } else {
     local_.note(EventKind::guest_exited, group_.generation(),
                 fmt::format("code {}, signal {}", exit.code, exit.signal));
   }
   inbox_.abandon_open();
-  resumed_amid_swaps_.reset();
+  if (const auto current = releases().current; current && !current->run.empty())
+    journal_.record(runs::as_event(current->run, exit));
   if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));
   journal_.record(device::Ended{exit});
 }
@@ -267,7 +267,6 @@ void Primary::on_failure(const Error& error) {
   if (error.code == Errc::corrupt) local_.mark_damaged(error.message);
   if (++failures_ > 1) start_after_ = context_.now() + timing::kLease / 2;
   runner_trouble_ = "the runner failed: " + error.message;
-  if (runs_to_note()) restart_->cannot_note = true;
   machine_.reset();
   wake();
 }

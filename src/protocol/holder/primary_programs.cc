@@ -1,15 +1,11 @@
-// Putting a program in the VM's memory and ending one, and doing so again by the program's own policy.
-#include <csignal>
-
+// Putting a program in the VM's memory, and doing so again by the program's own policy.
 #include "protocol/holder/primary.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
 
 namespace keel {
 namespace {
-
-constexpr Duration kStalledKill = 2s;
-constexpr Duration kLongestKill = 30s;  // So that a guest cannot swap its way out of `--finish-within`.
 
 // A policy's wait doubles between these. A program that has lasted for the longer starts again from the
 // shorter.
@@ -18,8 +14,10 @@ constexpr Duration kLongestBackOff = 60s;
 
 }  // namespace
 
-// The memory's reading of the clock has to outlive it. False until `install` has that at hand.
-bool Primary::knows_clock() {
+// The memory's reading of the clock has to outlive it, and so has what its program is owed. False until
+// `install` has both.
+bool Primary::may_install() {
+  if (!has_collected_debts()) return false;
   if (!clock_ && images_ready()) {
     clock_ = std::make_unique<ClockReading>();
     context_.ports.machines.read_clock(local_.meta().vm,
@@ -39,6 +37,7 @@ bool Primary::knows_clock() {
 // A guest that is stopped has no runner to say how old its kernel is.
 void Primary::look_at_kernel() {
   const DeviceState& state = journal_.state();
+  if (old_kernel_ == true && !first_kernel_ && !state.exit && serves_http()) knows_owing();
   if (old_kernel_ || kernel_reading_ || state.exit || state.import.open || !replicated() || !images_ready())
     return;
   context_.ports.machines.is_kernel_old(local_.meta().vm,
@@ -58,12 +57,14 @@ Bytes Primary::install(const Program& program, Duration up_after, const Bytes& i
   local_.note(EventKind::restarted, group_.generation(), fmt::format("sha256 {}; {}", program.sha256, why));
   activity_.program_changed();
   if (auto retired = retire_secrets(journal_.state())) journal_.record(std::move(*retired));
+  debts_.change_program(program);
   journal_.record(device::Ended{});
   streams_.change_program(program, untaken_);
   journal_.record(start_of(program, up_after));
   take_back_requests();
   inbox_.withdraw_unsuited();
-  old_kernel_ = false;
+  old_kernel_ = first_kernel_ = false;
+  forget_owing();
   vitals_ = {};
   return Bytes(std::move(changes));
 }
@@ -76,29 +77,12 @@ bool Primary::bring_to_rest() {
   return !machine_;
 }
 
-// A kernel may hold swaps whose callers have left, and knows the program's robust mutexes. So the next
-// machine gives it the SIGKILL, and it is cut short only if it gets nowhere. False until the program has
-// ended.
-bool Primary::kill_program(const std::string& why) {
-  std::optional<Kill>& kill = restart_->kill;
-  const auto [answered, unanswered] = count_swaps();
-  if (!kill) {
-    if (!bring_to_rest()) return false;
-    if (!why.empty()) journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
-    kill = {.since = leased_, .progress = leased_, .answered = answered, .by_kernel = vitals_.sees_to_end};
-  }
-  const bool outlet_answered = std::exchange(kill->answered, answered) != answered;
-  if (restart_->spares_swaps ? outlet_answered || unanswered > 0
-                             : outlet_answered && leased_ - kill->since < kLongestKill)
-    kill->progress = leased_;
-  if ((kill->by_kernel && leased_ - kill->progress < kStalledKill) || !bring_to_rest()) return false;
-  record_exit({.signal = SIGKILL});
-  return true;
-}
-
 bool Primary::policy_restarts() const {
   const DeviceState& state = journal_.state();
   if (!state.exit || !state.program || !state.halted.empty() || !group_.record().goal.run) return false;
+  // It was left down for want of that declaration.
+  if (declared::is_worker(state.program->environment) && releases().current.value_or(Release{}).in_doubt)
+    return true;
   const std::string policy = restart_policy::of(state.program->environment);
   return policy == restart_policy::kAlways ||
          (policy == restart_policy::kOnFailure && *state.exit != GuestExit{});
@@ -112,7 +96,7 @@ void Primary::follow_policy() {
     policy_.wait = lasted ? kFirstBackOff : std::min(2 * policy_.wait, kLongestBackOff);
     policy_.due = now + policy_.wait;
   }
-  if (now < *policy_.due || !replicated() || !images_ready() || !knows_clock()) return;
+  if (now < *policy_.due || !replicated() || !images_ready() || !may_install()) return;
   policy_.due = Time::max();
   Program program = *journal_.state().program;
   restart_policy::set_count(program.environment, restart_policy::count_in(program.environment) + 1);
@@ -129,8 +113,13 @@ void Primary::restart_by_policy(const Program& program, const Result<Bytes>& ima
   if (!image) {
     policy_.trouble = ", but the last try failed: " + image.error().message;
     if (image.error().code == Errc::corrupt) local_.mark_damaged(image.error().message);
-  } else if (!holds_requests() && !handing_over_ && policy_restarts() && knows_clock()) {
-    cut(install(program, kDefaultUpAfter, *image, "by its policy"));
+  } else if (!holds_requests() && !handing_over_ && policy_restarts() && may_install()) {
+    if (Releases all = releases(); all.current && std::exchange(all.current->in_doubt, false))
+      journal_.record(as_event(all));
+    // Its declarations may have changed since the image was asked for.
+    Program latest = *journal_.state().program;
+    restart_policy::set_count(latest.environment, restart_policy::count_in(program.environment));
+    cut(install(latest, kDefaultUpAfter, *image, "by its policy"));
   }
   wake();
 }

@@ -4,8 +4,10 @@
 
 #include "base/growth.h"
 #include "protocol/devices/guest_sizes.h"
+#include "protocol/devices/runs.h"
 #include "protocol/limits.h"
 #include "protocol/node/parts.h"
+#include "protocol/program/declarations.h"
 
 namespace keel {
 namespace {
@@ -158,6 +160,10 @@ void NewVm::record_program() {
   if (!import_after) {
     Releases releases{.current = Release{1, program, up_after, std::max(start_within, up_after)}};
     releases.current->knows_root = true;
+    if (declared::is_job(program.environment)) {
+      releases.current->run = declared::run(program.environment).value_or(runs::name_for(1));
+      journal.record(runs::as_event(releases.current->run, std::nullopt));
+    }
     if (!executable.empty()) {
       const shelf::Place place{.bytes = static_cast<uint32_t>(executable.size())};
       releases.current->executable = releases.in_use.emplace_back(place);
@@ -179,6 +185,8 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   if (!valid_changes(vm.image.view(), vm.sizes, Author::guest)) {
     return done(fail(Errc::invalid, "the program does not fit the VM"));
   }
+  if (declared::is_job(vm.program.environment) && context.level() < kSeventhLevel)
+    return done(too_early_for_jobs());
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
@@ -292,6 +300,17 @@ void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
+}
+
+void Node::declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done) {
+  Primary* primary = if_leased(parts_->primary(vm));
+  primary != nullptr ? primary->declare(seen, wanted, std::move(done)) : done(not_yet());
+}
+
+void Node::owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged,
+                      Callback<DebtReport> done) {
+  Primary* primary = if_leased(parts_->primary(name));
+  primary != nullptr ? primary->owed_swaps(acknowledged, std::move(done)) : done(not_yet());
 }
 
 Result<std::optional<Program>> Node::program(VmId vm) const {

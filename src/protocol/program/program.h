@@ -66,6 +66,8 @@ struct RestartRequest {
   bool once = false;  // If a kept release is the same job, and has finished, the program is not run.
   std::optional<uint64_t> same_as;  // The release before, if it differs only in how its root was laid.
   bool probes = false;              // It only rehearses `back`, and sends that a request.
+  bool kills =
+      false;  // It may end a job that is unfinished, and a stopped program that cannot end by itself.
 };
 
 inline std::string to_string(const GuestExit& exit) {

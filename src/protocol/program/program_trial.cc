@@ -112,8 +112,7 @@ void ProgramTrial::on_epoch(Epoch epoch) {
                                               : why_not_up(program_.program, *epoch.exit);
     return decide_and_wake(why.empty() ? Verdict() : failure(why));
   }
-  if (commit_)
-    commit_(changes_to(Space::disk, epoch.changes.view()), secrets_.hide(epoch.console), epoch.switching);
+  if (commit_) commit_(changes_to(Space::disk, epoch.changes.view()), secrets_.hide(epoch.console));
   if (epoch.switching) run_.waiting_since.reset();
   if (run_.awaits_files && epoch.root_laid) {
     run_.awaits_files = false;

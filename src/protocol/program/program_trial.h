@@ -29,7 +29,7 @@ class ProgramTrial {
  public:
   // Errc::conflict is the program's failure. Any other error is the host's.
   using Verdict = Result<>;
-  using Commit = std::function<void(Bytes disk_changes, std::string console, bool switching)>;
+  using Commit = std::function<void(Bytes disk_changes, std::string console)>;
 
   // Without `commit` it is a rehearsal, which has no effect and lasts until the program is up. With it, it
   // lasts until the program's files are on the disk. `start` describes the VM, and has no callbacks. `wake`

@@ -90,8 +90,12 @@ std::optional<device::Extension> retire_secrets(const DeviceState& state) {
   RetiredSecrets retired;
   if (state.program) add_values(retired.values, state.program->environment);
   if (!before.empty()) {
+    const Secrets all(state);
     std::set<std::string> quoted =
-        Secrets(state).found_in(state.console + std::string(state.replies.save().records.view()));
+        all.found_in(state.console + std::string(state.replies.save().records.view()));
+    for (const auto& [name, value] : state.extensions) {
+      if (name.first == extension::kDebt) quoted.merge(all.found_in(value));
+    }
     for (const std::string& value : retired.values) quoted.erase(value);
     retired.values.insert(retired.values.end(), quoted.begin(), quoted.end());
   }

@@ -18,6 +18,13 @@ inline constexpr Reason kKeepsOldProgram{"keeps_old_program"};  // The old relea
 inline constexpr Reason kAlreadyRestarting{"already_restarting"};
 inline constexpr Reason kAwaitsStart{"awaits_start"};  // The restart goes on when the VM is started.
 inline constexpr Reason kFailsProbe{"fails_probe"};    // Any other failure of a probe has shown nothing.
+inline constexpr Reason kHeld{"held"};  // The new program is loaded, and waits for an acknowledgement.
+// After these, the old program is as it was.
+inline constexpr Reason kSwapsOwed{"swaps_owed"};
+inline constexpr Reason kRequestsOpen{"requests_open"};
+inline constexpr Reason kOldKernel{"old_kernel"};  // It cannot say what its program is owed.
+inline constexpr Reason kNeedsStart{"needs_start"};
+inline constexpr Reason kJobUnfinished{"job_unfinished"};
 
 // Rollouts.
 inline constexpr Reason kOvertaken{"overtaken"};  // Another `keel apply` has the rollout.

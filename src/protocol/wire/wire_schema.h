@@ -60,7 +60,8 @@ KEEL_FIELDS(GuestExit, (1, code), (2, signal));
 KEEL_FIELDS(FollowerStatus, (1, host), (2, member), (3, state), (4, durable), (5, applied), (6, copy_pass),
             (7, copy_share), (8, copied_bytes));
 KEEL_FIELDS(ProgramStatus, (1, name), (2, sha256), (3, arguments), (4, up), (5, environment), (6, outgrown),
-            (7, restarts), (20, release), (21, previous), (22, kept), (23, knows_root));
+            (7, restarts), (20, release), (21, previous), (22, kept), (23, knows_root), (200, run),
+            (201, kind), (202, reconciles), (203, not_run));
 KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked), (5, trouble));
 KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
@@ -69,7 +70,8 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
             (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
-            (110, restart_failure), (220, concurrency), (221, places));
+            (110, restart_failure), (220, concurrency), (221, places), (200, owed_swaps), (201, held),
+            (202, in_doubt), (209, first_kernel));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),

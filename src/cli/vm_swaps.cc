@@ -1,0 +1,77 @@
+// keel vm swaps
+#include "cli/cli.h"
+#include "cli/text.h"
+#include "protocol/ports/owed.h"
+
+namespace keel::cli {
+namespace {
+
+struct Options {
+  std::string vm;
+  std::optional<uint64_t> acknowledge;
+};
+
+std::vector<std::string> row_of(const Json& swap) {
+  const auto field = [&](const char* name) { return printable(word(swap.at(name))); };
+  if (swap.contains("unlisted")) {
+    return {field("id"),
+            field("program"),
+            "-",
+            "-",
+            "unknown",
+            "-",
+            fmt::format(swap.at("unreported")
+                            ? fmt::runtime("(any of {} swaps: an old kernel cannot say which)")
+                            : fmt::runtime("(up to {} more swaps, for which the list has no room)"),
+                        field("unlisted"))};
+  }
+  const bool is_cut = swap.at("value_size") > kOwedValueBytes;
+  return {field("id"),
+          field("program"),
+          field("outlet"),
+          field("number"),
+          field("outcome"),
+          field("key"),
+          field("value") + (is_cut ? "..." : "")};
+}
+
+std::string list_text(const Json& list, bool acknowledged) {
+  const std::string vm = word(list.at("vm"));
+  const std::string hint = fmt::format("`keel vm swaps {} --acknowledge {}`", vm, word(list.at("through")));
+  if (list.at("swaps").empty()) {
+    return fmt::format("{} is owed no outcome{}\n", vm,
+                       acknowledged || list.at("through") == 0
+                           ? ""
+                           : fmt::format(". {} answers for all its swaps so far", hint));
+  }
+  std::vector<std::vector<std::string>> rows{
+      {"ID", "PROGRAM", "OUTLET", "NUMBER", "OUTCOME", "KEY", "VALUE"}};
+  for (const Json& swap : list.at("swaps")) rows.push_back(row_of(swap));
+  return fmt::format(
+      "{}\nThe program's books may lack these swaps, and an open one will still be sent. Once you have "
+      "seen to them, run {}{}\n",
+      table(rows), hint, list.at("held") ? ". The new program waits for that" : "");
+}
+
+Result<> show_swaps(const Cli& cli, ApiClient& api, const Options& options) {
+  const std::string target = vm_target(options.vm) + "/swaps";
+  const Result<Json> list =
+      options.acknowledge ? api.json("POST", fmt::format("{}?acknowledge={}", target, *options.acknowledge))
+                          : api.get(target);
+  return list.map([&](const Json& all) { cli.print(all, list_text(all, options.acknowledge.has_value())); });
+}
+
+}  // namespace
+
+void add_vm_swaps_command(Cli& cli, CLI::App& vm) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *cli.api_command(vm, "swaps", "List the swaps whose outcomes a VM's programs have not had",
+                       [&cli, options](ApiClient& api) { return show_swaps(cli, api, *options); });
+  command.add_option("VM", options->vm)->required();
+  command.add_option("--acknowledge", options->acknowledge, "Takes those up to this id off the list")
+      ->type_name("ID")
+      ->check(CLI::NonNegativeNumber.description(""));
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,60 @@
+// The swaps whose outcomes a VM's programs are owed.
+#include "host/api/forward.h"
+#include "host/api/routes.h"
+#include "outlet/bank_json.h"
+
+namespace keel::host {
+namespace {
+
+const char* name_of(SwapVerdict verdict) {
+  return verdict == SwapVerdict::made ? "made" : verdict == SwapVerdict::refused ? "refused" : "open";
+}
+
+Json debt_json(const Debt& debt, const char* program) {
+  Json out{{"id", debt.id}, {"program", program}};
+  if (debt.count > 0) {
+    out.update({{"unlisted", debt.count}, {"unreported", debt.unreported}});
+    return out;
+  }
+  out.update({{"outlet", debt.outlet},
+              {"number", debt.number ? Json(*debt.number) : Json()},
+              {"outcome", name_of(debt.verdict)},
+              {"key", debt.key},
+              {"key_base64", bank::to_base64(debt.key)},
+              {"value", debt.value},
+              {"value_base64", bank::to_base64(debt.value)},
+              {"value_size", debt.value_size}});
+  return out;
+}
+
+Json report_json(const std::string& vm, const DebtReport& report) {
+  Json swaps = Json::array();
+  for (const Debt& debt : report.ended) swaps.push_back(debt_json(debt, "ended"));
+  for (const Debt& debt : report.present) swaps.push_back(debt_json(debt, "present"));
+  return {
+      {"vm", vm}, {"swaps", std::move(swaps)}, {"through", report.through}, {"held", report.holds_program}};
+}
+
+void answer(const Services& services, const Exchange& original, std::optional<uint64_t> acknowledged) {
+  on_holder(services, original, [&services, acknowledged](const Exchange& exchange) {
+    const std::string& vm = exchange.names().vm;
+    const auto reply = [exchange, vm](const DebtReport& report) { exchange.reply(report_json(vm, report)); };
+    services.node.owed_swaps(vm, acknowledged, while_holding<DebtReport>(services, exchange.then(reply)));
+  });
+}
+
+void list(const Services& services, const Exchange& exchange) { answer(services, exchange, std::nullopt); }
+
+void acknowledge(const Services& services, const Exchange& exchange) {
+  const Result<uint64_t> through = exchange.number("acknowledge");
+  through ? answer(services, exchange, *through) : exchange.refuse(through.error());
+}
+
+}  // namespace
+
+void add_swap_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/vms/{vm}/swaps", on_core(services, list)});
+  router.add({"POST", "/v1/vms/{vm}/swaps", on_core(services, acknowledge), {"acknowledge"}});
+}
+
+}  // namespace keel::host

@@ -1,0 +1,263 @@
+#include "protocol/devices/debts.h"
+
+#include <ranges>
+
+#include "base/protobuf.h"
+#include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/releases.h"
+#include "protocol/program/declarations.h"
+#include "protocol/program/http_guest.h"
+
+namespace keel {
+
+KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused));
+KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
+            (8, value_size), (9, count), (10, unreported));
+KEEL_FIELDS(DebtAccount::Mark, (1, outlet), (2, last));
+KEEL_FIELDS(DebtAccount, (1, base), (2, acknowledged), (3, held_until), (4, marks), (5, loaded_at));
+
+namespace {
+
+// Keys sort as ids do.
+std::string key_of(const Debt& debt) { return fmt::format("{:016x}", debt.id); }
+
+device::Extension as_event(const Debt& debt) {
+  return {extension::kDebt, key_of(debt), protobuf::encode(debt)};
+}
+
+uint64_t swaps_in(const Debt& debt) { return std::max<uint64_t>(debt.count, 1); }
+
+SwapVerdict verdict_of(const Outcome& outcome) {
+  return outcome.swapped ? SwapVerdict::made : SwapVerdict::refused;
+}
+
+}  // namespace
+
+// An import can bring any state at all.
+void Debts::recall() {
+  const auto& all = state().extensions;
+  account_ = {};
+  if (const auto found = all.find({extension::kDebtAccount, ""}); found != all.end())
+    account_ = protobuf::decode<DebtAccount>(Bytes(std::string(found->second))).value_or(DebtAccount{});
+  if (const int64_t loaded_at = clock_in(state()).wall_ns;
+      std::exchange(account_.loaded_at, loaded_at) != loaded_at) {
+    account_.base = std::max(account_.base, account_.acknowledged);
+  }
+  list_.clear();
+  for (const auto& [key, value] : std::ranges::subrange(all.lower_bound({extension::kDebt, ""}),
+                                                        all.lower_bound({extension::kDebt + 1, ""}))) {
+    if (Result<Debt> debt = protobuf::decode<Debt>(Bytes(std::string(value))))
+      list_.push_back(std::move(*debt));
+  }
+  note_change();
+}
+
+uint64_t Debts::mark(const std::string& outlet) const {
+  const auto found = std::ranges::find(account_.marks, outlet, &DebtAccount::Mark::outlet);
+  return found == account_.marks.end() ? 0 : found->last;
+}
+
+void Debts::set_mark(const std::string& outlet, uint64_t last) {
+  if (last <= mark(outlet)) return;
+  std::erase_if(account_.marks, [&](const DebtAccount::Mark& each) { return each.outlet == outlet; });
+  account_.marks.push_back({outlet, last});
+}
+
+bool Debts::is_service() const {
+  return state().program && http_guest::port_in(state().program->environment) != 0;
+}
+
+bool Debts::has_made_swaps() const {
+  return std::ranges::any_of(state().outlets, [this](const std::string& outlet) {
+    return state().stream(outlet).issued() > mark(outlet);
+  });
+}
+
+bool Debts::has_open_swaps() const {
+  return std::ranges::any_of(state().outlets, [this](const std::string& outlet) {
+    const StreamState& stream = state().stream(outlet);
+    return stream.issued() > std::max(stream.learned, mark(outlet));
+  });
+}
+
+bool Debts::is_excused(const Owing& owing) const {
+  return owing.known ? owing.last <= acknowledged_serial() : !has_made_swaps() || acknowledged_serial() > 0;
+}
+
+bool Debts::awaits_collection() const {
+  return state().exit && !state().import.open && has_made_swaps() && is_service();
+}
+
+bool Debts::holds_program() const {
+  return account_.held_until > account_.acknowledged && !state().exit &&
+         !(state().program && declared::reconciles(state().program->environment));
+}
+
+void Debts::add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const {
+  const StreamState& stream = state().stream(outlet);
+  for (uint64_t swap = std::max(stream.learned, mark(outlet)) + 1; swap <= stream.issued(); ++swap) {
+    const SwapRequest& request = stream.swaps[swap - stream.learned - 1];
+    to.push_back({.id = ++last_id,
+                  .outlet = outlet,
+                  .swap = swap,
+                  .key = request.key,
+                  .value = request.value.substr(0, kOwedValueBytes),
+                  .value_size = static_cast<uint32_t>(request.value.size())});
+  }
+}
+
+// The ids rise, whatever the guest claims.
+std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const {
+  if (!is_service() || !has_made_swaps()) return {};
+  const OutletNames& outlets = state().outlets;
+  const uint64_t base = account_.base;
+  std::vector<Debt> debts;
+  if (!owing.known || !owing.list) {
+    uint64_t made = 0;
+    for (const std::string& outlet : outlets)
+      made += state().stream(outlet).issued() - std::min(state().stream(outlet).issued(), mark(outlet));
+    if (owing.known || !is_excused(owing))
+      debts.push_back({.id = std::max(base, account_.acknowledged) + 1, .count = made, .unreported = true});
+    // Until it has ended, these would have no lasting ids.
+    uint64_t last_id = std::max(base, account_.acknowledged) + 1;
+    for (const std::string& outlet : state().exit ? outlets : OutletNames{})
+      add_open_swaps(outlet, last_id, debts);
+  } else {
+    const OwedList& list = *owing.list;
+    uint64_t last = acknowledged_serial();
+    for (const OwedSwap& swap : list.swaps) {
+      if (swap.serial <= last || swap.serial > owing.last || swap.outlet >= outlets.size()) continue;
+      last = swap.serial;
+      debts.push_back({base + swap.serial, outlets[swap.outlet], swap.swap, swap.number, swap.verdict,
+                       swap.key, swap.value, swap.value_size});
+    }
+    if (const uint64_t newest = std::min(list.newest_unlisted, owing.last);
+        list.unlisted > 0 && newest > acknowledged_serial()) {
+      Debt rest{.id = base + newest, .count = std::min(list.unlisted, newest - acknowledged_serial())};
+      rest.count += std::erase_if(debts, [&](const Debt& debt) { return debt.id == rest.id; });
+      debts.insert(std::ranges::upper_bound(debts, rest.id, {}, &Debt::id), rest);
+    }
+  }
+  std::map<std::pair<std::string_view, uint64_t>, SwapVerdict> verdicts;
+  for (const GuestInput& input : untaken) {
+    if (const auto* outcome = std::get_if<Outcome>(&input)) {
+      const auto [place, swap] = SwapId::unpack(outcome->number);
+      verdicts[{outlets.at(place), swap}] = verdict_of(*outcome);
+    }
+  }
+  for (Debt& debt : debts) {
+    if (const auto found = verdicts.find({debt.outlet, debt.swap}); found != verdicts.end())
+      debt.verdict = found->second;
+  }
+  return debts;
+}
+
+DebtReport Debts::report(const Owing& owing, const std::deque<GuestInput>& untaken) const {
+  DebtReport report{{list_.begin(), list_.end()}, of_present(owing, untaken)};
+  report.through = std::max({account_.base + (has_made_swaps() ? owing.last : 0), account_.acknowledged,
+                             report.present.empty() ? 0 : report.present.back().id});
+  report.holds_program = holds_program();
+  return report;
+}
+
+std::vector<InheritedSwap> Debts::for_successor() const {
+  std::vector<InheritedSwap> all;
+  for (const Debt& debt : list_) {
+    InheritedSwap& swap = all.emplace_back();
+    swap.serial = debt.id;
+    swap.swap = debt.swap;
+    swap.number = debt.number.value_or(0);
+    swap.verdict = debt.verdict;
+    swap.key = debt.key;
+    swap.value = debt.value;
+    swap.value_size = debt.value_size;
+    swap.outlet_name = debt.outlet;
+    swap.count = debt.count;
+  }
+  return all;
+}
+
+void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool holds) {
+  KEEL_ASSERT(awaits_collection());
+  DebtReport all = report(owing, untaken);
+  if (holds && !all.present.empty()) account_.held_until = all.present.back().id;
+  account_.base = all.through;
+  for (const std::string& outlet : state().outlets) set_mark(outlet, state().stream(outlet).issued());
+  append(std::move(all.present));
+  record_account();
+}
+
+// A program with the devices is given the outcomes that the one before it left open, if it has their outlet.
+void Debts::change_program(const Program& next) {
+  KEEL_ASSERT(!awaits_collection());
+  const DebtAccount before = account_;
+  const OutletNames heirs =
+      http_guest::port_in(next.environment) == 0 ? outlets_in(next.environment) : OutletNames{};
+  account_.base = std::max(account_.base, account_.acknowledged);
+  std::vector<Debt> orphans;
+  for (const auto& [outlet, stream] : state().streams) {
+    if (std::ranges::count(heirs, outlet) > 0) continue;
+    add_open_swaps(outlet, account_.base, orphans);
+    set_mark(outlet, stream.issued());
+  }
+  append(std::move(orphans));
+  const bool changed = account_ != before || state().extensions.contains({extension::kDebtAccount, ""});
+  account_.loaded_at = clock_in(state()).wall_ns;
+  if (changed) record_account();
+}
+
+// The oldest entries give way to one that counts them.
+void Debts::append(std::vector<Debt> debts) {
+  if (debts.empty()) return;
+  for (Debt& debt : debts) journal_.record(as_event(list_.emplace_back(std::move(debt))));
+  if (list_.size() > kMostOwedListed + 1) {
+    Debt rest;
+    for (; list_.size() > kMostOwedListed; drop_first()) {
+      const Debt& first = list_.front();
+      rest = {.id = first.id,
+              .count = rest.count + swaps_in(first),
+              .unreported = rest.unreported || first.unreported};
+    }
+    journal_.record(as_event(list_.emplace_front(std::move(rest))));
+  }
+  note_change();
+}
+
+void Debts::drop_first() {
+  journal_.record(device::Extension{extension::kDebt, key_of(list_.front())});
+  list_.pop_front();
+}
+
+void Debts::decided(const std::string& outlet, const Outcome& outcome) {
+  if (list_.empty() || outcome.number > mark(outlet)) return;
+  for (Debt& debt : list_) {
+    if (debt.swap != outcome.number || debt.outlet != outlet || debt.verdict != SwapVerdict::open) continue;
+    debt.verdict = verdict_of(outcome);
+    journal_.record(as_event(debt));
+    ++edition_;
+  }
+}
+
+void Debts::acknowledge(uint64_t through) {
+  if (through <= account_.acknowledged) return;
+  account_.acknowledged = through;
+  while (!list_.empty() && list_.front().id <= through) drop_first();
+  record_account();
+  note_change();
+}
+
+void Debts::lift_hold() {
+  if (std::exchange(account_.held_until, 0) != 0) record_account();
+}
+
+void Debts::note_change() {
+  ++edition_;
+  count_ = 0;
+  for (const Debt& debt : list_) count_ += swaps_in(debt);
+}
+
+void Debts::record_account() {
+  journal_.record(device::Extension{extension::kDebtAccount, "", protobuf::encode(account_)});
+}
+
+}  // namespace keel

@@ -1,0 +1,106 @@
+// The owed list: the swaps whose outcomes a program had not consumed when it ended. An entry leaves it only
+// when an operator or a later program acknowledges it.
+//
+// While a program lives, its kernel keeps what it is owed (ports/owed.h). Those swaps are numbered on from
+// the list's, and keep their ids when they join it. So one number acknowledges exactly what somebody was
+// shown, however late it comes.
+#pragma once
+
+#include <deque>
+
+#include "protocol/devices/journal.h"
+
+namespace keel {
+
+struct Debt {
+  uint64_t id = 0;
+  std::string outlet;
+  uint64_t swap = 0;               // Its number in the outlet's stream, or 0 if that is not known.
+  std::optional<uint64_t> number;  // The program's own.
+  SwapVerdict verdict = SwapVerdict::open;
+  std::string key;
+  std::string value;  // Only its start.
+  uint32_t value_size = 0;
+  uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
+  bool unreported = false;  // Those were made under a kernel that cannot say which of them are owed.
+};
+
+struct DebtReport {
+  std::vector<Debt> ended;    // Of programs that have ended.
+  std::vector<Debt> present;  // The one that lives may yet consume these.
+  uint64_t through = 0;       // The id that acknowledges them all.
+  bool holds_program = false;
+};
+
+// What the state has beside the entries.
+struct DebtAccount {
+  struct Mark {
+    std::string outlet;
+    uint64_t last = 0;
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  uint64_t base = 0;  // A swap of the present program has this plus its serial as its id.
+  uint64_t acknowledged = 0;
+  uint64_t held_until = 0;  // No program starts until this id is acknowledged, unless it reconciles.
+  std::vector<Mark> marks;  // Each outlet's swaps up to here are no concern of the present program.
+  int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
+
+  bool operator==(const DebtAccount&) const = default;
+};
+
+class Debts {
+ public:
+  explicit Debts(Journal& journal) : journal_(journal) { recall(); }
+  void recall();  // After the state has been replaced.
+
+  // Of the present program.
+  bool has_made_swaps() const;  // False again once it has ended, and the list has what it was owed.
+  bool has_open_swaps() const;
+  bool is_owed(const Owing& owing) const { return owing.owes_beyond(acknowledged_serial()); }
+  // Whether an operator has answered for all of its swaps so far, or it has made none.
+  bool is_excused(const Owing& owing) const;
+  bool awaits_collection() const;
+  bool holds_program() const;
+
+  // `owing` has its list, if the kernel keeps one. `untaken` may have outcomes that it lacks.
+  DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;
+  std::vector<InheritedSwap> for_successor() const;
+  uint64_t count() const { return count_; }
+  uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
+
+  // Adds what the present program was owed at its end. `holds` keeps the next one waiting for that.
+  void collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool holds);
+  // Before `next` is recorded, and after the clock is.
+  void change_program(const Program& next);
+  void decided(const std::string& outlet, const Outcome& outcome);
+  void acknowledge(uint64_t through);
+  // A program answers only for the ones before it.
+  void acknowledge_inherited(uint64_t through) { acknowledge(std::min(through, account_.base)); }
+  void lift_hold();
+
+ private:
+  const DeviceState& state() const { return journal_.state(); }
+  uint64_t acknowledged_serial() const {
+    return account_.acknowledged - std::min(account_.acknowledged, account_.base);
+  }
+  uint64_t mark(const std::string& outlet) const;
+  void set_mark(const std::string& outlet, uint64_t last);
+  bool is_service() const;
+  std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
+  void add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const;
+  void append(std::vector<Debt> debts);
+  void drop_first();
+  void note_change();
+  void record_account();
+
+  Journal& journal_;
+  // Both are as the state has them.
+  DebtAccount account_;
+  std::deque<Debt> list_;
+  uint64_t count_ = 0;
+  uint64_t edition_ = 0;
+};
+
+}  // namespace keel

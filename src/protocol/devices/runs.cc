@@ -1,0 +1,70 @@
+#include "protocol/devices/runs.h"
+
+#include <csignal>
+#include <ranges>
+
+#include "protocol/devices/extension_kinds.h"
+#include "protocol/limits.h"
+#include "protocol/wire/wire_schema.h"
+
+namespace keel {
+namespace {
+
+struct Run {
+  bool started = true;  // An empty value would remove the extension.
+  std::optional<GuestExit> exit;
+};
+
+}  // namespace
+
+KEEL_FIELDS(Run, (1, started), (2, exit));
+
+namespace runs {
+namespace {
+
+constexpr char kUnnamed = '_';
+
+auto all_in(const DeviceState& state) {
+  return std::ranges::subrange(state.extensions.lower_bound({extension::kRun, ""}),
+                               state.extensions.lower_bound({extension::kRun + 1, ""}));
+}
+
+}  // namespace
+
+std::string name_for(uint64_t release) { return kUnnamed + std::to_string(release); }
+
+std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name) {
+  const auto found = state.extensions.find({extension::kRun, name});
+  if (found == state.extensions.end()) return std::nullopt;
+  const Run run = protobuf::decode<Run>(Bytes(std::string(found->second))).value_or(Run{});
+  return run.exit.value_or(GuestExit{.signal = SIGKILL});
+}
+
+bool has_room_for(const DeviceState& state, const std::string& name) {
+  return name.starts_with(kUnnamed) || end_of(state, name) ||
+         std::cmp_less(std::ranges::distance(all_in(state)), limits::kNamedRuns);
+}
+
+device::Extension as_event(const std::string& name, std::optional<GuestExit> exit) {
+  return {extension::kRun, name, protobuf::encode(Run{.exit = exit})};
+}
+
+bool is_about_a_run(const DeviceEvent& event) {
+  const auto* found = std::get_if<device::Extension>(&event);
+  return found != nullptr && found->kind == extension::kRun;
+}
+
+void forget_unnamed(Journal& journal, const Releases& kept) {
+  std::vector<std::string> names;
+  for (const auto& [key, value] : all_in(journal.state())) {
+    const std::string& name = key.second;
+    const auto has_it = [&](const std::optional<Release>& release) {
+      return release && release->run == name;
+    };
+    if (name.starts_with(kUnnamed) && !has_it(kept.current) && !has_it(kept.previous)) names.push_back(name);
+  }
+  for (std::string& name : names) journal.record(device::Extension{extension::kRun, std::move(name)});
+}
+
+}  // namespace runs
+}  // namespace keel

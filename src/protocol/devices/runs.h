@@ -1,0 +1,23 @@
+// The runs of declared jobs that a VM has started. A name is recorded in the checkpoint that loads its
+// program, and no program is ever loaded to run under it again.
+#pragma once
+
+#include "protocol/devices/journal.h"
+#include "protocol/devices/releases.h"
+
+namespace keel::runs {
+
+// For a run that was given no name. No operator's name begins like this, and no release's number recurs.
+std::string name_for(uint64_t release);
+
+// How the run ended, or nothing if it has not started. It must not be under way.
+std::optional<GuestExit> end_of(const DeviceState& state, const std::string& name);
+bool has_room_for(const DeviceState& state, const std::string& name);
+
+// Without an exit, the run is under way.
+device::Extension as_event(const std::string& name, std::optional<GuestExit> exit);
+bool is_about_a_run(const DeviceEvent& event);
+// Only a kept release can bring one of Keel's own names back, so the others need no room.
+void forget_unnamed(Journal& journal, const Releases& kept);
+
+}  // namespace keel::runs

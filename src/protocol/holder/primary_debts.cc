@@ -1,0 +1,84 @@
+// Keeps the owed list (devices/debts.h) in step with the guest, and shows it to operators.
+#include "protocol/holder/primary.h"
+
+namespace keel {
+
+void Primary::owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtReport> done) {
+  if (journal_.state().import.open) return done(fail(Errc::conflict, "{}", why_closed()));
+  if (inquiries_.size() >= kMostInquiries) return done(fail(Errc::busy, "too many are asking for its swaps"));
+  inquiries_.push_back({acknowledged, std::move(done)});
+  wake();
+}
+
+// With no machine, the last epoch has said, or else a runner must read the images. False until then.
+bool Primary::knows_owing() {
+  KEEL_ASSERT(!machine_);
+  if (owing_ || owing_reading_ || context_.now() < start_after_ || !images_ready()) return owing_.has_value();
+  context_.ports.machines.read_owed(local_.meta().vm, guest_sizes(),
+                                    owing_reading_.emplace().guard([this](Result<Owing> read) {
+                                      owing_reading_.reset();
+                                      if (!read) return on_failure(read.error());
+                                      first_kernel_ = read->first_kernel;
+                                      owing_ = std::move(*read);
+                                      wake();
+                                    }));
+  return false;
+}
+
+void Primary::forget_owing() {
+  owing_.reset();
+  owing_reading_.reset();
+}
+
+// Only a program that a restart has ended holds its successor back. After a crash, availability comes first.
+bool Primary::has_collected_debts() {
+  if (!debts_.awaits_collection()) return true;
+  if (machine_ || !replicated() || !knows_owing()) return false;
+  debts_.collect(*owing_, untaken_, in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging));
+  cut({});
+  return true;
+}
+
+void Primary::drive_debts() {
+  if (!has_collected_debts() || inquiries_.empty()) return;
+  if (!serves_http() || !debts_.has_made_swaps()) return answer_inquiries({});
+  if (!machine_) {
+    if (knows_owing()) answer_inquiries(*owing_);
+  } else if (const std::optional<Vitals> vitals = machine_->vitals(); vitals && !vitals->owing.known) {
+    answer_inquiries({});
+  } else if (!std::exchange(asked_for_list_, true)) {
+    machine_->list_owed();
+  }
+}
+
+// After its epoch is in the log.
+void Primary::note_owing(Owing owing, bool last) {
+  if (last && (owing.list || !owing.known)) {
+    owing_ = std::move(owing);
+  } else if (owing.list && std::exchange(asked_for_list_, false)) {
+    answer_inquiries(owing);
+  }
+}
+
+void Primary::answer_inquiries(const Owing& owing) {
+  for (Inquiry& inquiry : std::exchange(inquiries_, {})) {
+    Result<DebtReport> report = debts_.report(owing, untaken_);
+    if (inquiry.acknowledged > report->through) {
+      report = fail(Errc::invalid, "no swap has had the id {} yet", *inquiry.acknowledged);
+    } else if (inquiry.acknowledged) {
+      debts_.acknowledge(*inquiry.acknowledged);
+      report = debts_.report(owing, untaken_);
+    }
+    if (report) {
+      const Secrets secrets(journal_.state());
+      for (std::vector<Debt>* debts : {&report->ended, &report->present}) {
+        for (Debt& debt : *debts)
+          std::tie(debt.key, debt.value) = std::pair(secrets.hide(debt.key), secrets.hide(debt.value));
+      }
+    }
+    commit_change(
+        {}, [done = std::move(inquiry.done), report = std::move(report)](const Result<>&) { done(report); });
+  }
+}
+
+}  // namespace keel

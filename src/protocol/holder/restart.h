@@ -1,0 +1,188 @@
+// Replaces a VM's program: a stop and a start, in the phases of devices/releases.h.
+//
+// Invariants:
+// - Before `stopping`, the old program has noticed nothing. After it, its memory is never resumed.
+// - `stopping` begins at a checkpoint in which the old program is owed no outcome, unless the operator has
+//   said otherwise. What it is owed at its end goes on the owed list (devices/debts.h).
+// - All that the old program does until it ends is committed, its last epoch too, so no step can lose a
+//   confirmed write.
+// - A phase is committed together with what it changes, so a later holder goes on from it.
+// - The result is committed too, so a repeat gets it from any later holder.
+#pragma once
+
+#include <variant>
+
+#include "protocol/devices/releases.h"
+#include "protocol/program/program_trial.h"
+
+namespace keel {
+
+class Primary;
+
+Result<> keeps_old_program(const std::string& why, Errc code = Errc::conflict);
+
+inline constexpr std::string_view kHeldForDebts =
+    "it does not start until the swaps that the program before it was owed are acknowledged; see `keel vm "
+    "swaps`";
+
+class Restart {
+ public:
+  // What it cannot go on without. A restart that waits may be moved, or give way to a later one.
+  enum class Wait : uint8_t {
+    nothing,
+    start,            // The VM is stopped.
+    outlet,           // The old program has SIGTERM, and a swap that gets no answer.
+    acknowledgement,  // The new program is loaded, and the old one ended with outcomes owed.
+  };
+  enum class Guest : uint8_t { follows_goal, runs, rests };
+
+  // `earlier` is one that waits. It goes on unless this one passes its rehearsal.
+  Restart(Primary& primary, RestartRequest request, Release next, std::unique_ptr<Restart> earlier);
+  Restart(Primary& primary, RestartProgress progress);  // One that another holder began.
+
+  uint64_t id() const { return progress_.id; }
+  RestartPhase phase() const { return progress_.phase; }
+  Wait wait() const { return wait_; }
+  bool holds_requests() const { return phase() >= RestartPhase::finishing || earlier_; }
+  bool has_trial() const { return work_.trial != nullptr; }
+  bool pauses_old_program() const;
+
+  void add_waiter(Callback<> done);
+  void take_program(RestartRequest repeat);  // A later holder has it only from a repeat of the request.
+  void advance();
+  // For a VM that is halted or is moving. The restart goes on from its phase wherever the VM runs again.
+  void suspend(const Error& why);
+  bool is_over() const { return std::holds_alternative<Over>(state_); }
+  std::unique_ptr<Restart> take_earlier() { return std::move(earlier_); }
+
+  // What it wants of the primary's machine.
+  Guest guest() const;
+  bool holds_swaps() const;
+  std::optional<Pace> pace() const;
+  void prepare(MachineStart& start);
+  bool keeps_back(Epoch& epoch);  // If so, the primary must not record it.
+  void note_exit(GuestExit exit);
+
+ private:
+  // The states. Each has a `step`, which may be called again at any time.
+  struct Rehearsing {
+    bool pauses_old = false;  // For a second try, since its writes outran the first one's disk.
+  };
+  struct Storing {
+    uint32_t pages = 0;
+    CheckpointNumber last = 0;
+  };
+  // The next four are the phase `finishing`.
+  struct Answering {  // The old program finishes the requests that it has.
+    Duration since{};
+  };
+  struct Draining {  // Its new swaps are held, while it consumes the outcomes of the others.
+    Duration since{};
+  };
+  struct Judging {                         // It is at rest, and its last epoch decides.
+    std::optional<Duration> drains_since;  // If it has time left for that.
+  };
+  // A stopped VM's program has SIGTERM, but its epochs are kept back. They count only if it ends.
+  struct TryingToEnd {
+    std::vector<Epoch> epochs;
+    bool needs_swap = false;
+  };
+  struct Stopping {
+    Duration looked_at{};
+    std::optional<Duration> drains_since;  // Once its grace is over.
+  };
+  struct Staging {};
+  struct Starting {};
+  struct Failed {
+    std::optional<NewProgram> old_release;  // Once it is loaded.
+  };
+  struct Reverting {};
+  struct Over {};
+  using State = std::variant<Rehearsing, Storing, Answering, Draining, Judging, TryingToEnd, Stopping,
+                             Staging, Starting, Failed, Reverting, Over>;
+
+  // How long a later holder waits for the caller to bring the new files again. Its host repeats within a
+  // second.
+  static constexpr Duration kAwaitRepeat = 3s;
+
+  struct Kill {
+    Duration since{};
+    Duration progress{};
+    uint64_t answered = 0;   // Swaps.
+    bool by_kernel = false;  // Else the program just ends where it is.
+  };
+  // What the present state has in hand. A later holder begins it again.
+  struct Work {
+    std::unique_ptr<ProgramTrial> trial;
+    bool asked = false;  // For a snapshot or an image, which `life_` guards.
+    bool overdue = false;
+    std::optional<Kill> kill;
+  };
+
+  // restart.cc
+  Duration now() const;  // It stands still while the holder has no lease. All times here are by it.
+  const DeviceState& devices() const;
+  bool vm_is_stopped() const;
+  State first_state() const;
+  void become(State state);
+  void enter(RestartPhase phase, Bytes changes = {});
+  bool replace_earlier();
+  void record_progress();
+  void step(Rehearsing& state);
+  void begin_rehearsal(std::shared_ptr<const DiskSnapshot> disk, GuestClock clock);
+  void step(Storing& state);
+  void step(Over&) {}
+  void load(const Release& release, ImageSizes sizes, Callback<Bytes> done);
+  void refuse(const Error& error);
+  void settle(const Result<>& result, bool final = true);
+  void answer_waiters(const Result<>& result);
+  void give_up(const Result<>& result);
+
+  // restart_ending.cc
+  void step(Answering& state);
+  void step(Draining& state);
+  void step(Judging& state);
+  void step(TryingToEnd& state);
+  void step(Stopping& state);
+  bool has_requests_to_finish() const;
+  std::pair<uint64_t, uint64_t> count_swaps() const;
+  bool outlet_is_silent();
+  bool awaits_outcome() const;
+  bool is_owed(const Owing& owing, bool expects_caller) const;
+  bool looks_settled() const;
+  bool is_settled() const;
+  Result<> check_outlets() const;
+  Result<> may_end_program() const;
+  bool is_overdue(Duration limit);
+  bool kill_program(const std::string& why);
+
+  // restart_starting.cc
+  void step(Staging& state);
+  void step(Starting& state);
+  void step(Failed& state);
+  void step(Reverting& state);
+  void install_next(const Result<Bytes>& image);
+  std::optional<Result<>> lay_files(const NewProgram& with, ImageSizes sizes);
+  std::optional<GuestExit> old_release_stays_ended() const;
+  bool awaits_acknowledgement();
+  std::optional<std::string> start_verdict(const Release& release);
+  void fall_back(const std::string& why);
+
+  Primary& primary_;
+  RestartProgress progress_;
+  State state_;
+  Wait wait_ = Wait::nothing;
+  Duration since_{};  // In the present phase.
+  Work work_;
+  Lifetime life_;
+  std::optional<NewProgram> with_;
+  std::vector<Callback<>> waiters_;
+  std::unique_ptr<Restart> earlier_;
+  bool probes_ = false;    // As in RestartRequest.
+  size_t abandoned_ = 0;   // Requests that the old program left open.
+  uint64_t answered_ = 0;  // Swaps, as of `heard_outlet_`.
+  Duration heard_outlet_{};
+  std::map<std::string, uint64_t> first_swaps_;  // How many each outlet had when `finishing` began.
+};
+
+}  // namespace keel

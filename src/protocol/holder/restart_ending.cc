@@ -1,0 +1,354 @@
+// How a restart ends the old program: the phases `finishing` and `stopping`.
+//
+// The times here only decide how long a restart tries. Whatever they are, a swap's outcome is either consumed
+// or on the owed list.
+#include <csignal>
+
+#include "protocol/devices/absent_caller.h"
+#include "protocol/holder/primary.h"
+#include "protocol/program/declarations.h"
+#include "protocol/program/restart_policy.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel {
+namespace {
+
+using enum RestartPhase;
+
+// An outlet that answers sooner does not prolong a grace.
+constexpr Duration kSilentOutlet = 500ms;
+// Most programs end this soon after SIGTERM, and so are owed nothing as they do. A JVM needs a third of it.
+constexpr Duration kTimeToDie = 1s;
+// The kernels of 0.4.0 send their last swaps as they are killed.
+constexpr Duration kStalledKill = 2s;
+constexpr Duration kLongestKill = 30s;  // So that a guest cannot swap its way out of `--finish-within`.
+// The holder's memory has all the epochs that are kept back.
+constexpr Pace kPaceOfTry{.epochs = UINT64_MAX, .bytes = 64 * MiB, .epoch_bytes = 1 * MiB};
+
+double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+// The first few, by the program's own numbers.
+std::string name_swaps(const std::vector<Debt>& debts) {
+  constexpr size_t kNamed = 5;
+  std::vector<std::string> names;
+  uint64_t more = 0;
+  for (const Debt& debt : debts) {
+    if (debt.number && names.size() < kNamed) {
+      names.push_back(fmt::format("{} at {}", *debt.number, debt.outlet));
+    } else {
+      more += std::max<uint64_t>(debt.count, 1);
+    }
+  }
+  if (names.empty()) return "";
+  return fmt::format(" (number {}{})", fmt::join(names, ", "),
+                     more > 0 ? fmt::format(", and {} more", more) : "");
+}
+
+}  // namespace
+
+Restart::Guest Restart::guest() const {
+  if (earlier_ || pauses_old_program() || std::holds_alternative<Judging>(state_)) return Guest::rests;
+  if (std::holds_alternative<TryingToEnd>(state_)) return Guest::runs;
+  if (phase() != stopping) return Guest::follows_goal;
+  return work_.kill || !vm_is_stopped() ? Guest::runs : Guest::rests;
+}
+
+bool Restart::holds_swaps() const {
+  if (std::holds_alternative<Draining>(state_) || std::holds_alternative<Judging>(state_)) return true;
+  const auto* stopping = std::get_if<Stopping>(&state_);
+  if (stopping == nullptr && !std::holds_alternative<TryingToEnd>(state_)) return false;
+  if (stopping != nullptr && stopping->drains_since) return true;
+  const Primary& p = primary_;
+  return progress_.was_busy &&
+         !(p.machine_ && p.started_ && has_run_for(*p.machine_, kTimeToDie, now() - *p.started_, {}));
+}
+
+std::optional<Pace> Restart::pace() const {
+  return std::holds_alternative<TryingToEnd>(state_) ? std::optional(kPaceOfTry) : std::nullopt;
+}
+
+void Restart::prepare(MachineStart& start) {
+  auto* trying = std::get_if<TryingToEnd>(&state_);
+  if (trying != nullptr) trying->epochs.clear();
+  if (trying != nullptr || phase() == stopping) start.terminate = progress_.stops_for.value_or(id());
+  start.kill = work_.kill.has_value();
+}
+
+// A stopped VM makes no swap. So such an epoch is dropped, and the program goes on from an earlier one.
+bool Restart::keeps_back(Epoch& epoch) {
+  if (auto* trying = std::get_if<TryingToEnd>(&state_)) {
+    trying->needs_swap = trying->needs_swap || !epoch.swaps.empty();
+    if (trying->needs_swap || (epoch.last && !epoch.exit)) {
+      trying->epochs.clear();
+      primary_.machine_.reset();
+    } else {
+      epoch.changes = Bytes(std::string(epoch.changes.view()));  // The runner wants its buffer back.
+      trying->epochs.push_back(std::move(epoch));
+    }
+    return true;
+  }
+  if (!work_.kill || !vm_is_stopped() || epoch.swaps.empty()) return false;
+  primary_.machine_.reset();
+  work_.kill->by_kernel = false;
+  return true;
+}
+
+// Whether a program that exits with 0 after it has seen the signal had finished, only its kind can tell.
+void Restart::note_exit(GuestExit exit) {
+  KEEL_ASSERT(phase() == stopping);
+  abandoned_ = devices().open.size();
+  const Environment environment = primary_.program().value_or(Program{}).environment;
+  if (exit != GuestExit{} || primary_.serves_http() || declared::is_worker(environment)) return;
+  const bool saw_signal = !primary_.vitals_.took_no_term;
+  if (saw_signal && restart_policy::of(environment) == restart_policy::kAlways) return;
+  if (auto& old = progress_.before.current) old->in_doubt = saw_signal && !declared::is_job(environment);
+  progress_.old_exit = exit;
+  record_progress();
+}
+
+bool Restart::has_requests_to_finish() const {
+  if (devices().exit || vm_is_stopped()) return false;
+  const auto is_request = [](const GuestInput& input) { return std::holds_alternative<GuestRequest>(input); };
+  return !devices().open.empty() || std::ranges::any_of(primary_.untaken_, is_request);
+}
+
+// How many of the program's swaps its outlets have answered, and how many not.
+std::pair<uint64_t, uint64_t> Restart::count_swaps() const {
+  const auto is_outcome = [](const GuestInput& input) { return std::holds_alternative<Outcome>(input); };
+  uint64_t answered = std::ranges::count_if(primary_.untaken_, is_outcome);
+  uint64_t issued = 0;
+  for (const std::string& outlet : devices().outlets) {
+    answered += devices().stream(outlet).learned;
+    issued += devices().stream(outlet).issued();
+  }
+  return {answered, issued - answered};
+}
+
+bool Restart::outlet_is_silent() {
+  const auto [answered, unanswered] = count_swaps();
+  if (std::exchange(answered_, answered) != answered || unanswered == 0) heard_outlet_ = now();
+  return now() - heard_outlet_ >= kSilentOutlet;
+}
+
+// Of a program with the devices. It may leave outcomes for the next one, unless a client waits for them too,
+// or an outlet has stalled.
+bool Restart::awaits_outcome() const {
+  const auto is_open = [this](const std::string& outlet) { return !devices().stream(outlet).swaps.empty(); };
+  if (!devices().open.empty()) return std::ranges::any_of(devices().outlets, is_open);
+  const auto is_past = [this](const auto& first) {
+    return devices().stream(first.first).learned >= first.second;
+  };
+  return count_swaps().second > 0 && !std::ranges::all_of(first_swaps_, is_past);
+}
+
+// Of a service. An old kernel shows only its open swaps, and the retries that it expects.
+bool Restart::is_owed(const Owing& owing, bool expects_caller) const {
+  return owing.known ? primary_.debts_.is_owed(owing) : primary_.debts_.has_open_swaps() || expects_caller;
+}
+
+// Of a program that is running, so the next instant may differ.
+bool Restart::looks_settled() const {
+  if (devices().exit || !primary_.serves_http()) return is_settled();
+  const std::optional<Vitals> vitals = primary_.machine_ ? primary_.machine_->vitals() : std::nullopt;
+  if (!vitals || is_owed(vitals->owing, vitals->expects_caller)) return false;
+  return primary_.machine_->is_idle() || (vitals->owing.known ? primary_.debts_.is_excused(vitals->owing)
+                                                              : !primary_.debts_.has_made_swaps());
+}
+
+// A service must be at rest for this.
+bool Restart::is_settled() const {
+  if (devices().exit) return true;
+  if (!primary_.serves_http()) return !progress_.spares_swaps || !awaits_outcome();
+  if (!primary_.debts_.has_made_swaps()) return true;
+  const Owing& owing = *primary_.owing_;
+  return !is_owed(owing, absent_caller::in(devices())) &&
+         (!owing.known || owing.blocked || primary_.debts_.is_excused(owing));
+}
+
+Result<> Restart::check_outlets() const {
+  const std::string why = primary_.streams_.why_no_room(outlets_in(progress_.next.program.environment));
+  return why.empty() ? Result<>() : keeps_old_program(why);
+}
+
+Result<> Restart::may_end_program() const {
+  if (devices().exit || progress_.stops_for) return {};
+  const bool service = primary_.serves_http();
+  const bool has_swaps = service && primary_.debts_.has_made_swaps();
+  if (progress_.spares_swaps && !declared::reconciles(progress_.next.program.environment)) {
+    if (has_swaps && !primary_.owing_->known && !primary_.debts_.is_excused(*primary_.owing_)) {
+      return fail(
+          Errc::conflict, reason::kOldKernel,
+          "the old program has made swaps, and its kernel is too old to say whether it has had their "
+          "outcomes. It was left as it is. Acknowledge that with `keel vm swaps`, and check its books "
+          "after the restart");
+    }
+    if (!is_settled()) {
+      const std::string which =
+          has_swaps ? name_swaps(primary_.debts_.report(*primary_.owing_, primary_.untaken_).present) : "";
+      const char* acknowledge = service ? " acknowledge its swaps with `keel vm swaps`," : "";
+      if (vm_is_stopped()) {
+        return fail(
+            Errc::busy, reason::kNeedsStart,
+            "the VM is stopped, and its program has yet to take the outcome of a swap{}, so it must be "
+            "started first. Or{} end it regardless with `--finish-within`",
+            which, service ? " acknowledge its swaps with `keel vm swaps`, or" : "");
+      }
+      const bool only_busy = has_swaps && !is_owed(*primary_.owing_, absent_caller::in(devices()));
+      return fail(Errc::busy, reason::kSwapsOwed,
+                  "the old program {}{}, and was left as it is. Try again later,{} or end it regardless with "
+                  "`--finish-within`",
+                  only_busy ? "has made swaps and does not come to rest" : "waits for the outcome of a swap",
+                  which, acknowledge);
+    }
+  }
+  // A stopped guest keeps its open requests for when it is started.
+  if (progress_.spares_requests && (has_requests_to_finish() || !devices().open.empty())) {
+    return fail(Errc::busy, vm_is_stopped() ? reason::kNeedsStart : reason::kRequestsOpen,
+                "the old program still has requests open{}",
+                vm_is_stopped() ? ", so the VM must be started first" : "");
+  }
+  return {};
+}
+
+void Restart::step(Answering& state) {
+  if (progress_.stops_for) return become(Judging{});  // It has had its SIGTERM.
+  for (const std::string& outlet : devices().outlets)
+    first_swaps_.try_emplace(outlet, devices().stream(outlet).issued());
+  // Requests that were held up by an outlet have their whole time from when it answers.
+  const bool held_up = outlet_is_silent() && progress_.spares_swaps;
+  if (held_up) state.since = now();
+  if (has_requests_to_finish() && now() - (held_up ? since_ : state.since) < progress_.finish_within) return;
+  become(Draining{now()});
+}
+
+void Restart::step(Draining& state) {
+  outlet_is_silent();
+  const bool has_time =
+      primary_.is_let_run() && now() - std::min(state.since, heard_outlet_) < progress_.finish_within;
+  if (has_time && !looks_settled()) return;
+  become(Judging{has_time ? std::optional(state.since) : std::nullopt});
+}
+
+void Restart::step(Judging& state) {
+  Primary& p = primary_;
+  if (!p.bring_to_rest() || !p.has_collected_debts()) return;
+  if (!devices().exit && p.serves_http() && p.debts_.has_made_swaps() && !p.knows_owing()) return;
+  if (state.drains_since && !is_settled()) return become(Draining{*state.drains_since});
+  if (const Result<> allowed = may_end_program(); !allowed) return settle(allowed, false);
+  if (const Result<> allowed = check_outlets(); !allowed) return settle(allowed);
+  if (progress_.brings_files && !with_) {
+    if (now() - since_ >= kAwaitRepeat) settle(fail(Errc::unavailable, "the VM's primary changed"), false);
+    return;
+  }
+
+  progress_.before = p.releases();
+  // One that a release before 0.3.0 loaded has no copy of its own.
+  if (auto& old = progress_.before.current;
+      old && !old->kept() && old->program.sha256 == progress_.next.program.sha256)
+    old->executable = progress_.next.executable;
+  if (!progress_.stops_for) progress_.old_exit = devices().exit;
+  progress_.was_busy = p.serves_http() && p.debts_.has_made_swaps();
+  // The next machine sends SIGTERM, and is not given the requests that this one has yet to take.
+  p.take_back_requests();
+  if (devices().exit || p.is_let_run() || progress_.grace == Duration{}) return enter(stopping);
+  become(TryingToEnd{});
+}
+
+void Restart::step(TryingToEnd& state) {
+  Primary& p = primary_;
+  if (!state.epochs.empty() && state.epochs.back().exit) {
+    std::vector<Epoch> epochs = std::move(state.epochs);
+    enter(stopping);
+    for (Epoch& epoch : epochs) {
+      if (!devices().exit) p.take_epoch(std::move(epoch));
+    }
+    return;
+  }
+  if (!p.is_let_run() && !state.needs_swap && !is_overdue(progress_.grace)) return;
+  p.machine_.reset();
+  if (p.is_let_run()) return become(Answering{now()});
+  if (progress_.kills) progress_.grace = {};
+  if (progress_.kills || progress_.stops_for) return enter(stopping);
+  settle(fail(Errc::conflict, reason::kNeedsStart,
+              "the VM is stopped, and its program {}, so it must be started first. It was left as it is. "
+              "`--kill` ends it regardless",
+              state.needs_swap
+                  ? "needs to make a swap before it ends"
+                  : fmt::format("does not end within {:g} s of SIGTERM", in_seconds(progress_.grace))),
+         false);
+}
+
+void Restart::step(Stopping& state) {
+  Primary& p = primary_;
+  const Duration looked_at = std::exchange(state.looked_at, now());
+  const bool at_once = progress_.grace == Duration{};
+  const bool is_silent = outlet_is_silent() && progress_.spares_swaps;
+  wait_ = devices().exit                               ? Wait::nothing
+          : vm_is_stopped() && !at_once && !work_.kill ? Wait::start
+          : is_silent                                  ? Wait::outlet
+                                                       : Wait::nothing;
+  if (wait_ == Wait::start) {  // Its grace begins again with the VM.
+    since_ = now();
+    state.drains_since.reset();
+    work_.overdue = false;
+    return answer_waiters(fail(
+        Errc::conflict, reason::kAwaitsStart,
+        "the VM is stopped, and its old program has had SIGTERM but has not ended. The restart goes on at "
+        "`keel vm start`{}; one with `--kill` ends that program instead",
+        progress_.brings_files ? ", unless the VM changes host first" : ""));
+  }
+  // The grace stands still while an outlet is silent. Later silences do not count, or a program could swap
+  // its way out of ending.
+  if (wait_ == Wait::outlet && p.started_ && heard_outlet_ - since_ < progress_.grace)
+    *p.started_ += now() - std::max(looked_at, *p.started_);
+  if (!devices().exit) {
+    if (!work_.kill && !at_once) {
+      if (!is_overdue(progress_.grace)) return;
+      // Not every old kernel honours the hold, so its program could keep an outlet silent for ever.
+      if (!state.drains_since || (wait_ == Wait::outlet && p.vitals_.owing.known)) state.drains_since = now();
+      if (wait_ == Wait::outlet ||
+          (p.serves_http() && !looks_settled() && now() - *state.drains_since < progress_.finish_within))
+        return;
+    }
+    if (!kill_program(
+            at_once ? "" : fmt::format("did not end within {:g} s of SIGTERM", in_seconds(progress_.grace))))
+      return;
+  }
+  if (!p.has_collected_debts()) return;
+  // It may have finished only now.
+  if (const auto& old = progress_.before.current;
+      progress_.once && old && repeats_work(progress_.next, *old)) {
+    progress_.next.finished = has_finished(*old, progress_.old_exit);
+    progress_.next.in_doubt = old->in_doubt;
+  }
+  enter(staging);
+}
+
+// True once the program has run for this long in the present state.
+bool Restart::is_overdue(Duration limit) {
+  if (primary_.machine_ && primary_.started_ && now() - *primary_.started_ >= limit) work_.overdue = true;
+  return work_.overdue;
+}
+
+// A kernel knows the program's robust mutexes. So the next machine gives it the SIGKILL, and it is cut short
+// only if it gets nowhere. False until the program has ended.
+bool Restart::kill_program(const std::string& why) {
+  Primary& p = primary_;
+  std::optional<Kill>& kill = work_.kill;
+  const auto [answered, unanswered] = count_swaps();
+  if (!kill) {
+    if (!p.bring_to_rest()) return false;
+    if (!why.empty()) p.journal_.record(device::Printed{"keel: the program was killed: it " + why + "\n"});
+    kill = {.since = now(), .progress = now(), .answered = answered, .by_kernel = p.vitals_.sees_to_end};
+  }
+  const bool outlet_answered = std::exchange(kill->answered, answered) != answered;
+  if (!p.vitals_.owing.known &&
+      (progress_.spares_swaps ? outlet_answered || unanswered > 0
+                              : outlet_answered && now() - kill->since < kLongestKill))
+    kill->progress = now();
+  if ((kill->by_kernel && now() - kill->progress < kStalledKill) || !p.bring_to_rest()) return false;
+  p.record_exit({.signal = SIGKILL});
+  return true;
+}
+
+}  // namespace keel

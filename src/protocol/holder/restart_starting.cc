@@ -1,0 +1,190 @@
+// How a restart starts the new program, or else the old release again: the phases from `staging` on.
+#include "protocol/devices/guest_sizes.h"
+#include "protocol/devices/runs.h"
+#include "protocol/holder/primary.h"
+#include "protocol/program/declarations.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel {
+
+using enum RestartPhase;
+
+void Restart::step(Staging&) {
+  KEEL_ASSERT(!primary_.machine_);
+  if (!primary_.may_install()) return;
+  const Release& next = progress_.next;
+  // A kernel takes its files back as it starts, and this one will not be started.
+  if (stays_ended(devices(), next) && next.program.has_root() && !progress_.brings_files) {
+    if (!with_) {
+      return load(next, progress_.sizes, [this, &next](const Result<Bytes>& image) {
+        if (!image) return install_next(image);
+        with_ = {.program = next.program, .image = *image};
+      });
+    }
+    with_->files = {with_->image, progress_.sizes.memory_pages};
+  } else if (!progress_.brings_files) {
+    if (with_) return install_next(with_->image);
+    if (next.kept()) return load(next, progress_.sizes, std::bind_front(&Restart::install_next, this));
+  }
+  if (!with_) {
+    if (now() - since_ >= kAwaitRepeat) enter(failed);
+    return;
+  }
+  if (const auto laid = lay_files(*with_, progress_.sizes))
+    *laid ? install_next(with_->image) : fall_back(laid->error().message);
+}
+
+void Restart::install_next(const Result<Bytes>& image) {
+  if (!image) return fall_back("the new program cannot be loaded: " + image.error().message);
+  Journal& journal = primary_.journal_;
+  const Release& next = progress_.next;
+  const std::optional<GuestExit> ended = stays_ended(devices(), next);
+  primary_.policy_ = {};
+  journal.record(pin(progress_.sizes));
+  Releases all = progress_.before;
+  if (all.current && all.current->number != next.number) {
+    Release& old = all.previous.emplace(std::move(*all.current));
+    old.finished = has_finished(old, progress_.old_exit);
+    old.withdrawn = (old.finished || !old.run.empty()) && progress_.once && next.number < old.number;
+  }
+  all.current = next;
+  all.current->in_doubt = next.finished && next.in_doubt && next.run.empty();
+  all.current->not_run = ended && !next.run.empty();
+  all.current->finished = all.current->withdrawn = false;
+  all.last_number = std::max(all.last_number, next.number);
+  journal.record(as_event(all));
+  if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
+  Bytes changes =
+      primary_.install(next.program, next.up_after, *image, fmt::format("{} requests abandoned", abandoned_));
+  if (ended) journal.record(device::Ended{ended});
+  progress_.next.finished = ended.has_value();
+  enter(starting, std::move(changes));
+}
+
+// Nothing until it has succeeded or failed.
+std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes sizes) {
+  Primary& p = primary_;
+  if (!work_.trial) {
+    if (!p.images_ready()) return std::nullopt;
+    MachineStart machine = p.machine_start(outlets_in(with.program.environment));
+    machine.sizes = sizes;
+    const auto commit = [&p](Bytes changes, std::string console) {
+      if (!console.empty()) p.journal_.record(device::Printed{std::move(console)});
+      if (!changes.empty()) p.cut(std::move(changes));
+    };
+    work_.trial = std::make_unique<ProgramTrial>(
+        p.context_, std::move(machine), with, Secrets(devices(), with.program.environment), p.wake_, commit);
+  }
+  auto verdict = work_.trial->advance(now(), p.group_.lease_deadline(), p.pacer_.room());
+  if (verdict && !*verdict && verdict->error().code == Errc::corrupt)
+    p.local_.mark_damaged(verdict->error().message);
+  return verdict;
+}
+
+// The restart must still go back if the program fails once it is let run, so it does not end here.
+bool Restart::awaits_acknowledgement() {
+  wait_ = primary_.debts_.holds_program() ? Wait::acknowledgement : Wait::nothing;
+  if (wait_ == Wait::nothing) return false;
+  answer_waiters(fail(Errc::conflict, reason::kHeld, "{} is loaded, but {}",
+                      phase() == starting ? "the new program" : "the new program failed, and the old release",
+                      kHeldForDebts));
+  return true;
+}
+
+// Nothing while the release is starting. Then why it failed, or an empty text. A stopped VM's cannot be
+// judged.
+std::optional<std::string> Restart::start_verdict(const Release& release) {
+  if (!work_.kill) {
+    if (devices().exit) return why_not_up(release.program, *devices().exit);
+    if (!devices().up_after || vm_is_stopped()) return "";
+    if (http_guest::port_in(release.program.environment) == 0 || !is_overdue(release.start_within))
+      return std::nullopt;
+  }
+  const std::string why = why_not_up(release.program, release.start_within);
+  if (!devices().exit && !kill_program(why)) return std::nullopt;
+  return why;
+}
+
+void Restart::step(Starting&) {
+  if (awaits_acknowledgement()) return;
+  Journal& journal = primary_.journal_;
+  // A stopped VM's restart has done what it can, but must still go back if the program fails once started.
+  if (vm_is_stopped() && devices().up_after && !devices().exit) {
+    wait_ = Wait::start;
+    if (std::ranges::count(devices().restarts, id(), &device::Restarted::id) == 0)
+      journal.record(device::Restarted{id()});
+    if (journal.changed()) primary_.cut({});
+    return answer_waiters({});
+  }
+  const std::optional<std::string> why = progress_.next.finished ? "" : start_verdict(progress_.next);
+  if (!why) return;
+  if (!why->empty())
+    return fall_back(
+        with_last_words("the new program " + *why, without_secrets(devices().console, devices())));
+  if (declared::reconciles(progress_.next.program.environment)) primary_.debts_.lift_hold();
+  settle({});
+}
+
+void Restart::fall_back(const std::string& why) {
+  primary_.local_.note(EventKind::restart_failed, primary_.generation(), first_sentence(why));
+  progress_.failure = why;
+  enter(failed);
+}
+
+// A worker always runs again, and a job never. Any other program does unless it had ended.
+std::optional<GuestExit> Restart::old_release_stays_ended() const {
+  const Release& old = *progress_.before.current;
+  if (declared::is_worker(old.program.environment)) return std::nullopt;
+  return old.run.empty() ? progress_.old_exit : runs::end_of(devices(), old.run);
+}
+
+void Restart::step(Failed& state) {
+  const auto lost = [this](const std::string& why) {
+    if (progress_.failure.empty()) return settle(fail(Errc::unavailable, "the VM's primary changed"), false);
+    settle(fail(Errc::conflict, "the old program was stopped, and cannot be started again: {}. {}", why,
+                progress_.failure));
+  };
+  const std::optional<Release>& old = progress_.before.current;
+  if (!old || !old->kept())
+    return lost("an earlier release of Keel loaded it, so the cluster has no copy of it");
+  if (!primary_.may_install()) return;
+  const ImageSizes sizes = primary_.guest_sizes();
+  if (!state.old_release) {
+    return load(*old, sizes, [&state, &old, sizes, lost](const Result<Bytes>& image) {
+      if (!image) return lost(image.error().message);
+      state.old_release = {.program = old->program, .image = *image};
+      state.old_release->files = {*image, sizes.memory_pages};
+    });
+  }
+  // Its kernel takes its files back as it starts, but one that stays ended is not started. If this fails, the
+  // next start tries again.
+  const std::optional<GuestExit> ended = old_release_stays_ended();
+  if (ended && old->program.has_root() && !lay_files(*state.old_release, sizes)) return;
+  primary_.policy_ = {};
+  Releases all = progress_.before;
+  all.last_number = primary_.releases().last_number;  // A number never means two releases.
+  primary_.journal_.record(as_event(all));
+  Bytes changes =
+      primary_.install(old->program, old->up_after, state.old_release->image, "in place of one that failed");
+  if (ended) primary_.journal_.record(device::Ended{ended});
+  progress_.old_exit = ended;
+  enter(reverting, std::move(changes));
+}
+
+void Restart::step(Reverting&) {
+  if (awaits_acknowledgement()) return;
+  const std::optional<Release>& old = progress_.before.current;
+  const std::string& failure = progress_.failure;
+  const std::optional<std::string> why = progress_.old_exit || !old ? "" : start_verdict(*old);
+  if (!why) return;
+  if (!why->empty())
+    return settle(fail(Errc::conflict, "the old program was started afresh, and {} too. {}", *why, failure));
+  if (failure.empty()) return settle(fail(Errc::unavailable, "the VM's primary changed"), false);
+  std::string fate = progress_.old_exit ? "" : "it was started afresh, because ";
+  if (progress_.old_exit && old && old->in_doubt)
+    fate = fmt::format("it exited {}. The restart failed because ", kMayBeUnfinished);
+  settle(keeps_old_program(fate + failure));
+}
+
+}  // namespace keel
