@@ -239,7 +239,8 @@ def test_a_copy_replaces_an_original_that_still_runs(site, known):
     if not known:
         run(*History(site.cluster).etcdctl, "del", "/keel/vms/original")
     said = run(BUILD / "bin/keel", "--profile", site.cluster.profile, "vm", "import", "copy", site.export)
-    assert "keel vm accept copy --replace\n" in said and "keel vm accept copy 2- --beside-original\n" in said
+    assert "keel vm accept copy --replace\n" in said
+    assert "keel vm accept copy 2- --beside-original\n" in said
     assert not site.risk("copy", "2-")["fenced"]
     assert site.original_goes_on(2, 3)
 

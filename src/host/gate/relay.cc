@@ -29,7 +29,7 @@ void GateRelay::soon(void (GateRelay::*step)()) {
 
 Result<size_t> GateRelay::read_piece() {
   std::array<char, kPiece> piece;  // NOLINT(*-member-init)
-  const Result<size_t> got = party_->read(piece);
+  Result<size_t> got = party_->read(piece);
   if (got) unsent_.append(piece.data(), *got);
   return got;
 }
