@@ -223,7 +223,8 @@ def test_an_original_that_this_cluster_has_no_record_of_is_not_fenced(site):
         call("POST", f"/v1/vms/{name}/start")
         held = site.cluster.wait_for_vm(name, lambda vm: vm["state"] == "halted")
         assert f"swaps {swaps} " in held["reason"]
-        assert call("POST", f"/v1/vms/{name}/accept?swaps=1-1000&resend_open=true&beside_original=true")["held"]
+        too_little = "swaps=1-1000&resend_open=true&beside_original=true"
+        assert call("POST", f"/v1/vms/{name}/accept?{too_little}")["held"]
     call("POST", "/v1/vms/unnamed/accept?replace=true", status=409)
     call("POST", "/v1/vms/named/accept?replace=true&beside_original=true", status=400)
     for nonsense in ("", "-", "-3", "3-2", "1-2-3", "all"):
