@@ -15,10 +15,11 @@ pytest_plugins = ["schedule"]
 
 ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
-# These test what guests and clients see. The rest script what each of a VM's three hosts has.
-WITH_STAND_INS = {f"test_{name}" for name in """audit bank callers clients etcd_outlet files import
-    import_repeats ledger named_outlets python_client restart_releases revocation rollouts root_releases
-    services signals waiting_work""".split()}
+# These script what each of a VM's three hosts has, or look at a VM while one of them is away. A stand-in
+# would take that host's place within a second. All other files have the default settings.
+WITHOUT_STAND_INS = {f"test_{name}" for name in """alerts cli clones data_dir dev dev_disks disks drain
+    fencing growth known_failures moves old_disks old_lease_store operations operator_decisions page quorum
+    reboots repair restart rolling sick_hosts split_old_store""".split()}
 
 
 def pytest_addoption(parser):
@@ -38,8 +39,12 @@ def pytest_runtest_setup(item):
         pytest.skip("this machine forbids user namespaces")
 
 
+def has_stand_ins(request):
+    return request.config.getoption("stand_ins") or request.path.stem not in WITHOUT_STAND_INS
+
+
 @contextmanager
-def running_cluster(directory, stand_ins=False, **options):
+def running_cluster(directory, stand_ins=True, **options):
     """Its logs stay in the directory, and its data does not."""
     with network.fresh_network() if ISOLATED else nullcontext():
         try:
@@ -57,7 +62,7 @@ def running_cluster(directory, stand_ins=False, **options):
 def start_cluster(tmp_path, request):
     """start_cluster(hosts=6, racks=3) takes the options of `keel dev up`. Only the latest can be reached."""
     numbers = itertools.count(1)
-    usual = {"stand_ins": request.config.getoption("stand_ins") or request.path.stem in WITH_STAND_INS}
+    usual = {"stand_ins": has_stand_ins(request)}
     with ExitStack() as clusters:
         yield lambda **options: clusters.enter_context(
             running_cluster(tmp_path / f"cluster{next(numbers)}", **usual | options))
@@ -70,9 +75,9 @@ def cluster(start_cluster):
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
+def shared_cluster(tmp_path_factory, request):
     """The same, for all of a file's tests that break nothing."""
-    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster", has_stand_ins(request)) as cluster:
         yield cluster
 
 

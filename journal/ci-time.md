@@ -1,0 +1,53 @@
+# Halving CI
+
+**Problem.** `.ci/run` took 36 minutes on 32 cores. It ran in series and kept nothing between clones. The end-to-end tests took 21 minutes on eight workers,
+and the ten tests marked `alone` nearly 7 of those. The aim was 18 minutes with warm caches, and 25 on a fresh machine.
+
+The figures below come from a 32-core machine whose load was 40 to 140, so they are CPU seconds or single tests' times, and probably high.
+
+| Work | Cost | With a warm cache |
+|---|---|---|
+| The build | 4,090 core-seconds | 235 in a clone in another folder. Ten files hold the checkout's path, and are compiled again |
+| clang-tidy | 431 core-seconds for 26 of 615 files, so about 10,000 in all | 8 for those 26 |
+| Four released builds | 2,720 core-seconds | 0.1 s each |
+| End-to-end tests | 5,080 s for the 669 that were timed, at about 0.65 cores a test | |
+
+## The compiler
+| Option | Result | Chosen |
+|---|---|---|
+| ccache, with paths relative to the checkout | See above | Yes |
+| Precompiled headers of the standard library, fmt, Asio, JSON, CLI11 and GoogleMock | Eight files took 99 s without and 91 s with. Each header took 8 to 21 s to make and 117 to 249 MiB, and one is needed for each set of flags | No. They would also hide missing includes, and ccache would hash them for each file |
+| GCC collects garbage from 768 MiB on, in place of 128 | Three files took 29 s in place of 36, with gains of 2% to 30%. It costs about 150 MiB more for each | Yes. ccache ignores the flag |
+| `-O1`, or no debug information | No gain beyond the noise, on one file | No |
+
+The wrong guess was that parsing the libraries' headers is what costs. Parsing is over half of a file's time, but most of that instantiates templates for Keel's own types, and no one header stands out.
+
+## clang-tidy
+No check stands out either: the dearest takes 13%. So `scripts/tidy.py` remembers which inputs have passed.
+
+| Key | Trouble |
+|---|---|
+| The output of `-E` | It has no comments, so a removed `NOLINT` would pass, and no macros or layout, which checks read |
+| ccache's hash, or GCC's list of headers | Clang may include other files than GCC |
+| Clang's `-frewrite-includes`, with the analyzer's macro set | Chosen. It is every file's text as written |
+
+The key also has the flags, the settings, the program's version and date, and whether the checkout's own path matches the filter for headers. `tests/test_lint_cache.py` changes the text, the flags, the settings and the path in turn.
+
+## The schedule
+The end-to-end tests mostly wait, and lint only computes, so they run side by side on different cores. Lint gets a quarter of them, and all once the tests are over.
+Giving it every idle cycle instead would be quicker, but it would then share cores with tests that have deadlines.
+
+| Order of the tests | Trouble |
+|---|---|
+| pytest-xdist's own, by file | A test of five minutes may start last |
+| Longest first, in xdist's batches | The first worker gets the twenty longest |
+| Longest first, one each | The longest also use the most cores, and would all run at once |
+| Longest first, on only as many workers as end them well before the rest | Chosen. Replayed with the measured times, 14 workers end within 10 s of each other |
+
+The tests marked `alone` run afterwards, in two lanes with their own cores. Lanes share the disk, so the failover of a 2 GiB VM still runs by itself.
+
+`test_each_instruction_is_decided_once_through_every_fault` is now marked `alone`, and otherwise unchanged. Beside another test on four busy cores, its recoveries grew from 2 s to over 60, and it failed.
+
+## Stand-ins
+Only 18 files had them on. Now all have, except the 24 in `WITHOUT_STAND_INS`. Most of those were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
+or a certain host to have or run it. The others passed, but a stand-in can take the place of the very replica that they put behind, damage or restore, and they would then show less.
