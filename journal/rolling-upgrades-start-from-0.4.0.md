@@ -23,6 +23,11 @@ has an older version, and swaps the seal if none completes a handshake.
 Silence is a guess, but no right answer rests on it. A daemon that was only frozen or cut off cannot talk to new hosts, exits when it reads the seal, and
 has its leases waited out as in any failover. Hosts of 0.4.0 count as older too: they can talk to both sides, and would pass level 6's formats to a host of 0.3.0.
 
+## The kernel of 0.2.0
+A guest's kernel is part of its memory, so no host can mend it. That of 0.2.0 answers 200 to other fields under a swap number that it has used and forgotten. Refusing
+to run such a guest would lose its memory, which must stay usable. So it runs as it did under its own release, and `raise-level` refuses by name until it has been restarted.
+Until then, or if its export is imported later, it has its fault, and `keel vm list` marks it.
+
 ## Tests
 `test_an_earlier_release_is_upgraded_on_all_hosts_together` replaces the rolling upgrades from 0.2.0 and 0.3.0, and the rolling upgrade from 0.4.0 has the
 steps of both. `test_older_hosts.py` and the two tests of imports below level 6 went with the mixed clusters that they ran.

@@ -2,8 +2,7 @@
 
 import pytest
 
-from harness import BUILD
-from open_bugs import open_bug
+from harness import BUILD, CommandFailed
 from test_services import Service, program  # noqa: F401
 from upgrade.servers import Site, erase_data, released_build, write_folders
 
@@ -51,7 +50,18 @@ def test_a_vm_that_was_stopped_through_the_upgrade_is_marked(tmp_path, program):
         erase_data(directory)
 
 
-@open_bug("an old kernel answers 200 to other fields under a number that it has used")
-def test_an_old_kernel_does_not_vouch_for_a_swap_that_was_not_made(old):
+def test_an_upgrade_does_not_end_while_a_service_has_the_first_kernel(old):
+    keel = old.cluster.keel
+    new = Service(old.cluster, old.program, *OPTIONS)
+    for state in ("running", "stopped"):
+        old.cluster.wait_for_vm(old.name, lambda vm: vm["state"] == state and vm["old_kernel"])
+        with pytest.raises(CommandFailed, match=f"restart them first: {old.name}\\b") as refusal:
+            keel("host", "raise-level")
+        assert new.name not in str(refusal.value) and keel("status")["versions"]["level"] == 6
+        keel("vm", "stop", old.name)
+    keel("vm", "start", old.name)
+    keel("vm", "restart", old.name, "--reconciles", program=old.program)
+    assert keel("host", "raise-level") == {"level": 7}
+    assert old.swap(number=0, key="carol", value="100")[0] == 200
     assert old.json(path="/many?count=5000&at_once=64").keys() == {"200", "409"}
-    assert old.swap(number=0, key="bob", value="100")[0] != 200
+    assert old.swap(number=0, key="bob", value="100")[0] != 200  # As the old kernel answered.

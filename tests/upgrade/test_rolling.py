@@ -168,8 +168,12 @@ class Business:
         assert "(old kernel)" in run(BUILD / "bin/keel", "--profile", self.cluster.profile, "vm", "list")
         with open(self.roots / "python/settle.py", "a") as source:
             source.write("# A later release.\n")
-        self.operator.restart("python", "--program", "/usr/bin/python3", "--root", self.roots / "python")
-        self.operator.restart("go", "--program", self.roots / "go/settle")
+        # An old kernel cannot say what its program is owed. The examples ask the bank as they start.
+        with pytest.raises(CommandFailed, match="too old to say"):
+            self.cluster.keel("vm", "restart", "go", program=self.roots / "go/settle")
+        self.operator.restart("python", "--reconciles", "--program", "/usr/bin/python3", "--root",
+                              self.roots / "python")
+        self.operator.restart("go", "--reconciles", "--program", self.roots / "go/settle", "--env", "NEW=1")
         self.operator.restart("teller", "--program", BUILD / "guests/settle")
         assert old_kernels(self.cluster) == set()
 
@@ -235,7 +239,6 @@ def test_the_last_release_is_upgraded_one_host_at_a_time_under_load(site, roots,
 
         assert "late" not in old_kernels(cluster)
         business.renew_kernels()
-        operator.restart("go", "--program", roots / "go/settle", "--env", "RELEASE=2")
         cluster.keel("vm", "restart", "go", back=True, timeout=120)
         operator.settle()
         business.pay_ten_more(THIS_TREE)

@@ -4,7 +4,9 @@
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
+#include "host/api/vm_view.h"
 #include "host/audit/hand_over.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -105,10 +107,37 @@ void declare_loss(const Services& services, const Exchange& exchange) {
                                         reply_with_loss(exchange));
 }
 
+// The kernel of 0.2.0 can answer 200 for a swap that was not made, so no upgrade is over while a service has
+// it.
+Result<> check_kernels(const Overview& overview) {
+  if (overview.lease_store_error) return fail(Errc::unavailable, "{}", *overview.lease_store_error);
+  std::vector<std::string> old;
+  std::vector<std::string> unknown;
+  for (const VmView& vm : view_vms(overview)) {
+    if (vm.status != nullptr && (vm.status->exit || vm.status->first_kernel == false)) continue;
+    (vm.status != nullptr && vm.status->first_kernel ? old : unknown).push_back(vm.name);
+  }
+  if (!old.empty()) {
+    return fail(Errc::conflict, reason::kOldKernel,
+                "these services have the kernel of 0.2.0, so restart them first: {}", fmt::join(old, ", "));
+  }
+  if (unknown.empty()) return {};
+  return fail(Errc::unavailable, "no primary has said which kernel these VMs have: {}",
+              fmt::join(unknown, ", "));
+}
+
 void end_upgrade(const Services& services, const Exchange& exchange) {
-  raise_level(services.leases, exchange.then([exchange](Version level) {
-    exchange.reply({{"level", level}});
-  }));
+  const bool before_seventh = services.node.level() < kSeventhLevel;
+  gather_cluster(services, exchange, [&services, exchange, before_seventh](const Overview& overview) {
+    if (before_seventh) {
+      if (const Result<> renewed = check_kernels(overview); !renewed) return exchange.refuse(renewed.error());
+    }
+    services.on_core([&services, exchange] {
+      raise_level(services.leases, exchange.then([exchange](Version level) {
+        exchange.reply({{"level", level}});
+      }));
+    });
+  });
 }
 
 }  // namespace

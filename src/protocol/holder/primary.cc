@@ -266,7 +266,7 @@ void Primary::describe(VmStatus& status) const {
   status.concurrency = declared_concurrency(state);
   if (serves_http()) status.places = static_cast<uint32_t>(places().count());
   if (!state.exit) status.old_kernel = old_kernel_;
-  if (!state.exit) status.first_kernel = old_kernel_ == false ? false : first_kernel_;
+  if (!state.exit) status.first_kernel = old_kernel_ == false || !serves_http() ? false : first_kernel_;
   status.owed_swaps = debts_.count();
   status.held = debts_.holds_program() && group_.record().goal.run;
   status.exit = state.exit;
