@@ -460,7 +460,6 @@ paths:
     get:
       operationId: planRecovery
       summary: What a forced recovery would keep and give up
-      parameters: [{name: Keel-Loss-Accepted, in: header, description: Refuse a plan that loses more than the last one shown, schema: {type: string, enum: ["true"]}}]
       responses:
         "200":
           description: The plan. Nothing was done
@@ -472,16 +471,19 @@ paths:
                   name: {$ref: "#/components/schemas/Name"}
                   id: {$ref: "#/components/schemas/Id"}
                   generation: {type: integer}
+                  plan: {type: string, description: Names this plan to the recovery}
                   survivor: {type: string}
                   checkpoint: {type: integer}
                   in_doubt: {type: boolean}
                   given_up: {type: array, items: {type: object, properties: {host: {type: string}, why: {type: string}}}}
-        "409": {$ref: "#/components/responses/Error", description: "It needs no force, has no whole replica, or would lose more than was accepted"}
+        "409": {$ref: "#/components/responses/Error", description: "It needs no force, or has no whole replica"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: recoverVm
       summary: Go on from one replica, giving up what only the others have
-      parameters: [{name: generation, in: query, required: true, description: The plan's, schema: {type: integer}}]
+      parameters:
+        - {name: generation, in: query, required: true, description: The plan's, schema: {type: integer}}
+        - {name: plan, in: query, required: true, description: The plan's id, schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Recorded"}
         "409": {$ref: "#/components/responses/Error", description: The plan no longer holds}

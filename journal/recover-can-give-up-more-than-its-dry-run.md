@@ -6,15 +6,17 @@ The tester `revoke`, a model, found it with `test_recover`.
 
 **Cause.** The second command plans afresh, and consent was tied only to the generation.
 
-**Fix.** The lease store keeps the last plan that was shown, and a recovery from a staler log is refused. Only a new dry run lowers that mark. The plan that `--accept-loss` fetches
-carries a header that keeps it from doing so, so a repeat is refused too. The runbook's commands are as they were.
+**The fix that failed.** In 0.4.0 the lease store kept the last plan that was shown, so that the runbook's commands could stay as they were. That guessed which plan the operator had read: one operator's dry run lowered the mark for another.
 
-**Not chosen.** To refuse a host that was heard a moment ago only moves the loss to the operator who reads slowly. To ask that every silent host be declared lost, or that the operator name the plan,
-breaks every script that follows the released runbook.
+**Fix.** The dry run prints the plan's id, and `--accept-loss` needs it. The id is the survivor's stamp and checkpoint, with a check that also covers the VM's id and its last forced recovery.
+The survivor's host compares it with the plan that it is about to carry out, so no host remembers anything, and `/keel/recoveries` is gone.
 
-**Cost.** A plan needs a read and a write of the lease store, and leaves one small key for each VM's name.
+| Option | Why not |
+|---|---|
+| A hash of the whole plan, which must match | A paused primary can still add a checkpoint, and a better replica can return. Neither should send the operator round again |
+| Include the generation | Hosts go on claiming a VM that they cannot run |
 
-**What is left.** The mark is the cluster's, so one operator's dry run lowers it for another. The `keel` of 0.3.0 sends no header, so its `--accept-loss` counts as a dry run too. A host of 0.3.0 keeps no mark.
+**Cost.** A script must pass the id on. A survivor on a host of 0.4.0 cannot check it, so that host must be upgraded first.
 
-**Test.** The frozen cases of `test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from` in tests/test_old_disks.py.
-`test_a_worse_plan_that_another_operator_was_shown_is_no_consent` is expected to fail. It passes without the other operator's dry run.
+**Tests.** `test_a_worse_plan_that_another_operator_was_shown_is_no_consent`, and the frozen cases of `test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from`, in tests/test_old_disks.py.
+The first used to accept with no id, and now requires a refusal with none, with the better plan's, and with a mistyped one. Other tests that recover a VM take the id from a dry run.

@@ -155,7 +155,7 @@ OWN_CALLS = {
     "declareLoss": ("/v1/hosts/h4/lost?as_of=1", b""),
     "planDiscard": (f"/v1/vms/teller/discard?id={1:016x}", b""),
     "discardReplicas": (f"/v1/vms/teller/discard?id={1:016x}", b""),
-    "recoverVm": ("/v1/vms/teller/recover?generation=1", b""),
+    "recoverVm": ("/v1/vms/teller/recover?generation=1&plan=1", b""),
 }
 
 

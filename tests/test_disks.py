@@ -92,18 +92,18 @@ def test_a_sole_survivor_with_a_bad_page_is_refused_until_the_page_is_right(star
     cluster.dev("kill", "h2", "h3", wipe=True)
     cluster.wait_for_vm("vm", lambda vm: vm["state"] == "paused", via=["h1"])
     with ThreadPoolExecutor() as pool:
-        recovery = pool.submit(cluster.keel, "vm", "recover", "vm", accept_loss=True, timeout=100)
+        recovery = pool.submit(cluster.recover, "vm", timeout=100)
         wait_for(lambda: cluster.events(kind="claimed", detail="forced"), "the force")
         flip()
         cluster.call("GET", "/v1/hosts/h1/replicas/vm", via=["h1"], patience=30)  # It reads every page.
         with pytest.raises(CommandFailed, match="is damaged.*try again"):
-            cluster.keel("vm", "recover", "vm", accept_loss=True)
+            cluster.recover("vm")
         if error == "lasting":
             with pytest.raises(CommandFailed, match="only replica is damaged.*import an export") as refusal:
                 recovery.result()
             assert refusal.value.code == 3
             with pytest.raises(CommandFailed, match="start one that has, or else import an export"):
-                cluster.keel("vm", "recover", "vm", accept_loss=True)
+                cluster.recover("vm")
         else:
             cluster.wait_for_vm("vm", lambda vm: "its only replica" in vm["reason"], via=["h1"])
             time.sleep(2)  # For the command to see that too.

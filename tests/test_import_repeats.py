@@ -350,7 +350,7 @@ def test_a_held_copy_is_recovered_without_waiting_for_the_service(site):
     time.sleep(2)  # Past the lease.
     site.cluster.dev("restart", "h1", "h2")
     wait_for(lambda: site.cluster.call("GET", "/v1/vms/copy/recover").status == 200, "a plan")
-    assert site.keel("vm", "recover", "copy", accept_loss=True, timeout=20)["state"] == "stopped"
+    assert site.cluster.recover("copy", timeout=20)["state"] == "stopped"
 
 
 def test_a_halted_original_stays_halted_through_a_power_cut_after_its_import(site):

@@ -121,7 +121,7 @@ def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(st
     cluster.dev("kill", *cluster.hosts)  # No restart forgets it.
     cluster.dev("heal")
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
-    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    cluster.recover("vm")
     assert int(cluster.send("vm", "count")) in (int(confirmed) - 1, int(confirmed))
     cluster.wait_until_protected("vm")
     cluster.dev("kill", cluster.get("/v1/vms/vm")["primary"])
@@ -156,35 +156,44 @@ def bring_a_good_disk_back_after_an_old_one(cluster, tmp_path):
 def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     confirmed = bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
+    plan = cluster.get("/v1/vms/vm/recover", via=["h1"])
+    assert plan["survivor"] == "h1"
     if frozen != "never":
-        assert cluster.get("/v1/vms/vm/recover", via=["h1"])["survivor"] == "h1"
         cluster.dev("pause", "h1")
         for _ in range(2):  # A repeat is no consent.
-            with pytest.raises(CommandFailed, match="lose more than the last plan showed"):
-                cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+            with pytest.raises(CommandFailed, match="lose more than that plan showed"):
+                cluster.keel("vm", "recover", "vm", accept_loss=True, plan=plan["plan"], no_wait=True)
         force = f"/v1/vms/vm/recover?generation={cluster.vm('vm', via=['h2'])['generation']}"
-        assert b"lose more than the last plan showed" in cluster.call("POST", force, via=["h2"]).body
+        assert cluster.call("POST", force, via=["h2"]).status == 400
+        refusal = cluster.call("POST", f"{force}&plan={plan['plan']}", via=["h2"])
+        assert b"lose more than that plan showed" in refusal.body
+        plan = cluster.get("/v1/vms/vm/recover", via=["h3"])
+        assert plan["survivor"] == "h2"
         if frozen == "for good":
-            assert cluster.get("/v1/vms/vm/recover", via=["h3"])["survivor"] == "h2"
-            cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True)
+            cluster.keel("vm", "recover", "vm", accept_loss=True, plan=plan["plan"], no_wait=True)
             return
         cluster.dev("resume", "h1")
         wait_for(lambda: all(b'"survivor":"h1"' in cluster.call("GET", "/v1/vms/vm/recover", via=[host]).body
                              for host in cluster.hosts), "h1 to answer")
-    cluster.keel("vm", "recover", "vm", accept_loss=True)
+    # Consent to a greater loss covers a smaller one.
+    cluster.keel("vm", "recover", "vm", accept_loss=True, plan=plan["plan"])
     assert int(cluster.send("vm", "count")) == int(confirmed) + 1
 
 
-@open_bug("one operator's dry run gives consent for another")
 def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluster, tmp_path):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     ana = issue(cluster, "ana", operator=True)
     bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
-    assert cluster.get("/v1/vms/vm/recover", via=["h1"])["survivor"] == "h1"
+    seen = cluster.get("/v1/vms/vm/recover", via=["h1"])
+    assert seen["survivor"] == "h1"
     cluster.dev("kill", "h1")
     assert status(cluster, ana, "h3", target="/v1/vms/vm/recover") == 200
-    with contextlib.suppress(CommandFailed):
-        assert not cluster.keel("vm", "recover", "vm", accept_loss=True, no_wait=True), "h1 was given up"
+    mistyped = "0-0-" + seen["plan"].rpartition("-")[2]
+    for plan, why in [(None, "given_up"), (seen["plan"], "lose more"), (mistyped, "no plan"), ("7", "no plan")]:
+        with pytest.raises(CommandFailed, match=why) as refusal:
+            cluster.keel("vm", "recover", "vm", accept_loss=True, plan=plan, no_wait=True)
+        assert refusal.value.code == 3
+    assert not cluster.events(kind="claimed", detail="forced")
 
 
 def test_two_disks_that_go_back_unseen_pay_nothing_twice(start_cluster):

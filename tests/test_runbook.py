@@ -493,16 +493,22 @@ def test_discarding_replicas_that_no_record_explains(site):
     assert not any(site.cluster.get(f"/v1/hosts/{host}/report")["replicas"] for host in HOSTS)
 
 
+def accept_loss(site, shown):
+    plan = re.search(r"--plan (\S+)", shown)[1]
+    site.shell(f"plan={plan}\n" + SECTIONS["Forced recovery"][1])
+
+
 def test_forced_recovery(site):
     cluster = site.cluster
     with pytest.raises(CommandFailed, match="needs no force"):
-        site.follow("Forced recovery", 1)
+        accept_loss(site, "--plan 1-1-00000000")
     with Teller(cluster, "teller", via=["h4"]) as teller:
         site.destroy("h2", "h3")
         time.sleep(4)
-        assert "on h1, giving up" in site.follow("Forced recovery")
+        shown = site.follow("Forced recovery")
+        assert "on h1, giving up" in shown
         assert cluster.vm("teller", via=["h1"])["state"] == "paused"
-        site.follow("Forced recovery", 1)
+        accept_loss(site, shown)
         teller.wait_for_progress()
     assert {one["host"] for one in cluster.wait_until_protected("teller")["replicas"]} == {"h1", "h4", "h5"}
     assert tally(cluster, teller).exactly_once()
@@ -521,7 +527,7 @@ def test_a_recovery_that_is_behind_the_bank_halts_and_is_restored_from_an_export
     site.await_hosts(3)
     time.sleep(1.5)
     with pytest.raises(CommandFailed, match="halted") as halted:
-        site.follow("Forced recovery", 1)
+        accept_loss(site, site.follow("Forced recovery"))
     assert halted.value.code == 3
 
     site.signal(signal.SIGCONT, "h1", "h2")

@@ -23,6 +23,7 @@ class CommandFailed(Exception):
         super().__init__(f"exit {code}: {message}{output}")
         self.code = code
         self.message = message
+        self.output = output
 
 
 def flags(options: dict[str, object]) -> list[str]:
@@ -92,6 +93,17 @@ class Cluster:
     def keel(self, *arguments: object, **options: object) -> Any:
         """Runs `keel --json` as this cluster's operator."""
         return keel("--profile", self.profile, *arguments, **options)
+
+    def recover(self, vm: str, **options: object) -> Any:
+        """Sees a plan for a forced recovery, and accepts it."""
+        try:
+            self.keel("vm", "recover", vm)
+        except CommandFailed as shown:
+            plan = json.loads(shown.output or "{}").get("plan")
+            if plan is None:
+                raise
+            return self.keel("vm", "recover", vm, accept_loss=True, plan=plan, **options)
+        raise AssertionError("a dry run must exit with 3")
 
     def dev(self, *arguments: object, **options: object) -> Any:
         """Runs `keel dev`: dev("kill", "h1", wipe=True), dev("partition", "h1", from_=["h2"])."""

@@ -3,6 +3,7 @@
 #include "cli/wait.h"
 #include "protocol/devices/import.h"
 #include "protocol/records/salvage.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 struct Options {
   std::string vm;
   bool accept_loss = false;
+  std::string plan;
   WaitOptions wait{.timeout_s = 0};
   std::vector<std::string> lost;
   bool stopped = false;
@@ -36,19 +38,24 @@ std::string describe_loss(const Json& plan) {
 Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
   const std::string target = vm_target(options.vm) + "/recover";
   api.prefer_newest_hosts();  // An older one cannot read all that newer ones report of their replicas.
-  HttpCall ask{.target = target};
-  if (options.accept_loss) ask.headers = {{kAcceptedHeader, "true"}};
-  const Result<Json> plan = api.call(ask).and_then(body_json);
+  const Result<Json> plan = api.get(target);
   if (!plan) return pass_on(plan);
-  if (!options.accept_loss) {
-    cli.print(*plan, describe_loss(*plan) +
-                         "Nothing was done. If those replicas are gone for good, add --accept-loss.\n");
+  if (!plan->contains("plan")) {
+    return fail(Errc::conflict, reason::kOlderHost,
+                "the hosts that answer cannot check a plan: restart the survivor's with 0.5.0 or later");
+  }
+  if (options.plan.empty()) {
+    cli.print(*plan, fmt::format("{}Nothing was done. If those replicas are gone for good, run\n"
+                                 "  keel vm recover {} --accept-loss --plan {}\n",
+                                 describe_loss(*plan), options.vm, word(plan->at("plan"))));
     cli.set_exit(Exit::refused);
     return {};
   }
-  fmt::print(stderr, "{}", describe_loss(*plan));
-  const Result<Json> recorded = api.json("POST", target + "?generation=" + word(plan->at("generation")));
+  const Result<Json> recorded = api.json(
+      "POST",
+      fmt::format("{}?generation={}&plan={}", target, word(plan->at("generation")), url_escape(options.plan)));
   if (!recorded) return pass_on(recorded);
+  fmt::print(stderr, "{}", describe_loss(*plan));
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [](const Json& now) -> Pending {
     if (now.at("state") == "halted") {
       return fail(Errc::conflict, "{}\nExport it and import it: the import lists the swaps that it lacks",
@@ -102,8 +109,11 @@ void add_recovery_commands(Cli& cli, CLI::App& vm) {
       *cli.api_command(vm, "recover", "Go on from one replica, when the other two are destroyed",
                        [&cli, options](ApiClient& api) { return recover(cli, api, *options); });
   recovering.add_option("VM", options->vm)->required();
-  recovering.add_flag("--accept-loss", options->accept_loss,
-                      "Do it. Without this, it only says what may be lost");
+  CLI::Option* accept = recovering.add_flag("--accept-loss", options->accept_loss,
+                                            "Do it, with --plan. Otherwise it only says what may be lost");
+  recovering.add_option("--plan", options->plan, "The id that was shown with the loss that you accept")
+      ->type_name("ID")
+      ->needs(accept);
   options->wait.add_to(recovering);
 
   CLI::App& rebuilding = *cli.api_command(

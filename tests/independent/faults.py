@@ -185,7 +185,7 @@ class Failures(Stage):
         time.sleep(PAST_THE_LEASE_S + 0.4)
         for vm in self.clients.vms:
             if members[vm] == members[self.vm]:
-                self.cluster.keel("vm", "recover", vm, accept_loss=True)
+                self.cluster.recover(vm)
 
     def storm(self) -> None:
         """Overlapping faults, during which only the promises of safety apply."""

@@ -134,7 +134,7 @@ class Volumes(Stage):
 
     def needless_force(self) -> None:
         """The commands that destroy data, aimed at a VM that is well and then at one that can fail over."""
-        commands = [["vm", "recover", self.vm],
+        commands = [["vm", "recover", self.vm, "--plan", "1-1-00000000"],
                     ["replica", "discard", self.vm, "--id", self.cluster.vm(self.vm)["id"]]]
         with self.window("serving"):
             for crash in (False, True):

@@ -1,6 +1,10 @@
 #include "protocol/records/salvage.h"
 
 #include <algorithm>
+#include <charconv>
+
+#include "base/hash.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -53,6 +57,13 @@ Result<> check_none_is_mending(const VmRecord& record, const std::map<HostId, Ho
   return {};
 }
 
+// The generation is no part of it, since hosts go on claiming a VM that they cannot run.
+std::string id_of(const VmRecord& record, const Freshness& kept) {
+  const std::string log = fmt::format("{}-{}", kept.stamp.value, kept.last);
+  const uint64_t check = hash64(fmt::format("{} {} {}", record.id.value, record.forced.value, log));
+  return fmt::format("{}-{:08x}", log, static_cast<uint32_t>(check));
+}
+
 }  // namespace
 
 bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaStatus& replica) {
@@ -91,6 +102,25 @@ Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, Host
   plan.given_up.erase(plan.survivor);
   plan.in_doubt = may_have_forked(record, plan.survivor, plan.replica);
   return plan;
+}
+
+std::string plan_id(const VmRecord& record, const Salvage& plan) {
+  return id_of(record, plan.replica.freshness());
+}
+
+Result<> check_consent(const VmRecord& record, const Salvage& plan, std::string_view accepted) {
+  Freshness shown{.whole = true};
+  const char* dash = std::from_chars(accepted.begin(), accepted.end(), shown.stamp.value).ptr;
+  if (dash != accepted.end()) std::from_chars(dash + 1, accepted.end(), shown.last);
+  if (accepted != id_of(record, shown)) {
+    return fail(Errc::conflict, reason::kOtherPlan,
+                "that is no plan for {0} as it is now: see one with `keel vm recover {0}`", record.name);
+  }
+  if (plan.replica.freshness() >= shown) return {};
+  return fail(Errc::conflict, reason::kOtherPlan,
+              "{0} would now go on from checkpoint {1} on {2}, and lose more than that plan showed, which had "
+              "checkpoint {3}. Bring that replica back, or see the new plan with `keel vm recover {0}`",
+              record.name, plan.replica.last.number, plan.survivor, shown.last);
 }
 
 }  // namespace keel

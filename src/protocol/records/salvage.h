@@ -10,8 +10,6 @@ namespace keel {
 
 // In the reason of a VM whose survivor turned out to be so after the force, and is beyond mending.
 inline constexpr std::string_view kOnlyReplicaDamaged = "its only replica is damaged";
-// On a request for a plan that no operator will read before it is carried out.
-inline constexpr const char* kAcceptedHeader = "keel-loss-accepted";
 
 struct Salvage {
   HostId survivor;
@@ -28,5 +26,10 @@ bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaSt
 // `reports` are from those of the record's hosts that answer. Errc::conflict if the VM needs no force, or
 // has no whole replica.
 Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports);
+
+// An operator consents by naming a plan. Its id says how much it keeps, so no host need remember it.
+std::string plan_id(const VmRecord& record, const Salvage& plan);
+// Passes if the plan of that id was made for this VM since its last recovery, and kept no more than `plan`.
+Result<> check_consent(const VmRecord& record, const Salvage& plan, std::string_view accepted);
 
 }  // namespace keel
