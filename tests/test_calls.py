@@ -236,17 +236,36 @@ def test_a_revocation_that_a_returning_link_delivers_before_its_callers_close_is
         assert c.get("/v1/hosts/h4/revocations", ["h4"])["revocations"] == []
 
 
-@open_bug("slow-create-pays-after-delete")
-def test_a_create_whose_caller_has_left_does_not_land_after_a_delete_that_found_nothing(c):
+@pytest.mark.parametrize("asked, deleter", [("h1", "route"), ("h4", "command")])
+def test_a_create_whose_caller_has_left_does_not_land_after_a_delete_that_found_nothing(c, asked, deleter):
     c.dev("slow-disk", "h1", mib_per_s=3)
-    with closing(connect(c, "h1")) as link:
+    with closing(connect(c, asked)) as link:
         link.request("PUT", "/v1/vms/job?hosts=h1,h2,h3&memory_mib=64", SETTLE + os.urandom(20 << 20))
         time.sleep(1)
     time.sleep(3.5)
-    assert c.call("DELETE", "/v1/vms/job", via=["h2"]).status in (200, 404)
+    if deleter == "route":
+        assert c.call("DELETE", "/v1/vms/job", via=["h2"]).status in (200, 404)
+    else:
+        with suppress(CommandFailed):
+            c.keel("vm", "delete", "job")
     c.dev("heal")
     time.sleep(3)
     assert c.call("GET", "/v1/vms/job", via=["h2"]).status == 404
+    c.create_vm("job", hosts=["h1", "h2", "h3"])
+    assert once(c, "h2", "PUT", "/v1/vms/job/inbox/a/1", b"count")[0] == 200
+
+
+def test_a_create_that_a_delete_overtakes_says_so_and_does_not_try_again(c):
+    c.dev("slow-disk", "h1", mib_per_s=3)
+    with ThreadPoolExecutor() as pool:
+        create = pool.submit(once, c, "h4", "PUT", "/v1/vms/job?hosts=h1,h2,h3&memory_mib=64",
+                             SETTLE + os.urandom(20 << 20))
+        wait_for(lambda: c.events(host="h1", kind="replica_created"), "the program to be stored")
+        assert c.call("DELETE", "/v1/vms/job", via=["h2"]).status == 404
+        c.dev("heal")
+    status, body = create.result()
+    assert (status, json.loads(body)["reason"]) == (409, "deleted_meanwhile")
+    assert c.call("GET", "/v1/vms/job").status == 404
 
 
 def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):

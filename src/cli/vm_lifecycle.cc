@@ -241,7 +241,13 @@ Result<> grow(const Cli& cli, ApiClient& api, const CLI::App& command, const VmS
 
 Result<> remove(const Cli& cli, ApiClient& api, const std::string& name, bool accept_loss) {
   // The id keeps a late repeat from deleting a newer VM of this name.
-  const Result<Json> vm = api.get_vm(name);
+  Result<Json> vm = api.get_vm(name);
+  if (!vm && vm.error().code == Errc::not_found) {
+    // This deletes no VM, but ends any create that is under way. One may have landed just before it.
+    const Result<Json> ended = api.json("DELETE", vm_target(name) + "?id=none");
+    if (!ended && ended.error().code != Errc::conflict) return pass_on(ended);
+    vm = api.get_vm(name);
+  }
   if (!vm) return pass_on(vm);
   if (Result<> made = accept_loss ? Result<>() : check_swaps_are_made(api, *vm); !made) return made;
   const Result<Json> deleted = api.json("DELETE", vm_target(name) + "?id=" + word(vm->at("id")));

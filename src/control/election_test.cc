@@ -23,8 +23,8 @@ class ElectionTest : public testing::Test, public Clock, public LeaseStore {
   }
   uint64_t cluster() const override { return 1; }
   void list(std::string, Callback<std::vector<Entry>>) override { FAIL(); }
-  void swap_if(Entry /*condition*/, std::string key, Revision expected, std::optional<std::string> value,
-               Callback<Swapped> done) override {
+  void swap_if(std::vector<Entry> /*conditions*/, std::string key, Revision expected,
+               std::optional<std::string> value, Callback<Swapped> done) override {
     calls.emplace_back([=, this] {
       const bool matches = entry.revision == expected;
       if (matches) entry = {key, *value, expected + 1};

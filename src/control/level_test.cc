@@ -27,8 +27,8 @@ class Level : public testing::Test, public LeaseStore {
       done(found);
     });
   }
-  void swap_if(Entry /*condition*/, std::string key, Revision expected, std::optional<std::string> value,
-               Callback<Swapped> done) override {
+  void swap_if(std::vector<Entry> /*conditions*/, std::string key, Revision expected,
+               std::optional<std::string> value, Callback<Swapped> done) override {
     calls.emplace_back([=, this] {
       const bool matches = entries.at(key).revision == expected;
       if (matches) put(key, *value);

@@ -9,8 +9,8 @@
 namespace keel {
 namespace {
 
-// A nested transaction may use only the operations that its parent leaves, and a swap needs up to two.
-constexpr size_t kBatchCalls = EtcdClient::kMaxOperations - 2;
+// A nested transaction may use only the operations that its parent leaves, and a swap needs up to three.
+constexpr size_t kBatchCalls = EtcdClient::kMaxOperations - 3;
 constexpr size_t kBatchBytes = 512 * KiB;  // etcd takes 1.5 MiB by default.
 constexpr size_t kMaxOpenCalls = 32768;
 constexpr Duration kMostQueued = 1s;  // Behind a batch that fails.
@@ -37,12 +37,14 @@ class BatchingStore final : public EtcdLeaseStore {
     });
   }
 
-  void swap_if(Entry condition, std::string key, Revision expected, std::optional<std::string> value,
-               Callback<Swapped> done) override {
+  void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
+               std::optional<std::string> value, Callback<Swapped> done) override {
     etcd::RequestOp operation;
     etcd::TxnRequest& txn = *operation.mutable_request_txn();
     require_revision(txn, key, expected);
-    if (!condition.key.empty()) require_value(txn, condition.key, condition.value);
+    KEEL_ASSERT(conditions.size() <= 2);
+    for (const Entry& other : conditions)
+      require_value(txn, other.key, other.value.empty() ? std::nullopt : std::optional(other.value));
     value ? set_put(txn.add_success(), key, *value) : set_delete(txn.add_success(), key);
     set_get(txn.add_failure(), key);
     enqueue(key, std::move(operation), [key, value, done = std::move(done)](const Result<Answer>& answer) {

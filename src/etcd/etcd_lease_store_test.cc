@@ -103,7 +103,7 @@ TEST_F(OneEtcd, AFullBatchOfSwapsNeedsItsConditions) {
   int answered = 0;
   for (int i = 0; i < kSwaps; ++i) {
     const bool holds = i % 2 == 0;
-    store->swap_if({"seal", holds ? "seal" : "another"}, fmt::format("key{}", i), 0, "value",
+    store->swap_if({{"seal", holds ? "seal" : "another"}, {"missing"}}, fmt::format("key{}", i), 0, "value",
                    [&, holds](auto swapped) {
                      EXPECT_EQ(swapped.value().done, holds);
                      ++answered;

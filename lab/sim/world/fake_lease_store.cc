@@ -70,13 +70,14 @@ void LeaseClient::list(std::string prefix, Callback<std::vector<Entry>> done) {
       {[&store = store_, prefix = std::move(prefix)] { return store.list(prefix); }, std::move(done)});
 }
 
-void LeaseClient::swap_if(Entry condition, std::string key, Revision expected,
+void LeaseClient::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                           std::optional<std::string> value, Callback<Swapped> done) {
   Entry write{key, value.value_or("")};
-  attempt<Swapped>({[&store = store_, condition = std::move(condition), key = std::move(key), expected,
+  attempt<Swapped>({[&store = store_, conditions = std::move(conditions), key = std::move(key), expected,
                      value = std::move(value)] {
-                      const bool holds =
-                          condition.key.empty() || store.get(condition.key).value == condition.value;
+                      const bool holds = std::ranges::all_of(conditions, [&](const Entry& other) {
+                        return store.get(other.key).value == other.value;
+                      });
                       return holds ? store.swap(key, expected, value) : Swapped{false, store.get(key)};
                     },
                     std::move(done), std::move(write)});

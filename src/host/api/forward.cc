@@ -21,6 +21,8 @@ HttpCall repeat_of(const Exchange& exchange, const HostId& self, Duration timeou
                 .headers = {{kForwardedHeader, self.value}},
                 .timeout = timeout,
                 .on_new_connection = request.method != "GET"};
+  if (const auto mark = request.headers.find(kDeleteMarkHeader); mark != request.headers.end())
+    call.headers.insert(*mark);
   for (const std::string& part : request.path) call.target += "/" + url_escape(part);
   char separator = '?';
   for (const auto& [name, value] : request.query) {

@@ -7,6 +7,9 @@
 
 namespace keel::host {
 
+// On a create, and the only header that is forwarded with a request: see protocol/records/names.h.
+inline constexpr const char* kDeleteMarkHeader = "keel-delete-mark";
+
 // A request that has lain unread for this long may have been repeated at another host meanwhile.
 inline constexpr Duration kStall = 1s;
 // For each handler of a change, as it starts. A host that wakes may not yet have heard that the caller left.

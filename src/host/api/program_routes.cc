@@ -11,6 +11,8 @@
 #include "host/api/size_routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
+#include "protocol/records/names.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -131,12 +133,22 @@ class Creation : public std::enable_shared_from_this<Creation> {
                       }));
   }
 
+  // The record's swap has the same condition. This spares the work, and gives the reason.
   void create_here() {
+    names::read_delete_mark(services_.leases, vm_.name,
+                            exchange_.then([this, self = shared_from_this()](const std::string& mark) {
+                              if (mark == vm_.delete_mark) return store_and_record();
+                              exchange_.refuse(fail(Errc::conflict, reason::kDeletedMeanwhile,
+                                                    "{} was deleted while it was being created", vm_.name));
+                            }));
+  }
+
+  void store_and_record() {
     if (const Result<> wanted = exchange_.still_wanted(); !wanted) return exchange_.refuse(wanted.error());
     if (was_deleted()) return refuse_repeat();
     services_.node.create(vm_, [this, self = shared_from_this()](const Result<VmRecord>& record) {
       if (record) return exchange_.reply(record_json(*record), 201);
-      // A tombstone of the same name was being written.
+      // The name's tombstone or its delete mark has changed.
       if (record.error().code == Errc::busy && --tries_ > 0) return create_here();
       if (record.error().code != Errc::conflict) return exchange_.refuse(record.error());
       // Another attempt of the same request may have won the name.
@@ -151,19 +163,33 @@ class Creation : public std::enable_shared_from_this<Creation> {
   int tries_ = 3;
 };
 
-template <Source source>
-void create(const Services& services, const Exchange& exchange) {
+void load_and_create(const Services& services, const Exchange& exchange, Source source,
+                     const std::string& delete_mark) {
   const Executor& thread = source == Source::root ? services.roots : services.worker;
-  run_soon(thread, [&services, exchange] {
+  run_soon(thread, [&services, exchange, source, delete_mark] {
     Result<NewVm> vm = read_new_vm(exchange, source);
     if (!vm) return exchange.refuse(vm.error());
     if (const Result<> known = check_outlets(vm->program.environment, services.config);
         !known && source != Source::import)
       return exchange.refuse(known.error());
+    vm->delete_mark = delete_mark;
     vm->record_program();
     services.on_core(
         [creation = std::make_shared<Creation>(services, exchange, std::move(*vm))] { creation->start(); });
   });
+}
+
+// The host that was asked reads the name's mark before any slow work, and passes it on to the primary.
+template <Source source>
+void create(const Services& services, const Exchange& exchange) {
+  const HttpFields& headers = exchange.request().headers;
+  if (const auto mark = headers.find(kDeleteMarkHeader); mark != headers.end() && is_forwarded(exchange))
+    return load_and_create(services, exchange, source, mark->second);
+  names::read_delete_mark(services.leases, exchange.names().vm,
+                          exchange.then([&services, exchange](const std::string& mark) {
+                            exchange.request().headers[kDeleteMarkHeader] = mark;
+                            load_and_create(services, exchange, source, mark);
+                          }));
 }
 
 }  // namespace

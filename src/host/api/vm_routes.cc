@@ -5,6 +5,7 @@
 #include "host/api/overview.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::host {
@@ -86,7 +87,9 @@ void remove(const Services& services, const Exchange& exchange) {
     goal.deleted = true;
     return goal;
   };
-  change_goal(services, exchange, change);
+  // In this order, a create that is under way either lands first, and is deleted, or never lands.
+  names::renew_delete_mark(services.leases, exchange.names().vm,
+                           exchange.then([=, &services] { change_goal(services, exchange, change); }));
 }
 
 void move(const Services& services, const Exchange& exchange) {

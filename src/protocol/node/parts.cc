@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/overloaded.h"
 #include "protocol/devices/import.h"
+#include "protocol/records/names.h"
 
 namespace keel {
 namespace {
@@ -94,6 +95,7 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
   loaded.record_program();
   creating_[record.id] = done;
   add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded,
+                        names::while_delete_mark_is(vm.name, vm.delete_mark),
                         [this, done, id = record.id](const Result<VmRecord>& created) {
                           creating_.erase(id);
                           if (created) call_witnesses(context, *created);

@@ -21,7 +21,7 @@ class Vm {
         on_primary_(std::move(on_primary)) {}
 
   // Stores the program, and only then the record, so that a record never lacks its VM.
-  void create(VmRecord record, Bytes image, Callback<VmRecord> done);
+  void create(VmRecord record, Bytes image, Entry condition, Callback<VmRecord> done);
 
   // Makes this replica the only member. `seen` is the record that the operator's decision was about.
   void force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck = false);
@@ -109,7 +109,8 @@ class Vm {
   void check_disagreement(const VmRecord& record);
   void ask_in_turn(const VmRecord& record, OutletNames outlets);
   void tend_offer();
-  void publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done);
+  void publish(const VmRecord& record, const Entry& condition, Time give_up_at,
+               const Callback<VmRecord>& done);
   void bury(VmRecord record);
   void claim(const VmRecord& seen, Generation released, Reason why);
   void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,

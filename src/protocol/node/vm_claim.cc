@@ -53,27 +53,31 @@ std::vector<HostId> with_its_equals(Context& context, const Group& group, const 
 
 }  // namespace
 
-void Vm::create(VmRecord record, Bytes image, Callback<VmRecord> done) {
+void Vm::create(VmRecord record, Bytes image, Entry condition, Callback<VmRecord> done) {
   swapping_ = true;
   record.members = {{context_.self(), replica_.id()}};
-  replica_.seed(record.generation, std::move(image), [this, record, done = std::move(done)] {
-    publish(record, context_.now() + kCreatePatience, done);
-  });
+  replica_.seed(record.generation, std::move(image),
+                [this, record, condition = std::move(condition), done = std::move(done)] {
+                  publish(record, condition, context_.now() + kCreatePatience, done);
+                });
 }
 
-void Vm::publish(const VmRecord& record, Time give_up_at, const Callback<VmRecord>& done) {
-  context_.directory.swap(record, life_.guard([this, record, give_up_at, done](const Result<VmRecord>& now) {
-    const bool swept = !now && now.error().code == Errc::not_found;  // The tombstone that it was to replace.
-    if (!now && !swept && context_.now() < give_up_at) return publish(record, give_up_at, done);
+void Vm::publish(const VmRecord& record, const Entry& condition, Time give_up_at,
+                 const Callback<VmRecord>& done) {
+  const auto swapped = [this, record, condition, give_up_at, done](const Result<VmRecord>& now) {
+    // The tombstone that it was to replace has been swept, or a delete has come. The next try learns which.
+    const bool missing = !now && now.error().code == Errc::not_found;
+    if (!now && !missing && context_.now() < give_up_at) return publish(record, condition, give_up_at, done);
     swapping_ = false;
-    if (!now && !swept) return done(now);
-    if (swept || (now->id != record.id && now->goal.deleted)) {
+    if (!now && !missing) return done(now);
+    if (missing || (now->id != record.id && now->goal.deleted)) {
       return done(fail(Errc::busy, "an earlier VM named {} was being cleared away; try again", record.name));
     }
     if (now->id != record.id) return done(fail(Errc::conflict, "a VM named {} already exists", record.name));
     if (now->generation == record.generation && !unwanted()) hold(*now, {}, Reason::create);
     done(now);
-  }));
+  };
+  context_.directory.swap(record, life_.guard(swapped), {condition});
 }
 
 // Ends a creation that cannot finish.

@@ -35,9 +35,10 @@ class LeaseStore {
   void swap(std::string key, Revision expected, std::optional<std::string> value, Callback<Swapped> done) {
     swap_if({}, std::move(key), expected, std::move(value), std::move(done));
   }
-  // The same, and only while another key has `condition`'s value. An empty key sets no condition.
-  virtual void swap_if(Entry condition, std::string key, Revision expected, std::optional<std::string> value,
-                       Callback<Swapped> done) = 0;
+  // The same, and only while other keys have the `conditions`' values, of which there may be two. An empty
+  // value stands for a missing key.
+  virtual void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
+                       std::optional<std::string> value, Callback<Swapped> done) = 0;
   // Names the cluster that gave the latest answer.
   virtual uint64_t cluster() const = 0;
 };

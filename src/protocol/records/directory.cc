@@ -63,9 +63,9 @@ void Directory::read_floor(Callback<Generation> done) {
   }));
 }
 
-void Directory::swap(const VmRecord& next, Callback<VmRecord> done) {
-  leases_.swap(
-      vm_key(next.name), next.revision, encode_record(next),
+void Directory::swap(const VmRecord& next, Callback<VmRecord> done, std::vector<Entry> conditions) {
+  leases_.swap_if(
+      std::move(conditions), vm_key(next.name), next.revision, encode_record(next),
       life_.guard([this, known = known_of(next.name, nullptr),
                    done = std::move(done)](const Result<Swapped>& swapped) {
         done(swapped ? take(swapped->now, known)

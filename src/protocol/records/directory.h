@@ -27,7 +27,7 @@ class Directory {
   void read_floor(Callback<Generation> done);  // See kFloorKey.
   // Replaces the value that `next.revision` names. Gives the record as it then is, swapped or not. After an
   // error the swap may still land.
-  void swap(const VmRecord& next, Callback<VmRecord> done);
+  void swap(const VmRecord& next, Callback<VmRecord> done, std::vector<Entry> conditions = {});
   // Whichever of the two hosts has the later record gives it to the other. If neither has, the peer gets the
   // next.
   void compare(const HostId& peer, const Where& theirs);

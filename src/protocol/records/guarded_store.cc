@@ -34,9 +34,8 @@ void GuardedStore::list(std::string prefix, Callback<std::vector<Entry>> done) {
 
 // A restored store uses revisions again, so a write that lands late could match one by chance. It cannot
 // match the seal of a rebuilt store. Nor can a host join unseen while the cluster's level is being raised.
-void GuardedStore::swap_if(Entry condition, std::string key, Revision expected,
+void GuardedStore::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                            std::optional<std::string> value, Callback<Swapped> done) {
-  KEEL_ASSERT(condition.key.empty());
   const bool sealed = key.starts_with(kVmKeyPrefix) || key.starts_with(kLifeKeyPrefix) ||
                       (key.starts_with(kHostKeyPrefix) && in_service());
   guarded(key, std::move(done), [=, this](const Callback<Swapped>& answer) {
@@ -45,14 +44,20 @@ void GuardedStore::swap_if(Entry condition, std::string key, Revision expected,
       // A level that has risen no higher than this build's is no reason to fail a command, or delay a claim.
       if (intact_seal_.revision != old.revision && seal_->era == decode_seal(old).era &&
           own_versions().newest >= seal_->least && !key.starts_with(kLifeKeyPrefix))
-        return swap_if({}, key, expected, value, answer);
+        return swap_if(conditions, key, expected, value, answer);
       answer(fail(Errc::unavailable, "its seal has just changed"));
     };
-    raw_.swap_if(sealed ? intact_seal_ : Entry{}, key, expected, value,
-                 lifetime_.guard([this, expected, answer, seal_changed](Result<Swapped> swapped) {
+    std::vector<Entry> all = conditions;
+    if (sealed && !intact_seal_.key.empty()) all.push_back(intact_seal_);
+    raw_.swap_if(std::move(all), key, expected, value,
+                 lifetime_.guard([=, this, seal = intact_seal_.revision](Result<Swapped> swapped) {
                    if (!swapped || swapped->done || swapped->now.revision != expected)
                      return answer(std::move(swapped));
-                   check({}, seal_changed);
+                   check({}, [=, this](const Result<>& sound) {
+                     // Then it is the caller's own condition that has failed.
+                     const bool same_seal = sound && intact_seal_.revision == seal && !conditions.empty();
+                     same_seal ? answer(swapped) : seal_changed(sound);
+                   });
                  }));
   });
 }

@@ -21,8 +21,8 @@ class GuardedStore final : public LeaseStore {
   // Other keys than VMs' pass unchecked: hosts' addresses are safe at any age, and a rebuild needs them.
   void get(std::string key, Callback<Entry> done) override;
   void list(std::string prefix, Callback<std::vector<Entry>> done) override;
-  void swap_if(Entry condition, std::string key, Revision expected, std::optional<std::string> value,
-               Callback<Swapped> done) override;
+  void swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
+               std::optional<std::string> value, Callback<Swapped> done) override;
   uint64_t cluster() const override { return raw_.cluster(); }
 
   void tick();

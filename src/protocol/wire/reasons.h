@@ -12,6 +12,13 @@ namespace keel::reason {
 // Names and requests.
 inline constexpr Reason kOtherVm{"other_vm"};        // The name now belongs to a VM with another id.
 inline constexpr Reason kNumberUsed{"number_used"};  // Another request has that inbox number.
+inline constexpr Reason kDeletedMeanwhile{"deleted_meanwhile"};  // A delete has overtaken this create.
+
+// Forced recovery.
+inline constexpr Reason kOtherPlan{"other_plan"};  // The accepted plan does not cover the present loss.
+
+// Upgrades.
+inline constexpr Reason kOlderHost{"older_host"};  // It needs a host's upgrade, or a higher level.
 
 // Restarts.
 inline constexpr Reason kKeepsOldProgram{"keeps_old_program"};  // The old release runs, untouched or afresh.

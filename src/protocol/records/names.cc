@@ -1,0 +1,36 @@
+#include "protocol/records/names.h"
+
+namespace keel::names {
+namespace {
+
+std::string delete_key(std::string_view name) { return fmt::format("/keel/deletes/{}", name); }
+
+// These keys only ever hold commands back, so a write that may yet land has done nothing that matters.
+tl::unexpected<Error> unanswered(const Error& error) {
+  return fail(Errc::unavailable, "no answer from the lease store: {}", error.message);
+}
+
+}  // namespace
+
+void read_delete_mark(LeaseStore& leases, std::string_view name, Callback<std::string> done) {
+  leases.get(delete_key(name), [done = std::move(done)](const Result<Entry>& entry) {
+    entry ? done(entry->value) : done(unanswered(entry.error()));
+  });
+}
+
+// Each mark holds the revision of the one before, so none comes twice. If the swap loses, another delete has
+// renewed the mark since this one read it, which does as well.
+void renew_delete_mark(LeaseStore& leases, std::string_view name, Callback<> done) {
+  leases.get(delete_key(name), [&leases, done = std::move(done)](const Result<Entry>& entry) {
+    if (!entry) return done(unanswered(entry.error()));
+    leases.swap(
+        entry->key, entry->revision, fmt::format(R"({{"follows":{},"format":1}})", entry->revision),
+        [done](const Result<Swapped>& swapped) { swapped ? done({}) : done(unanswered(swapped.error())); });
+  });
+}
+
+Entry while_delete_mark_is(std::string_view name, std::string mark) {
+  return {delete_key(name), std::move(mark)};
+}
+
+}  // namespace keel::names

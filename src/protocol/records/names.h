@@ -1,0 +1,16 @@
+// What the lease store remembers of a VM's name for good, after the VM's tombstone has been swept away.
+#pragma once
+
+#include <string_view>
+
+#include "protocol/ports/lease_store.h"
+
+namespace keel::names {
+
+// Every delete gives the name a new *delete mark*, whether or not it finds a VM. A create lands only while
+// the mark is the one that it first read, so no create outlives a delete. It is empty before the first.
+void read_delete_mark(LeaseStore& leases, std::string_view name, Callback<std::string> done);
+void renew_delete_mark(LeaseStore& leases, std::string_view name, Callback<> done);
+Entry while_delete_mark_is(std::string_view name, std::string mark);  // A condition for `swap_if`.
+
+}  // namespace keel::names
