@@ -21,7 +21,7 @@ paths:
         - {name: method, in: query, description: For a VM with an HTTP port, schema: {type: string, default: POST}}
         - {name: path, in: query, description: For a VM with an HTTP port, schema: {type: string, default: /}}
         - {name: content_type, in: query, description: For a VM with an HTTP port, schema: {type: string}}
-        - {name: Keel-Vm-Id, in: header, description: No other VM of that name runs it, schema: {type: string}}
+        - {name: Keel-Vm-Id, in: header, description: No other VM of that name runs it. Required if the name has had an earlier VM, schema: {type: string}}
         - {name: Keel-Tag, in: header, description: The same number with another tag is a conflict, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
@@ -103,7 +103,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/vm"}, {$ref: "#/components/parameters/client"}]
     delete:
       operationId: forgetClient
-      summary: Forget a client's owner and numbers
+      summary: Forget a client's owner and replies. Its numbers stay used
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -941,7 +941,7 @@ components:
             properties:
               error:
                 enum: [invalid, forbidden, not_found, conflict, fenced, too_old, too_large, busy, corrupt, io,
-                       unavailable, unknown, abandoned]
+                       unavailable, unknown, abandoned, id_required]
               message: {type: string, description: For people. Its wording may change}
               reason: {type: string, description: Tells apart errors of one code. http-api.md lists them}
   schemas:

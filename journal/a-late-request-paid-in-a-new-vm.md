@@ -1,5 +1,7 @@
 # A request that was passed on late paid again in a new VM
 
+The probes and eras below are those of 0.4.0. [Ids and floors](a-request-names-its-vm.md) have replaced them.
+
 Found by the tester `witness`, a model. Case: `a-held-request-pays-again-in-a-new-vm`.
 
 ## How it showed

@@ -50,7 +50,9 @@ def test_a_number_is_bound_to_its_body_until_the_client_is_forgotten(teller):
     assert ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"count").status == 200
     assert refusal(ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"settle b v")) == (409, "conflict")
     assert ask(teller, "DELETE", "/v1/vms/teller/inbox/b", via="h4").status == 200
-    assert ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"settle b v").body.startswith(b"settled")
+    too_old = ask(teller, "PUT", "/v1/vms/teller/inbox/b/1", b"count")
+    assert refusal(too_old) == (410, "too_old") and b"It may have" in too_old.body
+    assert ask(teller, "PUT", "/v1/vms/teller/inbox/b/2", b"settle b v").body.startswith(b"settled")
 
 
 def test_the_largest_request_and_number_are_taken(teller):

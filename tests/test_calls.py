@@ -17,12 +17,12 @@ from http.client import HTTPSConnection
 import pytest
 
 from harness import BUILD, CommandFailed, keel, wait_for
-from open_bugs import open_bug
 from test_api import documented_routes
 from test_services import Service, program  # noqa: F401
 
 SETTLE = (BUILD / "guests/settle").read_bytes()
 NO_QUORUM, UNKNOWN = 4, 5
+NEXT_REQUEST = "PUT", "/v1/vms/teller/inbox/branch/2", b"count"
 
 
 @pytest.fixture
@@ -154,7 +154,7 @@ def test_a_host_that_has_answered_a_change_ends_its_earlier_attempt(c):
             time.sleep(0.1)
             c.keel("vm", "move", "teller", to="h2")
             assert link.getresponse().status == 200
-            assert once(c, "h2", *request)[0] == 200
+            assert once(c, "h2", *NEXT_REQUEST)[0] == 200
             c.keel("vm", "move", "teller", to="h1")
         time.sleep(2)  # After this, the attempt has connected or given up.
         assert c.get("/v1/vms/teller/inbox")["clients"]
@@ -173,7 +173,7 @@ def test_a_change_does_not_undo_later_ones_when_its_caller_is_cut_off_too(c):
         link.close()
         time.sleep(3.3)
         assert once(c, "h2", "DELETE", "/v1/vms/teller/inbox/branch")[0] == 200
-        assert once(c, "h2", *request)[0] == 200
+        assert once(c, "h2", *NEXT_REQUEST)[0] == 200
         c.dev("heal")
         time.sleep(3)  # In which it would take effect.
     assert c.get("/v1/vms/teller/inbox")["clients"]
@@ -191,7 +191,7 @@ def test_a_command_outlasts_the_host_that_was_cut_off_with_it(c):
             time.sleep(1)
             cut.enter_context(dropping("wall", to_api_of(c, "h4")))
         forget.result()
-        assert once(c, "h2", *request)[0] == 200
+        assert once(c, "h2", *NEXT_REQUEST)[0] == 200
         c.dev("heal")
         time.sleep(3)
     assert c.get("/v1/vms/teller/inbox")["clients"]
@@ -345,10 +345,29 @@ def test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store(start_
     c.keel("vm", "delete", "teller")
     target = "/v1/vms/teller?memory_mib=16&hosts=h4,h5,h6"
     assert c.call("PUT", target, SETTLE, via=["h4"], patience=30).status == 201
-    c.wait_until_protected("teller", via=["h4"])
+    named = {"Keel-Vm-Id": c.wait_until_protected("teller", via=["h4"])["id"]}
     c.dev("pause", "lease-store")
-    assert {once(c, host, "PUT", f"/v1/vms/teller/inbox/{host}/1", b"count")[0] for host in c.hosts} == {200}
+    for host in c.hosts:
+        assert once(c, host, "PUT", f"/v1/vms/teller/inbox/{host}/1", b"count", named)[0] == 200
     c.dev("heal")
+
+
+def test_a_vm_whose_name_was_used_before_runs_only_requests_that_give_its_id(shared_cluster):
+    c, request = shared_cluster, ("PUT", "/v1/vms/heir/inbox/branch/1", b"count")
+    first = c.create_vm("heir", guest="counter", hosts=["h1", "h2", "h3"])
+    assert {once(c, host, *request) for host in c.hosts} == {(200, b"1")}
+    c.keel("vm", "delete", "heir")
+    c.create_vm("heir", guest="counter", hosts=["h1", "h2", "h3"])
+    for _ in ("as created", "after a move"):
+        for host in c.hosts:
+            status, body = once(c, host, *request)
+            assert (status, json.loads(body)["error"]) == (428, "id_required")
+            with closing(c.api([host], patience=30)) as api:
+                assert api.client.call(*request, vm_id=first["id"]).reason() == "other_vm"
+        c.keel("vm", "move", "heir")
+    present = c.get(re.search(r"GET (/\S+),", json.loads(body)["message"])[1])
+    assert once(c, "h4", *request, {"Keel-Vm-Id": present["id"]}) == (200, b"1")
+    assert c.keel("vm", "send", "heir", "count")["reply"] == "2"
 
 
 def make_again(c, hosts):
@@ -545,7 +564,6 @@ def through_a_proxy(c, host):
             yield link, delay
 
 
-@open_bug("a-closed-request-pays-in-the-next-vm, behind a proxy")
 def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_client_is_forgotten(c):
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
@@ -558,7 +576,6 @@ def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_after_its_clie
     assert c.send("teller", "count") == "settled 1 refused 0"
 
 
-@open_bug("a-closed-request-pays-in-the-next-vm, behind a proxy")
 def test_a_closed_request_that_a_proxy_delivers_late_does_not_run_in_the_next_vm(c):
     c.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
     request = "PUT", "/v1/vms/vm/inbox/branch/1", b"count"

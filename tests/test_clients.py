@@ -95,7 +95,8 @@ def test_an_operator_can_give_a_name_to_another_holder_or_have_it_forgotten(c):
     assert put(c, "east", "given", "east", 1, "settle given paid") == "settled 1"
     assert put(c, "west", "given", "east", 2) == 403
     c.keel("vm", "forget", "given", "east")
-    assert put(c, "west", "given", "east", 1) == "settled 1 refused 0"
+    assert put(c, "west", "given", "east", 1, "settle given paid") == 410
+    assert put(c, "west", "given", "east", 2) == "settled 1 refused 0"
 
 
 def test_every_holder_can_send_under_the_commands_default_name(c):

@@ -1,7 +1,9 @@
 """keel_client, in the form that tests want: chosen hosts, any status, and a timeout as a TimeoutError."""
 
 import ssl
+from http import HTTPStatus
 from pathlib import Path
+from typing import Any
 
 from keel_client import Client, KeelError, Profile, Response
 
@@ -23,15 +25,21 @@ class Api:
         self.client.close()
 
     def once(self, method: str, target: str, body: bytes = b"") -> Response:
-        return self.client.call(method, target, body, timeout=self.patience, repeat=False)
+        return self.plainly(method, target, body, timeout=self.patience, repeat=False)
+
+    def plainly(self, method: str, target: str, body: bytes, **options: Any) -> Response:
+        """Like a plain HTTP caller, it names a VM's id only when it is told to."""
+        response = self.client.call(method, target, body, vm_id="", **options)
+        if response.status != HTTPStatus.PRECONDITION_REQUIRED:
+            return response
+        vm_id = self.client.call("GET", target.partition("/inbox/")[0] + "/id", **options).json()["id"]
+        return self.client.call(method, target, body, vm_id=vm_id, **options)
 
     def call(self, method: str, target: str, body: bytes = b"", timeout: float = 30) -> Response:
         """Repeats the request until some host gives an answer that is final. A timeout of 0 is one try."""
         try:
             if timeout > 0:
-                # Like a plain HTTP caller, it sends nothing but the request.
-                return self.client.call(method, target, body, timeout=timeout, patience=self.patience,
-                                        vm_id="")
+                return self.plainly(method, target, body, timeout=timeout, patience=self.patience)
             if (response := self.once(method, target, body)).status in (429, 503, 504):
                 raise response.error()
             return response

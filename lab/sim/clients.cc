@@ -14,9 +14,12 @@ bool did_nothing(Errc code) { return code == Errc::unavailable || code == Errc::
 Request& Clients::add(const std::string& vm, Order order) {
   order.id = static_cast<uint32_t>(requests_.size());
   KEEL_ASSERT(order.id < kMaxOrders);
+  // As a plain client does, it gives the VM's id only if it must.
+  const VmAudit* present = world_.audit.find(vm);
+  const VmId vm_id = present != nullptr && present->record().name_reused ? present->record().id : VmId{};
   return requests_.emplace_back(
       Request{.submission = {vm, fmt::format("c{}", order.id % kClients), order.id / kClients + 1,
-                             encode(order), fmt::format("client:c{}", order.id % kClients)},
+                             encode(order), fmt::format("client:c{}", order.id % kClients), vm_id},
               .order = order.id,
               .sent_at = world_.sim.now()});
 }

@@ -11,7 +11,8 @@ from keel_client import errors
 
 ERRORS: dict[int, type[errors.KeelError]] = {
     400: errors.Invalid, 403: errors.Forbidden, 404: errors.NotFound, 409: errors.Conflict,
-    410: errors.TooOld, 413: errors.TooLarge, 429: errors.Busy, 431: errors.TooLarge, 503: errors.Unavailable,
+    410: errors.TooOld, 413: errors.TooLarge, 428: errors.Invalid, 429: errors.Busy, 431: errors.TooLarge,
+    503: errors.Unavailable,
 }
 FAILED_RESTART = "the VM keeps its old program: "  # The VM has committed this, whichever attempt brought it.
 VM_REPLACED = "the VM that it was sent to was deleted, and may have run it"

@@ -27,6 +27,7 @@ enum class Errc : uint8_t {
   corrupt,      // Stored data failed its checksum.
   io,           // The operating system refused.
   abandoned,    // A guest took the request, and ended or was replaced without replying.
+  id_required,  // A request must give its VM's id, since the name has had an earlier VM.
 };
 
 // Tells apart errors of one code that a program treats differently. protocol/wire/reasons.h has them all.

@@ -24,6 +24,7 @@ Exit exit_for(Errc code) {
     case Errc::busy:
     case Errc::forbidden:
     case Errc::fenced:
+    case Errc::id_required:
       return Exit::refused;
     case Errc::corrupt:
     case Errc::io:

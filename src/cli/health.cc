@@ -10,8 +10,10 @@ namespace keel::cli {
 
 std::optional<std::string> HealthCheck::ask(ApiClient& api) {
   if (!unanswered_) unanswered_ = number_from_clock();
-  const Result<Reply> reply =
-      api.submit(vm_, kCommonClient, *unanswered_, "", 2s, {{"method", "GET"}, {"path", path_}});
+  const Result<Reply> reply = api.identify(vm_, 2s).and_then([&](const Addressee& to) {
+    return api.submit(vm_, kCommonClient, *unanswered_, "", 2s, {{"method", "GET"}, {"path", path_}},
+                      {{kVmIdHeader, to.vm_id}});
+  });
   if (reply || (reply.error().code != Errc::unknown && reply.error().code != Errc::unavailable))
     unanswered_.reset();
   if (!reply) return fmt::format("its health path {} gets no reply: {}", path_, reply.error().message);

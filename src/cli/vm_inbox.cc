@@ -84,8 +84,12 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
       api.submit(options.vm, options.client, options.number, body, 300s, options.parameters, headers);
   if (reply) return reply;
   const auto& [code, message, reason] = reply.error();
-  if (code == Errc::abandoned || code == Errc::too_old)
+  if (code == Errc::abandoned)
     return fail(code, "{}\nIt will not run again, but its swaps may have been made", message);
+  if (code == Errc::too_old) {
+    return fail(code, "{}\n`keel trace {} {} {}` shows any of its swaps that the VM still remembers", message,
+                options.vm, options.client, options.number);
+  }
   if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice(options));
   return reply;
 }
@@ -290,7 +294,8 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
       ->required();
 
   CLI::App& forgetting = *cli.api_command(
-      vm, "forget", "Forget a client's numbers, so that they can run again", [&cli, options](ApiClient& api) {
+      vm, "forget", "Drop a client's replies and free its name. Its numbers stay used",
+      [&cli, options](ApiClient& api) {
         return api.json("DELETE", client_target(*options)).map([&](const Json& done) {
           cli.print(done, fmt::format("{} has forgotten {}\n", options->vm, options->client));
         });

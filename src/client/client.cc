@@ -377,6 +377,12 @@ Result<Json> ApiClient::set_concurrency(std::string_view vm, uint32_t concurrenc
   return json("POST", fmt::format("{}/concurrency?concurrency={}", vm_target(vm), concurrency));
 }
 
+Result<Addressee> ApiClient::identify(std::string_view vm, Duration timeout) {
+  return call({.target = vm_target(vm) + "/id", .timeout = timeout})
+      .and_then(body_json)
+      .map([](const Json& answer) { return Addressee{answer.at("id")}; });
+}
+
 Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,
                                 std::string body, Duration timeout, const HttpFields& parameters,
                                 const HttpFields& headers) {

@@ -50,6 +50,10 @@ struct RestartOptions {
   bool kill = false;   // It may end an unfinished job, or a stopped program that cannot end by itself.
 };
 
+struct Addressee {
+  std::string vm_id;  // For kVmIdHeader.
+};
+
 struct Reply {
   std::string body;
   HostId primary;
@@ -94,6 +98,8 @@ class ApiClient {
   Result<Json> declare_vm(std::string_view vm, const Declarations& declarations);  // With no restart.
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
+  // For a sender that is about to number a request to this VM.
+  Result<Addressee> identify(std::string_view vm, Duration timeout);
   Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,

@@ -19,7 +19,7 @@ constexpr std::array kForms{
     Form{Errc::too_large, 413, "too_large"}, Form{Errc::busy, 429, "busy"},
     Form{Errc::corrupt, 500, "corrupt"},     Form{Errc::io, 500, "io"},
     Form{Errc::abandoned, 409, "abandoned"}, Form{Errc::unavailable, 503, "unavailable"},
-    Form{Errc::unknown, 504, "unknown"}};
+    Form{Errc::unknown, 504, "unknown"},     Form{Errc::id_required, 428, "id_required"}};
 
 const Form& form_of(Errc code) {
   const auto* found = std::ranges::find(kForms, code, &Form::errc);

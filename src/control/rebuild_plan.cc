@@ -136,6 +136,7 @@ struct Planner {
     const bool known = old && old->id == freshest.vm;
     VmRecord record = known ? *old : VmRecord{freshest.name, freshest.vm, freshest.sizes};
     if (old && !known) record.buried = old->goal.deleted ? old->buried_after_it() : old->buried;
+    if (old && !known) record.name_reused = old->has_used_name();
     record.holder = traces.replicas.front().host;
     record.holder_life = {};
     // Without a record, nothing is sure to say that an operator had stopped it.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/rebalance.h"
+#include "protocol/records/names.h"
 
 namespace keel {
 namespace {
@@ -39,11 +40,18 @@ void Sweeper::raise_floor(const Tombstones& due) {
   const Generation needed = (*std::ranges::max_element(due, {}, &VmRecord::generation))->generation;
   const auto erase_all = lifetime_.guard([this, due, needed](const Result<Swapped>& swapped) {
     if (!swapped || decode_floor(swapped->now).value_or(Generation{}) < needed) return;
-    for (const auto& tombstone : due) erase(*tombstone);
+    for (const auto& tombstone : due) note_use_and_erase(*tombstone);
   });
   leases_.get(kFloorKey, lifetime_.guard([this, needed, erase_all](const Result<Entry>& entry) {
     if (const Result<Generation> floor = entry.and_then(decode_floor))
       leases_.swap(kFloorKey, entry->revision, encode_floor(std::max(*floor, needed)), erase_all);
+  }));
+}
+
+void Sweeper::note_use_and_erase(const VmRecord& tombstone) {
+  if (!tombstone.has_used_name()) return erase(tombstone);
+  names::note_used(leases_, tombstone.name, lifetime_.guard([this, tombstone](const Result<>& noted) {
+    if (noted) erase(tombstone);
   }));
 }
 

@@ -21,6 +21,7 @@ class Sweeper {
   using Tombstones = std::vector<std::shared_ptr<const VmRecord>>;
 
   void raise_floor(const Tombstones& due);
+  void note_use_and_erase(const VmRecord& tombstone);
   void erase(const VmRecord& tombstone);
 
   LeaseStore& leases_;

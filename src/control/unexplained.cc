@@ -97,6 +97,7 @@ Result<VmRecord> record_discarding(const ReplicaSet& vm, const VmRecord* record,
   if (!next.goal.deleted) return next;
   next.generation = {std::max(next.generation, vm.promised).value + 1};
   next.raise_roster();
+  next.name_reused = true;  // Its members do not show whether the discarded VM ran.
   return next;
 }
 

@@ -22,12 +22,8 @@ struct HttpRequest {
   std::string body;
   Identity caller;
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
-  Time sent_after;        // A dead link may have delayed it since then, and its caller's close even longer.
-  Time prompt_until;      // TCP cannot have tried again before then.
-  // For any thread, like the test that it gives: whether the caller's kernel has answered since, by an
-  // acknowledgement or a reset.
-  std::function<std::function<bool()>()> probe_caller;
-  // That test, for a change by an operator or a host that came after `prompt_until`.
+  // For any thread: whether the caller's kernel has answered since the request came, by an acknowledgement or
+  // a reset. Only a change by an operator or a host is tested, and only if a dead link can have delayed it.
   std::function<bool()> caller_is_heard = [] { return true; };
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
   std::function<bool()> caller_has_left = [] { return false; };

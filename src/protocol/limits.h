@@ -25,6 +25,7 @@ inline constexpr size_t kRememberedReplyBytes = 4 * MiB;
 inline constexpr size_t kReplyShares = 4;    // A VM remembers as much as this many owners may.
 inline constexpr size_t kClients = 100'000;  // Beyond these, idle names are retired.
 static_assert(kClients > 2 * (kReplyShares * kRememberedReplies + kOpenRequests), "most names must be idle");
+inline constexpr size_t kForgottenClients = 10'000;
 
 inline constexpr size_t kKey = 256;
 inline constexpr size_t kValue = 4 * KiB;

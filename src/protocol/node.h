@@ -60,7 +60,7 @@ class Node {
   Version level() const;
   // Gets the guest's committed reply, following the VM through moves and failovers. Safe to repeat.
   // Once its caller has left, it is not tried again.
-  void submit(Submission submission, Callback<Answer> done, Caller caller = {});
+  void submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left = {});
   void read_record(const std::string& name, Callback<VmRecord> done);  // From the lease store.
   // Swaps in the goal that `change` gives, and tells the VM's hosts. `change` runs again after a conflict.
   // An unchanged goal writes nothing and only tells them, which is how to repeat a lost announcement.

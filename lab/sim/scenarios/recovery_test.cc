@@ -727,7 +727,8 @@ TEST_F(Disaster, ARequestThatALinkDelaysDoesNotRunAfterItsClientIsForgotten) {
   ASSERT_TRUE(answered(first, kPromised));
   const auto late = hold(from(E) & a<Submit>());
   bool has_left = false;
-  E.node().submit(first.submission, [](const Result<Answer>&) {}, {.has_left = [&] { return has_left; }});
+  E.node().submit(
+      first.submission, [](const Result<Answer>&) {}, [&] { return has_left; });
   wait(kPromptly);
   has_left = true;
   A.node().forget_client("vm", first.submission.client, [](const Result<>& done) { EXPECT_TRUE(done); });
@@ -956,6 +957,12 @@ TEST_F(Swept, ATombstoneWaitsForEveryHostAndItsNameGoesOnFromItsGeneration) {
 
   launch("vm", {A.name, B.name, C.name});
   EXPECT_GT(generation(), last);
+  for (Host* host : {&A, &E}) {
+    const auto unnamed = call<Answer>([&](const auto& done) {
+      host->node().submit({"vm", "late", 1, "pay"}, done);
+    });
+    EXPECT_EQ(unnamed.error().code, Errc::id_required);
+  }
   EXPECT_TRUE(answered(settle(), kPromised));
 }
 

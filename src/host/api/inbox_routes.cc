@@ -6,6 +6,7 @@
 #include "host/api/routes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -23,19 +24,7 @@ Result<> read_headers(const HttpFields& headers, Submission& submission) {
   return fail(Errc::invalid, "a VM's id is 16 hexadecimal digits");
 }
 
-// A primary older than 0.4.0 may have forgotten the client at any time, so no earlier sign of the caller
-// counts.
-bool hides_forgets(const Services& services, const std::string& vm) {
-  const VmRecord* record = services.node.known_record(vm);
-  const HostRecord* primary = record != nullptr ? services.addresses.find(record->holder) : nullptr;
-  return primary != nullptr && primary->version < kSixthLevel;
-}
-
 void submit(const Services& services, const Exchange& exchange) {
-  // By now its name may have been forgotten, or its VM replaced. One that is merely late is safe to run.
-  if (const Result<> wanted = exchange.request().unread_for < kStall ? Result<>() : exchange.still_wanted();
-      !wanted)
-    return exchange.refuse(wanted.error());
   const PathNames& names = exchange.names();
   const Result<uint64_t> number = parse_number(names.number, "a request's number");
   if (!number) return exchange.refuse(number.error());
@@ -71,10 +60,7 @@ void submit(const Services& services, const Exchange& exchange) {
     exchange.respond(std::move(response));
     services.metrics.inbox_answered(steady_now() - began);
   };
-  const HttpRequest& sent = exchange.request();
-  const Time sent_after = hides_forgets(services, names.vm) ? kLongAgo : sent.sent_after;
-  services.node.submit(std::move(submission), reply,
-                       {sent.caller_has_left, sent_after, sent.prompt_until, sent.probe_caller});
+  services.node.submit(std::move(submission), reply, exchange.request().caller_has_left);
 }
 
 void identify(const Services& services, const Exchange& exchange) {
@@ -131,6 +117,11 @@ void assign_client(const Services& services, const Exchange& original) {
 }
 
 void forget_client(const Services& services, const Exchange& original) {
+  if (services.node.level() < kSeventhLevel) {
+    return original.refuse(fail(Errc::conflict, reason::kOlderHost,
+                                "a host of 0.4.0 would let a forgotten client's requests run again: finish "
+                                "the upgrade with `keel host raise-level` first"));
+  }
   on_holder(services, original, [&services](const Exchange& exchange) {
     const PathNames& names = exchange.names();
     const auto reply = [exchange, names] { exchange.reply({{"vm", names.vm}, {"forgotten", names.client}}); };

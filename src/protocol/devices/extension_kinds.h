@@ -31,6 +31,7 @@ enum Kind : uint32_t {
   kTag = 20,
   kEnded = 21,
   kReassigned = 22,
+  kForgotten = 210,  // One for each name, with its floor.
 
   // Outlets.
   kTie = 150,

@@ -68,6 +68,12 @@ RequestKey Inbox::key_of(const Submission& submission) const {
   return is_old && !knows(own) ? plain : own;
 }
 
+Floor Inbox::floor_of(const std::string& entry, const std::string& owner) const {
+  // The last differs only for the common name, whose entry of an older release was every owner's.
+  return std::max({clients().floor(entry, owner), inbox_notes::forgotten_floor(journal_.state(), entry),
+                   inbox_notes::forgotten_floor(journal_.state(), name_in(entry))});
+}
+
 bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
   if (tag.empty() || !knows(key)) return false;
   const std::string first = inbox_notes::tag_of(journal_.state(), key);
@@ -200,10 +206,11 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
     return fail(Errc::abandoned,
                 "the guest ended or was replaced without replying to this request, or an operator ended it");
   }
-  const Floor floor = clients().floor(key.client, owner);
-  if (floor < key.number) return std::nullopt;
-  return fail(Errc::too_old, "number {} is too old to remember: client {} must use numbers above {}",
-              key.number, name_in(key.client), *floor);
+  if (floor_of(key.client, owner) < key.number) return std::nullopt;
+  return fail(Errc::too_old,
+              "the VM no longer knows whether number {} of client {} ran. It may have, and will not run now. "
+              "Before you send it under a new number, ask the guest or its bank whether it was done",
+              key.number, name_in(key.client));
 }
 
 Result<> Inbox::check_room(const Submission& submission) const {
@@ -366,7 +373,7 @@ Fate Inbox::fate(const Submission& submission) const {
     return {request->second.taken ? State::taken : State::queued, owner};
   if (const Replies::Reply* reply = replies().find(key))
     return {reply->text ? State::replied : State::abandoned, owner, reply->text};
-  Floor floor = clients().floor(key.client, owner);
+  Floor floor = floor_of(key.client, owner);
   // A name that is not there may have been retired, and nothing says whose it was.
   for (const auto& each :
        client == nullptr ? clients().save_owners().owners : std::vector<ClientTable::Owner>{})
@@ -392,9 +399,9 @@ Result<ClientPage> Inbox::list_clients(const std::string& after) const {
     }
     const ClientTable::Client& client = slots[slot];
     if (client.name.empty()) continue;
-    page.clients.push_back({name_in(client.name), client.owner, client.floor,
-                            std::max(client.floor, client.last_number), client.replies,
-                            open_requests_of(client.name)});
+    const Floor floor = floor_of(client.name, client.owner);
+    page.clients.push_back({name_in(client.name), client.owner, floor, std::max(floor, client.last_number),
+                            client.replies, open_requests_of(client.name)});
   }
   return page;
 }
@@ -427,8 +434,16 @@ Result<> Inbox::remove_client(const std::string& client) {
     }
   }
   if (entries.empty()) return fail(Errc::not_found, "the VM has no client named {}", client);
+  if (inbox_notes::count_forgotten(journal_.state()) + entries.size() > limits::kForgottenClients) {
+    return fail(Errc::too_large, "a VM keeps the floors of at most {} forgotten clients",
+                limits::kForgottenClients);
+  }
   inbox_notes::set_reassigned(journal_, client, false);
-  for (std::string& entry : entries) journal_.record(device::ClientRemoved{std::move(entry)});
+  for (std::string& entry : entries) {
+    const ClientTable::Client& known = *clients().find(entry);
+    inbox_notes::raise_forgotten_floor(journal_, entry, std::max(known.floor, known.last_number));
+    journal_.record(device::ClientRemoved{std::move(entry)});
+  }
   return {};
 }
 

@@ -60,7 +60,7 @@ class Inbox {
   Fate fate(const Submission& submission) const;  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
   Result<> assign_client(const std::string& client, const std::string& owner);
-  Result<> remove_client(const std::string& client);
+  Result<> remove_client(const std::string& client);  // Its replies and owner. Its numbers stay used.
 
   // Of a key's `client`. The owner is empty but for the name that every owner has.
   static std::pair<std::string, std::string> name_and_owner(const std::string& entry);
@@ -101,6 +101,7 @@ class Inbox {
   const ClientTable& clients() const { return replies().clients(); }
   RequestKey key_of(const Submission& submission) const;
   bool knows(const RequestKey& key) const { return open_.contains(key) || replies().find(key) != nullptr; }
+  Floor floor_of(const std::string& entry, const std::string& owner) const;
   bool has_other_tag(const RequestKey& key, const std::string& tag) const;
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,

@@ -17,9 +17,13 @@ struct EndedNote {
 struct ReassignedNote {
   bool reassigned = false;
 };
+struct ForgottenNote {
+  Floor floor;
+};
 
 }  // namespace
 
+KEEL_FIELDS(ForgottenNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
 KEEL_FIELDS(EndedNote, (1, tickets));
 KEEL_FIELDS(ReassignedNote, (1, reassigned));
@@ -89,6 +93,20 @@ std::vector<std::string> reassigned_names(const DeviceState& state) {
 void set_reassigned(Journal& journal, const std::string& name, bool reassigned) {
   if (!reassigned) return erase(journal, extension::kReassigned, name);
   journal.record(device::Extension{extension::kReassigned, name, protobuf::encode(ReassignedNote{true})});
+}
+
+Floor forgotten_floor(const DeviceState& state, const std::string& name) {
+  return read<ForgottenNote>(state, extension::kForgotten, name).floor;
+}
+
+void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floor) {
+  if (floor > forgotten_floor(journal.state(), name))
+    journal.record(device::Extension{extension::kForgotten, name, protobuf::encode(ForgottenNote{floor})});
+}
+
+size_t count_forgotten(const DeviceState& state) {
+  return std::distance(state.extensions.lower_bound({extension::kForgotten, ""}),
+                       state.extensions.lower_bound({extension::kForgotten + 1, ""}));
 }
 
 }  // namespace inbox_notes

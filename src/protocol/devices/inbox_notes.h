@@ -20,4 +20,9 @@ void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets);
 std::vector<std::string> reassigned_names(const DeviceState& state);
 void set_reassigned(Journal& journal, const std::string& name, bool reassigned);
 
+// The highest number that a name had used when it was forgotten. It binds every later owner of the name.
+Floor forgotten_floor(const DeviceState& state, const std::string& name);
+void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floor);
+size_t count_forgotten(const DeviceState& state);
+
 }  // namespace keel::inbox_notes

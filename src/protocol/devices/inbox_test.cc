@@ -106,7 +106,7 @@ TEST_F(InboxTest, RefusesANumberReusedForAnotherBody) {
   EXPECT_EQ(runs, 1);
 }
 
-TEST_F(InboxTest, NeverRunsAForgottenNumberAgainUntilItsClientIsRemoved) {
+TEST_F(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   for (uint64_t number = 0; number <= limits::kRememberedReplies; ++number) {
     send(number);
     run();
@@ -118,7 +118,12 @@ TEST_F(InboxTest, NeverRunsAForgottenNumberAgainUntilItsClientIsRemoved) {
   EXPECT_EQ(remembered->value(), "run 2");
   ASSERT_TRUE(inbox->remove_client("client"));
   EXPECT_EQ(inbox->remove_client("client").error().code, Errc::not_found);
-  send(0);
+  reload();
+  for (const char* owner : {kEast, kWest}) {
+    for (const uint64_t number : {uint64_t{0}, limits::kRememberedReplies})
+      EXPECT_EQ(ask(owner, "client", number), "too_old");
+  }
+  send_as(kWest, "client", limits::kRememberedReplies + 1);
   EXPECT_EQ(queue.size(), 1);
   EXPECT_EQ(inbox->remove_client("client").error().code, Errc::conflict);
 }
@@ -200,6 +205,7 @@ TEST_F(InboxTest, EachOwnerHasItsOwnNumbersUnderTheCommonName) {
   EXPECT_EQ(inbox->assign_client("keel", kWest).error().code, Errc::invalid);
   ASSERT_TRUE(inbox->remove_client("keel"));
   EXPECT_TRUE(inbox->list_clients("")->clients.empty());
+  for (const char* owner : {kEast, kWest}) EXPECT_EQ(ask(owner, "keel", 1), "too_old");
 }
 
 TEST_F(InboxTest, NoOwnerRunsAgainWhatAnOlderReleaseRanUnderTheCommonName) {

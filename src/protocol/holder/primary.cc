@@ -9,6 +9,7 @@
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
+#include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
@@ -24,9 +25,6 @@ std::string trouble_of(size_t stuck_requests, std::string at_outlets, std::strin
   return fmt::format("{} of its requests have had no answer for over {} s; see `keel vm requests`{}{}",
                      stuck_requests, timing::kSubmit / 1s, at_inbox.empty() ? "" : "; ", at_inbox);
 }
-
-// Names share these, so that any number of forgets takes little memory.
-uint64_t group_of(const std::string& client) { return hash64(client) % 1024; }
 
 void recall_open_requests(Activity& activity, const DeviceState& state) {
   std::map<std::tuple<std::string, uint64_t, uint64_t>, uint64_t> tickets;
@@ -158,6 +156,8 @@ std::string Primary::why_closed() const {
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (const Result<> named = check_names_its_vm(submission, group_.record()); !named)
+    return after_commit([done = std::move(done), named] { done(pass_on(named)); });
   // A copy knows its original's requests up to the export, once its import has ended.
   const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;
   if (for_another && !journal_.state().import.open && !inbox_.knows(submission)) {
@@ -209,17 +209,9 @@ void Primary::assign_client(const std::string& client, const std::string& owner,
   commit_change(inbox_.assign_client(client, owner), std::move(done));
 }
 
-bool Primary::may_have_forgotten(const std::string& client, uint64_t since) const {
-  const auto last = last_forgets_.find(group_of(client));
-  return last != last_forgets_.end() && last->second > since;
-}
-
 void Primary::forget_client(const std::string& client, Callback<> done) {
   Result<> removed = inbox_.remove_client(client);
-  if (removed) {
-    last_forgets_[group_of(client)] = ++forgets_;
-    ties::forget(journal_, client);
-  }
+  if (removed) ties::forget(journal_, client);
   commit_change(std::move(removed), std::move(done));
 }
 

@@ -54,8 +54,6 @@ class Primary {
   void amend_import(const Amendment& amendment, Callback<> done);
 
   Generation generation() const { return group_.generation(); }
-  uint64_t forgets() const { return forgets_; }  // How many clients this primary has forgotten.
-  bool may_have_forgotten(const std::string& client, uint64_t since) const;  // That many forgets.
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
   // It has all that the log has now.
@@ -183,8 +181,6 @@ class Primary {
   std::vector<Abandonment> abandonments_;
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
-  uint64_t forgets_ = 0;
-  std::map<uint64_t, uint64_t> last_forgets_;  // By group of names.
   Policy policy_;
   Lifetime program_life_;
   Vitals vitals_;  // As the present program's runner last said.

@@ -100,8 +100,8 @@ void Node::replica_damaged(VmId vm, const std::string& why) {
   if (Vm* found = parts_->find(vm)) found->replica().mark_damaged(why);
 }
 
-void Node::submit(Submission submission, Callback<Answer> done, Caller caller) {
-  parts_->router.submit(std::move(submission), std::move(done), std::move(caller));
+void Node::submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left) {
+  parts_->router.submit(std::move(submission), std::move(done), std::move(caller_has_left));
 }
 
 void Node::read_record(const std::string& name, Callback<VmRecord> done) {

@@ -67,7 +67,15 @@ void Node::Parts::begin_life(const std::optional<Evidence>& evidence) {
     vm->begin_life(!evidence || std::ranges::count(evidence->suspects, id) > 0);
 }
 
+// `old` was read first, because a name's use is noted before its tombstone goes.
 void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
+  names::read_used(context.leases, vm.name, life_.guard([this, vm, old, done](const Result<bool>& used) {
+    used ? store_and_record(vm, old, *used || old.has_used_name(), done) : done(pass_on(used));
+  }));
+}
+
+void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool name_reused,
+                                   const Callback<VmRecord>& done) {
   if (!context.trouble.empty())
     return done(fail(Errc::unavailable, "{}: {}", context.self(), context.trouble));
   if (context.disk_stalled())
@@ -90,7 +98,8 @@ void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<Vm
       .goal = {.hosts = vm.hosts, .run = !vm.import_after, .labels = vm.labels},
       .fingerprint = vm.fingerprint,
       .buried = old.buried_after_it(),
-      .revision = old.revision};
+      .revision = old.revision,
+      .name_reused = name_reused};
   NewVm loaded = vm;  // A host that has just started knows the level only now.
   loaded.record_program();
   creating_[record.id] = done;

@@ -44,6 +44,8 @@ class Node::Parts {
   Heartbeats heartbeats;
 
  private:
+  void store_and_record(const NewVm& vm, const VmRecord& old, bool name_reused,
+                        const Callback<VmRecord>& done);
   void on_record(const std::string& name);
   void on_fence(const HostId& from, const Fence& fence);
   void begin_life(const std::optional<Evidence>& evidence);
@@ -52,6 +54,7 @@ class Node::Parts {
   void remove_unwanted();
 
   std::map<VmId, Callback<VmRecord>> creating_;
+  Lifetime life_;
   Time ticked_at_;
   Era era_;  // Of the records in the directory.
   bool just_beat_ = false;

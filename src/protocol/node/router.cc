@@ -1,6 +1,7 @@
 #include "protocol/node/router.h"
 
 #include "protocol/limits.h"
+#include "protocol/records/names.h"
 
 namespace keel {
 namespace {
@@ -15,7 +16,6 @@ constexpr Duration kAskStore = 2s;
 
 // For the host that was sent a call to say that it never gave it to a primary.
 constexpr Duration kAwaitDecline = 400ms;
-constexpr std::string_view kNoSuchVm = "there is no VM named";
 
 // These come from what the VM has committed about the number, so they speak for every try.
 bool is_final(Errc code) {
@@ -40,8 +40,10 @@ Router::Router(Context& context, FindPrimary local_primary)
       local_primary_(std::move(local_primary)),
       last_call_(context.ports.clock.random() / 2) {}
 
-void Router::submit(Submission submission, Callback<Answer> done, Caller caller) {
-  add({.submission = std::move(submission), .done = std::move(done), .caller = std::move(caller)});
+void Router::submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left) {
+  add({.submission = std::move(submission),
+       .done = std::move(done),
+       .caller_has_left = std::move(caller_has_left)});
 }
 
 void Router::on(const HostId& from, Submit submit) {
@@ -61,8 +63,7 @@ void Router::on(const HostId& from, Submit submit) {
   add({.submission = std::move(submit.submission),
        .done = answer,
        .origin = Origin{from, submit.call},
-       .expected = submit.generation,
-       .forgets = submit.forgets});
+       .expected = submit.generation});
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
@@ -70,10 +71,7 @@ void Router::on(const HostId& from, Submitted submitted) {
     finish(submitted.call, Answer{std::move(*reply), from});
     return;
   }
-  Error error = std::get<Error>(std::move(submitted.answer));
-  // An older host also says this of a request that its VM took before it was deleted.
-  if (error.message.starts_with(kNoSuchVm) && context_.level() < kSixthLevel) error.code = Errc::unknown;
-  finish(submitted.call, tl::unexpected(std::move(error)));
+  finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
 }
 
 void Router::on(const HostId& from, const Remind& remind) {
@@ -91,14 +89,7 @@ void Router::on(const HostId&, const Missing& missing) {
 void Router::on(const HostId&, const Declined& declined) {
   const auto found = calls_.find(declined.call);
   if (found == calls_.end()) return;
-  Call& call = found->second;
-  if (!declined.generation) {
-    call.declined = true;
-  } else if (declined.generation == call.sent_to && declined.forgets != call.forgets && !call.missing) {
-    era_of(call.submission.vm, call.tried_on, declined.generation, declined.forgets);
-    call.missing = true;
-    if (call.tries == 1) call.tries = 0;
-  }
+  found->second.declined = true;
   route(declined.call);
 }
 
@@ -128,11 +119,11 @@ void Router::add(Call call) {
   waiting.calls.insert(id);
   ++waiting.by_owner[call.submission.owner];
   // A first try that need not wait is made whatever the caller does next.
-  auto has_left = std::exchange(call.caller.has_left, {});
+  auto has_left = std::exchange(call.caller_has_left, {});
   calls_.emplace(id, std::move(call));
   route(id);
   if (const auto found = calls_.find(id); found != calls_.end())
-    found->second.caller.has_left = std::move(has_left);
+    found->second.caller_has_left = std::move(has_left);
 }
 
 void Router::route(uint64_t id) {
@@ -147,8 +138,8 @@ void Router::route(uint64_t id) {
   if (for_earlier_vm) return decline(id, *record);
   if (known && call.tried_on && call.tried_on != record->id) {
     if (call.may_have_run()) return end_with_its_vm(id);
-    call = {std::move(call.submission), std::move(call.done), call.origin, call.expected, call.began,
-            std::move(call.caller),     call.forgets};
+    call = {std::move(call.submission),     std::move(call.done), call.origin, call.expected, call.began,
+            std::move(call.caller_has_left)};
   }
   if (Primary* primary = local_primary_(name)) return give(id, call, *primary, record);
   if (!known) return look_for(name, waiting_[name]);
@@ -161,20 +152,6 @@ void Router::route(uint64_t id) {
 void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* record) {
   const Generation generation = primary.generation();
   if (call.sent_to == generation) return;
-  if (!call.origin) {
-    const VmId vm = record != nullptr ? record->id : VmId{};
-    const Era& era = era_of(call.submission.vm, vm, generation, std::nullopt);
-    if (primary.may_have_forgotten(call.submission.client, era.forgets))
-      era_of(call.submission.vm, vm, generation, primary.forgets());
-    if (!has_heard_caller(id, call, era)) return;
-  } else if (call.forgets && call.tries == 0) {
-    // The link between the hosts may have held it back.
-    if (call.expected < generation && record != nullptr) return decline(id, *record);
-    if (call.expected == generation && primary.may_have_forgotten(call.submission.client, *call.forgets)) {
-      context_.send(call.origin->first, Declined{call.origin->second, generation, primary.forgets()});
-      return void(remove(id));
-    }
-  }
   call.sent_to = generation;
   if (!begin_try(id, call)) return;
   if (record != nullptr) call.tried_on = record->id;
@@ -185,32 +162,9 @@ void Router::give(uint64_t id, Call& call, Primary& primary, const VmRecord* rec
   });
 }
 
-const Router::Era& Router::era_of(const std::string& name, VmId vm, Generation generation,
-                                  std::optional<uint64_t> forgets) {
-  Era& era = eras_[name];
-  if (era.vm != vm || era.generation != generation || era.forgets != forgets.value_or(era.forgets))
-    era = {vm, generation, forgets.value_or(0), context_.now()};
-  return era;
-}
-
-// A returning link delivers a request ahead of its caller's close.
-bool Router::has_heard_caller(uint64_t id, Call& call, const Era& era) {
-  Caller& caller = call.caller;
-  if (const auto found = probes_.find(id); found != probes_.end()) {
-    if (!found->second.answered()) return false;
-    caller.sent_after = found->second.began;
-    probes_.erase(found);
-  }
-  const Time now = context_.now();
-  if (!caller.probe || caller.sent_after >= era.known_since || now < caller.prompt_until) return true;
-  probes_[id] = {now, caller.probe()};
-  return false;
-}
-
-// A caller that has left may have had its answer elsewhere, and then have forgotten its name or replaced its
-// VM.
+// A repeat would do no harm, but nobody would hear its answer.
 bool Router::begin_try(uint64_t id, Call& call) {
-  if (call.caller.has_left && call.caller.has_left()) {
+  if (call.caller_has_left && call.caller_has_left()) {
     finish(id, fail(call.may_have_run() ? Errc::unknown : Errc::unavailable, "its caller has left"));
     return false;
   }
@@ -232,17 +186,16 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   if (call.sent_to == record.generation && !call.missing) {
     if (now - call.reminded_at < kResend) return;
     call.reminded_at = now;
-    if (context_.level() >= kSixthLevel)
-      return context_.send(record.holder, Remind{id, record.name, call.tries});
+    return context_.send(record.holder, Remind{id, record.name, call.tries});
   }
-  const Era& era = era_of(record.name, record.id, record.generation, std::nullopt);
-  if (!has_heard_caller(id, call, era) || !begin_try(id, call)) return;
-  call.forgets = era.forgets;
+  if (const Result<> named = check_names_its_vm(call.submission, record); !named)
+    return finish(id, pass_on(named));
+  if (!begin_try(id, call)) return;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
   call.missing = false;
-  Submit submit{id, call.submission, record.generation, call.forgets};
+  Submit submit{id, call.submission, record.generation};
   // It may arrive so late that another VM has the name.
   if (!submit.submission.vm_id) submit.submission.vm_id = record.id;
   context_.send(record.holder, std::move(submit));
@@ -253,7 +206,7 @@ void Router::end_with_its_vm(uint64_t id) {
   if (found == calls_.end()) return;
   const Call& call = found->second;
   const std::string& name = call.submission.vm;
-  if (!call.may_have_run()) return finish(id, fail(Errc::not_found, "{} {}", kNoSuchVm, name));
+  if (!call.may_have_run()) return finish(id, fail(Errc::not_found, "there is no VM named {}", name));
   if (call.tries == 1 && context_.now() - call.sent_at < kAwaitDecline) return;
   finish(id, fail(Errc::unknown, "the VM {} was deleted, and may have run the request before that", name));
 }
@@ -265,8 +218,6 @@ std::vector<uint64_t> Router::calls_for(const std::string& name) const {
 }
 
 void Router::reroute(const std::string& name) {
-  if (const VmRecord* record = context_.directory.find(name); record != nullptr && record->goal.deleted)
-    eras_.erase(name);
   for (const uint64_t id : calls_for(name)) route(id);
 }
 
@@ -289,11 +240,6 @@ void Router::expire_calls() {
 void Router::tick() {
   const Time now = context_.now();
   expire_calls();
-  std::vector<uint64_t> heard;
-  for (const auto& [id, probe] : probes_) {
-    if (probe.answered()) heard.push_back(id);
-  }
-  for (const uint64_t id : heard) route(id);
   const bool sweep = now - swept_at_ >= timing::kRetry;
   if (sweep) swept_at_ = now;
   std::erase_if(waiting_, [](const auto& waiting) { return waiting.second.calls.empty(); });
@@ -348,7 +294,6 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
   if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
   bytes_ -= call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.erase(*call.origin);
-  probes_.erase(id);
   return std::move(call);
 }
 

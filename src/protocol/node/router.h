@@ -15,7 +15,7 @@ class Router {
 
   Router(Context& context, FindPrimary local_primary);
 
-  void submit(Submission submission, Callback<Answer> done, Caller caller);
+  void submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left);
   void tick();
   // The VM's record has changed, or its Primary on this host has come or gone.
   void reroute(const std::string& name);
@@ -29,23 +29,13 @@ class Router {
  private:
   using Origin = std::pair<HostId, uint64_t>;  // Another host's call.
 
-  // A time in which a VM has forgotten no client that this host has served, and has not been made again. The
-  // inbox knows a repeat only within one, so a request runs only if its caller was still there when this host
-  // learned of the present one.
-  struct Era {
-    VmId vm;
-    Generation generation;
-    uint64_t forgets = 0;
-    Time known_since;
-  };
   struct Call {
     Submission submission;
     Callback<Answer> done;
     std::optional<Origin> origin;  // Such a call is never passed on, so that stale records cannot loop.
     Generation expected;           // By its origin, which may know of a later record than this host.
     Time began;
-    Caller caller;
-    std::optional<uint64_t> forgets;  // As in the Submit that it came in, or last left in.
+    std::function<bool()> caller_has_left;
     uint32_t tries = 0;
     VmId tried_on;
     Generation sent_to;
@@ -55,10 +45,6 @@ class Router {
     bool declined = false;
 
     bool may_have_run() const { return tries > (declined ? 1 : 0); }
-  };
-  struct Probe {
-    Time began;
-    std::function<bool()> answered;
   };
   struct Waiting {
     std::set<uint64_t> calls;
@@ -75,9 +61,6 @@ class Router {
   void route(uint64_t id);
   void send_on(uint64_t id, Call& call, const VmRecord& record);
   void give(uint64_t id, Call& call, Primary& primary, const VmRecord* record);
-  // With no count of forgets, it is the last that this host has heard of.
-  const Era& era_of(const std::string& name, VmId vm, Generation generation, std::optional<uint64_t> forgets);
-  bool has_heard_caller(uint64_t id, Call& call, const Era& era);
   bool begin_try(uint64_t id, Call& call);  // False if it has ended the call instead.
   void decline(uint64_t id, const VmRecord& record);
   void end_with_its_vm(uint64_t id);
@@ -92,8 +75,6 @@ class Router {
   uint64_t last_call_;
   std::map<uint64_t, Call> calls_;
   std::map<std::string, Waiting> waiting_;
-  std::map<std::string, Era> eras_;
-  std::map<uint64_t, Probe> probes_;  // By call.
   std::set<Origin> origins_;
   size_t bytes_ = 0;
   Time swept_at_ = kLongAgo;

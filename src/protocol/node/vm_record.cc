@@ -48,7 +48,8 @@ void Vm::on_read(const Result<VmRecord>& read) {
         .generation = meta.promised,
         .holder = context_.self(),
         .buried = read ? read->buried_after_it() : std::vector<VmId>{},
-        .revision = read ? read->revision : 0});
+        .revision = read ? read->revision : 0,
+        .name_reused = read && read->has_used_name()});
 }
 
 // A record that has no part for this host could be an old one. A holder with three current members cannot.

@@ -1,9 +1,22 @@
 #include "protocol/records/names.h"
 
+namespace keel {
+
+Result<> check_names_its_vm(const Submission& submission, const VmRecord& record) {
+  if (submission.vm_id || !record.name_reused) return {};
+  return fail(Errc::id_required,
+              "an earlier VM was named {0} too, so a request must say which it is for. For a new request, "
+              "get the id from GET /v1/vms/{0}/id, and send it in the header Keel-Vm-Id",
+              record.name);
+}
+
+}  // namespace keel
+
 namespace keel::names {
 namespace {
 
 std::string delete_key(std::string_view name) { return fmt::format("/keel/deletes/{}", name); }
+std::string used_key(std::string_view name) { return fmt::format("/keel/used-names/{}", name); }
 
 // These keys only ever hold commands back, so a write that may yet land has done nothing that matters.
 tl::unexpected<Error> unanswered(const Error& error) {
@@ -31,6 +44,18 @@ void renew_delete_mark(LeaseStore& leases, std::string_view name, Callback<> don
 
 Entry while_delete_mark_is(std::string_view name, std::string mark) {
   return {delete_key(name), std::move(mark)};
+}
+
+void read_used(LeaseStore& leases, std::string_view name, Callback<bool> done) {
+  leases.get(used_key(name), [done = std::move(done)](const Result<Entry>& entry) {
+    entry ? done(entry->revision != 0) : done(unanswered(entry.error()));
+  });
+}
+
+void note_used(LeaseStore& leases, std::string_view name, Callback<> done) {
+  leases.swap(used_key(name), 0, R"({"format":1})", [done = std::move(done)](const Result<Swapped>& swapped) {
+    swapped ? done({}) : done(unanswered(swapped.error()));
+  });
 }
 
 }  // namespace keel::names

@@ -3,7 +3,15 @@
 
 #include <string_view>
 
-#include "protocol/ports/lease_store.h"
+#include "protocol/records/record.h"
+#include "protocol/wire/submission.h"
+
+namespace keel {
+
+// A request without an id could be a late repeat of one that an earlier VM of the name has run.
+Result<> check_names_its_vm(const Submission& submission, const VmRecord& record);
+
+}  // namespace keel
 
 namespace keel::names {
 
@@ -12,5 +20,9 @@ namespace keel::names {
 void read_delete_mark(LeaseStore& leases, std::string_view name, Callback<std::string> done);
 void renew_delete_mark(LeaseStore& leases, std::string_view name, Callback<> done);
 Entry while_delete_mark_is(std::string_view name, std::string mark);  // A condition for `swap_if`.
+
+// Whether a VM of this name may have taken requests. The sweeper notes it before it removes the tombstone.
+void read_used(LeaseStore& leases, std::string_view name, Callback<bool> done);
+void note_used(LeaseStore& leases, std::string_view name, Callback<> done);
 
 }  // namespace keel::names

@@ -44,6 +44,7 @@ VmRecord take_record(json& in) {
                   .forced = {take(in, "forced")},
                   .doubted = {take(in, "doubted")},
                   .roster = take_or(in, "roster", 0)};
+  record.name_reused = take_or(in, "name_reused", false);
   if (in.at("goal").empty()) in.erase("goal");
   for (json& member : take(in, "members")) {
     record.members.push_back(
@@ -99,6 +100,9 @@ bool VmRecord::stand_in_has_seat_of(const HostId& host) const {
 bool VmRecord::shows_deleted(VmId vm) const {
   return vm == id ? goal.deleted : std::ranges::count(buried, vm) > 0;
 }
+
+// A guest first runs once it has three members, and only a forced recovery leaves it with fewer.
+bool VmRecord::has_used_name() const { return name_reused || forced || members.size() >= kReplicas; }
 
 bool VmRecord::follows(const VmRecord& other) const {
   return id == other.id ? std::tie(generation, revision) > std::tie(other.generation, other.revision)
@@ -184,6 +188,7 @@ std::string encode_record(const VmRecord& record) {
              {"forced", record.forced.value},
              {"doubted", record.doubted.value},
              {"buried", std::move(buried)}};
+  if (record.name_reused) known["name_reused"] = true;
   if (record.roster != 0) known["roster"] = record.roster;
   return stored_json::join(known, std::move(unknown));
 }

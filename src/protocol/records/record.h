@@ -82,11 +82,14 @@ struct VmRecord {
   uint64_t roster = 0;    // Rises whenever other replicas become members.
   Revision revision = 0;  // The store's revision of this value; not itself stored.
   std::string unknown;  // The fields of later versions, the goal's and the members' included (stored_json.h).
+  // An earlier VM of this name may have taken requests, so a request must say which VM it is for.
+  bool name_reused = false;
 
   const Member* member_on(const HostId& host) const;
   bool has_member(const HostId& host, ReplicaId replica) const;
   bool stand_in_has_seat_of(const HostId& host) const;
   bool shows_deleted(VmId vm) const;
+  bool has_used_name() const;  // This VM or an earlier one may have taken requests.
   // Whether it is known to be later than another record of its name. Generations order the records of one VM
   // only: a VM that was discarded, or that a cut-off host kept through a rebuild, can have any.
   bool follows(const VmRecord& other) const;

@@ -298,8 +298,6 @@ struct Submit {
   uint64_t call = 0;
   Submission submission;
   Generation generation;  // Which the sender's record says that the receiver holds.
-  // How many clients the sender thinks that generation has forgotten. Its caller was still there after those.
-  std::optional<uint64_t> forgets;
 };
 
 struct Submitted {
@@ -323,9 +321,6 @@ struct Missing {
 // This host has dropped a Submit that it never gave to a primary.
 struct Declined {
   uint64_t call = 0;
-  // Given if the reason is the Submit's count, which should be this.
-  Generation generation;
-  uint64_t forgets = 0;
 };
 
 // To a host whose Submit waits: the VM is restarting, so the wait may be long.

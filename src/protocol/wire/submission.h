@@ -3,7 +3,6 @@
 
 #include <boost/describe/enum.hpp>
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,15 +27,6 @@ struct Submission {
   // Of that certificate, so that the primary can tell whether it is revoked. An older host gives neither.
   std::string serial;
   int64_t issued_ns = 0;
-};
-
-// What the host that took a request can learn of its sender. Without these, the sender counts as present.
-struct Caller {
-  std::function<bool()> has_left;
-  Time sent_after;    // A link may have held the request back since then, and the caller's close even longer.
-  Time prompt_until;  // No link can have done so yet.
-  // Gives a test of whether the caller's kernel has answered since, after which `has_left` is right.
-  std::function<std::function<bool()>()> probe;
 };
 
 // A swap that the guest made for a request, as far as Keel can tell.

@@ -27,7 +27,7 @@ struct protobuf::StandIn<VmRecord> {
 // Each fallback is the value that promises least.
 KEEL_VALUES(Errc, Errc::unknown, (0, invalid), (1, not_found), (2, conflict), (3, too_old), (4, too_large),
             (5, busy), (6, forbidden), (7, fenced), (8, unavailable), (9, unknown), (10, corrupt), (11, io),
-            (12, abandoned));
+            (12, abandoned), (210, id_required));
 KEEL_VALUES(VmState, VmState::starting, (0, starting), (1, running), (2, paused), (3, stopped), (4, exited),
             (5, halted));
 KEEL_VALUES(ReplicaState, ReplicaState::unreachable, (0, current), (1, behind), (2, copying),
@@ -115,12 +115,12 @@ KEEL_FIELDS(PagesWanted, (1, vm), (2, space), (3, pages), (4, sums), (115, appli
 KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117, last));
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
-KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation), (150, forgets));
+KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));  // 150 was a count of forgets.
 KEEL_FIELDS(Submitted, (1, call), (2, answer));
 KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
 KEEL_FIELDS(Missing, (1, call), (2, tries));
-KEEL_FIELDS(Declined, (1, call), (150, generation), (151, forgets));
+KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
