@@ -118,6 +118,8 @@ paths:
     get:
       operationId: identifyVm
       summary: Get the id of the VM that has this name, which its clients may do too
+      parameters:
+        - {name: Keel-Client, in: header, description: Give this client's numbers too, schema: {type: string}}
       responses:
         "200":
           description: For the header Keel-Vm-Id
@@ -128,6 +130,7 @@ paths:
                 properties:
                   vm: {$ref: "#/components/schemas/Name"}
                   id: {type: string}
+                  time_ns: {type: integer, description: By this host's clock}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/requests:
     parameters: [{$ref: "#/components/parameters/vm"}]

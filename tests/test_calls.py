@@ -440,6 +440,16 @@ def test_vm_send_says_neither_done_nor_refused_of_what_may_have_run(shared_clust
     assert (failure(*send).code, failure(*send, number=time.time_ns()).code) == (NO_QUORUM, UNKNOWN)
 
 
+def test_vm_send_says_what_its_vm_waits_for(c):
+    c.create_vm("teller", hosts=["h1", "h2", "h3"])
+    c.send("teller", "settle first paid")
+    c.dev("pause", "bank")
+    unanswered = failure("--profile", c.profile, "vm", "send", "teller", "settle second paid")
+    assert unanswered.code == UNKNOWN and "went silent" not in unanswered.message
+    assert "teller is running on h1: output waits" in unanswered.message
+    c.dev("heal")
+
+
 def test_a_queued_request_that_is_abandoned_never_runs(shared_cluster):
     c = shared_cluster
     c.create_vm("busy", guest="napper")

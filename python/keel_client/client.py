@@ -11,7 +11,7 @@ from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import Invalid
 from keel_client.hosts import Hosts, Trail
-from keel_client.identity import FRESH_S, is_from_old_host
+from keel_client.identity import FRESH_S
 from keel_client.inbox import TIMEOUT_S, Inbox, as_bytes
 from keel_client.journal import Journal
 from keel_client.profile import FilePath, Profile
@@ -84,10 +84,9 @@ class Client:
             vm_id = known
         elif is_for_present_vm:
             answer = deliver(Message("GET", f"{vm}/id", b""))
-            if answer.status == 200:
-                vm_id = str(answer.json()["id"])
-            elif not is_from_old_host(answer):
+            if answer.status != 200:
                 return answer
+            vm_id = str(answer.json()["id"])
         # The cluster would choose again, and move the VM twice.
         moves_anywhere = method == "POST" and "to" not in parse_qs(query) and re.fullmatch(
             "/v1/vms/[^/]*/move/?", unquote(path))

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from urllib.parse import quote
 
 from keel_client.response import Response
 
@@ -31,11 +32,14 @@ class Message:
     target: str
     body: bytes
     vm_id: str | None = None  # No other VM of the target's name may run it.
+    client: str | None = None  # Whose numbers a question for the VM's id is about.
 
     def encode(self, address: str) -> bytes:
         head = f"{self.method} {self.target} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(self.body)}"
         if self.vm_id:
             head += f"\r\nKeel-Vm-Id: {self.vm_id}"
+        if self.client is not None:
+            head += f"\r\nKeel-Client: {quote(self.client, safe='')}"
         return b"%b\r\n\r\n%b" % (head.encode(), self.body)
 
 

@@ -43,8 +43,8 @@ class Hosts:
 class Trail:
     """What the requests to one VM tell each other."""
 
-    def __init__(self) -> None:
-        self.primary: str | None = None
+    def __init__(self, primary: str | None = None) -> None:
+        self.primary = primary
         self.heard_from = ""  # The last of `heard_at`.
         self.heard_at: dict[str, float] = {}
         self.scouted_at = 0.0

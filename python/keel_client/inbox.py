@@ -1,6 +1,7 @@
 """Numbers one client's requests to one VM, and sends each until it is answered."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import AsyncIterator
 from concurrent.futures import Future
@@ -19,6 +20,9 @@ from keel_client.response import VM_REPLACED, Response, considering
 from keel_client.worker import Worker
 
 TIMEOUT_S = 60.0
+CLOCK_TIMEOUT_S = 5.0
+LAST_NUMBER = 2**63 - 2**40  # SQLite's limit, less room to go on. A higher one was somebody's slip.
+LONGEST_LEAP = 2**32
 OUTRUN_POLL_S = 0.005
 FINAL_ERRORS = {error.__name__: error for error in (Abandoned, Conflict, TooOld)}
 
@@ -36,11 +40,11 @@ class Inbox:
         self._hosts = hosts
         vm_target = f"/v1/vms/{quote(vm, safe='')}"
         self._prefix = f"{vm_target}/inbox/{quote(client, safe='')}/"
-        self._identity = Identity(hosts, vm_target, patience)
         self._journal = journal
         self._patience = patience
         self._follow_primary = follow_primary
         self._trail = Trail()
+        self._identity = Identity(hosts, self._trail, vm_target, client, patience)
         self._room = asyncio.Semaphore(in_flight)
         self._door = asyncio.Lock()
         self._highest_answered = 0
@@ -67,10 +71,19 @@ class Inbox:
         return self._worker.run(read)
 
     def forget(self, *, older_than_s: float) -> None:
-        """Drops finished requests from the journal. Sending one of their keys again runs it again."""
+        """Drops finished requests from the journal. Sending one of their keys again runs it again.
+
+        The cluster's clock must agree that they are so old. While no host answers, nothing is dropped.
+        """
         async def drop() -> None:
-            if self._journal:
-                await self._journal.forget_below(time.time_ns() - int(older_than_s * 1e9))
+            if not self._journal:
+                return
+            asking = Delivery(self._hosts, Trail(), Message("GET", "/healthz", b""), self._patience)
+            try:
+                cluster_ns = (await asking.run(time.monotonic() + CLOCK_TIMEOUT_S)).json()["time_ns"]
+            except KeelError:
+                return
+            await self._journal.forget(int(older_than_s * 1e9), time.time_ns(), cluster_ns)
         self._worker.run(drop)
 
     def _unnumbered(self, body: bytes | str, key: str | None) -> Request:
@@ -151,13 +164,18 @@ class Inbox:
         response = await delivery.run(deadline)
         if response.status == HTTPStatus.OK and not sent_before:
             self._identity.confirm(request.vm_id)
-        if response.status != HTTPStatus.NOT_FOUND:
+        if response.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
             return response
         self._identity.doubt(request.vm_id)
+        # Then nothing has run it: another sender has taken the name's numbers past this one's.
+        if response.reason() == "only_try" and not response.in_doubt:
+            await self._identity.learn(deadline)
+            if self._identity.floor >= request.number:
+                raise Stale
         if b"is now another VM" in response.body:
             if response.in_doubt:
                 raise Abandoned(VM_REPLACED)
-            if await self._identity.learn(deadline, self._trail.primary) != request.vm_id:
+            if await self._identity.learn(deadline) != request.vm_id:
                 raise Stale
         return response
 
@@ -185,15 +203,25 @@ class Inbox:
             raise
 
     async def _number(self, request: Request, deadline: float) -> Request:
-        vm_id = await self._identity.learn(deadline, self._trail.primary)
+        vm_id = await self._identity.learn(deadline)
         while self._trail.any_outrun() and time.monotonic() < deadline:
             await asyncio.sleep(OUTRUN_POLL_S)
-        # The time, so that a process which remembers nothing does not meet its predecessor's replies.
-        self._last_number = max(self._last_number + 1, time.time_ns())
-        request = Request(self._last_number, request.body, request.key, vm_id)
+        request = Request(self._next_number(), request.body, request.key, vm_id)
         if self._journal:
-            await self._journal.begin(request)
+            await self._journal.begin(request, time.time_ns(), self._identity.cluster_time_ns())
         return request
+
+    def _next_number(self) -> int:
+        """The time, so that other senders of the name can follow; or more, if they have got ahead of it."""
+        floor, used, now = self._identity.floor, self._identity.last_number, time.time_ns()
+        if floor > LAST_NUMBER:
+            raise Invalid("this client's numbers have run out at the VM: use another name")
+        used = floor if used > LAST_NUMBER else used
+        if used > self._last_number and used >= now:
+            # A predecessor's last requests may still be on their way, under the very next numbers.
+            self._last_number = used + secrets.randbelow(LONGEST_LEAP)
+        self._last_number = max(self._last_number + 1, now)
+        return self._last_number
 
     @staticmethod
     def _about(request: Request, error: KeelError) -> KeelError:

@@ -28,6 +28,8 @@ SCHEMA = f"""
         number INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, body BLOB NOT NULL,
         reply BLOB, error TEXT, message TEXT);
 """
+# The last two say when a request was numbered, by this machine's clock and by the cluster's.
+LATER_COLUMNS = {"vm_id": "TEXT", "local_ns": "INTEGER", "cluster_ns": "INTEGER"}
 
 
 class Journal:
@@ -78,8 +80,10 @@ class Journal:
         # This takes in an earlier release's log. In this mode alone, a child's close touches no file.
         execute("PRAGMA journal_mode = TRUNCATE")
         # An earlier release names its columns, so it can still use the file.
-        if not execute("SELECT 1 FROM pragma_table_info('requests') WHERE name = 'vm_id'").fetchall():
-            execute("ALTER TABLE requests ADD COLUMN vm_id TEXT")
+        columns = {name for name, in execute("SELECT name FROM pragma_table_info('requests')")}
+        for name, kind in LATER_COLUMNS.items():
+            if name not in columns:
+                execute(f"ALTER TABLE requests ADD COLUMN {name} {kind}")
 
     def query(self, sql: str, *values: object) -> list[Any]:
         with self.guard.lock:
@@ -105,9 +109,10 @@ class Journal:
             "SELECT number, body, key, vm_id FROM requests WHERE reply IS NULL AND error IS NULL "
             "ORDER BY number")]
 
-    async def begin(self, request: Request) -> None:
-        self.query("REPLACE INTO requests (number, key, body, vm_id) VALUES (?, ?, ?, ?)",
-                   request.number, request.key, request.body, request.vm_id)
+    async def begin(self, request: Request, local_ns: int, cluster_ns: int | None) -> None:
+        self.query("REPLACE INTO requests (number, key, body, vm_id, local_ns, cluster_ns) "
+                   "VALUES (?, ?, ?, ?, ?, ?)",
+                   request.number, request.key, request.body, request.vm_id, local_ns, cluster_ns)
         await self.sync()
 
     async def withdraw(self, request: Request) -> None:
@@ -124,8 +129,16 @@ class Journal:
         if not self.lazy_commit:
             self.lazy_commit = asyncio.get_running_loop().call_later(LAZY_COMMIT_S, self.commit)
 
-    async def forget_below(self, number: int) -> None:
-        self.query("DELETE FROM requests WHERE number < ? AND coalesce(reply, error) IS NOT NULL", number)
+    async def forget(self, age_ns: int, local_ns: int, cluster_ns: int) -> None:
+        """Drops the finished requests that both clocks call so old, since either may be or have been wrong.
+
+        One that an earlier release left without its times is at least as old as this call.
+        """
+        self.query("UPDATE requests SET local_ns = coalesce(local_ns, ?), cluster_ns = ? "
+                   "WHERE cluster_ns IS NULL", local_ns, cluster_ns)
+        self.query("DELETE FROM requests WHERE local_ns <= ? AND cluster_ns <= ? "
+                   "AND coalesce(reply, error) IS NOT NULL",
+                   max(local_ns - age_ns, 0), max(cluster_ns - age_ns, 0))
         await self.sync()
 
     async def sync(self) -> None:

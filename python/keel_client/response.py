@@ -37,6 +37,13 @@ class Response:
     def json(self) -> Any:
         return json.loads(self.check().body)
 
+    def reason(self) -> str | None:
+        """What tells an error from others of its status, if anything."""
+        try:
+            return str(json.loads(self.body)["reason"])
+        except (ValueError, KeyError, TypeError):
+            return None
+
     def check(self) -> "Response":
         """Raises the error that the status stands for, if any."""
         if self.status >= 300:

@@ -1,7 +1,6 @@
 #include "cli/health.h"
 
 #include "cli/text.h"
-#include "cli/vm_inputs.h"
 #include "net/timer.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/submission.h"
@@ -9,13 +8,13 @@
 namespace keel::cli {
 
 std::optional<std::string> HealthCheck::ask(ApiClient& api) {
-  if (!unanswered_) unanswered_ = number_from_clock();
-  const Result<Reply> reply = api.identify(vm_, 2s).and_then([&](const Addressee& to) {
-    return api.submit(vm_, kCommonClient, *unanswered_, "", 2s, {{"method", "GET"}, {"path", path_}},
-                      {{kVmIdHeader, to.vm_id}});
+  const Result<Reply> reply = api.identify(vm_, kCommonClient, 2s).and_then([&](const Addressee& to) {
+    if (!number_) number_ = to.next_number();
+    return api.submit(vm_, kCommonClient, number_.value_or(UINT64_MAX), "", 2s,
+                      {{"method", "GET"}, {"path", path_}}, {{kVmIdHeader, to.vm_id}});
   });
-  if (reply || (reply.error().code != Errc::unknown && reply.error().code != Errc::unavailable))
-    unanswered_.reset();
+  unanswered_ = !reply && (reply.error().code == Errc::unknown || reply.error().code == Errc::unavailable);
+  if (!unanswered_) number_.reset();
   if (!reply) return fmt::format("its health path {} gets no reply: {}", path_, reply.error().message);
   const int status = http_guest::status_of(reply->body);
   if (status / 100 == 2) return std::nullopt;

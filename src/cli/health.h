@@ -11,13 +11,13 @@ class HealthCheck {
 
   // Nothing if the program answers with 2xx, and otherwise what it did instead. It waits only a moment.
   std::optional<std::string> ask(ApiClient& api);
-  bool is_unanswered() const { return unanswered_.has_value(); }
+  bool is_unanswered() const { return unanswered_; }
 
  private:
   std::string vm_;
   std::string path_;
-  std::optional<uint64_t>
-      unanswered_;  // Its number is used again, so that checks do not pile up in the inbox.
+  bool unanswered_ = false;
+  std::optional<uint64_t> number_;  // Used again until it is answered, so that checks do not pile up.
 };
 
 // For a VM as the API shows it. If it is running and has a health path, that must pass within this time.

@@ -12,11 +12,12 @@
 
 #include "cli/cli.h"
 #include "cli/text.h"
-#include "cli/vm_inputs.h"
+#include "cli/wait.h"
 #include "client/audit_header.h"
 #include "outlet/bank_json.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
 #include "protocol/wire/submission.h"
 
 namespace keel::cli {
@@ -55,20 +56,34 @@ HttpFields headers_for(const std::string& tag) {
   return headers;
 }
 
-Result<> add_vm_to_tag(ApiClient& api, Options& options) {
-  Result<Json> vm;
-  // A host that is cut from the others answers probes, and one without the lease store has few places for
-  // this.
+// A request waits in vain if its VM is halted or its bank is silent. An operator may see which.
+Error with_state_of_vm(ApiClient& api, const std::string& name, Error error) {
+  if (error.code != Errc::unknown && error.code != Errc::unavailable) return error;
+  const Result<Json> vm = api.get_vm(name);
+  // Every message contains an empty reason.
+  if (vm && error.message.find(vm->value("reason", "")) == std::string::npos)
+    error.message += "\n" + printable(describe_state(*vm));
+  return error;
+}
+
+// Ends the tag with the id of the VM that now has the name.
+Result<Addressee> address(ApiClient& api, Options& options) {
+  Result<Addressee> to;
+  // A host that is cut from the others answers probes, and then waits for a primary.
   for (const Duration timeout : {2s, 2s, 4s, 10s}) {
-    vm = api.call({.target = vm_target(options.vm) + "/id", .timeout = timeout}).and_then(body_json);
-    if (vm || vm.error().code == Errc::not_found || vm.error().code == Errc::forbidden) break;
-    if (vm.error().code == Errc::busy) std::this_thread::sleep_for(1s);
-    if (vm.error().code != Errc::unavailable) api.change_host();  // A silent one has been left already.
+    to = api.identify(options.vm, options.client, timeout);
+    if (to || (to.error().code != Errc::unavailable && to.error().code != Errc::unknown &&
+               to.error().code != Errc::busy))
+      break;
+    if (to.error().code == Errc::busy) std::this_thread::sleep_for(1s);
+    if (to.error().code != Errc::unavailable) api.change_host();  // A silent one has been left already.
   }
-  // A host before 0.4.0 has no such route.
-  if (!vm && vm.error().code != Errc::not_found) return pass_on(vm);
-  if (vm) options.tag += "." + word(vm->at("id"));
-  return {};
+  if (!to) {
+    return tl::unexpected(with_state_of_vm(
+        api, options.vm, reword(to.error(), "the request was not sent: {}", to.error().message).value()));
+  }
+  options.tag = options.tag.substr(0, options.tag.find('.')) + "." + to->vm_id;
+  return to;
 }
 
 std::string advice(const Options& options) {
@@ -83,36 +98,32 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
   Result<Reply> reply =
       api.submit(options.vm, options.client, options.number, body, 300s, options.parameters, headers);
   if (reply) return reply;
-  const auto& [code, message, reason] = reply.error();
+  const Error error = with_state_of_vm(api, options.vm, reply.error());
+  const auto& [code, message, reason] = error;
   if (code == Errc::abandoned)
     return fail(code, "{}\nIt will not run again, but its swaps may have been made", message);
   if (code == Errc::too_old) {
-    return fail(code, "{}\n`keel trace {} {} {}` shows any of its swaps that the VM still remembers", message,
-                options.vm, options.client, options.number);
+    return reword(error, "{}\n`keel trace {} {} {}` shows any of its swaps that the VM still remembers",
+                  message, options.vm, options.client, options.number);
   }
   if (code == Errc::unknown) return fail(code, "{}\n{}", message, advice(options));
-  return reply;
+  return tl::unexpected(error);
 }
 
-// For a tag from `add_vm_to_tag`. A host that is cut off may have given the id of a deleted VM.
+// A host that is cut off may have given the id of a deleted VM, or the name may have changed hands since.
 Result<Reply> submit_to_present_vm(ApiClient& api, Options& options, const std::string& body) {
-  constexpr std::string_view kOtherVm = "is now another VM, with id ";
-  Result<Reply> reply = submit(api, options, body);
-  if (reply || reply.error().code != Errc::not_found) return reply;
-  const size_t at = reply.error().message.find(kOtherVm);
-  if (at == std::string::npos) return reply;
-  options.tag =
-      options.tag.substr(0, options.tag.find('.')) + "." + reply.error().message.substr(at + kOtherVm.size());
-  return submit(api, options, body);
+  const auto attempt = [&] {
+    return address(api, options).and_then([&](const Addressee&) { return submit(api, options, body); });
+  };
+  Result<Reply> reply = attempt();
+  return !reply && reply.error().is(reason::kOtherVm) ? attempt() : reply;
 }
 
 // A number that the user gave may have been sent before.
 Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::string& body) {
   const bool is_repeat = !options.tag.empty();
-  const auto to_present_vm = [&] { return submit_to_present_vm(api, options, body); };
-  Result<Reply> reply = options.tag.find('.') == std::string::npos
-                            ? add_vm_to_tag(api, options).and_then(to_present_vm)
-                            : submit(api, options, body);
+  Result<Reply> reply = options.tag.find('.') == std::string::npos ? submit_to_present_vm(api, options, body)
+                                                                   : submit(api, options, body);
   if (reply) return reply;
   const auto& [code, message, reason] = reply.error();
   if (code == Errc::abandoned || code == Errc::too_old || code == Errc::unknown || code == Errc::conflict)
@@ -128,14 +139,26 @@ Result<Reply> submit_numbered(ApiClient& api, Options& options, const std::strin
 Result<Reply> submit_new(ApiClient& api, Options& options, const std::string& body) {
   std::random_device random;
   options.tag = fmt::format("{:08x}{:08x}", random(), random());
-  if (const Result<> added = add_vm_to_tag(api, options); !added) return pass_on(added);
+  Result<Reply> reply;
   for (uint64_t tries = 1;; ++tries) {
-    // In whole microseconds, and by growing steps in case the clock stands still.
-    options.number = std::max(number_from_clock(), options.number + 1000 * (1 + random() % (tries * tries)));
-    Result<Reply> reply = submit_to_present_vm(api, options, body);
-    // A host of 0.1.0 also says `conflict` of a request that ran and was abandoned.
-    if (reply || reply.error().message.find("has used number") == std::string::npos ||
-        reply.error().code != Errc::conflict)
+    const std::string last_tag = options.tag;
+    const Result<Addressee> to = address(api, options);
+    if (!to) return pass_on(to);
+    const std::optional<uint64_t> next = to->next_number();
+    if (!next) {
+      return fail(Errc::conflict, "the numbers of the client {} have run out: choose another with --client",
+                  options.client);
+    }
+    // Another try would end as the last has, unless the VM has said something new.
+    if (!reply && ((reply.error().is(reason::kOnlyTry) && to->floor < options.number) ||
+                   (reply.error().is(reason::kOtherVm) && options.tag == last_tag)))
+      return reply;
+    // By growing steps, so that commands which have met do not meet again.
+    options.number = std::max(*next, options.number) + 1000 * (random() % (tries * tries));
+    reply = submit(api, options, body);
+    // Each of these proves that the request has not run.
+    if (reply || !(reply.error().is(reason::kNumberUsed) || reply.error().is(reason::kOnlyTry) ||
+                   reply.error().is(reason::kOtherVm)))
       return reply;
   }
 }
@@ -242,8 +265,8 @@ void add_vm_inbox_commands(Cli& cli, CLI::App& vm) {
   sending.add_option("VM", options->vm)->required();
   sending.add_option("REQUEST", options->body, "Its text, or - for standard input")->required();
   sending.add_option("--client", options->client, "Who is asking")->capture_default_str();
-  CLI::Option* number = sending.add_option(
-      "--number", options->number, "A repeated number gets the first reply (default: from the clock)");
+  CLI::Option* number = sending.add_option("--number", options->number,
+                                           "A repeated number gets the first reply (default: a new one)");
   sending.add_option("--tag", options->tag, "For a repeat, as the first command's message gives it")
       ->needs(number);
   for (const auto& [flag, parameter, summary] :

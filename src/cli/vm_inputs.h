@@ -20,11 +20,6 @@ constexpr uint64_t default_disk_mib(size_t root_bytes) {
 inline Duration seconds(double count) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(count));
 }
-// The time in nanoseconds, as the Python client has it, so that the two can share a name. Whole microseconds
-// have few enough digits for a JSON reader that keeps numbers as doubles to print them back unchanged.
-inline uint64_t number_from_clock() {
-  return std::chrono::system_clock::now().time_since_epoch() / 1us * 1000;
-}
 // Takes "2048", "2048M" or "2GiB".
 Result<uint64_t> parse_mebibytes(const std::string& text);
 // A tar archive, or a folder as one, less those of its files that are to be left out.

@@ -10,6 +10,7 @@
 #include "net/tcp_health.h"
 #include "net/timer.h"
 #include "protocol/program/program.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -40,10 +41,13 @@ Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse r
   // To the deleter of one VM, that it is gone is success, whichever attempt did it.
   const bool deletes_vm = call.method == "DELETE" && call.target.find("?id=") != std::string::npos;
   if (checked || (deletes_vm && checked.error().code == Errc::not_found)) return checked;
-  if (is_failed_restart(checked.error()) || (kind == Kind::inbox && settles_number(checked.error().code)))
+  Error& error = checked.error();
+  if (error.is(reason::kOnlyTry)) error.reason.clear();
+  if (is_failed_restart(error) || (kind == Kind::inbox && settles_number(error.code)) ||
+      error.code == Errc::unknown)
     return checked;
-  return fail(Errc::unknown, "one host took the request and went silent, and then another said: {}",
-              checked.error().message);
+  return fail(Errc::unknown, "{}; but an earlier attempt has had no answer, and may have taken effect",
+              error.message);
 }
 
 // A host that is cut from the primary says `unknown`, or `paused` once a backup misses that primary too.
@@ -377,10 +381,24 @@ Result<Json> ApiClient::set_concurrency(std::string_view vm, uint32_t concurrenc
   return json("POST", fmt::format("{}/concurrency?concurrency={}", vm_target(vm), concurrency));
 }
 
-Result<Addressee> ApiClient::identify(std::string_view vm, Duration timeout) {
-  return call({.target = vm_target(vm) + "/id", .timeout = timeout})
+std::optional<uint64_t> Addressee::next_number() const {
+  constexpr uint64_t kLast = INT64_MAX;  // A higher one was a slip, and leaves too few to go on from.
+  if (floor > kLast) return std::nullopt;
+  const uint64_t used = last_number > kLast ? floor : last_number;
+  // Whole microseconds have few enough digits for a JSON reader that keeps numbers as doubles.
+  const uint64_t now = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  return std::max(now, used / 1000 + 1) * 1000;
+}
+
+Result<Addressee> ApiClient::identify(std::string_view vm, std::string_view client, Duration timeout) {
+  return call({.target = vm_target(vm) + "/id",
+               .headers = {{kClientHeader, std::string(client)}},
+               .timeout = timeout})
       .and_then(body_json)
-      .map([](const Json& answer) { return Addressee{answer.at("id")}; });
+      .map([](const Json& answer) {
+        return Addressee{answer.at("id"), answer.value("floor", uint64_t{0}),
+                         answer.value("last_number", uint64_t{0})};
+      });
 }
 
 Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, uint64_t number,

@@ -51,7 +51,13 @@ struct RestartOptions {
 };
 
 struct Addressee {
-  std::string vm_id;  // For kVmIdHeader.
+  std::string vm_id;   // For kVmIdHeader.
+  uint64_t floor = 0;  // This and the next are the client's, and 0 below the seventh level.
+  uint64_t last_number = 0;
+
+  // The time in nanoseconds, as the Python client has it, so that the two can share a name; or more, if the
+  // name's numbers are ahead of this clock. Nothing if they have run out.
+  std::optional<uint64_t> next_number() const;
 };
 
 struct Reply {
@@ -99,7 +105,7 @@ class ApiClient {
   Result<Json> grow_vm(std::string_view vm, std::optional<uint64_t> memory_mib,
                        std::optional<uint64_t> disk_mib);
   // For a sender that is about to number a request to this VM.
-  Result<Addressee> identify(std::string_view vm, Duration timeout);
+  Result<Addressee> identify(std::string_view vm, std::string_view client, Duration timeout);
   Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
@@ -131,6 +137,8 @@ inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";
 inline constexpr const char* kCursorHeader = "keel-cursor";
 // On a request to an inbox: tells it from another that has drawn the same number.
 inline constexpr const char* kTagHeader = "keel-tag";
+// On a question for a VM's id: the client whose numbers the answer should give too.
+inline constexpr const char* kClientHeader = "keel-client";
 // On an export. The last is also on a request to an inbox that is meant for that VM alone.
 inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
 inline constexpr const char* kGenerationHeader = "keel-generation";

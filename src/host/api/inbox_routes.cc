@@ -24,6 +24,15 @@ Result<> read_headers(const HttpFields& headers, Submission& submission) {
   return fail(Errc::invalid, "a VM's id is 16 hexadecimal digits");
 }
 
+Submission submission_by(const Exchange& exchange, const std::string& client) {
+  const Identity& caller = exchange.request().caller;
+  return {.vm = exchange.names().vm,
+          .client = client,
+          .owner = caller.holder(),
+          .serial = caller.serial,
+          .issued_ns = caller.issued_ns};
+}
+
 void submit(const Services& services, const Exchange& exchange) {
   const PathNames& names = exchange.names();
   const Result<uint64_t> number = parse_number(names.number, "a request's number");
@@ -41,10 +50,9 @@ void submit(const Services& services, const Exchange& exchange) {
   }
 
   const Time began = steady_now();
-  const Identity& caller = exchange.request().caller;
-  Submission submission{names.vm, names.client, *number, http_guest::wrap(request), caller.holder()};
-  submission.serial = caller.serial;
-  submission.issued_ns = caller.issued_ns;
+  Submission submission = submission_by(exchange, names.client);
+  submission.number = *number;
+  submission.body = http_guest::wrap(request);
   if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
     return exchange.refuse(read.error());
   const auto reply = [&services, exchange, began](Result<Answer> answer) {
@@ -63,10 +71,34 @@ void submit(const Services& services, const Exchange& exchange) {
   services.node.submit(std::move(submission), reply, exchange.request().caller_has_left);
 }
 
-void identify(const Services& services, const Exchange& exchange) {
-  const auto reply = [](const Exchange& to, VmId id) {
-    to.reply({{"vm", to.names().vm}, {"id", to_hex(id.value)}});
+Json identity_json(const Exchange& exchange, VmId id) {
+  return {{"vm", exchange.names().vm}, {"id", to_hex(id.value)}, {"time_ns", wall_clock_ns()}};
+}
+
+// It goes the way of a request, so it is answered whenever one would be.
+void give_numbering(const Services& services, const Exchange& exchange, const std::string& client) {
+  Submission question = submission_by(exchange, client);
+  if (const Result<> read = read_headers(exchange.request().headers, question); !read)
+    return exchange.refuse(read.error());
+  const auto reply = [exchange](Result<Answer> answer) {
+    if (!answer) return exchange.refuse(answer.error());
+    const Result<Numbering> numbering = decode_numbering(std::move(answer->reply));
+    if (!numbering) return exchange.refuse(numbering.error());
+    Json identity = identity_json(exchange, numbering->vm);
+    identity["floor"] = numbering->floor.value_or(0);
+    identity["last_number"] = numbering->last_number.value_or(0);
+    exchange.reply(identity);
   };
+  services.node.submit(std::move(question), reply, exchange.request().caller_has_left);
+}
+
+void identify(const Services& services, const Exchange& exchange) {
+  // A primary of 0.4.0 would take the question for a request.
+  const HttpFields& headers = exchange.request().headers;
+  if (const auto client = headers.find(kClientHeader);
+      client != headers.end() && services.node.level() >= kSeventhLevel)
+    return give_numbering(services, exchange, client->second);
+  const auto reply = [](const Exchange& to, VmId id) { to.reply(identity_json(to, id)); };
   // Its primary need not wait for the lease store.
   for (const VmStatus& held : services.node.report(exchange.names().vm).vms) {
     if (held.state == VmState::running) return reply(exchange, held.id);

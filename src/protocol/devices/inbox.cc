@@ -24,6 +24,10 @@ std::string common_entry(std::string_view owner) {
   return fmt::format("{}{}{}", kCommonClient, kBeforeOwner, owner);
 }
 
+std::string entry_of(const Submission& submission) {
+  return submission.client == kCommonClient ? common_entry(submission.owner) : submission.client;
+}
+
 std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(kBeforeOwner)); }
 
 tl::unexpected<Error> reused(const RequestKey& key) {
@@ -74,6 +78,31 @@ Floor Inbox::floor_of(const std::string& entry, const std::string& owner) const 
                    inbox_notes::forgotten_floor(journal_.state(), name_in(entry))});
 }
 
+Result<> Inbox::check_owner(const std::string& entry, const std::string& owner) const {
+  const ClientTable::Client* client = clients().find(entry);
+  if (client == nullptr || client->owner.empty() || client->owner == owner) return {};
+  return fail(Errc::forbidden, "the client name {} belongs to another certificate's holder", name_in(entry));
+}
+
+Result<Numbering> Inbox::numbering(const Submission& question) const {
+  const std::string entry = entry_of(question);
+  if (const Result<> own = check_owner(entry, question.owner); !own) return pass_on(own);
+  Numbering numbering{.floor = floor_of(entry, question.owner)};
+  Floor last;
+  // The two differ for the common name, whose entry of an older release binds every owner.
+  for (const std::string& name : {entry, question.client}) {
+    if (const ClientTable::Client* client = clients().find(name)) {
+      numbering.floor = std::max(numbering.floor, client->floor);
+      last = std::max(last, client->last_number);
+    }
+  }
+  if (const auto after = open_.upper_bound({entry, UINT64_MAX});
+      after != open_.begin() && std::prev(after)->first.client == entry)
+    last = std::max(last, Floor(std::prev(after)->first.number));
+  numbering.last_number = std::max(last, numbering.floor);
+  return numbering;
+}
+
 bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
   if (tag.empty() || !knows(key)) return false;
   const std::string first = inbox_notes::tag_of(journal_.state(), key);
@@ -84,11 +113,8 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
                                           const std::string& closed) {
   const RequestKey key = key_of(submission);
   const std::string& owner = submission.owner;
-  if (const auto* client = clients().find(key.client);
-      client != nullptr && !client->owner.empty() && client->owner != owner) {
-    answer(std::move(done),
-           fail(Errc::forbidden, "the client name {} belongs to another certificate's holder",
-                submission.client));
+  if (const Result<> own = check_owner(key.client, owner); !own) {
+    answer(std::move(done), pass_on(own));
     return std::nullopt;
   }
   if (has_other_tag(key, submission.tag)) {
@@ -104,6 +130,7 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     claim(key.client, owner);
   }
   if (auto known = verdict(key, digest, owner)) {
+    if (!*known && known->error().code == Errc::too_old) known->error().reason = reason::kOnlyTry.name;
     answer(std::move(done), std::move(*known));
     return std::nullopt;
   }

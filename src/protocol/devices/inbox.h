@@ -57,7 +57,8 @@ class Inbox {
   std::vector<OpenRequest> list_open() const;  // The oldest first.
 
   bool knows(const Submission& submission) const { return knows(key_of(submission)); }
-  Fate fate(const Submission& submission) const;  // Its body does not matter.
+  Result<Numbering> numbering(const Submission& question) const;  // Without the VM's id.
+  Fate fate(const Submission& submission) const;                  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
   Result<> assign_client(const std::string& client, const std::string& owner);
   Result<> remove_client(const std::string& client);  // Its replies and owner. Its numbers stay used.
@@ -102,6 +103,7 @@ class Inbox {
   RequestKey key_of(const Submission& submission) const;
   bool knows(const RequestKey& key) const { return open_.contains(key) || replies().find(key) != nullptr; }
   Floor floor_of(const std::string& entry, const std::string& owner) const;
+  Result<> check_owner(const std::string& entry, const std::string& owner) const;
   bool has_other_tag(const RequestKey& key, const std::string& tag) const;
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,

@@ -156,6 +156,15 @@ std::string Primary::why_closed() const {
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (!submission.is_request()) {
+    auto answer = inbox_.numbering(submission).map([&](Numbering numbering) {
+      numbering.vm = local_.meta().vm;
+      return encode_numbering(numbering);
+    });
+    // Numbers that are not committed yet only make the sender begin higher, so it need not wait for those.
+    return answer && leased() ? done(std::move(answer))
+                              : after_commit([done = std::move(done), answer] { done(answer); });
+  }
   if (const Result<> named = check_names_its_vm(submission, group_.record()); !named)
     return after_commit([done = std::move(done), named] { done(pass_on(named)); });
   // A copy knows its original's requests up to the export, once its import has ended.

@@ -12,6 +12,8 @@ namespace keel::reason {
 // Names and requests.
 inline constexpr Reason kOtherVm{"other_vm"};        // The name now belongs to a VM with another id.
 inline constexpr Reason kNumberUsed{"number_used"};  // Another request has that inbox number.
+// With too_old: no host has repeated this attempt, so it is not what ran the request, if anything did.
+inline constexpr Reason kOnlyTry{"only_try"};
 inline constexpr Reason kDeletedMeanwhile{"deleted_meanwhile"};  // A delete has overtaken this create.
 
 // Forced recovery.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "base/time.h"
 
 namespace keel {
@@ -19,7 +20,7 @@ inline constexpr std::string_view kCommonClient = "keel";
 struct Submission {
   std::string vm;
   std::string client;
-  uint64_t number = 0;
+  uint64_t number = 0;  // 0 asks for the client's Numbering, from the seventh level on, and runs nothing.
   std::string body;
   std::string owner;  // From the certificate that the client showed to the first host.
   VmId vm_id;         // If given, no other VM of that name runs it.
@@ -27,7 +28,19 @@ struct Submission {
   // Of that certificate, so that the primary can tell whether it is revoked. An older host gives neither.
   std::string serial;
   int64_t issued_ns = 0;
+
+  bool is_request() const { return number != 0; }
 };
+
+// What a sender must know to number a new request. Its own clock may be behind an earlier sender's.
+struct Numbering {
+  VmId vm;
+  std::optional<uint64_t> floor;
+  std::optional<uint64_t> last_number;  // The highest that the VM knows of under the name.
+};
+
+std::string encode_numbering(const Numbering& numbering);
+Result<Numbering> decode_numbering(std::string bytes);
 
 // A swap that the guest made for a request, as far as Keel can tell.
 struct TiedSwap {
