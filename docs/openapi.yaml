@@ -22,6 +22,7 @@ paths:
         - {name: path, in: query, description: For a VM with an HTTP port, schema: {type: string, default: /}}
         - {name: content_type, in: query, description: For a VM with an HTTP port, schema: {type: string}}
         - {name: Keel-Vm-Id, in: header, description: No other VM of that name runs it. Required if the name has had an earlier VM, schema: {type: string}}
+        - {name: Keel-Awaits, in: header, description: The numbers whose replies the sender awaits, schema: {type: string}}
         - {name: Keel-Tag, in: header, description: The same number with another tag is a conflict, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses:
@@ -120,6 +121,7 @@ paths:
       summary: Get the id of the VM that has this name, which its clients may do too
       parameters:
         - {name: Keel-Client, in: header, description: Give this client's numbers too, schema: {type: string}}
+        - {name: Keel-Awaits, in: header, description: As on a request, schema: {type: string}}
       responses:
         "200":
           description: For the header Keel-Vm-Id

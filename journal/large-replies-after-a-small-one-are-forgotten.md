@@ -1,6 +1,6 @@
 # Large replies that follow a small one are forgotten at a failover
 
-Found by the tester `java`, a model. Case: `large-replies-from-a-slower-service`, with `kill warm count=64 at=0`. This is still open.
+Found by the tester `java`, a model. Case: `large-replies-from-a-slower-service`, with `kill warm count=64 at=0`. [Awaited replies](awaited-replies.md) ended it.
 
 **How it shows.** A Python inbox gets one small reply, and then submits 64 payments with receipts of 1 MB. The primary is killed. 27 end in `TooOld`: some were paid, and some never ran.
 
@@ -16,4 +16,4 @@ Found by the tester `java`, a model. Case: `large-replies-from-a-slower-service`
 
 A whole fix needs clients to acknowledge replies, and the guest's reply to wait while unacknowledged ones fill the room.
 
-**Test.** `test_large_replies_that_follow_a_small_one_outlive_a_failover` is expected to fail.
+**Test.** `test_large_replies_that_follow_a_small_one_outlive_a_failover`.

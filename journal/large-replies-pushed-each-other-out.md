@@ -1,5 +1,7 @@
 # Large replies pushed each other out
 
+The fix below is that of 0.4.0. [Awaited replies](awaited-replies.md) have replaced it.
+
 Found by the tester `replies`, a model. Case: `python-client-ends-in-too-old-with-no-fault`.
 
 ## How it showed

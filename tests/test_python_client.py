@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -21,7 +21,6 @@ import keel_client
 from harness import BUILD, CommandFailed, keel, wait_for
 from keel_client import (Busy, Client, Conflict, Forbidden, Invalid, JournalError, NotFound, OutcomeUnknown,
                          Profile, TooLarge, TooOld, Unavailable)
-from open_bugs import open_bug
 
 
 def settled_at_bank(cluster):
@@ -215,9 +214,7 @@ def test_a_streamed_answer_arrives_whole(teller):
 
 SILENCE, HANG_UP, SLOW_REFUSAL, SLOW_REPLY = "silence", "hang up", "slow refusal", "slow reply"
 NEW_VM, FAILED_RESTART = "vm is now another VM, with id 01", "the VM keeps its old program: it crashed"
-LET_IN = b"a request that is outside the script"
-LET_IN_HUGE = b"one whose reply has a megabyte"
-LET_IN_LARGE, LARGE_REPLY = b"another such request", b"x" * 16_000
+ONLY_TRY = "too old, and a try that no host has repeated"
 
 
 @pytest.fixture
@@ -229,17 +226,13 @@ def given_up():
 @pytest.fixture
 def scripted(given_up, teller):
     """scripted(504, 200) gives a client of a host that answers so, and the paths that it was asked."""
-    answers, asked = [], []
+    answers, asked, floor = [], [], [0]
 
     class Host(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_PUT(self):
-            request = self.rfile.read(int(self.headers["Content-Length"]))
-            replies = {LET_IN: b"", LET_IN_LARGE: LARGE_REPLY, LET_IN_HUGE: bytes(1_000_000)}
-            if (reply := replies.get(request)) is not None:
-                head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(reply)
-                return self.wfile.write(head + reply)
+            self.rfile.read(int(self.headers["Content-Length"]))
             asked.append(self.path)
             answer = answers.pop(0) if answers[1:] else answers[0]
             if answer in (SILENCE, HANG_UP):
@@ -254,15 +247,18 @@ def scripted(given_up, teller):
                 time.sleep(2)
                 answer = 200
             message = answer if isinstance(answer, str) else "as scripted"
-            body = json.dumps({"message": message, "abandoned": 0}).encode()
-            answer = {NEW_VM: 404 if self.headers["Keel-Vm-Id"] else 200, FAILED_RESTART: 409}.get(
-                answer, answer)
+            reason = {"reason": "only_try"} if answer == ONLY_TRY else {}
+            floor[0] = int(self.path.rpartition("/")[2]) if reason else floor[0]
+            body = json.dumps({"message": message, "abandoned": 0} | reason).encode()
+            statuses = {NEW_VM: 404 if self.headers["Keel-Vm-Id"] else 200, FAILED_RESTART: 409, ONLY_TRY: 410}
+            answer = statuses.get(answer, answer)
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
         do_POST = do_DELETE = do_PUT
 
         def do_GET(self):
-            self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\n{"id":"00c0ffee00c0ffee"}')
+            body = json.dumps({"id": "00c0ffee00c0ffee", "floor": floor[0], "last_number": floor[0]}).encode()
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
 
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*(teller.directory / "servers/h1" / name for name in ("certificate.pem", "key.pem")))
@@ -295,17 +291,12 @@ def test_a_refusal_is_reported_only_if_no_attempt_can_have_run(scripted, script,
 
 
 @pytest.mark.parametrize("first_answer, numbers", [(429, 2), (HANG_UP, 1)])
-def test_an_overtaken_request_takes_a_new_number_only_if_no_host_can_have_taken_it(scripted, first_answer,
-                                                                                   numbers):
-    client, asked = scripted(first_answer, 429)
-    inbox = client.inbox("vm", "a", patience=10)
-    waiting = inbox.submit("x")
-    wait_for(lambda: len(asked) >= 3, "retries")
-    assert len(set(asked)) == 1
-    inbox.send(LET_IN)
-    enough = len(asked) + 3
-    wait_for(lambda: len(asked) >= enough, "more retries")
-    assert len(set(asked)) == numbers and asked == sorted(asked) and not waiting.done()
+def test_a_request_that_is_too_old_takes_a_new_number_only_if_no_host_can_have_taken_it(
+        scripted, first_answer, numbers):
+    client, asked = scripted(first_answer, ONLY_TRY, 200)
+    with pytest.raises(TooOld) if numbers == 1 else nullcontext():
+        client.inbox("vm", "a", patience=10).send("x")
+    assert len(set(asked)) == numbers
 
 
 def test_a_request_from_the_journal_is_in_doubt_and_its_end_is_remembered(scripted, tmp_path):
@@ -338,22 +329,6 @@ def test_requests_whose_connections_died_silently_do_not_queue_to_be_repeated(sc
     assert all(future.result() for future in [inbox.submit("x", timeout=10) for _ in range(60)])
 
 
-def test_later_requests_do_not_outrun_one_whose_connection_died(scripted):
-    """The VM would forget enough replies to refuse its number, long before the patience is over."""
-    client, asked = scripted(SILENCE, 200)
-    inbox = client.inbox("vm", "a", patience=100)
-    stuck = inbox.submit("x")
-    wait_for(lambda: asked, "the request")
-    for _ in range(4 * 2**20 // len(LARGE_REPLY)):
-        inbox.send(LET_IN_LARGE)
-    assert len(asked) == 2 and stuck.result()
-
-
-def test_a_repeat_that_is_too_old_does_not_beat_the_attempt_that_carries_the_reply(scripted):
-    client, _ = scripted(SLOW_REPLY, 410)
-    assert b"as scripted" in client.inbox("vm", "a", patience=0.5).send("x", timeout=10)
-
-
 @pytest.mark.parametrize("script, target, waits", [
     ([SILENCE, 200], "/v1/vms/vm", True), ([503, 200], "/v1/vms/vm", False),
     ([SILENCE, 200], "/v1/vms/vm/inbox/a/1", False)], ids=str)
@@ -365,58 +340,15 @@ def test_a_call_returns_only_once_no_other_host_can_make_its_change(scripted, sc
 
 
 def test_an_answered_request_leaves_no_attempt_open_at_a_silent_host(scripted, given_up):
-    """That host would run it again if it woke after the client had been forgotten."""
     client, _ = scripted(SILENCE, 200)
     client.inbox("vm", "a", patience=0.3).send("x")
     wait_for(lambda: given_up, "the first attempt's end", timeout=0.8)
 
 
-def test_few_requests_are_in_flight_when_their_replies_are_large(scripted):
-    client, asked = scripted(SILENCE)
-    inbox = client.inbox("vm", "a", patience=100)
-    inbox.send(LET_IN_HUGE)
-    for future in [inbox.submit("x", timeout=2) for _ in range(64)]:
-        future.exception()
-    assert 4 <= len(asked) <= 16
-
-
-RECEIPTS = """
-#include <keel/guest.h>
-static struct keel_event e;
-static char receipt[1000000];
-static uint64_t tickets[128];
-int main(void) {
-  for (;;) {
-    if (keel_wait(&e, KEEL_FOREVER) <= 0) continue;
-    if (e.type != KEEL_REQUEST) keel_reply(tickets[e.number % 128], receipt, sizeof receipt);
-    else if (e.size == 0) keel_reply(e.ticket, "ok", 2);
-    else tickets[keel_swap(e.data, e.size, 0, 0, e.data, e.size) % 128] = e.ticket;
-  }
-}
-"""
-
-
-@open_bug("large-replies-from-a-slower-service")
-def test_large_replies_that_follow_a_small_one_outlive_a_failover(start_cluster, tmp_path):
-    subprocess.run(["cc", "-static", "-I", Path(__file__).parent.parent / "include", "-xc", "-", "-o",
-                    tmp_path / "receipts"], input=RECEIPTS, text=True, check=True)
-    cluster = start_cluster(stand_ins=True)
-    cluster.keel("vm", "create", "till", "--program", tmp_path / "receipts")
-    primary = cluster.wait_until_protected("till")["primary"]
-    with Client(cluster.profile) as client:
-        inbox = client.inbox("till", "a")
-        inbox.send("")
-        sent = [inbox.submit(str(number)) for number in range(64)]
-        sent[0].exception()
-        cluster.dev("kill", primary)
-        assert [error for future in sent if (error := future.exception())] == []
-
-
-def test_the_timeout_counts_behind_requests_that_wait_for_large_replies(scripted):
+def test_the_timeout_counts_behind_the_requests_in_flight(scripted):
     client, _ = scripted(SILENCE)
-    inbox = client.inbox("vm", "a", patience=100)
-    inbox.send(LET_IN_HUGE)
-    ahead = [inbox.submit("x", timeout=100) for _ in range(60)]  # Two are let in each second.
+    inbox = client.inbox("vm", "a", patience=100, in_flight=4)
+    ahead = [inbox.submit("x", timeout=100) for _ in range(60)]
     with pytest.raises(Unavailable):
         inbox.submit("x", timeout=0.2).result(timeout=15)
     assert not any(future.done() for future in ahead)

@@ -33,6 +33,7 @@ class Message:
     body: bytes
     vm_id: str | None = None  # No other VM of the target's name may run it.
     client: str | None = None  # Whose numbers a question for the VM's id is about.
+    awaits: Callable[[], str] | None = None  # Gives the header anew for each attempt.
 
     def encode(self, address: str) -> bytes:
         head = f"{self.method} {self.target} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(self.body)}"
@@ -40,6 +41,8 @@ class Message:
             head += f"\r\nKeel-Vm-Id: {self.vm_id}"
         if self.client is not None:
             head += f"\r\nKeel-Client: {quote(self.client, safe='')}"
+        if self.awaits:
+            head += f"\r\nKeel-Awaits: {self.awaits()}"
         return b"%b\r\n\r\n%b" % (head.encode(), self.body)
 
 
@@ -47,10 +50,6 @@ class Message:
 class Attempt:
     address: str
     sent: bool = False
-
-
-class Stale(Exception):
-    """The message was no longer wanted by the time that it had a connection."""
 
 
 async def read_response(reader: asyncio.StreamReader) -> Response:
@@ -83,18 +82,15 @@ class Connections:
         self.idle: defaultdict[str, list[Connection]] = defaultdict(list)
         self.handshakes = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_HANDSHAKES))
 
-    async def ask(self, attempt: Attempt, message: Message,
-                  stale: Callable[[], bool]) -> Response | Exception:
+    async def ask(self, attempt: Attempt, message: Message) -> Response | Exception:
         """Returns a failure, so that an attempt which nobody awaits any more leaves no warning."""
         writer = None
         try:
             reader, writer = self.reuse(attempt.address) or await self.connect(attempt.address)
-            result: Response | Stale = Stale()
-            if not stale():
-                attempt.sent = True
-                writer.write(message.encode(attempt.address))
-                result = await read_response(reader)
-            if isinstance(result, Stale) or result.header("connection") != "close":
+            attempt.sent = True
+            writer.write(message.encode(attempt.address))
+            result = await read_response(reader)
+            if result.header("connection") != "close":
                 self.idle[attempt.address].append((reader, writer))
                 writer = None
             return result

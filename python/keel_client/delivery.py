@@ -12,9 +12,9 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
-from keel_client.connections import Attempt, Message, Stale
+from keel_client.connections import Attempt, Message
 from keel_client.errors import Forbidden, KeelError, Unavailable
 from keel_client.hosts import Hosts, Trail
 from keel_client.response import Response, considering
@@ -24,9 +24,7 @@ MOST_OPEN = 3
 QUICK_SCOUTS = 5  # Once this many have met silence, it is probably the guest that is slow.
 SLOW_FACTOR = 4
 LONGEST_BACKOFF_S = 0.2
-OUTRUN_PATIENCE_S = 0.1  # New requests wait meanwhile.
-GONE, BUSY, UNAVAILABLE, UNKNOWN = 410, 429, 503, 504
-GONE_PATIENCE_S = 5
+BUSY, UNAVAILABLE, UNKNOWN = 429, 503, 504
 
 
 def backoff(failures: int) -> float:
@@ -41,21 +39,17 @@ def is_distrust(failure: Exception) -> bool:
 class Delivery:
     """`in_doubt` is whether an attempt that is no longer open may have taken effect.
 
-    A VM stops taking a number some time after it has answered a later one. So while no attempt can have been
-    taken, a message with `overtaken` is not sent once that is true, and `run` raises Stale.
-
-    An attempt that lost the race is reset, since a host that wakes would carry it out after whatever its
-    caller has done since.
+    An attempt that lost the race is reset, since a host that wakes would carry a change out after whatever
+    its caller has done since.
     """
 
     def __init__(self, hosts: Hosts, trail: Trail, message: Message, patience: float,
-                 in_doubt: bool = False, overtaken: Callable[[], bool] = bool) -> None:
+                 in_doubt: bool = False) -> None:
         self.hosts = hosts
         self.trail = trail
         self.message = message
         self.patience = patience
         self.in_doubt = in_doubt
-        self.overtaken = overtaken
         self.open: dict[asyncio.Future[Response | Exception], Attempt] = {}
         self.started_at = time.monotonic()
         self.asked_at = 0.0
@@ -69,16 +63,11 @@ class Delivery:
         """The first answer that is final. Without `even_in_doubt`, only a sure failure is repeated."""
         try:
             while (now := time.monotonic()) < deadline:
-                look_at = min(self.ask_if_due(now), now + OUTRUN_PATIENCE_S, deadline)
+                look_at = min(self.ask_if_due(now), deadline)
                 for attempt, result in await self.results(look_at - now):
-                    if isinstance(result, Stale):
-                        if self.stale():
-                            raise result
-                        self.retry_at = 0
-                        continue
                     if isinstance(result, Response) and not (
                             repeat and result.status in (BUSY, UNAVAILABLE, UNKNOWN)):
-                        return self.accept(*await self.best_of(attempt, result, deadline))
+                        return self.accept(attempt, result)
                     self.retry_at = time.monotonic() + self.note_failure(attempt, result)
                     # An attempt that the deadline cuts off would turn a sure refusal into a doubt.
                     refused = isinstance(result, Response) and result.status == BUSY and not self.doubt()
@@ -91,28 +80,14 @@ class Delivery:
                 self.hosts.suspect(address)
             raise considering(self.doubt(), self.problem or Unavailable("no host answered in time"))
         finally:
-            self.trail.asked.pop(self, None)
             for asking in self.open:
                 asking.cancel()
-
-    async def best_of(self, attempt: Attempt, response: Response,
-                      deadline: float) -> tuple[Attempt, Response]:
-        """The VM may forget a large reply while an earlier attempt is still carrying it."""
-        deadline = min(deadline, time.monotonic() + GONE_PATIENCE_S)
-        while response.status == GONE and self.open and (now := time.monotonic()) < deadline:
-            for other, result in await self.results(deadline - now):
-                if isinstance(result, Response) and result.status == 200:
-                    return other, result
-        return attempt, response
 
     def asked(self) -> list[str]:
         return [attempt.address for attempt in self.open.values()]
 
     def doubt(self) -> bool:
         return self.message.method != "GET" and (self.in_doubt or any(a.sent for a in self.open.values()))
-
-    def stale(self) -> bool:
-        return self.overtaken() and not self.doubt()
 
     def ask_if_due(self, now: float) -> float:
         """Returns when to look again."""
@@ -122,8 +97,6 @@ class Delivery:
             self.ask(self.hosts.best(primary, asked), now)
         elif not asked:
             return self.retry_at
-        elif trail.is_outrun(self) and now >= self.asked_at + OUTRUN_PATIENCE_S:
-            self.ask(primary or trail.heard_from, now)
         elif now < (due := self.silent_at(asked)):
             return min(due, self.retry_at)
         elif trail.heard_at.get(trail.heard_from, 0) > self.asked_at and (
@@ -159,10 +132,9 @@ class Delivery:
             self.in_doubt |= newest.sent
             replaced.cancel()
         attempt = Attempt(address)
-        asking = self.hosts.connections.ask(attempt, self.message, self.stale)
+        asking = self.hosts.connections.ask(attempt, self.message)
         self.open[asyncio.create_task(asking)] = attempt
         self.asked_at, self.retry_at = now, math.inf
-        self.trail.note_asking(self)
 
     async def results(self, timeout: float) -> Iterator[tuple[Attempt, Response | Exception]]:
         """Lazily, so that one which the caller does not reach still counts as open."""
@@ -175,7 +147,6 @@ class Delivery:
         self.hosts.trust(attempt.address)
         if response.status == 200:
             self.trail.hear(attempt.address)
-            self.trail.count_reply(len(response.body))
         response.in_doubt = self.doubt()
         return response
 

@@ -5,11 +5,12 @@ import secrets
 import time
 from collections.abc import AsyncIterator
 from concurrent.futures import Future
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from http import HTTPStatus
 from urllib.parse import quote
 
-from keel_client.connections import Message, Stale
+from keel_client.awaited import Awaited
+from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import (Abandoned, Conflict, Invalid, KeelError, OutcomeUnknown, Refused, Request,
                                 TooOld, Unavailable)
@@ -23,7 +24,6 @@ TIMEOUT_S = 60.0
 CLOCK_TIMEOUT_S = 5.0
 LAST_NUMBER = 2**63 - 2**40  # SQLite's limit, less room to go on. A higher one was somebody's slip.
 LONGEST_LEAP = 2**32
-OUTRUN_POLL_S = 0.005
 FINAL_ERRORS = {error.__name__: error for error in (Abandoned, Conflict, TooOld)}
 
 
@@ -45,9 +45,8 @@ class Inbox:
         self._follow_primary = follow_primary
         self._trail = Trail()
         self._identity = Identity(hosts, self._trail, vm_target, client, patience)
+        self._awaited = Awaited(hosts, self._trail, self._identity.question, patience)
         self._room = asyncio.Semaphore(in_flight)
-        self._door = asyncio.Lock()
-        self._highest_answered = 0
         self._keys_in_flight: dict[str, asyncio.Event] = {}
         self._last_number = journal.last_number() if journal else 0
 
@@ -137,8 +136,7 @@ class Inbox:
                 response = None
                 while response is None:
                     request = request if sent_before else await self._number(request, deadline)
-                    with suppress(Stale):
-                        response = await self._deliver(request, sent_before, deadline)
+                    response = await self._deliver(request, sent_before, deadline)
             reply = response.check().body
         except asyncio.CancelledError:
             raise self._about(request, OutcomeUnknown("the client was closed first")) from None
@@ -148,20 +146,23 @@ class Inbox:
             elif self._journal and isinstance(error, Conflict | TooOld):
                 self._journal.finish(request, error)
             raise self._about(request, error)
-        if not sent_before:
-            self._highest_answered = max(self._highest_answered, request.number)
         if self._follow_primary:
             self._trail.primary = response.header("keel-primary-address")
         if self._journal:
             self._journal.finish(request, reply)
         return reply
 
-    async def _deliver(self, request: Request, sent_before: bool, deadline: float) -> Response:
-        """Raises Stale if it has not run, and needs a new number."""
-        message = Message("PUT", f"{self._prefix}{request.number}", request.body, request.vm_id)
-        delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before,
-                            overtaken=lambda: request.number < self._highest_answered)
-        response = await delivery.run(deadline)
+    async def _deliver(self, request: Request, sent_before: bool, deadline: float) -> Response | None:
+        """None if it has not run, and needs a new number."""
+        message = Message("PUT", f"{self._prefix}{request.number}", request.body, request.vm_id,
+                          awaits=self._awaited.header)
+        response = None
+        self._awaited.add(request.number)
+        try:
+            delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before)
+            response = await delivery.run(deadline)
+        finally:
+            self._awaited.remove(request.number, len(response.body) if response else 0)
         if response.status == HTTPStatus.OK and not sent_before:
             self._identity.confirm(request.vm_id)
         if response.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
@@ -171,41 +172,28 @@ class Inbox:
         if response.reason() == "only_try" and not response.in_doubt:
             await self._identity.learn(deadline)
             if self._identity.floor >= request.number:
-                raise Stale
+                return None
         if b"is now another VM" in response.body:
             if response.in_doubt:
                 raise Abandoned(VM_REPLACED)
             if await self._identity.learn(deadline) != request.vm_id:
-                raise Stale
+                return None
         return response
 
     @asynccontextmanager
     async def _turn(self, deadline: float, sent_before: bool) -> AsyncIterator[None]:
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                await self._enter()
+                await self._room.acquire()
         except TimeoutError:
             raise considering(sent_before, Unavailable("earlier requests took until the timeout")) from None
         try:
             yield
         finally:
-            self._trail.awaited -= 1
             self._room.release()
-
-    async def _enter(self) -> None:
-        await self._room.acquire()
-        try:
-            async with self._door:  # So that requests keep their order.
-                while not self._trail.let_in():
-                    await asyncio.sleep(OUTRUN_POLL_S)
-        except asyncio.CancelledError:
-            self._room.release()
-            raise
 
     async def _number(self, request: Request, deadline: float) -> Request:
         vm_id = await self._identity.learn(deadline)
-        while self._trail.any_outrun() and time.monotonic() < deadline:
-            await asyncio.sleep(OUTRUN_POLL_S)
         request = Request(self._next_number(), request.body, request.key, vm_id)
         if self._journal:
             await self._journal.begin(request, time.time_ns(), self._identity.cluster_time_ns())

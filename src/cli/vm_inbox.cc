@@ -95,8 +95,17 @@ Result<Reply> submit(ApiClient& api, const Options& options, const std::string& 
   say_if_interrupted(fmt::format("keel: interrupted. {}\n", advice(options)));
   HttpFields headers = headers_for(options.tag);
   headers[kAuditHeader] = "true";
+  const uint64_t session = std::random_device()();
+  if (options.number != 0) headers[kAwaitsHeader] = fmt::format("{} 1 {}", session, options.number);
   Result<Reply> reply =
       api.submit(options.vm, options.client, options.number, body, 300s, options.parameters, headers);
+  // If this is lost, the VM only keeps the reply for longer.
+  if (reply) {
+    std::ignore = api.call_once(
+        {.target = vm_target(options.vm) + "/id",
+         .headers = {{kClientHeader, options.client}, {kAwaitsHeader, fmt::format("{} 2", session)}},
+         .timeout = 200ms});
+  }
   if (reply) return reply;
   const Error error = with_state_of_vm(api, options.vm, reply.error());
   const auto& [code, message, reason] = error;

@@ -139,6 +139,8 @@ inline constexpr const char* kCursorHeader = "keel-cursor";
 inline constexpr const char* kTagHeader = "keel-tag";
 // On a question for a VM's id: the client whose numbers the answer should give too.
 inline constexpr const char* kClientHeader = "keel-client";
+// On that, and on a request: the numbers whose replies the sender still awaits.
+inline constexpr const char* kAwaitsHeader = "keel-awaits";
 // On an export. The last is also on a request to an inbox that is meant for that VM alone.
 inline constexpr const char* kCheckpointHeader = "keel-checkpoint";
 inline constexpr const char* kGenerationHeader = "keel-generation";

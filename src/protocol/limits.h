@@ -22,8 +22,12 @@ inline constexpr size_t kOpenRequests = 2048;  // Admitted to a VM's inbox and n
 inline constexpr size_t kQueuedRequestBytes = 8 * MiB;
 inline constexpr size_t kRememberedReplies = 8192;  // For each certificate's holder, as are the bytes.
 inline constexpr size_t kRememberedReplyBytes = 4 * MiB;
-inline constexpr size_t kReplyShares = 4;    // A VM remembers as much as this many owners may.
-inline constexpr size_t kClients = 100'000;  // Beyond these, idle names are retired.
+inline constexpr size_t kReplyShares = 4;  // A VM remembers as much as this many owners may.
+// Beside those, of the replies that clients still await. Each counts as its size and the charge.
+inline constexpr size_t kAwaitedReplyBytes = 16 * MiB;
+inline constexpr size_t kAwaitedReplyCharge = 1 * KiB;
+inline constexpr size_t kAwaitedNumbers = 256;  // In one sender's list.
+inline constexpr size_t kClients = 100'000;     // Beyond these, idle names are retired.
 static_assert(kClients > 2 * (kReplyShares * kRememberedReplies + kOpenRequests), "most names must be idle");
 inline constexpr size_t kForgottenClients = 10'000;
 

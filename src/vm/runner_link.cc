@@ -194,6 +194,7 @@ void RunnerLink::end_if_stopped() {
 
 void RunnerLink::pace(const Pace& pace) {
   control_.applied = pace.applied;
+  control_.reply_bytes = pace.reply_bytes;
   control_.epoch_bytes = pace.epoch_bytes;
   control_.bytes = pace.bytes;
   control_.epochs = pace.epochs;

@@ -1,5 +1,7 @@
 // Requests for guests. This is the path whose latency clients feel.
 #include <charconv>
+#include <ranges>
+#include <span>
 
 #include "client/client.h"
 #include "host/api/forward.h"
@@ -11,11 +13,38 @@
 namespace keel::host {
 namespace {
 
+// The session, the serial, the lowest number, and then each step to the next, with spaces between.
+Result<Awaits> parse_awaits(std::string_view text) {
+  const auto malformed = [] {
+    return fail(Errc::invalid, "Keel-Awaits is a session, a serial, and up to {} rising steps",
+                limits::kAwaitedNumbers);
+  };
+  std::vector<uint64_t> values;
+  for (const auto word : std::views::split(text, ' ')) {
+    const Result<uint64_t> value = parse_number({word.begin(), word.end()}, "each part of Keel-Awaits");
+    if (!value) return pass_on(value);
+    values.push_back(*value);
+  }
+  if (values.size() < 2 || values.size() - 2 > limits::kAwaitedNumbers) return malformed();
+  Awaits awaits{values[0], values[1]};
+  uint64_t number = 0;
+  for (const uint64_t step : std::span(values).subspan(2)) {
+    if (number + step <= number) return malformed();
+    awaits.numbers.push_back(number += step);
+  }
+  return awaits;
+}
+
 // Gives the submission what the request's headers say.
 Result<> read_headers(const HttpFields& headers, Submission& submission) {
   if (const auto tag = headers.find(kTagHeader); tag != headers.end()) {
     if (!limits::valid_name(tag->second)) return fail(Errc::invalid, "a tag is {}", limits::kNameRule);
     submission.tag = tag->second;
+  }
+  if (const auto listed = headers.find(kAwaitsHeader); listed != headers.end()) {
+    Result<Awaits> awaits = parse_awaits(listed->second);
+    if (!awaits) return pass_on(awaits);
+    submission.awaits = std::move(*awaits);
   }
   const auto id = headers.find(kVmIdHeader);
   if (id == headers.end()) return {};
@@ -78,6 +107,7 @@ Json identity_json(const Exchange& exchange, VmId id) {
 // It goes the way of a request, so it is answered whenever one would be.
 void give_numbering(const Services& services, const Exchange& exchange, const std::string& client) {
   Submission question = submission_by(exchange, client);
+  question.is_question = true;
   if (const Result<> read = read_headers(exchange.request().headers, question); !read)
     return exchange.refuse(read.error());
   const auto reply = [exchange](Result<Answer> answer) {

@@ -32,6 +32,7 @@ enum Kind : uint32_t {
   kEnded = 21,
   kReassigned = 22,
   kForgotten = 210,  // One for each name, with its floor.
+  kAwaited = 211,    // One for each session (awaited.h). An older holder must not meet it.
 
   // Outlets.
   kTie = 150,

@@ -41,6 +41,8 @@ tl::unexpected<Error> reused(const RequestKey& key) {
 Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
+      waiting_clients_(
+          journal, [this](const ClientTable::Client& client) { return floor_of(client.name, client.owner); }),
       last_ticket_(generation.value << kTicketBits),
       now_(now) {
   recall_open();
@@ -52,7 +54,13 @@ std::pair<std::string, std::string> Inbox::name_and_owner(const std::string& ent
   return {std::move(name), std::move(owner)};
 }
 
+void Inbox::tick(Time now) {
+  now_ = now;
+  waiting_clients_.tick(now);
+}
+
 void Inbox::recall_open() {
+  waiting_clients_.recall(now_);
   for (const auto& [ticket, taken] : journal_.state().open) {
     const ClientTable::Client* client = clients().find(taken.key.client);
     const Open& open =
@@ -88,7 +96,7 @@ Result<Numbering> Inbox::numbering(const Submission& question) const {
   const std::string entry = entry_of(question);
   if (const Result<> own = check_owner(entry, question.owner); !own) return pass_on(own);
   Numbering numbering{.floor = floor_of(entry, question.owner)};
-  Floor last;
+  Floor last = journal_.state().awaited.last_listed(entry);
   // The two differ for the common name, whose entry of an older release binds every owner.
   for (const std::string& name : {entry, question.client}) {
     if (const ClientTable::Client* client = clients().find(name)) {
@@ -101,6 +109,19 @@ Result<Numbering> Inbox::numbering(const Submission& question) const {
     last = std::max(last, Floor(std::prev(after)->first.number));
   numbering.last_number = std::max(last, numbering.floor);
   return numbering;
+}
+
+bool Inbox::is_too_old(const RequestKey& key, Floor floor) const {
+  return floor >= key.number && !journal_.state().awaited.lists(key);
+}
+
+void Inbox::hear(const Submission& submission) {
+  if (!submission.awaits) return;
+  const std::string entry = entry_of(submission);
+  const ClientTable::Client* client = clients().find(entry);
+  if (client == nullptr || client->owner != submission.owner) return;
+  if (knows(submission) || waiting_clients_.knows(entry, *submission.awaits))
+    waiting_clients_.hear(entry, *submission.awaits, now_);
 }
 
 bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
@@ -117,6 +138,7 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     answer(std::move(done), pass_on(own));
     return std::nullopt;
   }
+  hear(submission);
   if (has_other_tag(key, submission.tag)) {
     answer(std::move(done), reused(key));
     return std::nullopt;
@@ -124,9 +146,9 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   const uint64_t digest = hash64(submission.body);
   const auto request = open_.find(key);
   // Repeating an older release's request is a use of its name. Guessing wrong at one is not.
-  if (const Replies::Reply* reply = replies().find(key); request != open_.end()
-                                                             ? request->second.digest == digest
-                                                             : reply != nullptr && reply->digest == digest) {
+  if (const Replies::Reply* reply = reply_to(key); request != open_.end()
+                                                       ? request->second.digest == digest
+                                                       : reply != nullptr && reply->digest == digest) {
     claim(key.client, owner);
   }
   if (auto known = verdict(key, digest, owner)) {
@@ -150,6 +172,7 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     return std::nullopt;
   }
   claim(key.client, owner);
+  if (submission.awaits) waiting_clients_.hear(entry_of(submission), *submission.awaits, now_);
   if (!submission.tag.empty())
     inbox_notes::sweep_tags(journal_, swept_tag_, [this](const RequestKey& each) { return knows(each); });
   inbox_notes::set_tag(journal_, key, submission.tag);
@@ -227,13 +250,13 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
     if (request->second.taken && request->second.digest != digest) return reused(key);
     return std::nullopt;
   }
-  if (const Replies::Reply* reply = replies().find(key)) {
+  if (const Replies::Reply* reply = reply_to(key)) {
     if (reply->digest != digest) return reused(key);
     if (reply->text) return *reply->text;
     return fail(Errc::abandoned,
                 "the guest ended or was replaced without replying to this request, or an operator ended it");
   }
-  if (floor_of(key.client, owner) < key.number) return std::nullopt;
+  if (!is_too_old(key, floor_of(key.client, owner))) return std::nullopt;
   return fail(Errc::too_old,
               "the VM no longer knows whether number {} of client {} ran. It may have, and will not run now. "
               "Before you send it under a new number, ask the guest or its bank whether it was done",
@@ -254,7 +277,8 @@ Result<> Inbox::check_room(const Submission& submission) const {
   };
   if (fits(open_requests(), &Load::open, 1, limits::kOpenRequests) &&
       fits(queued_bytes_, &Load::queued_bytes, submission.body.size(), limits::kQueuedRequestBytes)) {
-    return {};
+    return submission.awaits ? waiting_clients_.check_room(entry_of(submission), *submission.awaits)
+                             : Result<>();
   }
   return fail(Errc::busy, "the inbox is full");
 }
@@ -269,6 +293,9 @@ void Inbox::claim(const std::string& client, const std::string& owner) {
     }
     // A retired name leaves its floor with its last owner alone, so an earlier one's numbers would run again.
     for (const std::string& name : inbox_notes::reassigned_names(journal_.state())) {
+      if (const auto slot = clients().slot_of(name)) in_use.insert(*slot);
+    }
+    for (const std::string& name : waiting_clients_.clients()) {
       if (const auto slot = clients().slot_of(name)) in_use.insert(*slot);
     }
     journal_.record(clients().choose_to_retire(in_use));
@@ -346,6 +373,7 @@ void Inbox::take(uint64_t ticket) {
 void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   auto closed = open_.extract(journal_.state().open.at(ticket).key);
   unload(closed.mapped());
+  waiting_clients_.record_lists();
   journal_.record(device::Replied{ticket, std::move(reply)});
   answer_waiters(closed.key(), closed.mapped());
 }
@@ -398,14 +426,14 @@ Fate Inbox::fate(const Submission& submission) const {
   const std::string owner = client != nullptr ? client->owner : "";
   if (const auto request = open_.find(key); request != open_.end())
     return {request->second.taken ? State::taken : State::queued, owner};
-  if (const Replies::Reply* reply = replies().find(key))
+  if (const Replies::Reply* reply = reply_to(key))
     return {reply->text ? State::replied : State::abandoned, owner, reply->text};
   Floor floor = floor_of(key.client, owner);
   // A name that is not there may have been retired, and nothing says whose it was.
   for (const auto& each :
        client == nullptr ? clients().save_owners().owners : std::vector<ClientTable::Owner>{})
     floor = std::max(floor, each.floor);
-  return {floor < key.number ? State::not_run : State::too_old, owner};
+  return {is_too_old(key, floor) ? State::too_old : State::not_run, owner};
 }
 
 size_t Inbox::open_requests_of(const std::string& client) const {
@@ -427,8 +455,10 @@ Result<ClientPage> Inbox::list_clients(const std::string& after) const {
     const ClientTable::Client& client = slots[slot];
     if (client.name.empty()) continue;
     const Floor floor = floor_of(client.name, client.owner);
-    page.clients.push_back({name_in(client.name), client.owner, floor, std::max(floor, client.last_number),
-                            client.replies, open_requests_of(client.name)});
+    const std::vector<uint64_t> awaited = journal_.state().awaited.replied_numbers(client.name);
+    const Floor last = std::max({floor, client.last_number, awaited.empty() ? Floor() : awaited.back()});
+    page.clients.push_back({name_in(client.name), client.owner, floor, last, client.replies + awaited.size(),
+                            open_requests_of(client.name)});
   }
   return page;
 }
@@ -443,6 +473,7 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
   const ClientTable::Client* known = clients().find(client);
   if (known != nullptr && known->owner == owner) return {};
   return check_at_rest(client).map([&] {
+    waiting_clients_.end_sessions_of(client);
     if (known != nullptr) inbox_notes::set_reassigned(journal_, client, true);
     claim(client, owner);
   });
@@ -467,6 +498,7 @@ Result<> Inbox::remove_client(const std::string& client) {
   }
   inbox_notes::set_reassigned(journal_, client, false);
   for (std::string& entry : entries) {
+    waiting_clients_.end_sessions_of(entry);
     const ClientTable::Client& known = *clients().find(entry);
     inbox_notes::raise_forgotten_floor(journal_, entry, std::max(known.floor, known.last_number));
     journal_.record(device::ClientRemoved{std::move(entry)});

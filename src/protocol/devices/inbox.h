@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/devices/journal.h"
+#include "protocol/devices/waiting_clients.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
@@ -30,7 +31,7 @@ class Inbox {
   using AfterCommit = std::function<void(std::function<void()>)>;
 
   Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now = {});
-  void tick(Time now) { now_ = now; }
+  void tick(Time now);
 
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
   std::optional<GuestRequest> submit(Submission submission, Callback<std::string> done,
@@ -57,6 +58,10 @@ class Inbox {
   std::vector<OpenRequest> list_open() const;  // The oldest first.
 
   bool knows(const Submission& submission) const { return knows(key_of(submission)); }
+  // Takes its list of awaited numbers, if it has one and its sender has sent a request. `submit` does this
+  // too.
+  void hear(const Submission& submission);
+  const WaitingClients& waiting_clients() const { return waiting_clients_; }
   Result<Numbering> numbering(const Submission& question) const;  // Without the VM's id.
   Fate fate(const Submission& submission) const;                  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
@@ -98,12 +103,13 @@ class Inbox {
     size_t given() const { return open - waiting; }
   };
 
-  const Replies& replies() const { return journal_.state().replies; }
-  const ClientTable& clients() const { return replies().clients(); }
+  const Replies::Reply* reply_to(const RequestKey& key) const { return journal_.state().reply_to(key); }
+  const ClientTable& clients() const { return journal_.state().replies.clients(); }
   RequestKey key_of(const Submission& submission) const;
-  bool knows(const RequestKey& key) const { return open_.contains(key) || replies().find(key) != nullptr; }
+  bool knows(const RequestKey& key) const { return open_.contains(key) || reply_to(key) != nullptr; }
   Floor floor_of(const std::string& entry, const std::string& owner) const;
   Result<> check_owner(const std::string& entry, const std::string& owner) const;
+  bool is_too_old(const RequestKey& key, Floor floor) const;  // For one that it does not know.
   bool has_other_tag(const RequestKey& key, const std::string& tag) const;
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,
@@ -124,6 +130,7 @@ class Inbox {
 
   Journal& journal_;
   AfterCommit after_commit_;
+  WaitingClients waiting_clients_;
   uint64_t last_ticket_;
   std::map<RequestKey, Open> open_;
   std::map<uint64_t, RequestKey> queued_;  // Those not yet taken, by ticket.

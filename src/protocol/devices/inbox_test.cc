@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 
@@ -126,6 +128,133 @@ TEST_F(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   send_as(kWest, "client", limits::kRememberedReplies + 1);
   EXPECT_EQ(queue.size(), 1);
   EXPECT_EQ(inbox->remove_client("client").error().code, Errc::conflict);
+}
+
+class AwaitedReplies : public InboxTest {
+ protected:
+  Slot send_awaiting(uint64_t number, std::vector<uint64_t> awaited, const std::string& client = "client") {
+    auto slot = std::make_shared<Slot::element_type>();
+    const auto done = [slot](Result<std::string> answer) { *slot = std::move(answer); };
+    if (auto request = inbox->submit(listing(number, std::move(awaited), client), done, ""))
+      queue.push_back(*request);
+    return slot;
+  }
+
+  Submission listing(uint64_t number, std::vector<uint64_t> awaited, const std::string& client = "client") {
+    Submission submission{"vm", client, number, "pay", kEast};
+    submission.awaits = {.session = 7, .serial = ++serial, .numbers = std::move(awaited)};
+    return submission;
+  }
+
+  // The client's floor then passes all lower numbers.
+  void push_out_replies() {
+    for (size_t count = 0; count <= limits::kRememberedReplies; ++count) ask(kEast, "client", ++filler);
+  }
+
+  void run_with_large_replies() {
+    for (const GuestRequest& request : std::exchange(queue, {})) {
+      inbox->taken(request);
+      inbox->replied(request.ticket, std::string(MiB, 'r'));
+    }
+  }
+
+  bool guest_waits() const { return inbox->waiting_clients().allowance(kSoFar) < kSoFar; }
+
+  static constexpr uint64_t kSoFar = 100 * MiB;
+  uint64_t serial = 0;
+  uint64_t filler = 1000;
+};
+
+TEST_F(AwaitedReplies, OutliveAnyOthersUntilTheirClientHasThem) {
+  send_awaiting(1, {1});
+  run();
+  reload();
+  push_out_replies();
+  EXPECT_EQ(ask(kEast, "client", 1), "run 1");
+  inbox->hear(listing(0, {}));
+  push_out_replies();
+  push_out_replies();
+  EXPECT_EQ(ask(kEast, "client", 1), "too_old");
+  EXPECT_EQ(journal.state().awaited.bytes(), 0);
+}
+
+TEST_F(AwaitedReplies, ANumberThatIsStillOnItsWayRunsOnceBelowTheFloor) {
+  send_awaiting(3, {2, 3});
+  push_out_replies();
+  reload();
+  EXPECT_EQ(ask(kEast, "client", 1), "too_old");
+  const std::string reply = ask(kEast, "client", 2);
+  EXPECT_EQ(reply, fmt::format("run {}", runs));
+  push_out_replies();
+  EXPECT_EQ(ask(kEast, "client", 2), reply);
+}
+
+TEST_F(AwaitedReplies, ListingANumberLateDoesNotLetItRunAgain) {
+  ask(kEast, "client", 1);
+  push_out_replies();
+  const uint64_t remembered = filler;
+  send_awaiting(filler + 1, {1, remembered, filler + 1});
+  push_out_replies();
+  push_out_replies();
+  for (const uint64_t number : {uint64_t{1}, remembered}) EXPECT_EQ(ask(kEast, "client", number), "too_old");
+}
+
+TEST_F(AwaitedReplies, NeitherAnOlderListNorAnotherOwnersReleasesOne) {
+  const Submission older = listing(1, {1});
+  send_awaiting(1, {1, 2});
+  send_awaiting(2, {1, 2});
+  run();
+  reload();
+  inbox->hear(older);
+  Submission stranger = listing(0, {});
+  stranger.owner = kWest;
+  inbox->hear(stranger);
+  push_out_replies();
+  push_out_replies();
+  EXPECT_EQ(ask(kEast, "client", 2), "run 2");
+}
+
+TEST_F(AwaitedReplies, AForgottenClientsAwaitedNumbersDoNotRunAgain) {
+  send_awaiting(1, {1});
+  run();
+  ASSERT_TRUE(inbox->remove_client("client"));
+  send_awaiting(2, {1, 2});
+  run();
+  EXPECT_EQ(ask(kEast, "client", 1), "too_old");
+}
+
+TEST_F(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
+  std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
+  std::iota(all.begin(), all.end(), 1);
+  send_awaiting(1, {1}, "quiet");
+  run();
+  for (const uint64_t number : all) send_awaiting(number, all);
+  run_with_large_replies();
+  reload();
+  all.push_back(100);
+  EXPECT_EQ(send_awaiting(100, all)->value().error().code, Errc::busy);
+  EXPECT_FALSE(*send_awaiting(1, {1}, "another"));
+
+  Time now;
+  for (int second = 0; second < 30; ++second) {
+    inbox->hear(listing(0, all));
+    inbox->hear(listing(0, {1}, "quiet"));
+    inbox->tick(now += 1s);
+    ASSERT_TRUE(guest_waits());
+  }
+  inbox->tick(now + 3s);
+  EXPECT_FALSE(guest_waits());
+  EXPECT_TRUE(journal.state().awaited.find({"quiet", 1}));
+}
+
+TEST_F(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
+  std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
+  std::iota(all.begin(), all.end(), 1);
+  for (const uint64_t number : all) send_awaiting(number, all);
+  run_with_large_replies();
+  ASSERT_TRUE(guest_waits());
+  for (Time now; now < Time(62s); inbox->tick(now += 1s)) inbox->hear(listing(0, all));
+  EXPECT_FALSE(guest_waits());
 }
 
 TEST_F(InboxTest, RefusesAtOnceWhenFullButStillTakesRetries) {

@@ -1,6 +1,7 @@
 #include "protocol/devices/state.h"
 
 #include "base/overloaded.h"
+#include "protocol/devices/extension_kinds.h"
 #include "protocol/limits.h"
 
 namespace keel {
@@ -8,6 +9,11 @@ namespace keel {
 void StreamState::apply(device::Learned event) {
   for (; learned < event.number && !swaps.empty(); ++learned) swaps.pop_front();
   learned = event.number;
+}
+
+const Replies::Reply* DeviceState::reply_to(const RequestKey& key) const {
+  const Replies::Reply* reply = awaited.find(key);
+  return reply != nullptr ? reply : replies.find(key);
 }
 
 const StreamState& DeviceState::stream(const std::string& outlet) const {
@@ -25,54 +31,67 @@ OutletNames DeviceState::outlets_in_use() const {
 }
 
 void DeviceState::apply(DeviceEvent event) {
-  std::visit(Overloaded{
-                 [&](device::Taken& taken) { open[taken.ticket] = std::move(taken); },
-                 [&](device::Replied& replied) {
-                   if (const auto taken = open.extract(replied.ticket))
-                     replies.add(taken.mapped().key, {taken.mapped().digest, std::move(replied.reply)});
-                 },
-                 [&](Replies::Saved& saved) { replies = Replies(std::move(saved)); },
-                 [&](ClientTable::Owners& owners) { replies.load_owners(owners); },
-                 [&](device::Claimed& claimed) { replies.claim(claimed.client, claimed.owner); },
-                 [&](ClientTable::Retired& retired) { replies.retire(retired); },
-                 [&](device::ClientRemoved& removed) { replies.remove_client(removed.client); },
-                 [&](device::OnOutlet& on) {
-                   std::visit([&](auto& inner) { streams[on.outlet].apply(std::move(inner)); }, on.event);
-                 },
-                 [&](auto& alone) { streams[kDefaultOutlet].apply(std::move(alone)); },
-                 [&](device::Salvaged& now) { unchecked = now.unchecked; },
-                 [&](device::Printed& printed) {
-                   console += printed.text;
-                   if (console.size() > limits::kConsole) console.erase(0, console.size() - limits::kConsole);
-                 },
-                 [&](device::Ended& ended) { exit = ended.exit; },
-                 [&](device::Halted& now) { halted = std::move(now.reason); },
-                 [&](Program& now) {
-                   outlets = outlets_in(now.environment);
-                   for (const std::string& outlet : outlets) streams.try_emplace(outlet);
-                   program = std::move(now);
-                 },
-                 [&](device::Starting& starting) { up_after = starting.up_after; },
-                 [&](device::Restarted& restarted) {
-                   std::erase_if(restarts, [&](const auto& past) { return past.id == restarted.id; });
-                   restarts.push_back(std::move(restarted));
-                   if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
-                 },
-                 [](device::SnapshotEnd&) {},
-                 [&](device::Import& now) { import = now; },
-                 [&](device::Held& now) { origin = std::move(now.origin); },
-                 [&](device::Extension& now) {
-                   const std::pair name(now.kind, now.key);
-                   now.value.empty() ? void(extensions.erase(name))
-                                     : void(extensions[name] = std::move(now.value));
-                 },
-             },
-             event);
+  std::visit(
+      Overloaded{
+          [&](device::Taken& taken) { open[taken.ticket] = std::move(taken); },
+          [&](device::Replied& replied) {
+            const auto taken = open.extract(replied.ticket);
+            if (!taken) return;
+            const RequestKey& key = taken.mapped().key;
+            Replies::Reply reply{taken.mapped().digest, std::move(replied.reply)};
+            awaited.lists(key) ? awaited.keep(key, std::move(reply)) : replies.add(key, std::move(reply));
+          },
+          [&](Replies::Saved& saved) { replies = Replies(std::move(saved)); },
+          [&](ClientTable::Owners& owners) { replies.load_owners(owners); },
+          [&](device::Claimed& claimed) { replies.claim(claimed.client, claimed.owner); },
+          [&](ClientTable::Retired& retired) { replies.retire(retired); },
+          [&](device::ClientRemoved& removed) { replies.remove_client(removed.client); },
+          [&](device::OnOutlet& on) {
+            std::visit([&](auto& inner) { streams[on.outlet].apply(std::move(inner)); }, on.event);
+          },
+          [&](auto& alone) { streams[kDefaultOutlet].apply(std::move(alone)); },
+          [&](device::Salvaged& now) { unchecked = now.unchecked; },
+          [&](device::Printed& printed) {
+            console += printed.text;
+            if (console.size() > limits::kConsole) console.erase(0, console.size() - limits::kConsole);
+          },
+          [&](device::Ended& ended) { exit = ended.exit; },
+          [&](device::Halted& now) { halted = std::move(now.reason); },
+          [&](Program& now) {
+            outlets = outlets_in(now.environment);
+            for (const std::string& outlet : outlets) streams.try_emplace(outlet);
+            program = std::move(now);
+          },
+          [&](device::Starting& starting) { up_after = starting.up_after; },
+          [&](device::Restarted& restarted) {
+            std::erase_if(restarts, [&](const auto& past) { return past.id == restarted.id; });
+            restarts.push_back(std::move(restarted));
+            if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
+          },
+          [](device::SnapshotEnd&) {},
+          [&](device::Import& now) { import = now; },
+          [&](device::Held& now) { origin = std::move(now.origin); },
+          [&](device::Extension& now) {
+            if (now.kind == extension::kAwaited) return awaited.apply(now.key, now.value, replies);
+            const std::pair name(now.kind, now.key);
+            now.value.empty() ? void(extensions.erase(name)) : void(extensions[name] = std::move(now.value));
+          },
+      },
+      event);
 }
 
 void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) const {
   emit(replies.save());
   emit(replies.clients().save_owners());
+  for (const auto& [session, list] : awaited.sessions()) {
+    auto [key, value] = Awaited::encode(session, list);
+    emit(device::Extension{extension::kAwaited, std::move(key), std::move(value)});
+  }
+  // Any ticket will do, as none is open yet.
+  awaited.each_reply([&](const RequestKey& key, const Replies::Reply& reply) {
+    emit(device::Taken{0, key, reply.digest});
+    emit(device::Replied{0, reply.text});
+  });
   for (const auto& [ticket, taken] : open) emit(taken);
   for (const auto& [outlet, stream] : streams) {
     emit(device::OnOutlet{outlet, device::Learned{stream.learned}});

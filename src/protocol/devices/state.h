@@ -5,8 +5,8 @@
 #include <deque>
 #include <map>
 
+#include "protocol/devices/awaited.h"
 #include "protocol/devices/extension_kinds.h"
-#include "protocol/devices/replies.h"
 #include "protocol/ports/machine.h"
 #include "protocol/program/program.h"
 
@@ -149,12 +149,14 @@ struct DeviceState {
   // The fewest events that rebuild this state.
   void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
 
+  const Replies::Reply* reply_to(const RequestKey& key) const;
   const StreamState& stream(const std::string& outlet) const;
   // The program's outlets, and then any at which an earlier program has left swaps open.
   OutletNames outlets_in_use() const;
 
   std::map<uint64_t, device::Taken> open;  // By ticket.
   Replies replies;
+  Awaited awaited;
 
   OutletNames outlets{kDefaultOutlet};         // The program's.
   std::map<std::string, StreamState> streams;  // By outlet. None is removed, as its numbers must go on.

@@ -156,7 +156,12 @@ std::string Primary::why_closed() const {
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
-  if (!submission.is_request()) {
+  // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
+  if (context_.level() < kSeventhLevel) submission.awaits.reset();
+  const bool crowded = inbox_.waiting_clients().crowded();
+  inbox_.hear(submission);
+  if (crowded && journal_.changed()) cut({});  // The guest may be waiting for the room that this has freed.
+  if (submission.is_question) {
     auto answer = inbox_.numbering(submission).map([&](Numbering numbering) {
       numbering.vm = local_.meta().vm;
       return encode_numbering(numbering);
@@ -334,6 +339,8 @@ void Primary::describe(VmStatus& status) const {
     const std::string next = policy_restarts() ? "; its policy will restart it" + policy_.trouble : "";
     return set(VmState::exited, "the guest " + to_string(*state.exit) + next);
   }
+  if (const auto client = inbox_.waiting_clients().holder_of_all_room(); client && machine_ && started_)
+    return set(VmState::running, fmt::format("its guest waits for the client {} to fetch replies", *client));
   if (machine_ && started_ && failures_ < 2)
     return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble(), why_requests_wait()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");

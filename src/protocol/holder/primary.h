@@ -205,6 +205,7 @@ class Primary {
   Pace pace_;
   uint64_t epochs_ = 0;
   uint64_t epoch_bytes_ = 0;
+  uint64_t reply_bytes_ = 0;
   std::deque<CheckpointNumber> unapplied_epochs_;
   std::unique_ptr<Machine> machine_;
 };

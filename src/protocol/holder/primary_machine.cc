@@ -60,6 +60,7 @@ void Primary::drive_machine(bool handing_over) {
   Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
             epochs_ - unapplied_epochs_.size()};
   if (restart_) pace = restart_->pace().value_or(pace);
+  pace.reply_bytes = inbox_.waiting_clients().allowance(reply_bytes_);
   if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
 }
 
@@ -111,7 +112,7 @@ void Primary::start_machine() {
   secrets_ = Secrets(journal_.state());
   lease_ = kLongAgo;
   pace_ = {};
-  epochs_ = epoch_bytes_ = 0;
+  epochs_ = epoch_bytes_ = reply_bytes_ = 0;
   unapplied_epochs_.clear();
   MachineStart start = machine_start(journal_.state().outlets);
   start.on_epoch = [this](Epoch epoch) { on_epoch(std::move(epoch)); };
@@ -162,6 +163,7 @@ void Primary::take_back_requests() {
 }
 
 void Primary::on_epoch(Epoch epoch) {
+  for (const GuestReply& reply : epoch.replies) reply_bytes_ += reply.body.size();
   runner_trouble_.clear();
   failures_ = 0;
   context_.runner_failed_at = kLongAgo;

@@ -232,9 +232,9 @@ void Router::expire_calls() {
       if (now - std::max(call.began, waiting.restarting_at) <= timing::kSubmit) break;
       expired.emplace_back(
           id,
-          Error{call.sent_to && call.submission.is_request() ? Errc::unknown : Errc::unavailable,
+          Error{call.sent_to && !call.submission.is_question ? Errc::unknown : Errc::unavailable,
                 fmt::format("no reply from VM {} in time{}", name,
-                            call.submission.is_request() ? "; sending the same number again is safe" : "")});
+                            !call.submission.is_question ? "; sending the same number again is safe" : "")});
     }
   }
   for (auto& [id, error] : expired) finish(id, tl::unexpected(std::move(error)));
@@ -304,7 +304,7 @@ void Router::finish(uint64_t id, Result<Answer> answer) {
   const auto call = remove(id);
   if (!call) return;
   // A refusal speaks for one try, and another may have run or may yet.
-  const bool was_repeated = call->submission.is_request() && call->tries > 1;
+  const bool was_repeated = !call->submission.is_question && call->tries > 1;
   if (!answer && was_repeated && answer.error().is(reason::kOnlyTry)) answer.error().reason.clear();
   if (!answer && was_repeated && answer.error().code != Errc::unknown && !is_final(answer.error().code)) {
     answer = fail(Errc::unknown, "{}; another try may have been taken, so send the same number again",

@@ -44,7 +44,7 @@ class Router {
     bool missing = false;         // The host that it was last sent to does not have it.
     bool declined = false;
 
-    bool may_have_run() const { return submission.is_request() && tries > (declined ? 1 : 0); }
+    bool may_have_run() const { return !submission.is_question && tries > (declined ? 1 : 0); }
   };
   struct Waiting {
     std::set<uint64_t> calls;

@@ -106,6 +106,7 @@ struct Pace {
   uint64_t bytes = 0;
   uint64_t epoch_bytes = 0;  // A guest with about this much uncut is held until it may cut.
   uint64_t applied = 0;      // Epochs that the local image files reflect. Later ones may be partly there.
+  uint64_t reply_bytes = UINT64_MAX;  // It does not run while the bodies of its replies come to more.
 
   bool operator==(const Pace&) const = default;
 };

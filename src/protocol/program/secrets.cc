@@ -93,6 +93,9 @@ std::optional<device::Extension> retire_secrets(const DeviceState& state) {
     const Secrets all(state);
     std::set<std::string> quoted =
         all.found_in(state.console + std::string(state.replies.save().records.view()));
+    state.awaited.each_reply([&](const RequestKey&, const Replies::Reply& reply) {
+      if (reply.text) quoted.merge(all.found_in(*reply.text));
+    });
     for (const auto& [name, value] : state.extensions) {
       if (name.first == extension::kDebt) quoted.merge(all.found_in(value));
     }

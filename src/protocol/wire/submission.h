@@ -17,10 +17,17 @@ namespace keel {
 // The one name that is nobody's: each owner has its own numbers and replies under it.
 inline constexpr std::string_view kCommonClient = "keel";
 
+// The numbers whose replies one sender still awaits. See devices/awaited.h.
+struct Awaits {
+  uint64_t session = 0;           // The sender draws it at random.
+  uint64_t serial = 0;            // Rises with each change of its list.
+  std::vector<uint64_t> numbers;  // In rising order.
+};
+
 struct Submission {
   std::string vm;
   std::string client;
-  uint64_t number = 0;  // 0 asks for the client's Numbering, from the seventh level on, and runs nothing.
+  uint64_t number = 0;
   std::string body;
   std::string owner;  // From the certificate that the client showed to the first host.
   VmId vm_id;         // If given, no other VM of that name runs it.
@@ -28,8 +35,9 @@ struct Submission {
   // Of that certificate, so that the primary can tell whether it is revoked. An older host gives neither.
   std::string serial;
   int64_t issued_ns = 0;
-
-  bool is_request() const { return number != 0; }
+  std::optional<Awaits> awaits;
+  bool is_question =
+      false;  // It runs nothing, and asks for the client's Numbering. Only from the seventh level.
 };
 
 // What a sender must know to number a new request. Its own clock may be behind an earlier sender's.

@@ -88,6 +88,7 @@ void DaemonLink::send_swap(uint32_t outlet, std::string_view key, std::optional<
 void DaemonLink::send_reply(uint64_t ticket, std::string_view body) {
   uncut_.output_bytes += send(FrameKind::reply, {bytes_of(ReplyFrame{ticket}), body});
   ++uncut_.replies;
+  reply_bytes_ += body.size();
 }
 
 void DaemonLink::send_console(std::string_view text) {

@@ -25,7 +25,9 @@ class DaemonLink {
     bool switching = false;
   };
 
-  Pace pace() const { return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied}; }
+  Pace pace() const {
+    return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied, control_.reply_bytes};
+  }
   Time lease() const { return Time(Duration(control_.lease_ns)); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
   bool finishing() const { return control_.finish != 0; }
@@ -81,6 +83,7 @@ class DaemonLink {
   const Uncut& uncut() const { return uncut_; }
   uint64_t epochs() const { return epochs_; }
   uint64_t bytes_cut() const { return bytes_at_cut_; }
+  bool awaits_reply_room() const { return reply_bytes_ > control_.reply_bytes; }
   bool may_cut(const Pace& pace) const { return epochs_ < pace.epochs && bytes_at_cut_ < pace.bytes; }
 
  private:
@@ -96,6 +99,7 @@ class DaemonLink {
   size_t changes_size_ = 0;
   Uncut uncut_;
   uint64_t epochs_ = 0;
+  uint64_t reply_bytes_ = 0;
   uint64_t bytes_ = 0;
   uint64_t bytes_at_cut_ = 0;
   uint32_t lists_wanted_ = 0;  // As of the latest cut.

@@ -43,7 +43,9 @@ bool Scheduler::epoch_quiet() const {
 void Scheduler::yield() {
   guest_.memory.between_steps();
   const bool first_output = output_ == Output::none && guest_.link.uncut().output_bytes > 0;
-  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full()) wait(0, kNoInput);
+  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full() ||
+      guest_.link.awaits_reply_room())
+    wait(0, kNoInput);
 }
 
 void Scheduler::hurry() {
@@ -108,7 +110,7 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
       wake = std::min({wake, until, chores_due()});
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;
-    } else if (full || guest_.disk.full()) {
+    } else if (full || guest_.disk.full() || link.awaits_reply_room()) {
       reasons |= kWakePace;
     } else {
       reasons |= guest_.state.kernel.limits.stop_for_input != 0 ? kWakeInput : kWakeNothing;

@@ -1,0 +1,57 @@
+// The requests whose replies clients have said that they still await, and those replies. Such a reply is kept
+// apart from the latest ones (replies.h), and joins them only when nobody awaits it any more.
+//
+// So a listed number's reply is never dropped, and one that has neither a reply nor an open request has never
+// run, whatever its client's floor has become. That holds only if a number is first listed while it is above
+// the floor and has no reply among the latest.
+#pragma once
+
+#include "protocol/devices/replies.h"
+
+namespace keel {
+
+class Awaited {
+ public:
+  // One sender's use of a client's name. A process and its successor have a list each.
+  struct Session {
+    std::string client;
+    uint64_t id = 0;
+
+    auto operator<=>(const Session&) const = default;
+  };
+  struct List {
+    uint64_t serial = 0;            // The sender's, so that a late list cannot replace a newer one.
+    std::vector<uint64_t> numbers;  // In rising order.
+  };
+
+  // The key and value of an Extension that gives a session this list. With no numbers, it ends the session.
+  static std::pair<std::string, std::string> encode(const Session& session, const List& list);
+  // Takes those. Replies that are then in no list go to `latest`.
+  void apply(const std::string& key, const std::string& value, Replies& latest);
+
+  bool lists(const RequestKey& key) const { return entries_.contains(key); }
+  void keep(const RequestKey& key, Replies::Reply reply);  // For a listed number.
+  const Replies::Reply* find(const RequestKey& key) const;
+
+  const std::map<Session, List>& sessions() const { return sessions_; }
+  Floor last_listed(const std::string& client) const;
+  std::vector<uint64_t> replied_numbers(const std::string& client) const;
+  // Of replies, with a charge for each, so that this also bounds their count.
+  size_t bytes() const { return bytes_; }
+  size_t bytes_of(const Session& session) const;
+  void each_reply(const std::function<void(const RequestKey&, const Replies::Reply&)>& visit) const;
+
+ private:
+  struct Entry {
+    size_t sessions = 0;
+    std::optional<Replies::Reply> reply;
+  };
+
+  void unlist(const RequestKey& key, Replies& latest);
+
+  std::map<Session, List> sessions_;
+  std::map<RequestKey, Entry> entries_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace keel

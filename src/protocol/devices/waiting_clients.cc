@@ -1,0 +1,129 @@
+#include "protocol/devices/waiting_clients.h"
+
+#include <algorithm>
+
+#include "protocol/devices/extension_kinds.h"
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+constexpr size_t kRoom = limits::kAwaitedReplyBytes;
+constexpr size_t kMuchToFetch = kRoom / 16;
+constexpr size_t kRoomForGone = kRoom / 4;
+constexpr size_t kRoomForLists = kRoom / 4 * 3;
+
+// No answer's truth rests on these. A client that is given up has its replies kept among the latest, and if
+// they are dropped from there, it is told that its requests may have run.
+constexpr Duration kSilence = 3s;        // A live client sends its list every second.
+constexpr Duration kLongestFetch = 60s;  // For one that does so, and fetches nothing.
+
+size_t charge_for(const std::vector<uint64_t>& numbers) { return 512 + 64 * numbers.size(); }
+
+}  // namespace
+
+void WaitingClients::recall(Time now) {
+  for (const auto& [session, list] : awaited().sessions()) {
+    if (senders_.try_emplace(session, Sender{list, now, now}).second) list_bytes_ += charge_for(list.numbers);
+  }
+  roomy_at_ = now;
+}
+
+bool WaitingClients::crowded() const { return used() > kRoom / 2; }
+
+void WaitingClients::hear(const std::string& client, const Awaits& awaits, Time now) {
+  const Session session{client, awaits.session};
+  auto found = senders_.find(session);
+  const size_t before = found == senders_.end() ? 0 : charge_for(found->second.list.numbers);
+  const size_t after = charge_for(awaits.numbers);
+  if (found != senders_.end()) {
+    found->second.heard_at = now;
+    if (awaits.serial <= found->second.list.serial) return;
+  }
+  // `check_room` refuses new requests before this, so only a repeat's list can be left out.
+  if (after > before && list_bytes_ > kRoomForLists) return;
+  if (found == senders_.end()) found = senders_.emplace(session, Sender{{}, now, now}).first;
+  Sender& sender = found->second;
+  if (!std::ranges::includes(awaits.numbers, sender.list.numbers)) sender.fetched_at = now;
+  sender.list = {awaits.serial, awaits.numbers};
+  list_bytes_ += after - before;
+  unrecorded_.insert(session);
+  if (crowded()) record_lists();
+}
+
+bool WaitingClients::may_list(const ClientTable::Client& client, uint64_t number) const {
+  const RequestKey key{client.name, number};
+  return awaited().lists(key) ||
+         (floor_of_(client) < number && journal_.state().replies.find(key) == nullptr);
+}
+
+void WaitingClients::record_lists() {
+  for (const Session& session : std::exchange(unrecorded_, {})) {
+    Awaited::List list = senders_.at(session).list;
+    const ClientTable::Client* client = journal_.state().replies.clients().find(session.client);
+    if (list.numbers.empty() || client == nullptr) {
+      end(session);
+      continue;
+    }
+    std::erase_if(list.numbers, [&](uint64_t number) { return !may_list(*client, number); });
+    record(session, list);
+  }
+}
+
+void WaitingClients::record(const Session& session, const Awaited::List& list) {
+  const auto known = awaited().sessions().find(session);
+  if (known == awaited().sessions().end() ? list.numbers.empty() : known->second.numbers == list.numbers)
+    return;
+  auto [key, value] = Awaited::encode(session, list);
+  journal_.record(device::Extension{extension::kAwaited, std::move(key), std::move(value)});
+}
+
+void WaitingClients::end(const Session& session) {
+  record(session, {});
+  unrecorded_.erase(session);
+  list_bytes_ -= charge_for(senders_.extract(session).mapped().list.numbers);
+}
+
+void WaitingClients::end_sessions_of(const std::string& client) {
+  for (auto next = senders_.lower_bound({client, 0}); next != senders_.end() && next->first.client == client;)
+    end(Session((next++)->first));
+}
+
+std::set<std::string> WaitingClients::clients() const {
+  std::set<std::string> names;
+  for (const auto& [session, sender] : senders_) names.insert(names.end(), session.client);
+  return names;
+}
+
+// One that seems gone may only be cut off. So they keep some room together, and the largest lose it first.
+void WaitingClients::tick(Time now) {
+  if (crowded()) record_lists();
+  if (!crowded()) return void(roomy_at_ = now);
+  std::vector<std::pair<size_t, Session>> gone;
+  size_t held = 0;
+  for (const auto& [session, sender] : senders_) {
+    if (now - sender.heard_at > kSilence || now - std::max(sender.fetched_at, roomy_at_) > kLongestFetch)
+      held += gone.emplace_back(awaited().bytes_of(session) + charge_for(sender.list.numbers), session).first;
+  }
+  if (held <= kRoomForGone) return;
+  std::ranges::sort(gone, std::greater());
+  for (auto next = gone.begin(); held > kRoomForGone; held -= (next++)->first) end(next->second);
+}
+
+Result<> WaitingClients::check_room(const std::string& client, const Awaits& awaits) const {
+  if (list_bytes_ > kRoomForLists) return fail(Errc::busy, "too many clients await the VM's replies");
+  if (!crowded() || awaited().bytes_of({client, awaits.session}) < kMuchToFetch) return {};
+  return fail(Errc::busy, "the VM is short of room for replies, and this client has some to fetch");
+}
+
+uint64_t WaitingClients::allowance(uint64_t replied) const {
+  return replied + kRoom - std::min<uint64_t>(replied + kRoom, awaited().bytes());
+}
+
+std::optional<std::string> WaitingClients::holder_of_all_room() const {
+  if (awaited().bytes() <= kRoom) return std::nullopt;
+  const auto bytes_of = [this](const auto& each) { return awaited().bytes_of(each.first); };
+  return std::ranges::max_element(awaited().sessions(), {}, bytes_of)->first.client;
+}
+
+}  // namespace keel

@@ -1,0 +1,58 @@
+// A primary's side of awaited.h. It takes the lists that clients send, and shares out the room for their
+// replies. When half of that is used, it refuses the new requests of those that have much to fetch, and gives
+// up on those that are gone. When all is used, the guest waits.
+#pragma once
+
+#include "protocol/devices/journal.h"
+#include "protocol/wire/submission.h"
+
+namespace keel {
+
+class WaitingClients {
+ public:
+  using Session = Awaited::Session;
+  using FloorOf = std::function<Floor(const ClientTable::Client&)>;
+
+  WaitingClients(Journal& journal, FloorOf floor_of) : journal_(journal), floor_of_(std::move(floor_of)) {}
+
+  void recall(Time now);  // The sessions that the journal has. Each counts as just heard.
+  void tick(Time now);
+
+  // The sender must own `client`, which must be in the table of clients.
+  void hear(const std::string& client, const Awaits& awaits, Time now);
+  bool knows(const std::string& client, const Awaits& awaits) const {
+    return senders_.contains({client, awaits.session});
+  }
+  // Lists are recorded only when they matter, so that one event stands for many. They do before each reply.
+  void record_lists();
+  void end_sessions_of(const std::string& client);
+  std::set<std::string> clients() const;
+
+  bool crowded() const;  // Over half of the room is used.
+  Result<> check_room(const std::string& client, const Awaits& awaits) const;  // For a new request.
+  // For Pace::reply_bytes, of a machine whose epochs so far have had `replied` bytes of replies.
+  uint64_t allowance(uint64_t replied) const;
+  std::optional<std::string> holder_of_all_room() const;  // The client with the most, if there is no room.
+
+ private:
+  struct Sender {
+    Awaited::List list;  // The latest. The journal's may be older, and may lack numbers that came too late.
+    Time heard_at;
+    Time fetched_at;  // When a number last left its list.
+  };
+
+  const Awaited& awaited() const { return journal_.state().awaited; }
+  size_t used() const { return awaited().bytes() + list_bytes_; }
+  bool may_list(const ClientTable::Client& client, uint64_t number) const;
+  void record(const Session& session, const Awaited::List& list);
+  void end(const Session& session);
+
+  Journal& journal_;
+  FloorOf floor_of_;
+  std::map<Session, Sender> senders_;
+  std::set<Session> unrecorded_;
+  size_t list_bytes_ = 0;  // The charge for all the senders' lists.
+  Time roomy_at_;          // When it was last not crowded.
+};
+
+}  // namespace keel
