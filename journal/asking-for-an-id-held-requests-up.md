@@ -12,4 +12,4 @@ Found by the tester `pipes`, a model, in the fix that made Python's `call` and `
 
 **Cost.** While etcd is down, a send or a lone call through a backup waits 0.8 s.
 
-**Test.** `test_calls_ask_for_the_id_once_and_follow_the_name`.
+**Test.** `test_calls_ask_for_each_vms_id_once_and_follow_the_name`.

@@ -247,9 +247,9 @@ def scripted(given_up, teller):
                 time.sleep(2)
                 answer = 200
             message = answer if isinstance(answer, str) else "as scripted"
-            reason = {"reason": "only_try"} if answer == ONLY_TRY else {}
-            floor[0] = int(self.path.rpartition("/")[2]) if reason else floor[0]
-            body = json.dumps({"message": message, "abandoned": 0} | reason).encode()
+            reasons = {ONLY_TRY: "only_try", NEW_VM: "other_vm", FAILED_RESTART: "keeps_old_program"}
+            floor[0] = int(self.path.rpartition("/")[2]) if answer == ONLY_TRY else floor[0]
+            body = json.dumps({"message": message, "abandoned": 0, "reason": reasons.get(answer)}).encode()
             statuses = {NEW_VM: 404 if self.headers["Keel-Vm-Id"] else 200, FAILED_RESTART: 409, ONLY_TRY: 410}
             answer = statuses.get(answer, answer)
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
@@ -381,16 +381,18 @@ def test_a_call_is_not_repeated_in_a_new_vm_of_the_same_name(scripted):
         client.call("PUT", "/v1/vms/vm/inbox/a/1?path=/pay").check()
 
 
-def test_calls_ask_for_the_id_once_and_follow_the_name(shared_cluster, monkeypatch):
+def test_calls_ask_for_each_vms_id_once_and_follow_the_name(shared_cluster, monkeypatch):
     sent, message = [], keel_client.client.Message
     monkeypatch.setattr(keel_client.client, "FRESH_S", 600)  # So that a busy machine makes no difference.
     monkeypatch.setattr(keel_client.client, "Message", lambda *parts: sent.append(parts) or message(*parts))
     with keel_client.Client(shared_cluster.profile) as client:
         for _ in range(2):
             shared_cluster.create_vm("namesake", guest="counter")
-            assert client.call("PUT", "/v1/vms/namesake/inbox/a/1", "count").check().body == b"1"
+            for number in (1, 2):
+                reply = client.call("PUT", f"/v1/vms/namesake/inbox/a/{number}", "count").check().body
+                assert int(reply) == number
             shared_cluster.keel("vm", "delete", "namesake")
-    assert sum(parts[1].endswith("/id") for parts in sent) == 1
+    assert sum(parts[1].endswith("/id") for parts in sent) == 2
 
 
 def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluster):

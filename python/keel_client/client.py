@@ -20,7 +20,6 @@ from keel_client.worker import Worker
 
 MOST_IN_FLIGHT = 256  # Each takes a connection, and up to three while hosts are silent.
 CLOSE_WATCH_S = 3  # A host drops a change once its caller has been out of reach for so long.
-OTHER_VM = re.compile(rb"is now another VM, with id ([0-9a-f]+)")
 
 
 class Client:
@@ -93,9 +92,13 @@ class Client:
         if moves_anywhere and repeat:
             deliver(Message("GET", "/healthz", b""))  # So that a silent host is not the one that is asked.
         response = deliver(Message(method, target, content, vm_id), even_in_doubt=not moves_anywhere)
-        if is_for_present_vm and response.status == 404 and (other := OTHER_VM.search(response.body)):
-            vm_id = other[1].decode()
-            if not response.in_doubt:
+        if is_for_present_vm and response.status == 404:
+            self._vm_ids.pop(vm, None)
+            if response.is_from_other_vm() and not response.in_doubt:
+                answer = deliver(Message("GET", f"{vm}/id", b""))
+                if answer.status != 200:
+                    return answer
+                vm_id = str(answer.json()["id"])
                 response = deliver(Message(method, target, content, vm_id))
         if is_for_present_vm and vm_id and response.status == 200:
             self._vm_ids[vm] = vm_id, time.monotonic()

@@ -173,7 +173,7 @@ class Inbox:
             await self._identity.learn(deadline)
             if self._identity.floor >= request.number:
                 return None
-        if b"is now another VM" in response.body:
+        if response.is_from_other_vm():
             if response.in_doubt:
                 raise Abandoned(VM_REPLACED)
             if await self._identity.learn(deadline) != request.vm_id:

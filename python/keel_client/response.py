@@ -14,7 +14,6 @@ ERRORS: dict[int, type[errors.KeelError]] = {
     410: errors.TooOld, 413: errors.TooLarge, 428: errors.Invalid, 429: errors.Busy, 431: errors.TooLarge,
     503: errors.Unavailable,
 }
-FAILED_RESTART = "the VM keeps its old program: "  # The VM has committed this, whichever attempt brought it.
 VM_REPLACED = "the VM that it was sent to was deleted, and may have run it"
 
 
@@ -44,6 +43,9 @@ class Response:
         except (ValueError, KeyError, TypeError):
             return None
 
+    def is_from_other_vm(self) -> bool:
+        return self.status == 404 and self.reason() == "other_vm"
+
     def check(self) -> "Response":
         """Raises the error that the status stands for, if any."""
         if self.status >= 300:
@@ -59,10 +61,11 @@ class Response:
         if code == "abandoned":
             return errors.Abandoned(message)
         error = ERRORS.get(self.status, errors.OutcomeUnknown)(message)
-        if self.in_doubt and self.numbered and self.status == 404 and "is now another VM" in message:
+        if self.in_doubt and self.numbered and self.is_from_other_vm():
             return errors.Abandoned(VM_REPLACED)
         if self.in_doubt and not self.numbered and self.status == 409:
-            return error if message.startswith(FAILED_RESTART) else doubtful(error)
+            # The VM has committed a restart's failure, whichever attempt brought it.
+            return error if self.reason() == "keeps_old_program" else doubtful(error)
         return considering(self.in_doubt, error)
 
 
