@@ -1,5 +1,7 @@
 #include "protocol/flow/path.h"
 
+#include <utility>
+
 namespace keel::flow {
 
 bool Path::Sender::may_send(uint64_t ready, Time now) {
@@ -61,6 +63,9 @@ void Path::tick(Time now) {
 }
 
 void Path::note_round_trip(Duration least) {
+  // A host that wakes answers a run of old heartbeats, which look like distance until it answers a new one.
+  const Duration before = std::exchange(last_round_trip_, least);
+  least = std::min(least, before);
   if (least > distance_ && bytes_ > kBytesBesideDistance) return;
   const Duration distance = least > kBearable ? std::min(least, timing::kSilence) : Duration{};
   // The window has taken the distance for a queue.

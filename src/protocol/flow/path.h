@@ -80,6 +80,7 @@ class Path {
   uint64_t bytes_ = 0;
   Duration latest_{};
   Duration distance_{};
+  Duration last_round_trip_ = Duration::max();
   std::chrono::duration<double> each_byte_{};
   std::optional<Time> owed_since_;
   Sender::Line line_;       // By `served_`.
