@@ -93,15 +93,13 @@ struct Control {
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
   std::atomic<uint32_t> started;
-  std::atomic<uint32_t> resumed;  // The next seven are the Vitals, from then on.
+  std::atomic<uint32_t> resumed;  // The next six are the Vitals, from then on.
   std::atomic<uint32_t> free_pages;
   std::atomic<uint32_t> old_kernel;
   std::atomic<uint32_t> took_no_term;
-  std::atomic<uint32_t> only_swaps;
   std::atomic<uint32_t> expects_caller;
   std::atomic<uint32_t> sees_to_end;
   OwingWords<std::atomic<uint64_t>> owing;
-  std::atomic<int64_t> dormant_from_ns;  // The host's time from which Vitals::dormant holds, or 0.
   // How long the guest has slept of its own will. During such a sleep, less the host's time.
   std::atomic<int64_t> slept_ns;
   std::atomic<uint32_t> failure;  // An Errc, once `failure_text` is written; never Errc::invalid, which is 0.

@@ -194,6 +194,7 @@ struct GuestState {
   uint64_t held_outlets = 0;    // A bit for each at which the kernel has been refused a swap, by a hold.
   uint64_t expects_caller = 0;  // See KernelCall::expects_caller.
   uint64_t killed = 0;          // The kernel has been given a SIGKILL.
+  // By these two, a host of 0.4.0 tells a job from a worker.
   uint64_t made_swap = 0;
   uint64_t awaited_request = 0;  // It has taken one, or waited for an event with no swap open.
   uint64_t owed_table = 0;       // See KernelCall::set_owed_table.

@@ -112,14 +112,11 @@ void RunnerLink::abandon(uint64_t ticket) {
 
 std::optional<Vitals> RunnerLink::vitals() const {
   if (control_.resumed == 0) return std::nullopt;
-  const Time dormant_from{Duration(control_.dormant_from_ns)};
   return Vitals{.free_bytes = uint64_t{control_.free_pages} * kPageSize,
                 .old_kernel = control_.old_kernel != 0,
                 .took_no_term = control_.took_no_term != 0,
-                .only_swaps = control_.only_swaps != 0,
                 .expects_caller = control_.expects_caller != 0,
                 .sees_to_end = control_.sees_to_end != 0,
-                .dormant = dormant_from != Time{} && dormant_from <= std::chrono::steady_clock::now(),
                 .owing = control_.owing.owing()};
 }
 

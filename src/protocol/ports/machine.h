@@ -58,12 +58,9 @@ struct Vitals {
   bool old_kernel = false;  // An earlier release loaded it.
   bool took_no_term =
       false;  // It has surely not been told of a SIGTERM: it ignores or blocks any that it was sent.
-  bool only_swaps = false;      // It has made swaps, and has never taken a request or waited for one.
   bool expects_caller = false;  // A service may be between two tries of a swap.
   bool sees_to_end = false;     // At a SIGKILL its kernel sends its last swaps, and frees its robust mutexes.
-  // Only a request can move it: for some time it has been idle, with no swap open and no timer near.
-  bool dormant = false;
-  Owing owing;  // As of its latest cut or sleep, and never with a list.
+  Owing owing;                  // As of its latest cut or sleep, and never with a list.
 };
 
 // What a guest did between two instants. Its changes are valid (Author::guest), and each string is within

@@ -37,7 +37,6 @@ void DaemonLink::show(const Vitals& vitals, const OwingFrame& owing) {
   control_.free_pages = vitals.free_bytes / kPageSize;
   control_.old_kernel = vitals.old_kernel;
   control_.took_no_term = vitals.took_no_term;
-  control_.only_swaps = vitals.only_swaps;
   control_.expects_caller = vitals.expects_caller;
   control_.sees_to_end = vitals.sees_to_end;
   control_.owing.known = owing.known;

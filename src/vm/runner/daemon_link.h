@@ -53,7 +53,6 @@ class DaemonLink {
   std::optional<Frame> peek_input();
   void pop_input() { inputs_.pop(); }
   void show(const Vitals& vitals, const OwingFrame& owing);
-  void show_dormant_from(Time time) { control_.dormant_from_ns = time.time_since_epoch().count(); }
 
   // These wait while the ring is full.
   void count_input(size_t passed);  // The guest has taken one, ahead of so many older ones.

@@ -82,7 +82,6 @@ void Guest::show_vitals(const OwingFrame& owing) {
              .old_kernel = has_old_kernel(state),
              .took_no_term = state.took_term == 0 &&
                              (state.kernel.heap_start == 0 || state.kernel_version >= kFirstToSeeToEnd),
-             .only_swaps = state.made_swap != 0 && state.awaited_request == 0,
              .expects_caller = state.expects_caller != 0,
              .sees_to_end = kernel_sees_to_end()},
             owing);

@@ -17,10 +17,6 @@ namespace {
 constexpr PageRun kStack{kKernelPages.first + 16, kKernelPages.first + 16 + pages_for(MiB)};
 constexpr uint64_t kBase = address_of(kStack.end + 16);
 constexpr uint64_t kLeastRoom = 256 * KiB;  // For its stack and heap.
-// A timer that is this far off is no handler's nap. An idle Go program always has one, of 60 s.
-constexpr Duration kFarTimer = 30s;
-constexpr Duration kLastOutput =
-    50ms;  // For the replies that a guest made as it fell idle to reach the holder.
 
 // A stop in a call keeps only the control and status words, and the kernel should not have to know.
 void fill_in_vectors(Registers& registers) {
@@ -118,13 +114,8 @@ void KernelHost::stop_thread(Stop why, const Trap& trap) {
 }
 
 void KernelHost::idle(int64_t deadline, uint32_t inputs) {
-  const auto is_open = [](const SwapNumbers& numbers) { return numbers.open() > 0; };
-  const bool dormant =
-      std::ranges::none_of(guest_.outlets, is_open) && deadline >= guest_.clock() + kFarTimer.count();
   if (deadline > guest_.clock()) guest_.inputs.withhold_outcomes({});
-  if (dormant) guest_.link.show_dormant_from(host_now() + kLastOutput);
   scheduler_.wait(deadline, inputs);
-  if (dormant) guest_.link.show_dormant_from({});
 }
 
 int64_t KernelHost::write_blocks(uint64_t list, uint64_t count) {
