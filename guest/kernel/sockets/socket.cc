@@ -250,12 +250,14 @@ int64_t Socket::probe() {
 }
 
 int64_t Socket::take(std::span<char> out, size_t skipped) {
-  const size_t count = received_.view().substr(skipped).copy(out.data(), out.size());
+  const bool shortened = !peeking && std::exchange(reads_one_, false);
+  const size_t count = received_.view().substr(skipped).copy(out.data(), shortened ? 1 : out.size());
   peeked_ = peeking ? skipped + count : 0;
   if (peeking) return static_cast<int64_t>(count);
   const bool was_full = received_.size() == kCapacity;
   received_.drop(count);
   if (peer_ != nullptr && peer_->server != nullptr) peer_->server->note_read(count);
+  if (shortened) changed.wake(POLLIN);  // An edge-triggered reader may take a short read for the end.
   if (was_full && peer_ != nullptr) peer_->changed.wake(POLLOUT);  // An epoll looks at once.
   return static_cast<int64_t>(count);
 }

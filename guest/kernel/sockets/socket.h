@@ -85,6 +85,10 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool peer_has_finished() const { return read_shut_; }
   bool peer_aborted() const { return peer_aborted_; }  // With SO_LINGER, before the end of its data.
   bool peer_waits() const { return peer_waits_; }      // It blocked in a read, and has got nothing since.
+  // If the other end has read all so far, its next read gets one byte, as if the rest came a moment later.
+  void shorten_next_read() {
+    if (peer_ != nullptr && peer_->received_.empty()) peer_->reads_one_ = true;
+  }
   void wake_writer() {
     if (peer_ != nullptr) peer_->changed.wake(POLLOUT);
   }
@@ -135,6 +139,7 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.
   bool peer_aborted_ = false;
   bool peer_waits_ = false;
+  bool reads_one_ = false;
   bool polled_ = false;  // While it waited to be accepted.
 };
 

@@ -30,9 +30,10 @@ int connect_to_outlet() {
   return outlet;
 }
 
-std::string post_text(const std::string& number) {
+std::string post_text(const std::string& number, const std::string& headers = "") {
   const std::string form = "number=" + number + "&key=k" + number + "&value=" + std::string(300, 'v');
-  return "POST /swaps HTTP/1.1\r\nContent-Length: " + std::to_string(form.size()) + "\r\n\r\n" + form;
+  return "POST /swaps HTTP/1.1\r\n" + headers + "Content-Length: " + std::to_string(form.size()) +
+         "\r\n\r\n" + form;
 }
 
 void say(const std::string& text) {
@@ -73,6 +74,7 @@ void run(Steps steps, const sigset_t& term) {  // NOLINT(misc-no-recursion)
     if (name == "close") close(outlet);
     if (name == "nonblocking") fcntl(outlet, F_SETFL, O_NONBLOCK);
     if (name == "post") send_text(outlet, post_text(value));
+    if (name == "post-as-library") send_text(outlet, post_text(value, "Accept-Encoding: gzip\r\n"));
     if (name == "post-two") send_text(outlet, post_text("1") + post_text(value));
     if (name == "request") send_text(outlet, value + " HTTP/1.1\r\n\r\n");
     if (name == "post-many" || name == "call-many") post_many(std::stoi(value), name == "call-many");

@@ -20,7 +20,6 @@ using vm::KernelCall;
 
 // Each open request may need more descriptors than its own, for the outlet or for files.
 constexpr size_t kDescriptorsEach = 4;
-constexpr size_t kEarlyShare = 8;  // Of the VM's memory.
 constexpr int64_t kWaitForMemory = 5 * kSecond;
 
 struct Request {
@@ -46,10 +45,7 @@ bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
 std::list<Running> running;
 std::optional<Reaction> on_change;
-// Requests that are taken and not yet accepted. There are more than one only on a host that is not upgraded
-// yet, whose runner cannot let outcomes pass requests.
-std::deque<Request> early;
-size_t early_bytes = 0;
+std::optional<Request> taken;  // And not yet accepted, for want of memory.
 std::string no_memory_reply;
 
 void reply(uint64_t ticket, std::string_view text) {
@@ -60,28 +56,19 @@ void reply(uint64_t ticket, std::string_view text) {
   keel_reply(ticket, error.data(), error.size());
 }
 
-void keep_early(Request request) {
-  if (early_bytes + request.text.size() > keel_memory_size() / kEarlyShare) {
-    return reply(request.ticket,
-                 error_reply(http::status::service_unavailable, "full",
-                             "the request did not run: waiting requests fill an eighth of the VM's memory"));
-  }
-  early_bytes += early.emplace_back(std::move(request)).text.size();
-}
-
-// Deals with one event, if there is one by the deadline. An event for which there is no memory is kept for
+// Deals with one event, if there is one. An event for which there is no memory is kept for
 // the next call.
-bool take_event(bool outcomes_only, int64_t deadline = 0) {
+bool take_event(bool outcomes_only) {
   if (!has_event) {
     owner.name[0] = '\0';
-    has_event = (outcomes_only ? keel_wait_for_outcome(&event, deadline)
-                               : keel_wait_with_owner(&event, deadline, &owner)) > 0;
+    has_event =
+        (outcomes_only ? keel_wait_for_outcome(&event, 0) : keel_wait_with_owner(&event, 0, &owner)) > 0;
   }
   if (!has_event) return false;
   if (event.type != KEEL_REQUEST) {
     on_outcome(event);
   } else if (const auto request = http_guest::unwrap({event.data, event.size})) {
-    keep_early({event.ticket, request_text(*request, port, event.client, event.number, owner.name)});
+    taken = {event.ticket, request_text(*request, port, event.client, event.number, owner.name)};
   } else {
     reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
   }
@@ -110,10 +97,10 @@ void advance(std::list<Running>::iterator request) {
 bool on_accept() try {
   const SocketPointer socket = offer->socket;
   offer.reset();
-  while (early.empty() && take_event(false)) continue;
+  while (!taken && take_event(false)) continue;
   on_change->soon();
-  if (early.empty()) return false;
-  const Request& request = early.front();
+  if (!taken) return false;
+  const Request& request = *taken;
   std::list<Running> fresh(1);
   const auto added = fresh.begin();
   added->ticket = request.ticket;
@@ -122,8 +109,7 @@ bool on_accept() try {
   added->connection->queue(request.text);
   added->connection->send();
   running.splice(running.end(), fresh);
-  early_bytes -= request.text.size();
-  early.pop_front();
+  taken.reset();
   return true;
 } catch (const std::bad_alloc&) {
   on_change->later();
@@ -152,7 +138,7 @@ void look() {
 
   if (offer && (*offer->socket->events() & (POLLHUP | POLLRDHUP)) != 0)
     offer.reset();  // Its listener closed.
-  const bool waits = offer || !early.empty() || call_runner(KernelCall::has_input, vm::kRequests) > 0;
+  const bool waits = offer || taken || call_runner(KernelCall::has_input, vm::kRequests) > 0;
   if (waits && !offer) make_offer();
   watch_inputs(vm::kOutcomes | vm::kAbandonments | (waits ? 0 : vm::kRequests), [] {
     watch_inputs(vm::kNoInput, nullptr);

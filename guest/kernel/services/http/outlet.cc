@@ -38,6 +38,10 @@ struct Answer {
   bool closes = false;
   bool names_connection = false;
   bool head_only = false;
+  // Go's client can make one more read of a connection that it has given up, and drops what that gets. So its
+  // first read must not get the whole response. A caller that is written by hand may read only once, but
+  // does not offer to decompress.
+  bool takes_two_reads = false;
   uint64_t end = 0;  // Among the connection's bytes.
 
   std::string text() const {
@@ -79,13 +83,17 @@ class Client final : public SocketServer {
   void note_read(size_t count) override {
     bytes_read_ += count;
     for (; !unread_.empty() && unread_.front().end <= bytes_read_; unread_.pop_front()) {
-      if (unread_.front().gives) owed::note_read(*unread_.front().gives);
+      last_read_ = unread_.front().gives;
+      if (last_read_) owed::note_read(*last_read_);
     }
   }
 
   // False once the connection has no more use.
   bool advance() {
-    if (socket_->peer_closed()) return false;
+    if (socket_->peer_closed()) {
+      if (last_read_) owed::note_closed_after(*last_read_);
+      return false;
+    }
     if (!closing_ && socket_->peer_has_finished()) {
       if (reader_.began()) refuse(Progress::broken, reader_.message());
       closing_ = true;
@@ -99,6 +107,7 @@ class Client final : public SocketServer {
       }
       const std::string text = next.text();
       unsent_.push(text);
+      if (next.takes_two_reads) socket_->shorten_next_read();
       next.end = bytes_queued_ += text.size();
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
@@ -134,7 +143,8 @@ class Client final : public SocketServer {
     // Nothing may fail once the swap is made.
     std::list<Answer> fresh{{.closes = !request.keep_alive(),
                              .names_connection = request.version_1_0,
-                             .head_only = request.method == "HEAD"}};
+                             .head_only = request.method == "HEAD",
+                             .takes_two_reads = request.lists("Accept-Encoding", "gzip")}};
     Answer& next = fresh.front();
     const std::string target = path_of(request.target);
     const size_t query = target.find('?');
@@ -195,6 +205,7 @@ class Client final : public SocketServer {
   std::optional<Reaction> decision_;  // Of the first of those.
   ByteQueue unsent_;
   std::list<Answer> unread_;
+  std::optional<owed::Name> last_read_;
   uint64_t bytes_queued_ = 0;
   uint64_t bytes_read_ = 0;
 };

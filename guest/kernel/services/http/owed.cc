@@ -3,8 +3,10 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <deque>
 #include <map>
 
+#include "kernel/clocks.h"
 #include "kernel/threads.h"
 
 namespace keel::kernel::owed {
@@ -15,8 +17,12 @@ using vm::KernelCall;
 // Beyond the least, one decided outcome is kept for each so many bytes of the VM's memory. Callers that have
 // timed out may yet come back for more than are listed.
 constexpr size_t kMemoryForEach = 16 * KiB;
+constexpr size_t kNamesForEach = 4;  // Of those that are only counted.
 
-enum class Stage : uint8_t { open, unread, read };
+// It is well within the 5 s for which a restart waits.
+constexpr int64_t kTimeInDoubt = 2 * kSecond;
+
+enum class Stage : uint8_t { open, unread, read, doubted };
 
 // Its hook is for the list of its stage.
 struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
@@ -27,6 +33,7 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   Stage stage = Stage::open;
   bool reader_went_on = false;
   int reader = 0;
+  int64_t doubted_until = 0;
 
   Name name() const { return {shown.swap.outlet, shown.swap.number}; }
 };
@@ -37,8 +44,10 @@ bool table_is_shown = false;
 std::map<Name, Entry> entries;
 Entry* newest = nullptr;
 uint64_t serials = 0;
-Entries unread, read;  // The oldest first.
-size_t decided = 0;    // In those two.
+Entries unread, read, doubted;  // The oldest first.
+size_t decided = 0;             // In those.
+std::deque<Name> counted;       // The latest in `table.unread`.
+bool has_dropped_a_response = false;
 bool said_owed = false;
 
 // A checkpoint can fall between any two instructions, and the runner must then find all that is owed.
@@ -67,7 +76,7 @@ Entry* find(Name name) {
 void move_to(Stage stage, Entry& entry) {
   if (std::exchange(entry.stage, stage) == Stage::open) ++decided;
   entry.unlink();
-  (stage == Stage::read ? read : unread).push_back(entry);
+  (stage == Stage::unread ? unread : stage == Stage::read ? read : doubted).push_back(entry);
   tell_older_host();
 }
 
@@ -79,19 +88,33 @@ void erase(Entry& entry) {
   entries.erase(entry.name());
 }
 
-// Those that have been read go first, since a program that is merely busy loses nothing by that.
-void count_instead_of_listing(size_t most) {
-  while (decided > most) {
-    Entry& entry = (read.empty() ? unread : read).front();
-    vm::Unlisted& unlisted = read.empty() ? table.unread : table.read;
-    unlisted = {unlisted.count + 1, std::max(unlisted.newest_serial, entry.shown.swap.serial)};
-    erase(entry);
-  }
-}
-
 size_t most_decided() {
   static const size_t kMost = std::max<size_t>(kMostOwedListed, keel_memory_size() / kMemoryForEach);
   return kMost;
+}
+
+// Without its name, an outcome stays in the count even if its caller comes back.
+void remember_counted(Name name, bool may_grow) try {
+  counted.push_back(name);
+  if (!may_grow || counted.size() > kNamesForEach * most_decided()) counted.pop_front();
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch)
+}
+
+bool take_from_count(Name name) {
+  if (std::erase(counted, name) == 0) return false;
+  if (--table.unread.count == 0) table.unread = {};
+  return true;
+}
+
+// Those that have been read go first, since a program that is merely busy loses nothing by that.
+void count_instead_of_listing(bool may_grow) {
+  while (decided > (may_grow ? most_decided() : kMostOwedListed)) {
+    Entry& entry = (!read.empty() ? read : !doubted.empty() ? doubted : unread).front();
+    if (entry.stage == Stage::unread) remember_counted(entry.name(), may_grow);
+    vm::Unlisted& unlisted = entry.stage == Stage::unread ? table.unread : table.read;
+    unlisted = {unlisted.count + 1, std::max(unlisted.newest_serial, entry.shown.swap.serial)};
+    erase(entry);
+  }
 }
 
 void consume(bool whatever_the_reader_did) {
@@ -101,6 +124,12 @@ void consume(bool whatever_the_reader_did) {
   }
   if (whatever_the_reader_did) table.read = {};
   tell_older_host();
+}
+
+void end_doubts(int64_t time) {
+  static Timer timer([] { end_doubts(now()); });
+  while (!doubted.empty() && doubted.front().doubted_until <= time) move_to(Stage::read, doubted.front());
+  timer.set(doubted.empty() ? kNever : doubted.front().doubted_until);
 }
 
 void note_gone_on(const Thread& thread) {
@@ -128,9 +157,11 @@ void start() {
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number) {
   show_table();
   const Name name{outlet, form.number};
-  if (Entry* known = find(name)) {
-    if (known->stage == Stage::read) move_to(Stage::unread, *known);
-    return;
+  Entry* known = find(name);
+  if (known != nullptr && known->stage <= Stage::unread) return;
+  if (known != nullptr) {
+    has_dropped_a_response = true;
+    return move_to(Stage::unread, *known);
   }
   std::string text = form.key + form.value.substr(0, kOwedValueBytes);
   Entry& entry = entries[name];
@@ -148,9 +179,10 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   if (entry.older != nullptr) entry.older->newer = &entry;
   publish(table.newest_entry, as_word(&entry.shown));
   if (verdict == SwapVerdict::open) return;
+  if (!take_from_count(name)) has_dropped_a_response = true;
   table.last_serial = serials;
   move_to(Stage::unread, entry);
-  count_instead_of_listing(most_decided());
+  count_instead_of_listing(true);
 }
 
 void note_made(Name name, uint64_t stream_number) {
@@ -165,7 +197,7 @@ void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   if (entry == nullptr || entry->stage != Stage::open) return;
   entry->shown.swap.verdict = static_cast<uint32_t>(verdict);
   move_to(Stage::unread, *entry);
-  count_instead_of_listing(may_grow ? most_decided() : kMostOwedListed);
+  count_instead_of_listing(may_grow);
 }
 
 void note_read(Name name) {
@@ -176,7 +208,17 @@ void note_read(Name name) {
   move_to(Stage::read, *entry);
 }
 
+void note_closed_after(Name name) {
+  Entry* entry = find(name);
+  // A program that is ending might not outlast the doubt, and would then keep its successor waiting.
+  if (entry == nullptr || entry->stage != Stage::read || !has_dropped_a_response || has_taken_term()) return;
+  entry->doubted_until = now() + kTimeInDoubt;
+  move_to(Stage::doubted, *entry);
+  end_doubts(now());
+}
+
 void note_end(Ending ending) {
+  if (ending == Ending::success) end_doubts(kNever);
   const bool answers_term = ending == Ending::failure && has_taken_term();
   if (answers_term) note_gone_on(current_thread());
   if (answers_term || ending == Ending::success) consume(ending == Ending::success);

@@ -25,7 +25,7 @@ struct Name {
 
 void start();
 
-// The program has asked for an outcome, whether or not it has had it before. Only this function allocates.
+// The program has asked for an outcome, whether or not it has had it before. No other function here can fail.
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number = 0);
 // A new swap is added before it is made, so that no checkpoint has the swap alone. One of these two follows.
 void note_made(Name name, uint64_t stream_number);
@@ -33,6 +33,10 @@ void withdraw(Name name);
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
 void note_read(Name name);  // By the current thread.
+// A library may read a response as its timeout falls, report the timeout, and close the connection. Nothing
+// tells that from any other close. But once a program has asked again for an outcome that it had read, those
+// that it reads and closes on are *doubted*: they stay owed for a while, in case it comes back for them too.
+void note_closed_after(Name name);
 void note_end(Ending ending);
 
 // Of what earlier programs were owed.

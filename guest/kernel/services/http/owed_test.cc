@@ -138,6 +138,34 @@ TEST(Owed, ARetryConsumesWhatItsFirstTryLeftAndAskingAgainOwesItAnew) {
   EXPECT_EQ(vm.owing().newest, 2);
 }
 
+TEST(Owed, ALibraryNeedsTwoReadsForAResponse) {
+  Caller vm({"open", "post-as-library=1", "read", "await-term", "read"});
+  vm.decide(1);
+  vm.await("read H\n");
+  vm.await_block();
+  EXPECT_THAT(vm.owed(), ElementsAre(1));
+  vm.send_term();
+  vm.await("read TTP/1.1 200 OK");
+}
+
+TEST(Owed, OnceAProgramHasDroppedAResponseThoseThatItClosesOnStayOwedForAWhile) {
+  const Steps first{"open", "post=1", "read", "close", "sleep=1"};
+  const Steps rest{"open", "post=2", "read", "open", "post=3", "read", "close", "sleep=1", "abort"};
+  for (const bool drops : {false, true}) {
+    Steps steps = first;
+    if (drops) steps.insert(steps.end(), {"open", "post=1", "read"});
+    steps.insert(steps.end(), rest.begin(), rest.end());
+    Caller vm(steps);
+    for (uint64_t number = 1; number <= 3; ++number) vm.decide(number);
+    EXPECT_EQ(vm.owed_at_end(), drops ? std::vector<uint64_t>{3} : std::vector<uint64_t>{});
+  }
+  Caller vm({"open", "post=1", "read", "post=1", "read", "close", "say=done"});
+  vm.decide(1);
+  vm.await("done");
+  for (int tries = 0; tries < 300 && !vm.owed().empty(); ++tries) vm.run_for(100ms);
+  EXPECT_THAT(vm.owed(), IsEmpty());
+}
+
 TEST(Owed, WhatIsReadStaysOwedWhileAnyThreadRuns) {
   Caller vm({"thread", "spin", "end", "open", "post=1", "read", "sleep=50", "say=done"});
   vm.decide(1);
@@ -184,6 +212,14 @@ TEST(Owed, TheNewestAreListedAndTheRestCounted) {
   EXPECT_EQ(list.swaps.front().number, 5000 - 1023);
   EXPECT_EQ(list.unlisted, 5000 - 1024);
   EXPECT_EQ(list.newest_unlisted, 5000 - 1024);
+}
+
+TEST(Owed, CallersThatComeBackAreTakenOutOfTheCount) {
+  Caller vm({"post-many=5000", "await-term", "call-many=5000", "exit=0"});
+  for (uint64_t number = 1; number <= 5000; ++number) vm.decide(number);
+  vm.send_term();
+  EXPECT_THAT(vm.owed_at_end(), IsEmpty());
+  EXPECT_EQ(vm.owing().list->unlisted, 0);
 }
 
 TEST(Owed, ABusyProgramOwesNothingOnceItSleepsHoweverManyItHasRead) {
