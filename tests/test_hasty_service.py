@@ -1,14 +1,16 @@
-"""What a service has sent goes on when it exits, or stops waiting."""
+"""However a service ends, what it has written is made, and what it has not had is on the owed list."""
 
 import json
-import time
+import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
 from harness import wait_for
 from open_bugs import open_bug
 from test_languages import SOURCES, output
+from test_owed_swaps import keys_at_bank, owed
 from test_restart import keel
 from test_services import Service
 from test_waiting_work import stalled_bank
@@ -35,114 +37,75 @@ def expect_swaps(service, count):
     assert service.swaps_issued() == count
 
 
-def test_swaps_that_wait_for_room_are_made_once_although_their_callers_leave(shared_cluster, program):
-    service = Service(shared_cluster, program)
-    with stalled_bank(shared_cluster):
-        service.ask(path="/swaps/1500")
-    expect_swaps(service, 1500)
+def check_books(service):
+    """Every written form has reached the bank, and each swap there is booked or owed. Gives their number."""
+    c = service.cluster
+    at_bank = sorted(int(key[1:]) for key in keys_at_bank(c, service.name))
+    console = keel(c, "vm", "logs", service.name).stdout
+    written, booked = ({int(n) for n in re.findall(rf"\b{mark}(\d+) ", console)} for mark in "wb")
+    assert at_bank == list(range(len(at_bank))) and written <= set(at_bank)
+    listing = owed(c, service.name)["swaps"]
+    unlisted = sum(swap.get("unlisted", 0) for swap in listing)
+    assert len(set(at_bank) - booked - {swap.get("number") for swap in listing}) == unlisted
+    return len(at_bank)
 
 
-@pytest.mark.parametrize("path", ["/large/2000", "/last/1500", "/fatal/1500", "/greedy/1500"])
-def test_no_swap_is_dropped_for_want_of_room_or_at_the_end(cluster, program, path):
+def restart(service, *options):
+    """Its old program ends. If that is still owed an outcome, the new one must wait."""
+    c = service.cluster
+    done = keel(c, "vm", "restart", service.name, "--program", service.program, "--up-after", 0, *options)
+    assert c.vm(service.name)["held"] == bool(owed(c, service.name)["swaps"]) == (done.returncode != 0), done
+
+
+@pytest.mark.parametrize("path", ["/swaps/1500", "/large/2000", "/last/1500", "/spent/5000"])
+def test_a_write_waits_for_room_and_is_then_made_once(cluster, program, path):
     service = Service(cluster, program, "--memory", 16)
     with ThreadPoolExecutor() as client, stalled_bank(cluster):
         client.submit(service.put, path=path)
-        wait_for(lambda: service.swaps_issued() == 1024, "the outlet to fill")
-        time.sleep(1)  # In which it would drop the rest.
+        wait_for(lambda: "w1023 " in keel(cluster, "vm", "logs", service.name).stdout, "the outlet to fill")
+        assert service.swaps_issued() == 1024
     expect_swaps(service, int(path.split("/")[2]))
+    check_books(service)
 
 
-def test_no_swap_is_dropped_when_a_program_crashes_with_its_memory_full(cluster, program):
-    service = Service(cluster, program)
-    with ThreadPoolExecutor() as client, stalled_bank(cluster):
-        client.submit(service.put, path="/spent/5000")
-        wait_for(lambda: keel(cluster, "vm", "logs", service.name).stdout, "the program to end")
-    expect_swaps(service, 5000)
+@pytest.mark.parametrize("end", ["last", "fatal", "spent", "greedy", "read", "draw", "remap", "pipes"])
+def test_a_program_that_ends_beside_a_silent_bank_loses_no_swap(shared_cluster, program, end):
+    service = Service(shared_cluster, program, "--memory", 16)
+    with stalled_bank(shared_cluster):
+        service.put(path=f"/{end}/1024")
+        shared_cluster.wait_for_vm(service.name, lambda vm: vm["exit"])
+    starved = "ran out of memory" in keel(shared_cluster, "vm", "logs", service.name).stdout
+    assert starved == (end not in ("last", "fatal", "spent"))
+    assert check_books(service) == 1024
 
 
-def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended(cluster, program):
+def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_is_ending(cluster, program):
     service = Service(cluster, program)
     service.ask(path="/term/8000")
     cluster.bank("behave", reply_ms=[300, 301])
-    service.restart("--grace", 1.5)
-    expect_swaps(service, 8000)
+    restart(service, "--grace", 1.5)
+    assert check_books(service) >= 1024
 
 
-def test_a_held_swap_is_not_made_for_a_thread_that_has_stopped_for_good(cluster, program):
-    service = Service(cluster, program)
-    service.ask(path="/frozen/0")
-    service.restart()
-    expect_swaps(service, 1)
-
-
-@pytest.mark.parametrize("kind", [
-    "single", pytest.param("java", marks=open_bug("a Java caller that reads once gets only the first byte"))])
-def test_a_thread_that_waits_out_the_hold_gets_its_response_in_one_read(shared_cluster, program, kind):
+@pytest.mark.parametrize("kind, made", [
+    ("frozen", 2), ("single", 3), ("java", 3), ("edge", 2), ("input", 2), ("nimble", 2), ("node", 2),
+    ("mute", 2), ("late", 2), ("polled", 2), ("tardy", 2), ("parting", 2), ("blocked", 2)])
+def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(shared_cluster, program, kind, made):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")
-    service.restart()
-    assert service.swaps_issued() == 3
+    restart(service)
+    assert check_books(service) == made
 
 
-@pytest.mark.parametrize("kind", ["edge", "input", "nimble", "node", pytest.param("mute", marks=open_bug(
-    "node-is-paid-behind-its-ledger, with an exit between the write and any sign of waiting"))])
-def test_a_held_swap_is_not_made_for_a_caller_that_waits_without_reading(shared_cluster, program, kind):
-    service = Service(shared_cluster, program)
-    service.ask(path=f"/{kind}/0")
-    service.restart()
-    assert service.swaps_issued() == 1
-
-
-@pytest.mark.parametrize("kind", ["late", pytest.param("polled", marks=open_bug(
-    "a retry that only polls, and times out within 5 ms, passes for a parting swap"))])
-def test_a_held_swap_is_not_made_for_a_retry_that_times_out_at_once(shared_cluster, program, kind):
-    service = Service(shared_cluster, program)
-    service.ask(path=f"/{kind}/0")
-    service.restart()
-    assert service.swaps_issued() == 1
-
-
-@open_bug("a first try that times out within 5 ms passes for a parting swap")
-def test_a_held_swap_is_not_made_for_a_first_try_that_times_out_at_once(shared_cluster, program):
-    service = Service(shared_cluster, program)
-    service.ask(path="/tardy/0")
-    service.restart()
-    assert service.swaps_issued() == 1
-
-
-@open_bug("a parting swap is dropped if its socket is in an epoll for input alone")
-@pytest.mark.parametrize("kind", ["parting", "blocked"])
-def test_a_parting_swap_is_made_although_its_socket_is_in_an_epoll(shared_cluster, program, kind):
-    service = Service(shared_cluster, program)
-    service.ask(path=f"/{kind}/0")
-    service.restart()
-    assert service.swaps_issued() == 2
-
-
-def test_a_kill_does_not_cut_off_the_swaps_that_wait_for_room(cluster, program):
+@pytest.mark.parametrize("bank", ["slow", "silent"])
+def test_a_kill_loses_no_swap_of_a_program_that_waits_for_room(cluster, program, bank):
     service = Service(cluster, program)
     cluster.bank("behave", reply_ms=[300, 301])
-    service.ask(path="/swaps/8000")
-    service.restart("--finish-within", 0, "--grace", 0, "--up-after", 0)
-    expect_swaps(service, 8000)
-
-
-def kill_beside_a_silent_bank(cluster, program):
-    service = Service(cluster, program)
-    with stalled_bank(cluster):
-        service.ask(path="/swaps/1500")
-        service.restart("--finish-within", 0, "--grace", 0, "--up-after", 0)
-    return service
-
-
-def test_a_kill_does_not_wait_for_a_silent_bank(cluster, program):
-    service = kill_beside_a_silent_bank(cluster, program)
-    assert "wait for room" in keel(cluster, "vm", "logs", service.name).stdout
-
-
-@open_bug("waiting-swaps-vanish-when-the-program-ends, by `--finish-within` beside a silent bank")
-def test_a_kill_beside_a_silent_bank_keeps_the_swaps_that_wait_for_room(cluster, program):
-    assert kill_beside_a_silent_bank(cluster, program).swaps_issued() == 1500
+    with ThreadPoolExecutor() as client, stalled_bank(cluster) if bank == "silent" else nullcontext():
+        client.submit(service.put, path="/swaps/8000")
+        wait_for(lambda: service.swaps_issued() >= 1024, "the outlet to fill")
+        restart(service, "--finish-within", 0, "--grace", 0)
+    assert check_books(service) >= 1024
 
 
 @open_bug("k18-random-numbers-get-416")

@@ -2,7 +2,7 @@
 // ends, and one for /silent gets none. One for /swaps/COUNT posts so many swaps, and waits for no outcome.
 // /large/COUNT posts large ones, two on each connection. /last/COUNT exits after posting, and /fatal/COUNT
 // aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
-// /frozen/COUNT posts one, and another at SIGTERM from a thread that then gets no further than one read.
+// /frozen/COUNT posts one, and another at SIGTERM from a thread that is stopped after its read, as by a JVM.
 // /single/COUNT and /java/COUNT do the same, but the thread posts a third if that read has the whole head.
 // /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a moment.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
@@ -18,8 +18,10 @@
 // /full/COUNT first uses up the memory, and then waits for every 50th outcome.
 // /read/COUNT, /draw/COUNT and /remap/COUNT are like /greedy, but touch the memory inside a system call.
 // /pipes/COUNT leaves the kernel's own buffers to touch it.
+// It prints wN when it has written form N, and bN when it has that outcome, but for /random and /full.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
@@ -31,7 +33,15 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+static int prints = 1;
+
+static void print(char what, int number) {
+  char text[16];
+  if (prints && write(1, text, snprintf(text, sizeof text, "%c%d ", what, number)) < 0) abort();
+}
 
 static int post_swaps(int first, int count, int value_size) {
   const struct sockaddr_in address = {AF_INET, htons(4), {htonl(INADDR_LOOPBACK)}};
@@ -39,9 +49,12 @@ static int post_swaps(int first, int count, int value_size) {
   if (connect(outlet, (const struct sockaddr*)&address, sizeof address) != 0) abort();
   for (int number = first; number < first + count; ++number) {
     char form[4200];
+    char text[4300];
     const int size =
         snprintf(form, sizeof form, "number=%d&key=k%d&value=%0*d", number, number, value_size, 0);
-    dprintf(outlet, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
+    const int whole = sprintf(text, "POST /swaps HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s", size, form);
+    if (write(outlet, text, whole) != whole) abort();
+    print('w', number);
   }
   return outlet;
 }
@@ -60,7 +73,8 @@ static void post_random(int waits) {
 // As a thread of a Java runtime that is exiting: its system call returns, but it never acts on that.
 static void* post_and_freeze(void* unused) {
   char response[256];
-  if (read(post_swaps(1, 1, 1), response, sizeof response) > 0) pause();
+  if (read(post_swaps(1, 1, 1), response, sizeof response) > 0)
+    syscall(SYS_futex, &prints, FUTEX_WAIT, prints, NULL);
   return unused;
 }
 
@@ -94,8 +108,10 @@ static void outgrow(const char* kind) {
 
 static void* post_and_read_once(void* unused) {
   char response[256] = "";
-  if (read(post_swaps(1, 1, 1), response, sizeof response - 1) > 0 && strstr(response, "\r\n\r\n"))
+  if (read(post_swaps(1, 1, 1), response, sizeof response - 1) > 0 && strstr(response, "\r\n\r\n")) {
+    print('b', 1);
     close(post_swaps(2, 1, 1));
+  }
   return unused;
 }
 
@@ -110,7 +126,7 @@ static void post_and_watch_edge(int alone, int blocks, int waits) {
   char response[256];
   if (!waits) usleep(100000);
   while (waits && epoll_wait(epoll, &event, 1, 100) == 1) {
-    if ((event.events & EPOLLIN) && read(outlet, response, sizeof response) >= 0) abort();
+    if ((event.events & EPOLLIN) && read(outlet, response, sizeof response) > 0) print('b', 1);
   }
 }
 
@@ -129,14 +145,14 @@ static void post_and_time_out(void) {
 static void post_and_time_out_at_once(void) {
   const int outlet = post_swaps(1, 1, 1);
   char response[256];
-  if (recv(outlet, response, sizeof response, MSG_DONTWAIT) >= 0) abort();
+  if (recv(outlet, response, sizeof response, MSG_DONTWAIT) > 0) print('b', 1);
   close(outlet);
   usleep(10000);
 }
 
 static void post_and_poll_briefly(void) {
   struct pollfd outlet = {post_swaps(1, 1, 1), POLLIN};
-  if (poll(&outlet, 1, 0) != 0) abort();
+  if (poll(&outlet, 1, 0) < 0) abort();
   close(outlet.fd);
   usleep(10000);
 }
@@ -169,7 +185,7 @@ int main(void) {
     const int polled = strcmp(kind, "polled") == 0;
     const int pays_twice = freezes || single || edge || node || mute || late || tardy || polled;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
-    if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) <= 0) abort();
+    if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) > 0) print('b', 0);
     if (pays_twice || strcmp(kind, "term") == 0) {
       sigset_t term;
       sigemptyset(&term);
@@ -178,8 +194,8 @@ int main(void) {
       close(client);
       sigwaitinfo(&term, NULL);
       pthread_t thread;
-      if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(2);
-      if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(2);
+      if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(3);
+      if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(3);
       if (edge) post_and_watch_edge(alone, blocks, !parts);
       if (node) post_as_node();
       if (late || polled) post_and_time_out();
@@ -187,7 +203,7 @@ int main(void) {
       if (late || tardy) post_and_time_out_at_once();
       if (mute) post_swaps(1, 1, 1);
       for (int post = 0; post < count; ++post) close(post_swaps(post, 1, 1));
-      return 0;
+      return freezes ? 143 : 0;
     }
     if (strcmp(kind, "random") == 0) {
       for (int post = 0; post < count; ++post) post_random(post % 500 == 499);
@@ -199,6 +215,7 @@ int main(void) {
       for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
       abort();
     } else if (strcmp(kind, "full") == 0) {
+      prints = 0;
       for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
       for (int post = 0; post < count; post += 50) {
         for (int ahead = 0; ahead < 49; ++ahead) close(post_swaps(post + ahead, 1, 1));
@@ -207,7 +224,7 @@ int main(void) {
         close(outlet);
       }
     } else {
-      for (int post = 0; post < 2 * count; ++post) close(post_swaps(post % count, 1, 1));
+      for (int post = 0; post < 2 * count; prints = ++post < count) close(post_swaps(post % count, 1, 1));
     }
     if (strcmp(kind, "last") == 0) return 0;
     if (strcmp(kind, "fatal") == 0) abort();
