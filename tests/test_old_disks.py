@@ -9,7 +9,6 @@ import pytest
 
 from harness import CommandFailed, wait_for
 from harness.load import VMS, Load
-from open_bugs import open_bug
 from test_revocation import issue, status
 
 pytestmark = pytest.mark.network_faults
@@ -189,7 +188,8 @@ def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluste
     cluster.dev("kill", "h1")
     assert status(cluster, ana, "h3", target="/v1/vms/vm/recover") == 200
     mistyped = "0-0-" + seen["plan"].rpartition("-")[2]
-    for plan, why in [(None, "given_up"), (seen["plan"], "lose more"), (mistyped, "no plan"), ("7", "no plan")]:
+    refusals = {None: "given_up", seen["plan"]: "lose more", mistyped: "no plan", "7": "no plan"}
+    for plan, why in refusals.items():
         with pytest.raises(CommandFailed, match=why) as refusal:
             cluster.keel("vm", "recover", "vm", accept_loss=True, plan=plan, no_wait=True)
         assert refusal.value.code == 3

@@ -250,8 +250,8 @@ def scripted(given_up, teller):
             reasons = {ONLY_TRY: "only_try", NEW_VM: "other_vm", FAILED_RESTART: "keeps_old_program"}
             floor[0] = int(self.path.rpartition("/")[2]) if answer == ONLY_TRY else floor[0]
             body = json.dumps({"message": message, "abandoned": 0, "reason": reasons.get(answer)}).encode()
-            statuses = {NEW_VM: 404 if self.headers["Keel-Vm-Id"] else 200, FAILED_RESTART: 409, ONLY_TRY: 410}
-            answer = statuses.get(answer, answer)
+            at_new_vm = 404 if self.headers["Keel-Vm-Id"] else 200
+            answer = {NEW_VM: at_new_vm, FAILED_RESTART: 409, ONLY_TRY: 410}.get(answer, answer)
             self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (answer, len(body), body))
 
         do_POST = do_DELETE = do_PUT

@@ -13,6 +13,7 @@ import pytest
 
 import keel_client
 from keel_client import Client, JournalError
+from upgrade.servers import released_build
 
 PAYROLL = """
 import os, signal, sys, time
@@ -88,3 +89,17 @@ def test_a_released_clients_log_is_taken_in_and_its_absence_is_refused(teller, t
     (tmp_path / "journal").rename(tmp_path / "standby")
     with closing(sqlite3.connect(tmp_path / "standby")) as database:
         assert database.execute("SELECT count(*) FROM requests").fetchall() == [(10,)]
+
+
+def test_the_last_releases_client_pays_a_reused_name_and_shares_a_journal_with_this_one(cluster, tmp_path):
+    cluster.create_vm("teller")
+    cluster.keel("vm", "delete", "teller")
+    cluster.create_vm("teller")
+    released = released_build("0.4.0") / "python/keel_client"
+    first = crashing_payroll(cluster, tmp_path / "journal", "both", package=released)
+    with Client(cluster.profile) as client:
+        inbox = client.inbox("teller", "both", journal=tmp_path / "journal")
+        inbox.forget(older_than_s=3600)
+        assert [inbox.send(f"settle both-{n} paid", key=str(n)).decode() for n in range(10)] == first
+        assert inbox.send("count", key="new") == b"settled 10 refused 0"
+    assert crashing_payroll(cluster, tmp_path / "journal", "both", package=released) == first

@@ -51,9 +51,9 @@ Result<> recover(Cli& cli, ApiClient& api, const Options& options) {
     cli.set_exit(Exit::refused);
     return {};
   }
-  const Result<Json> recorded = api.json(
-      "POST",
-      fmt::format("{}?generation={}&plan={}", target, word(plan->at("generation")), url_escape(options.plan)));
+  const Result<Json> recorded =
+      api.json("POST", fmt::format("{}?generation={}&plan={}", target, word(plan->at("generation")),
+                                   url_escape(options.plan)));
   if (!recorded) return pass_on(recorded);
   fmt::print(stderr, "{}", describe_loss(*plan));
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [](const Json& now) -> Pending {

@@ -30,7 +30,7 @@ struct NewVm {
   Labels labels;
   Duration start_within = kDefaultStartWithin;
   Bytes executable;
-  std::string delete_mark;  // The name's, as the create first read it (records/names.h).
+  std::string delete_mark;   // The name's, as the create first read it (records/names.h).
   uint32_t concurrency = 0;  // 0 for the default.
 
   // Makes `recorded`: the image, and then the changes that record the program. Node::create sees to this, but

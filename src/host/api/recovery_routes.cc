@@ -48,14 +48,10 @@ void with_plan(const Services& services, const Exchange& exchange, const VmRecor
 Json plan_json(const VmRecord& record, const Salvage& plan) {
   Json given_up = Json::array();
   for (const auto& [host, why] : plan.given_up) given_up.push_back({{"host", host.value}, {"why", why}});
-  return {{"plan", plan_id(record, plan)},
-          {"name", record.name},
-          {"id", to_hex(record.id.value)},
-          {"generation", record.generation.value},
-          {"survivor", plan.survivor.value},
-          {"checkpoint", plan.replica.last.number},
-          {"in_doubt", plan.in_doubt},
-          {"given_up", std::move(given_up)}};
+  return {{"plan", plan_id(record, plan)},   {"name", record.name},
+          {"id", to_hex(record.id.value)},   {"generation", record.generation.value},
+          {"survivor", plan.survivor.value}, {"checkpoint", plan.replica.last.number},
+          {"in_doubt", plan.in_doubt},       {"given_up", std::move(given_up)}};
 }
 
 void show_plan(const Services& services, const Exchange& exchange) {

@@ -21,6 +21,11 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
     lineage::add_original(state, end.original.id);
     state.origin = end.original;
   }
+  // They were the original's senders. And the copy's cluster may be below the level that keeps their lists.
+  while (!state.awaited.sessions().empty()) {
+    const auto [key, no_list] = Awaited::encode(state.awaited.sessions().begin()->first, {});
+    state.awaited.apply(key, no_list, state.replies);
+  }
   lineage::await_start(state);
   state.import = {end.parts, false};
   state.unchecked = false;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "protocol/devices/import.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 
@@ -221,6 +222,18 @@ TEST_F(AwaitedReplies, AForgottenClientsAwaitedNumbersDoNotRunAgain) {
   send_awaiting(2, {1, 2});
   run();
   EXPECT_EQ(ask(kEast, "client", 1), "too_old");
+}
+
+TEST_F(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
+  send_awaiting(1, {1});
+  run();
+  std::string image(kPageSize, '\0');
+  const Bytes changes = journal.take_changes();
+  for (std::string_view rest = changes.view(); const auto patch = take_patch(rest);)
+    apply_patch(*patch, &image[patch->header.page * kPageSize]);
+  const DeviceState copy = imported_state({.state = Bytes(std::move(image))}).value();
+  EXPECT_TRUE(copy.awaited.sessions().empty());
+  EXPECT_TRUE(copy.replies.find({"client", 1}));
 }
 
 TEST_F(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {

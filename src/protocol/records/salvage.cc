@@ -117,10 +117,11 @@ Result<> check_consent(const VmRecord& record, const Salvage& plan, std::string_
                 "that is no plan for {0} as it is now: see one with `keel vm recover {0}`", record.name);
   }
   if (plan.replica.freshness() >= shown) return {};
-  return fail(Errc::conflict, reason::kOtherPlan,
-              "{0} would now go on from checkpoint {1} on {2}, and lose more than that plan showed, which had "
-              "checkpoint {3}. Bring that replica back, or see the new plan with `keel vm recover {0}`",
-              record.name, plan.replica.last.number, plan.survivor, shown.last);
+  return fail(
+      Errc::conflict, reason::kOtherPlan,
+      "{0} would now go on from checkpoint {1} on {2}, and lose more than that plan showed, which had "
+      "checkpoint {3}. Bring that replica back, or see the new plan with `keel vm recover {0}`",
+      record.name, plan.replica.last.number, plan.survivor, shown.last);
 }
 
 }  // namespace keel
