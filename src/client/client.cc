@@ -9,7 +9,6 @@
 #include "client/errors.h"
 #include "net/tcp_health.h"
 #include "net/timer.h"
-#include "protocol/program/program.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
@@ -420,7 +419,7 @@ Result<Reply> ApiClient::submit(std::string_view vm, std::string_view client, ui
 }
 
 bool is_failed_restart(const Error& error) {
-  return error.code == Errc::conflict && error.message.starts_with(kKeepsOldProgram);
+  return error.code == Errc::conflict && error.is(reason::kKeepsOldProgram);
 }
 
 Result<Json> body_json(const HttpResponse& response) { return parse_json(response.body); }

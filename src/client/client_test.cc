@@ -9,6 +9,7 @@
 #include "net/http_server.h"
 #include "net/test_support.h"
 #include "protocol/program/program.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -118,7 +119,7 @@ TEST(ErrorsOverHttp, AnErrorWithoutAReasonHasTheBodyOfEarlierVersions) {
 }
 
 TEST_F(ApiClientTest, ARestartsCommittedFailureSettlesAnUnansweredAttempt) {
-  refusal_ = {Errc::conflict, fmt::format("{}the new program crashed", kKeepsOldProgram)};
+  refusal_ = fail(Errc::conflict, reason::kKeepsOldProgram, "the new program crashed").value();
   ApiClient client = start({Mood::drops_once_then_refuses, Mood::drops_once_then_refuses});
   EXPECT_EQ(client.restart_vm({.name = "vm"}, {.timeout = 60s}).error().code, Errc::conflict);
   EXPECT_EQ(calls_, 2);

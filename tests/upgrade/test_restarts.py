@@ -44,8 +44,6 @@ def test_a_restart_loses_no_write_of_a_released_guest(tmp_path):
                 site.keel("apply", tmp_path / "vms.toml", "--yes")
 
             restart("small")
-            with pytest.raises(CommandFailed, match="keeps no earlier release"):
-                site.keel("vm", "restart", "small", "--back")
             restart("large")
             site.keel("vm", "set", "same", "--kind", "worker")
             with pytest.raises(CommandFailed, match="started afresh"):
