@@ -1,6 +1,7 @@
 """Programs without a port: a job's run starts at most once, and a worker always runs again."""
 
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -116,6 +117,7 @@ def test_declarations_that_make_no_sense_are_refused(c, options):
 @pytest.mark.parametrize("vm, steps", [
     ("periodic", [*PAY_AND_SLEEP, "exit=0"]),
     ("signalfd", ["await-request", "swap=opened", "watch-term=signalfd"]),
+    ("sigpending", ["await-request", "swap=opened", "watch-term=sigpending"]),
     ("slow", ["swap=opened", "save-on-term", "slow-term"])])
 def test_a_worker_runs_again(c, vm, steps):
     create(c, vm, "--kind", "worker", "--disk", 1, "--", *steps)
@@ -153,6 +155,7 @@ def test_nor_does_one_that_is_stopped_and_started_late_in_its_grace(c):
     with ThreadPoolExecutor() as pool:
         pool.submit(start, c, "restart", "resumed", "--")
         c.wait_for_vm("resumed", lambda now: now["swaps_issued"] == 2)
+        time.sleep(1.5)
         c.keel("vm", "stop", "resumed")
         c.keel("vm", "start", "resumed")
     assert c.send("resumed", "count") == "1"

@@ -42,10 +42,12 @@ def keys_at_bank(c, vm):
             if entry["kind"] == "applied" and entry["stream"] == now["streams"][0]["stream"]]
 
 
-def check_books(c, vm, tmp_path, number_in):
+def check_books(c, vm, tmp_path, number_in, books_once=True):
     """Every swap at the bank is in /ledger or on the owed list, and the bank has all that those have."""
     keys = keys_at_bank(c, vm)
-    booked = set(map(int, exported_file(c, vm, "/ledger", tmp_path / "export").split()))
+    lines = exported_file(c, vm, "/ledger", tmp_path / "export").split()
+    booked = set(map(int, lines))
+    assert len(booked) == len(lines) or not books_once
     listed = {swap["key"]: swap["number"] for swap in owed(c, vm)["swaps"]}
     assert sorted(booked | set(listed.values())) == sorted(listed.get(key) or number_in(key) for key in keys)
     return set(listed.values())
@@ -140,8 +142,6 @@ def test_a_policy_starts_the_next_program_which_can_settle_the_list(c, debtor, e
     assert any(end == problem["vm"] and "keel vm swaps" in problem["reason"]
                for problem in c.keel("status")["problems"])
 
-    assert keel(c, "vm", "delete", end).returncode == REFUSED
-
     # What a crash has left holds up no later restart.
     started(c, "restart", end, program=debtor)
     assert c.vm(end)["owed_swaps"] == 2
@@ -158,6 +158,20 @@ def test_a_program_that_reconciles_is_neither_refused_nor_held(c, debtor):
     started(c, "restart", "careful", program=debtor)
     assert ask(c, "careful", "/post?0") == "0"
     assert summary(owed(c, "careful")) == [("ended", 1, "made", "v1")]
+
+
+@pytest.mark.parametrize("state", ["running", "stopped", "crashed"])
+def test_a_delete_does_not_drop_what_is_owed(c, debtor, state):
+    vm = f"doomed-{state}"
+    start_owing(c, vm, debtor, 1, "--reconciles")
+    if state == "stopped":
+        c.keel("vm", "stop", vm)
+    elif state == "crashed":
+        keel(c, "vm", "send", vm, "", "--path", "/crash")
+    refused = keel(c, "vm", "delete", vm)
+    assert refused.returncode == REFUSED and "keel vm swaps" in refused.stderr
+    acknowledge(c, vm)
+    c.keel("vm", "delete", vm)
 
 
 def test_the_list_keeps_the_newest_entries_and_counts_the_rest(c, debtor):

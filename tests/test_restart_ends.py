@@ -73,7 +73,8 @@ def start_payer(c, vm, manner, tmp_path):
 
 def unbooked(c, vm, tmp_path):
     """The numbers on the owed list, which must have all that the payer has not booked."""
-    return check_books(c, vm, tmp_path, number_in=lambda key: int(key[19:]))  # After the time.
+    books_twice = vm in ("forgetful", "lapsed", "reconciles", "unhurried", "unheeding")  # Also as it reads.
+    return check_books(c, vm, tmp_path, lambda key: int(key[19:]), not books_twice)  # After the time.
 
 
 @pytest.mark.parametrize("manner", [

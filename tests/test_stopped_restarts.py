@@ -6,7 +6,6 @@ import time
 import pytest
 
 from conftest import running_cluster
-from open_bugs import open_bug
 from test_apply import refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, owed
@@ -69,7 +68,6 @@ def test_a_service_that_never_sleeps_and_pays_from_a_timer_is_restarted_if_it_re
         c.keel("vm", "stop", "spins")
 
 
-@open_bug("Go drops a response that it reads as its timeout falls", race=True)
 @pytest.mark.parametrize("then", ["start", "start-stop"])
 def test_a_call_that_timed_out_during_a_stop_is_made_again_before_a_restart(c, tmp_path, then):
     with stalled_bank(c):

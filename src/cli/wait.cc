@@ -46,14 +46,11 @@ Result<Json> wait_for_vm(ApiClient& api, const Json& recorded, const WaitOptions
   return wait_for(options, [&] { return api.get_vm(name).and_then(look); }).map([&] { return last; });
 }
 
-Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
-  if (vm.value("owed_swaps", 0) > 0 && !vm.at("program").value("reconciles", false)) {
-    return fail(
-        Errc::conflict,
-        "{0} has a list of swaps whose outcomes its program never had, which would go with it. Acknowledge "
-        "them with `keel vm swaps {0}`, or use `keel vm delete --accept-loss`",
-        word(vm.at("name")));
-  }
+namespace {
+
+constexpr Duration kTimeForSwaps = 3s;
+
+Result<> check_swaps_are_answered(ApiClient& api, const Json& vm) {
   const auto owed = [](const Json& now) {
     uint64_t count = 0;
     for (const Json& stream : now.value("streams", Json::array())) {
@@ -80,7 +77,7 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
   } else if (!untold(vm)) {
     return {};
   }
-  const Time until = std::chrono::steady_clock::now() + 3s;
+  const Time until = std::chrono::steady_clock::now() + kTimeForSwaps;
   const auto made = [&](const Json& now) -> Pending {
     if (owed(now) == 0 && !untold(now) && now.at("state") != "starting") return kDone;
     if (std::chrono::steady_clock::now() < until) return describe_state(now);
@@ -98,6 +95,41 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
         word(now.at("name")), owed(now));
   };
   return wait_for_vm(api, vm, {}, made).map([](const Json&) {});
+}
+
+// A busy service is always owed something for an instant, so only what stays owed counts.
+Result<> check_nothing_is_owed(ApiClient& api, const std::string& vm) {
+  const Time until = std::chrono::steady_clock::now() + kTimeForSwaps;
+  std::optional<uint64_t> through;
+  const auto judge = [&](const Json& list) -> Pending {
+    through = through.value_or(list.at("through").get<uint64_t>());
+    const auto stays = [&](const Json& swap) {
+      return swap.at("program") == "ended" ||
+             (swap.at("id") <= *through && swap.value("outcome", "") != "open");
+    };
+    if (std::ranges::none_of(list.at("swaps"), stays)) return kDone;
+    if (std::chrono::steady_clock::now() < until) return "waiting for its program to take its outcomes";
+    return fail(
+        Errc::conflict,
+        "{0} is owed the outcomes of some swaps, and their list would go with it. Acknowledge them with "
+        "`keel vm swaps {0}`, or use `keel vm delete {0} --accept-loss`",
+        vm);
+  };
+  const Result<> checked = wait_for({}, [&] { return api.get(vm_target(vm) + "/swaps").and_then(judge); });
+  // A host of 0.4.0 keeps no list.
+  return !checked && checked.error().code == Errc::not_found ? Result<>() : checked;
+}
+
+}  // namespace
+
+Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
+  if (Result<> answered = check_swaps_are_answered(api, vm); !answered) return answered;
+  const Result<Json> now = api.get_vm(word(vm.at("name")));
+  if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
+  const Json& program = now->at("program");
+  const bool is_service = !program.is_null() && !program.value("http", Json()).is_null();
+  const bool may_be_owed = now->value("owed_swaps", 0) > 0 || (is_service && now->at("swaps_issued") > 0);
+  return may_be_owed ? check_nothing_is_owed(api, word(vm.at("name"))) : Result<>();
 }
 
 std::string describe_state(const Json& vm) {

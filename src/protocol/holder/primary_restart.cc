@@ -58,13 +58,16 @@ void Primary::restart(RestartRequest request, Callback<> done) {
     journal_.record(device::Restarted{request.id});  // Or a repeat would undo a later release.
     return commit_change({}, std::move(done));
   }
-  if (is_job && !state.exit && !request.kills && !request.probes) {
+  // One that has had SIGTERM is ending already.
+  if (is_job && !state.exit && !request.kills && !request.probes && !in_phase(stopping)) {
     return done(
         fail(Errc::conflict, reason::kJobUnfinished,
              "the VM's job has not finished its run {}, which could not be started again. Let it finish, "
              "or end it with `--kill`",
              current->run));
   }
+  // The program that it goes back to is still ending, and may yet turn out to have finished.
+  if (current && request.back == current->number) request.once = true;
   Result<Release> next = choose_release(request);
   if (!next) return done(pass_on(next));
   restart_ = std::make_unique<Restart>(*this, std::move(request), std::move(*next), std::move(restart_));
