@@ -262,6 +262,7 @@ paths:
         - {name: once, in: query, description: Do not run a finished job again if it is the current or the withdrawn release, schema: {type: boolean, default: false}}
         - {name: kill, in: query, description: End an unfinished job or a stopped program that cannot end by itself, schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
+        - {name: rollout, in: query, description: The revision of the rollout that sends it, schema: {type: integer, minimum: 0}}
         - {name: spare_requests, in: query, description: Answer 429 instead of abandoning a request, schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/http"
         - $ref: "#/components/parameters/outlets"
@@ -548,6 +549,57 @@ paths:
           content:
             application/json:
               schema: {type: object, properties: {name: {type: string}, concurrency: {type: [integer, "null"]}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/rollout:
+    parameters: *vm
+    post:
+      operationId: markVm
+      summary: Fence a VM at a rollout's revision, and set or remove its way back
+      parameters:
+        - {name: revision, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: base, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: It is committed, and no restart is under way
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, rollout_fence: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/rollouts:
+    get:
+      operationId: listRollouts
+      summary: The records of unfinished rollouts
+      responses:
+        "200":
+          description: All of them
+          content: &rollouts
+            application/json:
+              schema:
+                type: object
+                properties:
+                  as_of: {type: integer}
+                  last_revision: {type: integer}
+                  rollouts:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        state: {enum: [rolling, committed, aborting]}
+                        vms: {$ref: "#/components/schemas/Names"}
+                        digest: {type: string}
+                        failure: {type: string}
+                        revision: {type: integer}
+                        driver: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replaceRollouts
+      summary: Replace those records, unless they have changed
+      parameters: [{name: as_of, in: query, required: true, schema: {type: integer, minimum: 0}}]
+      requestBody: {required: true, content: *rollouts}
+      responses:
+        "200":
+          description: They are stored
+          content: {application/json: {schema: {type: object, properties: {as_of: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/console:
     parameters: *vm
@@ -1008,6 +1060,7 @@ components:
         queued_requests: {type: integer}
         stuck_requests: {type: integer}
         concurrency: {type: [integer, "null"]}
+        rollout_fence: {type: integer}
         places: {type: [integer, "null"]}
         old_kernel: {type: [boolean, "null"]}
         stream_checked: {type: boolean}

@@ -6,6 +6,8 @@ a final 502 while `status` stayed green. Going back sent a local copy of the old
 With `root = "."` the folder of copies was itself part of the root.
 
 ## Where an unfinished rollout is recorded
+[A record has since replaced the labels](a-rollout-is-one-record.md).
+
 The cluster now keeps each VM's release and the one before. That alone does not tell a VM that was changed a second ago, by a command that was then killed, from one
 that has run its release for a month.
 

@@ -24,6 +24,7 @@ def c(shared_cluster):
     yield shared_cluster
     if shared_cluster.keel("vm", "list")["vms"]:
         shared_cluster.keel("vm", "delete", "name=*", yes=True)
+    shared_cluster.keel("apply", abort=True, yes=True)
 
 
 def write_vms(folder, **keys):
@@ -108,6 +109,7 @@ def test_nothing_is_deleted_or_restarted_unasked(c, declare):
     ({"labels": {"app": "a b"}}, "labels"), ({"env": {"KEEL_X": "1"}}, "KEEL_"), ({"env": {"N": 1}}, "env.N"),
     ({"secrets": {"TOKEN": "hunter2"}}, "secrets.TOKEN"), ({"health": "/ok"}, "needs an HTTP port"),
     ({"http": 80, "health": "ok"}, "begins with /"), ({"concurrency": 0}, "from 1 to 2048"),
+    ({"kind": "chore"}, "job or worker"), ({"run": "may"}, "only a job"),
     ({"labels": {"keel.rollout": "1"}}, "a rollout sets")], ids=str)
 def test_a_mistake_in_the_file_is_named_and_changes_nothing(c, declare, keys, complaint):
     code, message = refusal(c, "apply", declare(**keys))
@@ -265,19 +267,18 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
 
 
-@pytest.mark.parametrize("policy", ["on-failure", "always"])
-def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, policy):
-    def file(other, memory=16, key=None):
-        args = ["handle-term", f"swap={key or other}", "sleep=600000", "exit=0"]
-        worker = declare(name="busy", program="starter", args=args, restart=policy, up_after_s=0.1,
-                         memory=memory).read_text()
+@pytest.mark.parametrize("keys", [{"restart": "on-failure"}, {"restart": "always"}, {"kind": "worker"}], ids=str)
+def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, keys):
+    def file(other, **more):
+        args = ["handle-term", f"swap={other}", "sleep=600000", "exit=0"]
+        worker = declare(name="busy", program="starter", args=args, up_after_s=0.1, **keys | more).read_text()
         path = declare(name="other", program="starter", args=[other])
         path.write_text(worker + path.read_text())
         return path
 
     c.keel("apply", file("say=1"), watch=0)
     code, message = refusal(c, "apply", file("abort"), yes=True, watch=0)
-    if policy == "always":
+    if keys != {"restart": "on-failure"}:
         assert code == REFUSED and c.vm("busy")["state"] == "running"
         return
     assert code == 1 and "do not run: busy" in message and "Every VM" not in message
@@ -285,16 +286,76 @@ def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, d
     c.keel("apply", file("say=2"), yes=True, watch=0)
     for _ in range(2):
         code, message = refusal(c, "apply", file("say=2", memory=32), yes=True, watch=0)
-        assert code == 1 and "do not run: busy" in message
-    c.keel("vm", "stop", "busy")
-    c.keel("apply", file("say=2", memory=32), watch=0)
-    c.keel("apply", file("say=3", memory=48), yes=True, watch=0)
-    c.keel("vm", "start", "busy")
-    c.wait_for_vm("busy", lambda vm: vm["swaps_issued"] == 4)
-    assert refusal(c, "apply", file("abort", memory=48), yes=True, watch=0)[0] == 1
-    c.keel("vm", "stop", "busy")
-    c.keel("apply", file("say=4", memory=48, key="abort"), yes=True, watch=0)
-    assert "`keel vm start`" in message
+        assert code == 1 and "do not run: busy" in message and "`kind`" in message
+    c.keel("apply", file("say=2", memory=32, kind="worker"), yes=True, watch=0)
+    c.wait_for_vm("busy", lambda vm: (vm["state"], vm["swaps_issued"]) == ("running", 4))
+
+
+def job(declare, payee, **keys):
+    return declare(**{"name": "job", "program": "starter", "args": [f"swap={payee}", "exit=0"]} | keys)
+
+
+def swaps_when_it_has_exited(c):
+    return c.wait_for_vm("job", lambda vm: vm["state"] == "exited")["swaps_issued"]
+
+
+def test_a_job_for_a_vm_that_was_stopped_after_its_last_is_not_called_done(c, declare):
+    c.create_vm("old")
+    c.keel("apply", job(declare, "march"), watch=0)
+    assert swaps_when_it_has_exited(c) == 1
+    c.keel("vm", "stop", "job")
+    code, message = refusal(c, "apply", job(declare, "april"), yes=True, watch=0)
+    assert (code, "`kind`" in message, c.vm("job")["program"]["release"]) == (REFUSED, True, 1)
+    for _ in range(2):
+        code, message = refusal(c, "apply", job(declare, "april", kind="job"), yes=True, watch=0, prune="name=old")
+        assert (code, "keel vm start" in message, c.vm("old")["state"]) == (1, True, "running")
+    c.call("POST", "/v1/vms/job/start")
+    assert swaps_when_it_has_exited(c) == 2
+    assert c.keel("apply", job(declare, "april", kind="job"), watch=0)["changes"] == []
+
+
+def test_a_named_run_starts_once_whatever_else_changes(c, declare):
+    def apply(payee, **keys):
+        result = c.keel("apply", job(declare, payee, **keys), yes=True, watch=0)
+        return str(result["changes"]), swaps_when_it_has_exited(c)
+
+    assert apply("may")[1] == 1
+    assert apply("may", kind="job", run="may") == (
+        str([{"vms": ["job"], "what": ["declare a job whose present run is may"]}]), 1)
+    assert apply("may", kind="job", run="again")[1] == 2
+    changes, swaps = apply("may", kind="job", run="again", env={"KEY": "1"})
+    assert ("do not run the job again" in changes, swaps) == (True, 2)
+    assert apply("may", kind="job", run="may")[1] == 2
+    assert apply("may", kind="job", run="may", memory=32)[1] == 2
+    assert apply("june", kind="job", memory=32)[1] == 3
+
+
+def test_an_unfinished_job_is_ended_only_by_kill(c, declare):
+    def file(release):
+        return declare(name="job", program="starter", kind="job", up_after_s=0.1,
+                       args=["sleep=600000", "exit=0"], env={"RELEASE": release})
+
+    c.keel("apply", file("1"), watch=0)
+    code, message = refusal(c, "apply", file("2"), yes=True, watch=0)
+    assert (code, "--kill" in message, c.vm("job")["program"]["release"]) == (REFUSED, True, 1)
+    with subprocess.Popen([BUILD / "bin/keel", "--profile", c.profile, "apply", file("2"), "--yes", "--kill",
+                           "--watch", "600"]) as applying:
+        c.wait_for_vm("job", lambda vm: vm["program"]["release"] == 2 and not vm["restarting"])
+        applying.kill()
+    code, message = refusal(c, "apply", abort=True, yes=True)
+    assert (code, "stays unfinished" in message, c.vm("job")["state"]) == (1, True, "running")
+    assert c.keel("apply", abort=True, yes=True, kill=True)["returned"] == ["job"]
+    assert [c.vm("job")[field] for field in ("state", "labels")] == ["exited", {}]
+
+
+def test_a_declaration_changes_with_no_restart_and_has_its_default_when_left_out(c, declare):
+    c.keel("apply", declare())
+    assert c.send("teller", "settle declared paid") == "settled 1"
+    for keys in {"kind": "worker", "reconciles": True}, {}:
+        c.keel("apply", declare(**keys))
+        program = c.vm("teller")["program"]
+        assert (program["kind"], program["reconciles"]) == (keys.get("kind"), bool(keys))
+    assert c.send("teller", "count") == "settled 1 refused 0"
 
 
 def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):

@@ -16,7 +16,6 @@ import pytest
 
 from harness import BUILD, wait_for
 from harness.cluster import run
-from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_services import parsed
@@ -37,6 +36,7 @@ def c(shared_cluster):
     yield shared_cluster
     if shared_cluster.keel("vm", "list")["vms"]:
         shared_cluster.keel("vm", "delete", "name=*", yes=True)
+    shared_cluster.keel("apply", abort=True, yes=True)
 
 
 @pytest.fixture
@@ -101,6 +101,15 @@ def running_apply(c, file, *options):
 
 def await_flaw(c, name):
     c.wait_for_vm(name, lambda vm: vm["program"] and vm["program"]["env"]["FLAW"] and not vm["restarting"])
+
+
+def is_in_the_way(c, file):
+    code, message = refusal(c, "apply", file, yes=True, watch=0.2)
+    return code == REFUSED and "keel apply --abort" in message
+
+
+def abort(c, *file):
+    return c.keel("apply", *file, abort=True, yes=True)["returned"]
 
 
 def kill_apply_at_its_first_vm(c, file):
@@ -180,6 +189,8 @@ def test_a_killed_rollout_is_settled_by_the_next_from_any_machine(c, declare, th
     kill_apply_at_its_first_vm(c, declare("panics"))
     with traffic(c) as failed:
         wait_for(lambda: failed["shop-1"], "an error")
+        if then != "panics":
+            assert is_in_the_way(c, declare(then)) and abort(c) == ["shop-1"]
         if then == "warms up":
             c.keel("apply", declare(then), yes=True, watch=0)
         else:
@@ -296,26 +307,28 @@ def test_the_later_of_two_commands_takes_over_with_the_way_back(c, declare):
     assert settings(c) == before
 
 
-def test_the_old_file_takes_back_an_interrupted_rollout_that_hangs(c, declare):
+def test_an_abort_takes_back_an_interrupted_rollout_that_hangs(c, declare):
     c.keel("apply", good := declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("hangs", count=1))
     with pytest.raises(TimeoutError):
         c.call("PUT", "/v1/vms/shop-1/inbox/stuck/1", patience=0.3, timeout=0)
     c.wait_for_vm("shop-1", lambda vm: vm["open_requests"])
-    c.keel("apply", good, yes=True, watch=0)
+    assert is_in_the_way(c, good) and abort(c, good) == ["shop-1"]
+    assert c.keel("apply", good)["changes"] == []
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
 
 
-def test_the_old_file_takes_back_an_interrupted_overwrite(c, declare, program):
+def test_an_abort_takes_back_an_interrupted_overwrite(c, declare, program):
     files = {"shop": program.read_bytes(), "fee": b"5"}
     c.keel("apply", good := declare(files=files, count=1), watch=0)
     ask(c, "shop-1", "/write?6")
     kill_apply_at_its_first_vm(c, declare("panics", files | {"fee": b"7"}, overwrite=["/app/fee"], count=1))
-    c.keel("apply", good, yes=True, watch=0.2)
+    assert is_in_the_way(c, good) and abort(c) == ["shop-1"]
+    assert c.keel("apply", good)["changes"] == []
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee=6 TOKEN= KEY=", {})
 
 
-def test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing(c, declare, program):
+def test_an_old_file_changes_nothing_beside_a_good_interrupted_overwrite(c, declare, program):
     files = {"shop": program.read_bytes(), "fee": b"5"}
     c.keel("apply", old := declare(files=files, count=2), watch=0)
     for vm in VMS[:2]:
@@ -327,7 +340,6 @@ def test_an_old_file_that_a_good_interrupted_overwrite_refuses_changes_nothing(c
     assert [ask(c, vm) for vm in VMS[:2]] == ["fee=7 TOKEN= KEY="] * 2
 
 
-@open_bug("refused-file-splits-a-group, with a bad release in place of the refused file")
 def test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one(c, declare):
     c.keel("apply", declare(count=2), watch=0)
     with running_apply(c, declare("harmless", count=2), "--watch", "2"):
@@ -336,7 +348,6 @@ def test_a_bad_release_leaves_a_whole_group_on_a_good_interrupted_one(c, declare
     assert [c.vm(vm)["program"]["env"] for vm in VMS[:2]] == [{"FLAW": "harmless"}] * 2
 
 
-@open_bug("a failed apply after an interrupted one leaves two groups on different releases")
 def test_a_bad_release_after_an_interrupted_one_leaves_two_groups_on_the_same(c, declare):
     def file(api, shop):
         path = declare(shop, count=1)
@@ -349,13 +360,16 @@ def test_a_bad_release_after_an_interrupted_one_leaves_two_groups_on_the_same(c,
             await_flaw(c, vm)
     assert refusal(c, "apply", file("harmless", "panics"), yes=True, watch=0.2)[0] == REFUSED
     assert c.vm("api-1")["program"]["env"] == c.vm("shop-1")["program"]["env"]
+    assert abort(c) == ["api-1", "shop-1"]
+    assert refusal(c, "apply", file("harmless", "panics"), yes=True, watch=0.2)[0] == REFUSED
+    assert [c.vm(vm)["program"]["env"] for vm in ("api-1", "shop-1")] == [{"FLAW": ""}] * 2
 
 
 def test_an_interrupted_rollout_that_no_request_has_reached_is_probed_by_the_next(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, declare("panics", count=1))
-    as_bad = declare(env={"FLAW": "panics", "KEY": "1"}, count=1)
-    assert refusal(c, "apply", as_bad, yes=True, watch=0.2)[0] == REFUSED
+    assert is_in_the_way(c, declare(env={"FLAW": "panics", "KEY": "1"}, count=1))
+    assert "in a rehearsal" in refusal(c, "apply", declare("panics", count=1), yes=True, watch=0.2)[1]
     assert (ask(c, "shop-1"), c.vm("shop-1")["labels"]) == ("fee= TOKEN= KEY=", {})
 
 
@@ -394,11 +408,18 @@ def test_a_bad_release_that_no_request_has_reached_does_not_pass(c, declare, fla
     assert settings(c) == before
 
 
-@open_bug("k33-apply-passes-an-idle-bad-release, with a fault that `GET /` does not meet")
-def test_a_release_that_fails_only_payments_does_not_pass_without_one(c, declare):
+def test_the_command_says_what_has_tried_a_release_that_fails_only_payments(c, declare):
     c.keel("apply", declare(count=1), watch=0)
-    with running_apply(c, declare("cannot pay", count=1), "--watch", "0.2") as command:
-        assert command.wait(60) != 0
+    command = [BUILD / "bin/keel", "--profile", c.profile, "apply", "--yes", "--watch", "0.2"]
+    told = subprocess.run([*command, declare("cannot pay", count=1)], capture_output=True, text=True, check=True)
+    assert "no request and no health path has tried the release on shop-1" in told.stderr
+    result = c.keel("apply", declare("cannot pay", count=1, health="/health"), yes=True, watch=0.2)
+    assert (result.get("untried"), result["tried_by_health_path"]) == (None, ["shop-1"])
+    assert c.keel("apply", declare(count=1), yes=True, watch=0.2)["untried"] == ["shop-1"]
+    with running_apply(c, declare("cannot pay", count=1), "--watch", "600") as applying:
+        await_flaw(c, "shop-1")
+        ask(c, "shop-1", "/pay?rent")
+        assert applying.wait(60) == REFUSED
 
 
 def test_a_probe_has_no_effect_and_blames_no_error_that_the_old_release_gives_too(c, declare):

@@ -8,11 +8,15 @@ target_compile_definitions(keel_cli PUBLIC KEEL_VERSION="${PROJECT_VERSION}")
 
 keel_program(keel
   SOURCES
+    apply/abort.cc
     apply/apply.cc
     apply/crew.cc
     apply/declaration.cc
+    apply/going_back.cc
+    apply/idle.cc
     apply/mark.cc
     apply/plan.cc
+    apply/record.cc
     apply/rollout.cc
     apply/errors.cc
     apply/serving.cc

@@ -66,6 +66,7 @@ std::string stop_parameters(const RestartOptions& options) {
   if (options.once) query += "&once=true";
   if (options.probe) query += "&probe=true";
   if (options.kill) query += "&kill=true";
+  if (options.rollout) query += fmt::format("&rollout={}", *options.rollout);
   if (options.finish_within) query += fmt::format("&finish_within_ms={}", *options.finish_within / 1ms);
   if (options.grace) query += fmt::format("&grace_ms={}", *options.grace / 1ms);
   return query;

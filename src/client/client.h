@@ -48,6 +48,7 @@ struct RestartOptions {
   bool once = false;              // A job that has finished does not run again. It needs level 6.
   bool probe = false;  // Going back only rehearses that release, and sends it a request. It needs level 6.
   bool kill = false;   // It may end an unfinished job, or a stopped program that cannot end by itself.
+  std::optional<uint64_t> rollout;  // Its record's revision. A VM that has seen a later one refuses.
 };
 
 struct Addressee {

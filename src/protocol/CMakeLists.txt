@@ -9,7 +9,7 @@ keel_library(keel_protocol
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
           holder/primary.cc holder/primary_import.cc holder/primary_machine.cc holder/primary_restart.cc
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
-          program/places.cc holder/primary_admission.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
+          program/places.cc holder/primary_admission.cc holder/primary_rollout.cc program/rollout_mark.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
           devices/debts.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc

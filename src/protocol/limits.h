@@ -12,6 +12,7 @@ inline constexpr size_t kMemory = 64 * GiB;
 inline constexpr size_t kDisk = 256 * GiB;
 inline constexpr size_t kProgram = 64 * MiB;
 inline constexpr size_t kRoot = 512 * MiB;
+inline constexpr size_t kRollouts = 1 * MiB;  // The records of all that are unfinished, in one value of etcd.
 inline constexpr size_t kRememberedRestarts = 64;
 inline constexpr size_t kNamedRuns = 16384;  // Of one VM's jobs.
 inline constexpr size_t kLabels = 16;

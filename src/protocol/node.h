@@ -112,6 +112,8 @@ class Node {
   void forget_client(const std::string& name, const std::string& client, Callback<> done);
   void list_requests(const std::string& name, Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const std::string& name, const RequestFilter& filter, Callback<size_t> done);
+  void mark_for_rollout(const std::string& name, uint64_t revision, const std::optional<std::string>& base,
+                        Callback<> done);
   void set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done);
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.

@@ -66,5 +66,8 @@ func main() {
 	if flaw == "wrong port" {
 		address = ":8081"
 	}
+	if flaw == "starts slowly" {
+		time.Sleep(2 * time.Second)
+	}
 	log.Fatal(http.ListenAndServe(address, nil))
 }

@@ -4,13 +4,15 @@
 
 #include <iostream>
 
-#include "cli/apply/mark.h"
+#include "cli/apply/abort.h"
+#include "cli/apply/idle.h"
 #include "cli/apply/rollout.h"
 #include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "cli/wait.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -23,6 +25,7 @@ struct Options {
   fs::path file;
   std::string prune;
   bool only_plan = false;
+  bool abort = false;
   bool yes = false;
   bool no_way_back = false;
   RolloutOptions rollout;
@@ -34,17 +37,22 @@ Result<> check_way_back(const Plan& plan) {
   if (without.empty()) return {};
   return fail(Errc::conflict,
               "if the new program fails, {} could not go back: the cluster does not keep the release that it "
-              "runs now, "
-              "which is from before the upgrade. To restart it anyway, add --no-way-back",
+              "runs now, which is from before an upgrade. To restart it anyway, add --no-way-back",
               without[0]->name);
 }
 
-Result<> get_consent(const Cli& cli, const Plan& plan) {
-  const size_t restarts = plan.those([](const Step& step) { return !step.replaces.empty(); }).size();
-  const size_t deletions = plan.those(&Step::deletes).size();
-  if (restarts + deletions == 0) return {};
-  const std::string harm =
-      fmt::format("restarts {} VMs, which empties their memory, and deletes {}", restarts, deletions);
+// The VM would refuse too, but only when its turn has come.
+Result<> check_jobs_have_ended(const Plan& plan) {
+  const auto unfinished = plan.those([](const Step& step) {
+    return !step.replaces.empty() && is_job(step.now) && step.now.at("exit").is_null();
+  });
+  if (unfinished.empty()) return {};
+  return fail(Errc::conflict, reason::kJobUnfinished,
+              "nothing was changed, because the job of {} has not finished. Let it finish, or add --kill",
+              unfinished[0]->name);
+}
+
+Result<> get_consent(const Cli& cli, const std::string& harm) {
   if (cli.json() || isatty(STDIN_FILENO) == 0)
     return fail(Errc::conflict, "this {}. To do it, add --yes", harm);
   fmt::print(stderr, "This {}. Type yes to go on: ", harm);
@@ -55,6 +63,14 @@ Result<> get_consent(const Cli& cli, const Plan& plan) {
   std::string answer;
   if (!interrupted()) std::getline(std::cin, answer);
   return answer == "yes" ? Result<>() : fail(Errc::conflict, "nothing was changed");
+}
+
+Result<> get_consent(const Cli& cli, const Plan& plan) {
+  const size_t restarts = plan.those([](const Step& step) { return !step.replaces.empty(); }).size();
+  const size_t deletions = plan.those(&Step::deletes).size();
+  if (restarts + deletions == 0) return {};
+  return get_consent(
+      cli, fmt::format("restarts {} VMs, which empties their memory, and deletes {}", restarts, deletions));
 }
 
 Result<> relabel(Crew& crew, const Plan& plan) {
@@ -72,11 +88,13 @@ Result<> set_concurrency(Crew& crew, const Plan& plan) {
   });
 }
 
-// Those that a rollout will not restart.
-Result<> grow_idle(Crew& crew, const Plan& plan) {
-  const auto steps = plan.those([](const Step& step) { return step.grows && step.replaces.empty(); });
-  return crew.run("growing", steps.size(),
-                  [&](ApiClient& api, size_t index) { return grow(api, *steps[index]); });
+// For those that a rollout will not restart.
+Result<> grow_and_declare(Crew& crew, const Plan& plan) {
+  const auto steps =
+      plan.those([](const Step& step) { return (step.grows || step.declares) && step.replaces.empty(); });
+  return crew.run("changing", steps.size(), [&](ApiClient& api, size_t index) {
+    return grow(api, *steps[index]).and_then([&] { return declare(api, *steps[index]); });
+  });
 }
 
 Result<> await_protection(Crew& crew, const std::vector<const Step*>& steps) {
@@ -130,15 +148,28 @@ Result<> create_all(Crew& crew, const Plan& plan, Watch& watch) {
 Result<> check_all(const Plan& plan, Watch& watch) {
   std::vector<std::string> stopped;
   for (const Step* step : plan.those(std::not_fn(&Step::deletes))) {
-    if (!step->creates() && step->now.at("state") == "stopped") stopped.push_back(step->name);
+    if (!step->creates() && !is_to_run(step->now)) stopped.push_back(step->name);
     if (!watch.has(*step)) watch.add_old(*step);
   }
   if (!stopped.empty())
-    fmt::print(stderr, "keel: stopped by an operator, and so not checked: {}\n", some_of(stopped));
-  return all_serve(watch).map([&] {
-    if (const auto untried = watch.untried(); !untried.empty())
-      fmt::print(stderr, "keel: no request has tried the new program of {}\n", some_of(untried));
-  });
+    fmt::print(stderr, "keel: stopped by an operator, and so neither started nor checked: {}\n",
+               some_of(stopped));
+  return all_serve(watch);
+}
+
+// A release that fails only one request looks like a good one until that comes, so the command says what it
+// saw.
+Json tell_of_untried(const Watch& watch) {
+  Json told = Json::object();
+  if (const auto names = watch.untried(false); !names.empty()) {
+    fmt::print(stderr, "keel: no request and no health path has tried the release on {}\n", some_of(names));
+    told["untried"] = names;
+  }
+  if (const auto names = watch.untried(true); !names.empty()) {
+    fmt::print(stderr, "keel: only its health path has tried the release on {}\n", some_of(names));
+    told["tried_by_health_path"] = names;
+  }
+  return told;
 }
 
 // It asks this of every service, since an earlier command may have started one and left no trace of that.
@@ -183,52 +214,188 @@ Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
       .and_then([&] { return all_serve(watch); });
 }
 
-Result<> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
+Names names_in(const std::vector<Declaration>& declarations) {
+  Names names;
+  for (const Declaration& declared : declarations) names.insert(declared.names.begin(), declared.names.end());
+  return names;
+}
+
+// The plan would compare the file with releases that may yet go back, and could give another reason first.
+Result<> make_way(Crew& crew, const std::vector<Declaration>& declarations, bool only_plan) {
+  const Names names = names_in(declarations);
+  const std::string digest = digest_of_releases(declarations);
+  return read_rollouts(crew).and_then([&](const std::vector<RolloutRecord>& all) -> Result<> {
+    for (const RolloutRecord& other : all) {
+      if (!other.overlaps(names)) continue;
+      if (other.state != RolloutRecord::State::committed) {
+        if (other.digest != digest) return in_other_rollout(other.vms);
+      } else if (Result<> closed = only_plan ? Result<>() : Claim(crew, other).close(); !closed) {
+        return closed;
+      }
+    }
+    return {};
+  });
+}
+
+// The record that the plan's rollout needs, or goes on from. Nothing if it needs none.
+Result<std::optional<RolloutRecord>> find_record(Crew& crew, const Plan& plan) {
+  const Result<std::vector<RolloutRecord>> all = read_rollouts(crew);
+  if (!all) return pass_on(all);
+  Names touched;
+  for (const Step& step : plan.steps) touched.insert(step.name);
+  RolloutRecord record{.digest = digest_of_releases(*plan.declarations)};
+  Names marks_are_void;
+  for (const RolloutRecord& other : *all) {
+    if (!other.overlaps(touched)) continue;
+    if (other.state == RolloutRecord::State::committed) {
+      marks_are_void.insert(other.vms.begin(), other.vms.end());
+    } else if (other.digest == record.digest) {
+      record = other;
+    } else {
+      return in_other_rollout(other.vms);
+    }
+  }
+  if (record.state == RolloutRecord::State::aborting) return record;
+  // The digest does not tell secrets apart, and marks may have no record: 0.4.0 wrote none, and a rebuild of
+  // the lease store keeps none.
+  Names on_other_release;
+  for (const Step& step : plan.steps) {
+    if (step.is_rolled_out()) record.vms.insert(step.name);
+    const std::optional<Mark> mark = marks_are_void.contains(step.name) ? std::nullopt : step.mark();
+    if (mark && mark->would_be_lost_by_restart_of(step.now) &&
+        (!step.replaces.empty() || !step.obstacle.empty()))
+      on_other_release.insert(step.name);
+  }
+  if (!on_other_release.empty()) return in_other_rollout(on_other_release);
+  return record.vms.empty() ? std::nullopt : std::optional(record);
+}
+
+Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, bool rolls_out) {
   if (const auto stuck = plan.those([](const Step& step) { return !step.obstacle.empty(); }); !stuck.empty())
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
   if (options.only_plan) return {};
+  return (rolls_out ? check_hosts_can_roll_out(crew) : Result<>())
+      .and_then([&] { return options.rollout.kill ? Result<>() : check_jobs_have_ended(plan); })
+      .and_then([&] { return options.no_way_back ? Result<>() : check_way_back(plan); })
+      .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); });
+}
+
+// The file's own rollout had failed, and its command did not get to the end of going back.
+Result<> go_on_aborting(const Cli& cli, Crew& crew, const Plan& plan, const Options& options,
+                        const RolloutRecord& record) {
+  if (options.only_plan)
+    return fail(Errc::conflict, reason::kOtherRollout,
+                "this file's rollout is going back, and has not finished");
+  return (options.yes ? Result<>() : get_consent(cli, "goes on taking back the file's rollout"))
+      .and_then([&] { return claim_to_abort(crew, {record}); })
+      .and_then([&](Claim claim) -> Result<> {
+        return tl::unexpected(take_back(crew, claim, options.rollout.way_back(*plan.declarations)));
+      });
+}
+
+// Gives what the result has besides the plan.
+Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
+  const Result<std::optional<RolloutRecord>> found = find_record(crew, plan);
+  if (!found) return pass_on(found);
+  const std::optional<RolloutRecord>& record = *found;
+  if (record && record->state == RolloutRecord::State::aborting)
+    return pass_on(go_on_aborting(cli, crew, plan, options, *record));
+  const Result<> allowed = check_plan(cli, crew, plan, options, record.has_value());
+  if (!allowed || options.only_plan) return allowed.map([] { return Json::object(); });
+
   Watch watch(crew, options.rollout.watch_s);
   const auto create_and_check = [&] {
     return create_all(crew, plan, watch).and_then([&] { return check_all(plan, watch); }).and_then([&] {
       return may_prune(crew, plan, watch);
     });
   };
-  return (options.no_way_back ? Result<>() : check_way_back(plan))
-      .and_then([&] { return options.yes ? Result<>() : get_consent(cli, plan); })
-      .and_then([&] { return relabel(crew, plan); })
+  return relabel(crew, plan)
       .and_then([&] { return set_concurrency(crew, plan); })
-      .and_then([&] { return grow_idle(crew, plan); })
-      .and_then([&] { return roll_out(crew, plan, options.rollout, watch, create_and_check); })
-      .and_then([&] { return prune(crew, plan, watch); });
+      .and_then([&] { return grow_and_declare(crew, plan); })
+      .and_then([&] {
+        if (!record) return create_and_check();
+        Claim claim(crew, *record);
+        return roll_out(crew, claim, plan, options.rollout, watch, create_and_check);
+      })
+      .and_then([&] { return check_all_have_run(crew, plan); })
+      .and_then([&] { return prune(crew, plan, watch); })
+      .map([&] { return tell_of_untried(watch); });
+}
+
+// Whatever the last call did, earlier ones may have changed something.
+Error midway(Error error) {
+  if (error.code == Errc::unavailable) error.code = Errc::unknown;
+  if (error.code != Errc::conflict && error.code != Errc::io && !error.is(reason::kOvertaken))
+    error.message += "\nThe same command goes on from here";
+  return error;
 }
 
 Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
+  if (options.file.empty()) return fail(Errc::invalid, "give a file, or --abort");
   const Result<std::vector<Declaration>> declarations = read_declarations(options.file);
   if (!declarations) return pass_on(declarations);
   Crew crew(cli, api);
-  const Result<Plan> plan = make_plan(crew, *declarations, options.prune);
+  const Result<Plan> plan = make_way(crew, *declarations, options.only_plan).and_then([&] {
+    return make_plan(crew, *declarations, options.prune);
+  });
   if (!plan) return pass_on(plan);
   if (!cli.json()) cli.print({}, plan->text());
-  const Result<> done = carry_out(cli, crew, *plan, options);
-  if (!done && done.error().code != Errc::conflict) {
-    // Whatever this call did, earlier ones may have changed something.
-    return fail(done.error().code == Errc::unavailable ? Errc::unknown : done.error().code,
-                "{}\nThe same command goes on from here", done.error().message);
-  }
-  return done.map([&] {
-    cli.print(plan->json(), options.only_plan || plan->json().at("changes").empty() ? "" : "Done\n");
+  return carry_out(cli, crew, *plan, options).map_error(midway).map([&](Json result) {
+    result.update(plan->json());
+    cli.print(result, options.only_plan || result.at("changes").empty() ? "" : "Done\n");
   });
+}
+
+Result<Names> abort_rollout(const Cli& cli, Crew& crew, const Unfinished& rollout, const WayBack& way,
+                            bool yes) {
+  const std::string harm = fmt::format("takes back the rollout of {}, and restarts those that it has changed",
+                                       some_of(rollout.record.vms));
+  return check_hosts_can_roll_out(crew)
+      .and_then([&] { return yes ? Result<>() : get_consent(cli, harm); })
+      .and_then([&] {
+        return claim_to_abort(crew, rollout)
+            .and_then([&](Claim claim) {
+              return go_back(claim, way).and_then([&](const Names& returned) {
+                return check_none_is_left_down(crew, claim.record().vms).map([&] { return returned; });
+              });
+            })
+            .map_error(midway);
+      });
+}
+
+Result<> abort(const Cli& cli, ApiClient& api, const Options& options) {
+  const Result<std::vector<Declaration>> declarations =
+      options.file.empty() ? std::vector<Declaration>() : read_declarations(options.file);
+  if (!declarations) return pass_on(declarations);
+  const Names names = names_in(*declarations);
+  if (names.empty() && !options.file.empty()) return fail(Errc::invalid, "the file declares no VM");
+  Crew crew(cli, api);
+  const Result<std::optional<Unfinished>> found =
+      close_committed(crew, names).and_then([&] { return find_unfinished(crew, names); });
+  if (!found) return pass_on(found);
+  if (!*found) {
+    cli.print({{"aborted", false}, {"returned", Json::array()}}, "No rollout is unfinished\n");
+    return {};
+  }
+  return abort_rollout(cli, crew, **found, options.rollout.way_back(*declarations), options.yes)
+      .map([&](const Names& returned) {
+        cli.print({{"aborted", true}, {"returned", returned}},
+                  fmt::format("The rollout has ended, and {} VMs have gone back\n", returned.size()));
+      });
 }
 
 }  // namespace
 
 void add_apply_command(Cli& cli) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *cli.api_command(cli.root(), "apply", "Make the cluster's VMs as a file declares them",
-                                       [&cli, options](ApiClient& api) { return apply(cli, api, *options); });
+  const auto run = [&cli, options](ApiClient& api) {
+    return options->abort ? abort(cli, api, *options) : apply(cli, api, *options);
+  };
+  CLI::App& command =
+      *cli.api_command(cli.root(), "apply", "Make the cluster's VMs as a file declares them", run);
   const auto a_wait = CLI::Range(0.0, 3600.0).description("");
-  command.add_option("FILE", options->file, "The VMs, in TOML")->required();
+  command.add_option("FILE", options->file, "The VMs, in TOML");
   command.add_flag("--plan", options->only_plan, "Only show what would change");
   command.add_flag("--yes", options->yes, "Do not ask before restarting or deleting VMs");
   command.add_option("--prune", options->prune, "Delete the VMs that match and are not in the file")
@@ -247,6 +414,12 @@ void add_apply_command(Cli& cli) {
       ->check(a_wait);
   command.add_flag("--no-way-back", options->no_way_back,
                    "Restart VMs even if the cluster does not keep their present release");
+  command.add_flag("--kill", options->rollout.kill,
+                   "End a job that is unfinished, or a stopped program that cannot end by itself");
+  CLI::Option* aborting = command.add_flag(
+      "--abort", options->abort, "Take back the unfinished rollout. If there are several, FILE says which");
+  for (const char* other : {"--plan", "--prune", "--batch", "--watch", "--no-way-back"})
+    aborting->excludes(other);
 }
 
 }  // namespace keel::cli

@@ -2,10 +2,9 @@
 
 #include <atomic>
 #include <future>
-#include <thread>
 
+#include "cli/poll.h"
 #include "cli/text.h"
-#include "net/timer.h"
 
 namespace keel::cli {
 namespace {
@@ -29,12 +28,11 @@ Result<> Crew::run(std::string_view doing, size_t count,
   const auto goes_on = [&] { return !failed && !interrupted(); };
   const auto work = [&](ApiClient& api) -> Result<> {
     for (size_t index = 0; goes_on() && (index = next++) < count; ++done) {
-      Result<> result = job(api, index);
-      const Time deadline = steady_now() + kPatience;
-      while (!result && result.error().code == Errc::unavailable && goes_on() && steady_now() < deadline) {
-        std::this_thread::sleep_for(kPause);
+      Result<> result;
+      poll_until({.pause = kPause, .patience = kPatience}, [&] {
         result = job(api, index);
-      }
+        return result || result.error().code != Errc::unavailable || failed;
+      });
       // The first failure is the one to tell.
       if (!result) return failed.exchange(true) ? Result<>() : result;
     }

@@ -8,6 +8,7 @@
 #include "config/toml_reader.h"
 #include "host/api/environment.h"
 #include "protocol/limits.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/records/record.h"
 #include "vm/loader.h"
@@ -108,6 +109,8 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
       fmt::to_string(fmt::join(in.get<std::vector<std::string>>("outlets", {kDefaultOutlet}), ","));
   spec.restart = in.get<std::string>("restart", std::string(restart_policy::kNever));
   spec.health = in.find<std::string>("health");
+  spec.declarations = {in.find<std::string>("kind"), in.find<std::string>("run"),
+                       in.find<bool>("reconciles")};
   spec.up_after = read_wait(in, "up_after_s");
   declared.grace = read_wait(in, "grace_s");
   spec.start_within = read_wait(in, "start_within_s");
@@ -121,6 +124,14 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
 }
 
 }  // namespace
+
+bool Declaration::is_job() const { return spec.declarations.kind == declared::kJob; }
+
+bool Declaration::is_worker() const { return spec.declarations.kind == declared::kWorker; }
+
+Declarations in_full(Declarations given) {
+  return {given.kind.value_or(""), std::move(given.run), given.reconciles.value_or(false)};
+}
 
 Result<std::vector<Declaration>> read_declarations(const fs::path& file) {
   const auto read = [&](const TomlTable& in) {

@@ -16,7 +16,13 @@ struct Declaration {
   std::shared_ptr<const files::Tree> root;
   files::RootOptions root_options;
   std::optional<Duration> grace;
+
+  bool is_job() const;
+  bool is_worker() const;
 };
+
+// With the defaults spelt out, since a VM keeps a declaration that it is not given.
+Declarations in_full(Declarations given);
 
 // It reads the programs and secrets too.
 Result<std::vector<Declaration>> read_declarations(const std::filesystem::path& file);

@@ -4,6 +4,7 @@
 
 #include "cli/apply/vm_json.h"
 #include "client/number.h"
+#include "protocol/records/record.h"
 
 namespace keel::cli {
 
@@ -19,7 +20,7 @@ Mark Mark::describing(const Json& vm) {
   return {release_of(vm), down, latest_replies(vm)};
 }
 
-// The value is RELEASE-REPLIES-ERRORS-KEELS.OWNER, and may have `down` before the release.
+// The value is RELEASE-REPLIES-ERRORS-KEELS, and may have `down` before the release. 0.4.0 added .OWNER.
 std::optional<Mark> Mark::on(const Json& vm) {
   std::vector<std::string> parts;
   boost::split(parts, vm.at("labels").value(kRolloutLabel, ""), [](char c) { return c == '-' || c == '.'; });
@@ -28,23 +29,14 @@ std::optional<Mark> Mark::on(const Json& vm) {
   if (down) parts[0].erase(0, kDown.size());
   const auto number = [&](size_t index) { return parse_number(parts[index], "").value_or(0); };
   const auto count = [&](size_t index) { return static_cast<uint32_t>(number(index)); };
-  return Mark{number(0), down, {count(1), count(2), count(3)}, parts.size() > 4 ? parts[4] : ""};
+  return Mark{number(0), down, {count(1), count(2), count(3)}};
 }
 
 bool Mark::is_release_of(const Json& vm) const { return release != 0 && release == release_of(vm); }
 
-Result<> set_mark(ApiClient& api, const std::string& vm, const std::optional<Mark>& mark) {
-  Json value;
-  if (mark) {
-    value = fmt::format("{}{}-{}-{}-{}.{}", mark->down ? kDown : "", mark->release, mark->replies.count,
-                        mark->replies.errors, mark->replies.by_keel, mark->owner);
-  }
-  return change_labels(api, vm, {{kRolloutLabel, value}});
-}
-
-Result<> check_owner(const Json& vm, const std::string& owner) {
-  const std::optional<Mark> mark = Mark::on(vm);
-  return mark && mark->owner == owner ? Result<>() : fail(Errc::unknown, "{}", kOvertaken);
+std::string Mark::text() const {
+  return fmt::format("{}{}-{}-{}-{}", down ? kDown : "", release, replies.count, replies.errors,
+                     replies.by_keel);
 }
 
 }  // namespace keel::cli

@@ -3,11 +3,11 @@
 #include <random>
 #include <set>
 
-#include "cli/apply/mark.h"
 #include "cli/apply/vm_json.h"
 #include "cli/root_sender.h"
 #include "cli/selector.h"
 #include "cli/text.h"
+#include "client/sha256.h"
 #include "host/api/environment.h"
 #include "protocol/program/restart_policy.h"
 
@@ -69,13 +69,7 @@ Result<bool> has_other_files(ApiClient& api, Step& step) {
   const std::optional<RootOptions> options = step.root_options();
   if (!options) return false;
   const Result<RootCheck> check = check_root(api, step.name, *declared.root, *options);
-  // An interrupted rollout may go back first, and the root is compared again before it is sent.
-  if (const auto mark = Mark::on(step.now); mark && !check && check.error().code == Errc::conflict) {
-    if (mark->release == 0 || mark->is_release_of(step.now)) step.obstacle = check.error().message;
-    return true;
-  }
-  // A host that is yet to be upgraded cannot compare files.
-  if (!check) return check.error().code == Errc::not_found ? Result<bool>(true) : pass_on(check);
+  if (!check) return pass_on(check);
   if (!check->conflicts.empty()) step.obstacle = conflict_message(check->conflicts);
   return check->changes > 0;
 }
@@ -90,15 +84,27 @@ std::vector<std::string> other_settings(const Json& program, const Json& wanted)
   return names;
 }
 
-// Foresees what the host will make of a restart with `once`.
+bool runs_again(const Declaration& declared) {
+  return declared.is_worker() || declared.spec.restart == restart_policy::kAlways;
+}
+
+bool has_other_declarations(const Json& program, const Declaration& declared) {
+  const Declarations wanted = in_full(declared.spec.declarations);
+  const Json kind = program.value("kind", Json());
+  return (kind.is_null() ? Json("") : kind) != *wanted.kind ||
+         program.value("reconciles", false) != wanted.reconciles;
+}
+
+// Foresees what the host will make of a restart with `once`, for a run that has no name.
 Result<> compare_with_withdrawn(ApiClient& api, Step& step, const Json& wanted, const std::string& salt) {
   const Json& program = step.now.at("program");
   const bool went_back =
       !program.is_null() && program.value("previous", Json()) > program.value("release", Json());
-  if (step.replaces.empty() || !went_back || wanted.at("restart") == restart_policy::kAlways) return {};
+  if (step.replaces.empty() || !went_back || step.declared->spec.declarations.run ||
+      runs_again(*step.declared))
+    return {};
   const Result<Json> answer = api.get(vm_target(step.name) + "/withdrawn?salt=" + salt);
-  // A host that is yet to be upgraded has no such route, and no such job.
-  if (!answer) return answer.error().code == Errc::not_found ? Result<>() : pass_on(answer);
+  if (!answer) return pass_on(answer);
   const Json& job = answer->at("program");
   step.has_run = !job.is_null() && digest_of(job) == step.declared->digest &&
                  (!step.declared->root || job.at("name") == wanted.at("name")) &&
@@ -117,14 +123,27 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
     if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
       step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
     std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
+    // A program that is declared a job only now takes the name for the run that it has had.
+    if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
+      if (program.at("run") != *run) step.replaces.push_back("the run " + *run);
+      step.has_run = program.at("run") == *run && !step.replaces.empty();
+    }
     // More room is no reason to do a job again.
-    if (step.replaces.empty() && is_finished_job(step.now) &&
-        program.at("restart") != restart_policy::kAlways)
-      return;
+    const bool is_done =
+        step.declared->is_job() || (is_finished_job(step.now) && !runs_again(*step.declared));
+    if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
     if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
     if (step.replaces.empty() && restarts_at_start(step.now))
       step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
   });
+}
+
+// A stopped VM is given its program and not started. That is right for a worker, but a job would be left
+// undone.
+bool may_be_left_undone(const Step& step) {
+  const Declaration& declared = *step.declared;
+  return !step.replaces.empty() && !step.has_run && !is_to_run(step.now) && is_finished_job(step.now) &&
+         declared.spec.http_port == 0 && !declared.is_job() && !runs_again(declared);
 }
 
 }  // namespace
@@ -144,12 +163,41 @@ Result<> compare(ApiClient& api, Step& step) {
       step.now.value("concurrency", Json()) != (spec.concurrency == 0 ? Json() : Json(spec.concurrency));
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
-  step.has_run = false;
+  step.has_run = step.declares = false;
   if (!step.obstacle.empty()) return {};
   const Json wanted = program_of(*step.declared, salt);
-  return compare_programs(api, step, wanted).and_then([&] {
-    return compare_with_withdrawn(api, step, wanted, salt);
-  });
+  return compare_programs(api, step, wanted)
+      .and_then([&] { return compare_with_withdrawn(api, step, wanted, salt); })
+      .map([&] {
+        step.declares =
+            step.replaces.empty() && has_other_declarations(step.now.at("program"), *step.declared);
+        if (may_be_left_undone(step)) {
+          step.obstacle =
+              "it was stopped after its program had exited, so a job that it is given would not run. Declare "
+              "its "
+              "`kind`";
+        }
+      });
+}
+
+Result<> declare(ApiClient& api, const Step& step) {
+  if (!step.declares) return {};
+  return api.declare_vm(step.name, in_full(step.declared->spec.declarations)).map([](const Json&) {});
+}
+
+std::string digest_of_releases(const std::vector<Declaration>& declarations) {
+  Json all = Json::object();
+  for (const Declaration& declared : declarations) {
+    if (declared.names.empty()) continue;
+    const VmSpec& spec = declared.spec;
+    Json program = program_of(declared, "");
+    program.erase("secrets_sha256");
+    if (!declared.root) program.erase("name");
+    all[declared.names.front()] = {
+        declared.names.size(),       program,         spec.declarations.run.value_or(""),
+        declared.root_options.whole, spec.memory_mib, spec.disk_mib};
+  }
+  return sha256(to_text(all));
 }
 
 Result<> grow(ApiClient& api, const Step& step) {
@@ -181,10 +229,20 @@ std::vector<std::string> Step::changes() const {
   if (sets_concurrency)
     all.push_back("set concurrency to " +
                   (spec.concurrency == 0 ? "the default" : std::to_string(spec.concurrency)));
+  if (declares) {
+    const Declarations wanted = in_full(spec.declarations);
+    all.push_back(fmt::format("declare {}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,
+                              wanted.run && !is_job(now) ? " whose present run is " + *wanted.run : "",
+                              *wanted.reconciles ? ", and that it reconciles" : ""));
+  }
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
-  if (has_run) all.emplace_back("do not run the job again: it finished in a rollout that went back");
-  if (replaces.empty() && Mark::on(now))
+  if (has_run) {
+    all.push_back("do not run the job again: " + (spec.declarations.run
+                                                      ? std::string("its run has started before")
+                                                      : "it ran in a rollout that went back"));
+  }
+  if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
   return all;
 }
@@ -227,7 +285,7 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
   std::set<std::string> others;
   for (const Json& vm : listing->at("vms")) others.insert(vm.value("name", ""));
 
-  Plan plan;
+  Plan plan{&declarations};
   std::vector<size_t> existing;
   for (const Declaration& declared : declarations) {
     for (const std::string& name : declared.names) {

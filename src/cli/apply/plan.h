@@ -3,6 +3,7 @@
 
 #include "cli/apply/crew.h"
 #include "cli/apply/declaration.h"
+#include "cli/apply/mark.h"
 
 namespace keel::cli {
 
@@ -13,13 +14,16 @@ struct Step {
   Json now;                               // Null for one that is to be created.
   Json labels = Json::object();           // To set, or with null to remove.
   bool sets_concurrency = false;
+  bool declares = false;  // Its kind or `reconciles` changes, with no restart.
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.
-  bool has_run = false;               // The declared job finished in a rollout that went back.
+  bool has_run = false;               // It gets the declared job without running it again.
   std::string obstacle;               // Why it cannot be made as declared.
 
   bool creates() const { return now.is_null(); }
   bool deletes() const { return declared == nullptr; }
+  std::optional<Mark> mark() const { return creates() || deletes() ? std::nullopt : Mark::on(now); }
+  bool is_rolled_out() const { return !replaces.empty() || mark(); }
   std::string id() const { return now.at("id"); }
   std::vector<std::string> changes() const;
   // How to bring the declared root to the VM. Nothing if there is none, or nothing to bring.
@@ -27,6 +31,7 @@ struct Step {
 };
 
 struct Plan {
+  const std::vector<Declaration>* declarations = nullptr;
   std::vector<Step> steps;
   size_t undeclared = 0;  // And left alone.
 
@@ -39,7 +44,11 @@ struct Plan {
 Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations, const std::string& prune);
 // Looks at the step's VM, and works out what it needs now.
 Result<> compare(ApiClient& api, Step& step);
-// Gives the step's VM the declared sizes, if it needs them.
+// Each gives the step's VM what is declared, if it needs that.
 Result<> grow(ApiClient& api, const Step& step);
+Result<> declare(ApiClient& api, const Step& step);
+// Equal for two files that give the same VMs the same releases and sizes. It is stored, so it leaves out the
+// values of secrets.
+std::string digest_of_releases(const std::vector<Declaration>& declarations);
 
 }  // namespace keel::cli

@@ -1,6 +1,7 @@
 #include "cli/apply/serving.h"
 
 #include "cli/apply/errors.h"
+#include "cli/apply/record.h"
 #include "cli/apply/vm_json.h"
 #include "cli/selector.h"
 #include "cli/text.h"
@@ -8,6 +9,7 @@
 #include "net/timer.h"
 #include "protocol/program/program.h"
 #include "protocol/program/restart_policy.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::cli {
 namespace {
@@ -60,14 +62,13 @@ void Watch::add(const Step& step, bool is_new, const Mark& before) {
     vm.health.emplace(step.name, path);
 }
 
-void Watch::forget_owners() {
-  for (auto& [name, vm] : vms_) vm.before.owner.clear();
-}
-
-std::vector<std::string> Watch::untried() const {
+std::vector<std::string> Watch::untried(bool by_health_path) const {
   std::vector<std::string> names;
   for (const auto& [name, vm] : vms_) {
-    if (vm.is_new && vm.step->declared->spec.http_port != 0 && !vm.has_replied) names.push_back(name);
+    const bool is_healthy = vm.health && vm.stage == Stage::serves;
+    if (vm.is_new && vm.step->declared->spec.http_port != 0 && !vm.has_replied &&
+        is_healthy == by_health_path)
+      names.push_back(name);
   }
   return names;
 }
@@ -109,8 +110,9 @@ Result<> Watch::run() {
                     if (steady_now() - heard < kPatience) return pass_on(listing);
                     return fail(Errc::busy, "{}", listing.error().message);
                   })
-      .map_error([](const Error& error) {
-        return Error{error.code == Errc::busy ? Errc::unknown : error.code, error.message};
+      .map_error([](Error error) {
+        if (error.code == Errc::busy) error.code = Errc::unknown;
+        return error;
       });
 }
 
@@ -136,8 +138,10 @@ Pending Watch::look(const Json& listing) {
 
 Pending Watch::judge(Vm& vm, const Json& now) {
   vm.check_due = false;
-  if (!vm.before.owner.empty() && !check_owner(now, vm.before.owner))
-    return fail(Errc::busy, "{}", kOvertaken);
+  if (vm.is_new && revision_ && fence_of(now) > *revision_)
+    return fail(Errc::busy, reason::kOvertaken, "{}", overtaken().value().message);
+  // Its release has shown nothing, so no other VM may get it yet.
+  if (is_held(now)) return fail(Errc::io, reason::kHeld, "{}", describe_state(now));
   // Some VM of a large fleet may always be on the move, so that alone undoes no verdict.
   if (!is_settled(now)) {
     if (vm.stage == Stage::serves) return kDone;
@@ -160,12 +164,11 @@ Pending Watch::judge(Vm& vm, const Json& now) {
   vm.has_replied_well = vm.has_replied_well || replies.count > replies.errors;
   if (now.at("state") == "running") return advance(vm, now);
   // An operator has stopped it, or it was a job with an end.
-  const bool finished =
-      now.at("state") == "exited" && !has_exited_badly(now) && vm.step->declared->spec.http_port == 0;
-  vm.has_finished = finished || (vm.step->declared->spec.http_port == 0 && is_finished_job(now));
-  if (now.at("state") == "stopped" || finished) return kDone;
-  // Its policy may be about to restart it.
-  if (!vm.is_new && vm.step->declared->spec.restart != restart_policy::kNever &&
+  const Declaration& declared = *vm.step->declared;
+  vm.has_finished = declared.spec.http_port == 0 && is_finished_job(now);
+  if (now.at("state") == "stopped" || (now.at("state") == "exited" && vm.has_finished)) return kDone;
+  // Its policy, or its declaration as a worker, may be about to start it.
+  if (!vm.is_new && (declared.spec.restart != restart_policy::kNever || vm.step->declares) &&
       steady_now() - vm.since < kHealthPatience)
     return describe_state(now);
   return does_not_serve(*vm.step, word(now.at("reason")));

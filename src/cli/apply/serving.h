@@ -30,16 +30,16 @@ class Watch {
   // of an earlier call are judged again, since a fault can take a while to show.
   Result<> run();
 
-  // The VMs' marks are about to be removed.
-  void forget_owners();
+  // It gives up with reason::kOvertaken if a new program's VM has seen a later revision of its rollout.
+  void fence_at(std::optional<uint64_t> revision) { revision_ = revision; }
 
   bool has(const Step& step) const { return vms_.contains(step.name); }
   // The VM that has been found not to serve, if any, and why.
   const Step* culprit() const { return culprit_; }
   const std::string& complaint() const { return complaint_; }
   std::optional<uint64_t> judged_release(const Step& step) const { return vms_.at(step.name).release; }
-  // New services that no client's request has tried.
-  std::vector<std::string> untried() const;
+  // New services that no client's request has tried: those whose health path has passed, or the others.
+  std::vector<std::string> untried(bool by_health_path) const;
   // The services that are not to be relied on: they run and have no health path, and no VM of their group has
   // passed a probe or answered a request well. None if nothing is to be watched.
   std::vector<const Step*> unproven() const;
@@ -86,6 +86,7 @@ class Watch {
 
   Crew& crew_;
   Duration watch_;
+  std::optional<uint64_t> revision_;
   std::map<std::string, Vm> vms_;  // By name.
   std::set<const Declaration*> probed_;
   const Step* culprit_ = nullptr;

@@ -1,10 +1,8 @@
 #include "cli/apply/vm_json.h"
 
-#include <thread>
-
-#include "cli/cli.h"
+#include "cli/poll.h"
 #include "cli/text.h"
-#include "protocol/devices/releases.h"
+#include "protocol/program/declarations.h"
 
 namespace keel::cli {
 namespace {
@@ -21,19 +19,27 @@ bool has_exited_badly(const Json& vm) {
   return !exit.is_null() && exit != Json{{"code", 0}, {"signal", 0}};
 }
 
+bool is_job(const Json& vm) {
+  const Json& program = vm.at("program");
+  return !program.is_null() && program.value("kind", Json()) == declared::kJob;
+}
+
 bool is_finished_job(const Json& vm) {
   const Json& program = vm.at("program");
   return !vm.at("exit").is_null() && !has_exited_badly(vm) &&
-         (program.is_null() || program.value("http", Json()).is_null());
+         (program.is_null() ||
+          (program.value("http", Json()).is_null() && program.value("kind", Json()) != declared::kWorker));
 }
 
-bool may_be_unfinished(const Json& vm) {
-  return word(vm.at("reason")).find(kMayBeUnfinished) != std::string::npos;
-}
+bool may_be_unfinished(const Json& vm) { return vm.value("in_doubt", false); }
 
 bool restarts_at_start(const Json& vm) {
   return vm.at("state") == "stopped" && vm.value("restarting", Json()) == "stopping";
 }
+
+bool is_to_run(const Json& vm) { return vm.at("goal").at("run"); }
+
+bool is_held(const Json& vm) { return vm.value("held", false); }
 
 bool is_up(const Json& vm) { return vm.at("program").is_null() || vm.at("program").at("up"); }
 
@@ -49,6 +55,8 @@ uint64_t release_of(const Json& vm) {
              : 0;
 }
 
+uint64_t fence_of(const Json& vm) { return vm.value("rollout_fence", uint64_t{0}); }
+
 LatestReplies latest_replies(const Json& vm) {
   if (!vm.at("usage").contains("latest_replies")) return {};
   const Json& latest = vm.at("usage").at("latest_replies");
@@ -57,10 +65,11 @@ LatestReplies latest_replies(const Json& vm) {
 
 // Each phase of a restart has a time limit, so this wait needs none.
 Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query) {
-  Result<Json> vm = api.get(vm_target(name) + query);
-  for (; vm && is_restarting(*vm) && vm->at("state") != "paused" && !interrupted();
-       vm = api.get(vm_target(name) + query))
-    std::this_thread::sleep_for(100ms);
+  Result<Json> vm;
+  poll_until({.pause = 100ms}, [&] {
+    vm = api.get(vm_target(name) + query);
+    return !vm || !is_restarting(*vm) || vm->at("state") == "paused";
+  });
   if (!vm || (is_settled(*vm) && !vm->at("goal").is_null())) return vm;
   return fail(Errc::unavailable, "{} is {}: {}", name, word(vm->at("state")), word(vm->at("reason")));
 }

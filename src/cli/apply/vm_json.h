@@ -7,16 +7,22 @@
 namespace keel::cli {
 
 bool has_exited_badly(const Json& vm);
-// Its program has no port, and has ended with code 0.
+bool is_job(const Json& vm);  // By declaration.
+// Its program has no port and is not declared a worker, and has ended with code 0.
 bool is_finished_job(const Json& vm);
 // It counts as such a job, but may be a worker that a restart stopped.
 bool may_be_unfinished(const Json& vm);
 // It is stopped, and its start will end its program and load one that the API does not show.
 bool restarts_at_start(const Json& vm);
+// No operator has stopped it. Its state does not show that once its program has ended.
+bool is_to_run(const Json& vm);
+// Its new program waits until an operator has acknowledged the swaps that the old one was owed.
+bool is_held(const Json& vm);
 bool is_up(const Json& vm);
 // Its program is known, and no takeover or restart is under way.
 bool is_settled(const Json& vm);
 uint64_t release_of(const Json& vm);  // 0 if the cluster does not keep it.
+uint64_t fence_of(const Json& vm);    // The lowest revision of a rollout that may restart it.
 LatestReplies latest_replies(const Json& vm);
 
 // The VM, once any restart has ended. Errc::unavailable if it is still not settled then.

@@ -85,12 +85,18 @@ Result<RestartRequest> read_manner(const Exchange& exchange) {
     if (!given) return pass_on(given);
     *flag = *given;
   }
+  if (exchange.parameter("rollout")) {
+    const Result<uint64_t> revision = exchange.number("rollout");
+    if (!revision) return pass_on(revision);
+    request.rollout = *revision;
+  }
   request.spares_swaps = !exchange.parameter("finish_within_ms");
   if (!exchange.parameter("back"))
     return request.probes ? fail(Errc::invalid, "probe needs back") : Result<RestartRequest>(request);
   const auto is_about_program = [](const auto& parameter) {
-    return !std::set<std::string>{
-        "back", "request", "finish_within_ms", "grace_ms", "spare_requests", "once", "probe", "kill"}
+    return !std::set<std::string>{"back",     "request",        "finish_within_ms",
+                                  "grace_ms", "spare_requests", "once",
+                                  "probe",    "kill",           "rollout"}
                 .contains(parameter.first);
   };
   if (!exchange.request().body.empty() || std::ranges::any_of(exchange.request().query, is_about_program))
@@ -232,7 +238,8 @@ void add_restart_routes(Router& router, const Services& services) {
                              "back",     "secrets",     "spare_requests",
                              "health",   "root",        "whole_root",
                              "once",     "probe",       "kill",
-                             "kind",     "run",         "reconciles"},
+                             "kind",     "run",         "reconciles",
+                             "rollout"},
               .max_body = limits::kRoot});
 }
 

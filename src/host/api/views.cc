@@ -48,6 +48,7 @@ Json guest_json(const VmStatus& status) {
           {"in_doubt", status.in_doubt},
           {"owed_swaps", status.owed_swaps},
           {"held", status.held},
+          {"rollout_fence", status.rollout_fence},
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
           {"stuck_requests", status.stuck_requests},
@@ -120,6 +121,13 @@ void add_record_fields(Json& out, const VmRecord& record) {
                  {"run", record.goal.run}};
 }
 
+Labels labels_of(const VmView& view) {
+  Labels labels = view.record != nullptr ? view.record->goal.labels : Labels{};
+  if (view.status != nullptr && !view.status->rollout_base.empty())
+    labels[kRolloutLabel] = view.status->rollout_base;
+  return labels;
+}
+
 Json vm_json(const VmView& view, const Overview& overview) {
   Json out = view.status != nullptr ? held_vm_json(*view.status) : unheld_vm_json(view);
   out["primary"] = name_or_null(view.primary);
@@ -127,8 +135,8 @@ Json vm_json(const VmView& view, const Overview& overview) {
   out["reason"] = view.reason();
   out["awaited"] = names_json(view.awaited());
   out["memory_mib"] = out["disk_mib"] = out["goal"] = nullptr;
-  out["labels"] = Json::object();
   if (view.record != nullptr) add_record_fields(out, *view.record);
+  out["labels"] = labels_of(view);
   for (Json& replica : out["replicas"]) {
     const HostId name{replica["host"]};
     const auto host = overview.hosts.find(name);
@@ -285,7 +293,7 @@ Json brief_vms_json(const Overview& overview) {
                    {"replicas", names_json(replicas)},
                    {"suspects", those(&VmView::is_suspect)},
                    {"out", those(&VmView::is_out)},
-                   {"labels", view.record != nullptr ? view.record->goal.labels : Labels{}}});
+                   {"labels", labels_of(view)}});
     all.back().update(view.status != nullptr ? guest_json(*view.status) : guest_json({.id = view.id}));
     if (view.status == nullptr) all.back()["usage"] = nullptr;
   }

@@ -41,6 +41,8 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
       {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
+      {{"POST", "/v1/vms/{vm}/rollout"}, "apply (marking a VM)"},
+      {{"PUT", "/v1/rollouts"}, "apply (recording a rollout)"},
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},
       {{"DELETE", "/v1/vms/{vm}/move"}, "vm move --cancel"},
       {{"GET", "/v1/vms/{vm}/console"}, "vm logs"},

@@ -14,6 +14,7 @@ enum Kind : uint32_t {
   kRestart = 4,
   kInterim = 25,
   kClock = 30,
+  kRolloutMark = 221,
   kAbsentCaller = 159,
   kDebt = 200,  // One for each, by id.
   kDebtAccount = 201,

@@ -8,6 +8,7 @@
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
+#include "protocol/program/rollout_mark.h"
 #include "protocol/program/secrets.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
@@ -269,6 +270,9 @@ void Primary::describe(VmStatus& status) const {
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);
+  RolloutMark mark = RolloutMark::in(state);
+  status.rollout_fence = mark.fence;
+  status.rollout_base = std::move(mark.base);
   status.concurrency = declared_concurrency(state);
   if (serves_http()) status.places = static_cast<uint32_t>(places().count());
   if (!state.exit) status.old_kernel = old_kernel_;

@@ -41,6 +41,8 @@ class Primary {
   void list_requests(Callback<std::vector<OpenRequest>> done);
   void abandon_requests(const RequestFilter& filter, Callback<size_t> done);  // Gives how many there were.
   void restart(RestartRequest request, Callback<> done);
+  // Raises the fence to `revision`, and sets or with an empty text removes the base. See RolloutMark.
+  void mark_for_rollout(uint64_t revision, const std::optional<std::string>& base, Callback<> done);
   void set_concurrency(uint32_t concurrency, Callback<> done);
   // Gives the present program other declarations (program/declarations.h), if its environment is still
   // `seen`.

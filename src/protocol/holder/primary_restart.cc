@@ -5,6 +5,7 @@
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
+#include "protocol/program/rollout_mark.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel {
@@ -36,6 +37,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
       past != state.restarts.end() && !under_way) {
     return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
+  if (const Result<> current = RolloutMark::in(state).admit(request.rollout); !current) return done(current);
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
   request.once =

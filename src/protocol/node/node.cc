@@ -279,6 +279,12 @@ void Node::abandon_requests(const std::string& name, const RequestFilter& filter
   primary != nullptr ? primary->abandon_requests(filter, std::move(done)) : done(not_yet());
 }
 
+void Node::mark_for_rollout(const std::string& name, uint64_t revision,
+                            const std::optional<std::string>& base, Callback<> done) {
+  Primary* primary = if_leased(parts_->primary(name));
+  primary != nullptr ? primary->mark_for_rollout(revision, base, std::move(done)) : done(not_yet());
+}
+
 void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(name));
   primary != nullptr ? primary->set_concurrency(concurrency, std::move(done)) : done(not_yet());

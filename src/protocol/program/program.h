@@ -64,6 +64,7 @@ struct RestartRequest {
   std::optional<uint64_t> back;              // A kept release to start, in place of `with`.
   bool spares_swaps = false;                 // It ends no program that waits for a swap's outcome.
   bool once = false;  // If a kept release is the same job, and has finished, the program is not run.
+  std::optional<uint64_t> rollout;  // The revision of the rollout's record, if one sends it.
   std::optional<uint64_t> same_as;  // The release before, if it differs only in how its root was laid.
   bool probes = false;              // It only rehearses `back`, and sends that a request.
   bool kills =

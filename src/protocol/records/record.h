@@ -35,7 +35,8 @@ struct Spare {
 };
 
 using Labels = std::map<std::string, std::string>;
-// `keel apply` sets it for the time of a rollout, so it does not count towards the limit.
+// The API shows a VM's mark in a rollout as this label, and `keel apply` of 0.4.0 stored it as one. It does
+// not count towards the limit.
 inline constexpr const char* kRolloutLabel = "keel.rollout";
 Result<> check_labels(const Labels& labels);
 

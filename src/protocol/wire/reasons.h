@@ -36,7 +36,9 @@ inline constexpr Reason kNeedsStart{"needs_start"};
 inline constexpr Reason kJobUnfinished{"job_unfinished"};
 
 // Rollouts.
-inline constexpr Reason kOvertaken{"overtaken"};  // Another `keel apply` has the rollout.
+inline constexpr Reason kOvertaken{"overtaken"};               // Another `keel apply` has the rollout.
+inline constexpr Reason kOtherRollout{"other_rollout"};        // One that is unfinished has some of the VMs.
+inline constexpr Reason kRolloutsChanged{"rollouts_changed"};  // Since the caller read their records.
 
 // Accepting a copy. Each of these has fenced nothing.
 inline constexpr Reason kHalted{"halted"};

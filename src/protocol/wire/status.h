@@ -118,13 +118,15 @@ struct VmStatus {
   std::optional<ProgramStatus> program;  // Nothing during a takeover, or if the VM did not record it.
   std::vector<StreamStatus> streams;     // Those in use. The counts above are of all that it has had.
   Usage usage;
-  std::string restarting;            // The phase, if it is.
-  uint64_t queued_requests = 0;      // Of the open ones, those that the guest has not taken,
-  uint64_t stuck_requests = 0;       // and those older than a client's wait.
-  std::optional<bool> old_kernel;    // Nothing until this holder has looked.
-  std::string restart_failure;       // Why the latest restart failed, unless another is under way.
-  uint32_t concurrency = 0;          // As declared. 0 for the default.
-  uint32_t places = 0;               // The number that holds, for a service.
+  std::string restarting;          // The phase, if it is.
+  uint64_t queued_requests = 0;    // Of the open ones, those that the guest has not taken,
+  uint64_t stuck_requests = 0;     // and those older than a client's wait.
+  std::optional<bool> old_kernel;  // Nothing until this holder has looked.
+  std::string restart_failure;     // Why the latest restart failed, unless another is under way.
+  uint32_t concurrency = 0;        // As declared. 0 for the default.
+  uint32_t places = 0;             // The number that holds, for a service.
+  uint64_t rollout_fence = 0;      // These two are as in RolloutMark.
+  std::string rollout_base;
   uint64_t owed_swaps = 0;           // On the owed list.
   bool held = false;                 // Its program does not start until they are acknowledged.
   bool in_doubt = false;             // As in Release.

@@ -72,8 +72,8 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
             (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
-            (110, restart_failure), (220, concurrency), (221, places), (200, owed_swaps), (201, held),
-            (202, in_doubt), (209, first_kernel));
+            (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
+            (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),

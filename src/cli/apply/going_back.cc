@@ -1,0 +1,66 @@
+#include "cli/apply/going_back.h"
+
+#include <mutex>
+
+#include "cli/apply/vm_json.h"
+#include "cli/text.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel::cli {
+namespace {
+
+bool needs_restart(const Json& vm, const Mark& mark, bool restarted) {
+  const bool disturbed = (restarted && has_exited_badly(vm)) || restarts_at_start(vm);
+  return !mark.down && (!mark.is_release_of(vm) || disturbed);
+}
+
+// It spares no request: a program that is being withdrawn may never answer what it has taken.
+Result<> start_base(ApiClient& api, const std::string& vm, const Mark& mark, const WayBack& way,
+                    uint64_t revision) {
+  if (mark.release == 0) return fail(Errc::conflict, "the cluster did not keep its old release");
+  RestartOptions manner = way.manner;
+  manner.rollout = revision;
+  if (way.graces.contains(vm)) manner.grace = way.graces.at(vm);
+  return api.restart_back(vm, mark.release, manner).map([](const Json&) {});
+}
+
+}  // namespace
+
+Result<Names> go_back(Claim& claim, const WayBack& way) {
+  KEEL_ASSERT(claim.record().state == RolloutRecord::State::aborting);
+  std::mutex mutex;
+  Names returned;
+  std::vector<std::string> waiting;  // For an operator.
+  std::vector<std::string> left;     // For good.
+  // Even a VM that the rollout has not reached is fenced, since a frozen command may have a restart for it.
+  const auto put_back = [&](ApiClient& api, const std::string& vm) -> Result<> {
+    const Result<Json> now = claim.fence(api, vm).and_then([&] { return settled_vm(api, vm); });
+    if (!now) return pass_on(now);
+    const std::optional<Mark> mark = Mark::on(*now);
+    if (!mark || !needs_restart(*now, *mark, way.restarted.contains(vm))) return {};
+    Result<> back = start_base(api, vm, *mark, way, claim.record().revision);
+    if (!back && may_pass(back.error())) return back;
+    // One VM that cannot go back must not keep the others from it.
+    const std::lock_guard lock(mutex);
+    if (back || back.error().is(reason::kHeld)) {
+      returned.insert(vm);
+    } else {
+      (needs_operator(back.error()) ? waiting : left)
+          .push_back(fmt::format("{} ({})", vm, printable(back.error().message)));
+    }
+    return {};
+  };
+  if (const Result<> done = claim.for_each_vm("going back", put_back); !done) return pass_on(done);
+  if (!waiting.empty()) {
+    return fail(Errc::io,
+                "These VMs have yet to go back: {}\nThe rollout stays unfinished until `keel apply --abort` "
+                "has returned them",
+                some_of(waiting));
+  }
+  return claim.close().and_then([&]() -> Result<Names> {
+    if (left.empty()) return std::move(returned);
+    return fail(Errc::io, "These VMs could not go back: {}", some_of(left));
+  });
+}
+
+}  // namespace keel::cli

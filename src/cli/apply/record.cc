@@ -1,0 +1,206 @@
+#include "cli/apply/record.h"
+
+#include <random>
+
+#include "cli/apply/vm_json.h"
+#include "cli/poll.h"
+#include "cli/text.h"
+#include "protocol/limits.h"
+#include "protocol/records/record.h"
+#include "protocol/wire/reasons.h"
+#include "protocol/wire/version.h"
+
+namespace keel::cli {
+
+using enum RolloutRecord::State;
+
+NLOHMANN_JSON_SERIALIZE_ENUM(RolloutRecord::State,
+                             {{rolling, "rolling"}, {committed, "committed"}, {aborting, "aborting"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RolloutRecord, state, digest, vms, failure, revision, driver)
+
+namespace {
+
+constexpr const char* kTarget = "/v1/rollouts";
+constexpr size_t kLongestFailure = 2 * KiB;
+
+struct Rollouts {
+  std::vector<RolloutRecord> all;
+  uint64_t last_revision = 0;
+
+  RolloutRecord* driven_by(const std::string& driver) {
+    const auto found = std::ranges::find(all, driver, &RolloutRecord::driver);
+    return found == all.end() ? nullptr : &*found;
+  }
+};
+
+// `change` runs again after a conflict or a lost answer, and may then find its own work.
+Result<> change_rollouts(Crew& crew, const std::function<Result<>(Rollouts&)>& change) {
+  const auto attempt = [&](ApiClient& api) -> Result<> {
+    const Result<Json> stored = api.get(kTarget);
+    if (!stored) return pass_on(stored);
+    Rollouts rollouts{stored->at("rollouts"), stored->at("last_revision")};
+    if (Result<> changed = change(rollouts); !changed) return changed;
+    std::string body = to_text({{"last_revision", rollouts.last_revision}, {"rollouts", rollouts.all}});
+    if (body.size() > limits::kRollouts)
+      return fail(Errc::conflict, "too many VMs would be in rollouts at once. Split the file");
+    const std::string target = fmt::format("{}?as_of={}", kTarget, word(stored->at("as_of")));
+    return api.call({.method = "PUT", .target = target, .body = std::move(body)})
+        .map([](const HttpResponse&) {});
+  };
+  return crew.run("recording the rollout", 1, [&](ApiClient& api, size_t) {
+    return attempt(api).map_error([](Error error) {
+      if (error.is(reason::kRolloutsChanged) || (may_pass(error) && !error.is(reason::kOvertaken)))
+        error.code = Errc::unavailable;
+      return error;
+    });
+  });
+}
+
+}  // namespace
+
+bool RolloutRecord::overlaps(const Names& names) const {
+  return std::ranges::any_of(vms, [&](const std::string& vm) { return names.contains(vm); });
+}
+
+Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew) {
+  std::vector<RolloutRecord> all;
+  const auto read = [&](ApiClient& api, size_t) -> Result<> {
+    const Result<Json> stored = api.get(kTarget);
+    if (stored) stored->at("rollouts").get_to(all);
+    // A host of 0.4.0 has no such route, and no rollout begins beside one.
+    if (stored || stored.error().code == Errc::not_found) return {};
+    return pass_on(stored);
+  };
+  return crew.run("reading the rollouts", 1, read).map([&] { return std::move(all); });
+}
+
+Result<> check_hosts_can_roll_out(Crew& crew) {
+  return crew.run("asking the hosts' versions", 1, [](ApiClient& api, size_t) {
+    return api.get("/v1/status").and_then([](const Json& status) -> Result<> {
+      const Json& versions = status.at("versions");
+      if (versions.at("level").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
+      const auto is_old = [](const Json& version) { return version < kSeventhLevel; };
+      if (!is_old(versions.at("level")) || std::ranges::none_of(versions.at("hosts"), is_old)) return {};
+      return fail(
+          Errc::conflict,
+          "nothing was changed, because a rollout needs every host to be of 0.5.0. Until they are, use "
+          "the `keel` of 0.4.0");
+    });
+  });
+}
+
+tl::unexpected<Error> overtaken() {
+  return fail(Errc::unknown, reason::kOvertaken, "another `keel apply` has taken over the rollout");
+}
+
+tl::unexpected<Error> in_other_rollout(const Names& vms) {
+  return fail(
+      Errc::conflict, reason::kOtherRollout,
+      "an unfinished rollout of another file has {}. Apply that file again to finish it, or take it back "
+      "with `keel apply --abort`",
+      some_of(vms));
+}
+
+Result<bool> Claim::take(uint64_t fence) {
+  std::random_device random;
+  record_.driver = fmt::format("{:08x}{:08x}", random(), random());
+  bool took_over = false;
+  bool wrote = false;
+  const auto change = [&](Rollouts& rollouts) -> Result<> {
+    if (rollouts.driven_by(record_.driver) != nullptr) return {};
+    // A lost write may have landed, and a whole other rollout have followed it.
+    took_over = took_over || wrote;
+    const Names wanted = record_.vms;
+    for (const RolloutRecord& other : rollouts.all) {
+      if (!other.overlaps(wanted)) continue;
+      if (other.digest != record_.digest) return in_other_rollout(other.vms);
+      if (other.state != rolling && other.state != record_.state) return overtaken();
+      record_.vms.insert(other.vms.begin(), other.vms.end());
+      took_over = true;
+    }
+    std::erase_if(rollouts.all, [&](const RolloutRecord& other) { return other.overlaps(wanted); });
+    record_.revision = rollouts.last_revision = std::max(rollouts.last_revision, fence) + 1;
+    rollouts.all.push_back(record_);
+    wrote = true;
+    return {};
+  };
+  return change_rollouts(crew_, change).map([&] { return took_over; });
+}
+
+Result<> Claim::enter(RolloutRecord::State state, const std::string& failure) {
+  KEEL_ASSERT(record_.state == rolling && state != rolling);
+  return change_rollouts(crew_, [&](Rollouts& rollouts) -> Result<> {
+    RolloutRecord* mine = rollouts.driven_by(record_.driver);
+    if (mine == nullptr) return overtaken();
+    if (mine->state != state) {
+      mine->state = state;
+      mine->failure = failure.substr(0, kLongestFailure);
+      mine->revision = ++rollouts.last_revision;
+    }
+    record_ = *mine;
+    return {};
+  });
+}
+
+Result<> Claim::close() {
+  KEEL_ASSERT(record_.state != rolling);
+  // The label of 0.4.0 goes first, since the VM's own mark hides it.
+  const auto unmark = [this](ApiClient& api, const std::string& vm) {
+    Result<> done =
+        change_labels(api, vm, {{kRolloutLabel, nullptr}}).and_then([&] { return tell(api, vm, "&base="); });
+    // Another command has closed it as well, and the next rollout has begun.
+    return !done && done.error().is(reason::kOvertaken) && record_.state == committed ? Result<>() : done;
+  };
+  return for_each_vm("finishing", unmark).and_then([this] {
+    return change_rollouts(crew_, [this](Rollouts& rollouts) {
+      std::erase_if(rollouts.all,
+                    [this](const RolloutRecord& each) { return each.driver == record_.driver; });
+      return Result<>();
+    });
+  });
+}
+
+Result<> Claim::for_each_vm(std::string_view doing,
+                            const std::function<Result<>(ApiClient&, const std::string&)>& job) {
+  const std::vector<std::string> vms(record_.vms.begin(), record_.vms.end());
+  return crew_.run(doing, vms.size(), [&](ApiClient& api, size_t index) {
+    const Result<> done = job(api, vms[index]);
+    return !done && done.error().code == Errc::not_found ? Result<>() : for_the_crew(vms[index], done);
+  });
+}
+
+Result<> Claim::mark(ApiClient& api, const std::string& vm, const Mark& mark) const {
+  return tell(api, vm, "&base=" + mark.text());
+}
+
+// Each phase of a restart has a time limit, so this wait needs none.
+Result<> Claim::tell(ApiClient& api, const std::string& vm, const std::string& query) const {
+  const std::string target = fmt::format("{}/rollout?revision={}{}", vm_target(vm), record_.revision, query);
+  Result<Json> told;
+  poll_until({.pause = 100ms}, [&] {
+    told = api.json("POST", target);
+    return told || !told.error().is(reason::kAlreadyRestarting);
+  });
+  return told.map([](const Json&) {});
+}
+
+bool may_pass(const Error& error) {
+  return !needs_operator(error) &&
+         (error.code == Errc::unknown || error.code == Errc::unavailable || error.code == Errc::busy ||
+          error.is(reason::kAlreadyRestarting) || error.is(reason::kOvertaken));
+}
+
+bool needs_operator(const Error& error) {
+  return error.is(reason::kNeedsStart) || error.is(reason::kAwaitsStart) ||
+         error.is(reason::kJobUnfinished) || error.is(reason::kOldKernel) || error.is(reason::kHeld);
+}
+
+Result<> for_the_crew(const std::string& vm, const Result<>& result) {
+  if (result) return result;
+  Error error = result.error();
+  if (error.is(reason::kOvertaken)) return overtaken();
+  if (may_pass(error)) error.code = Errc::unavailable;
+  return reword(error, "{}: {}", vm, printable(error.message));
+}
+
+}  // namespace keel::cli

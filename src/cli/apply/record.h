@@ -1,0 +1,74 @@
+// A rollout is one record in the lease store. It says which VMs the rollout owns, which way it is going, and
+// which command drives it. Each change gives it a higher revision, and a VM refuses a lower one than it has
+// seen, so a command that was frozen or overtaken restarts nothing later. journal/a-rollout-is-one-record.md
+// has the reasons.
+#pragma once
+
+#include <set>
+
+#include "cli/apply/crew.h"
+#include "cli/apply/mark.h"
+
+namespace keel::cli {
+
+using Names = std::set<std::string>;
+
+struct RolloutRecord {
+  enum class State : uint8_t {
+    rolling,    // Only the same file goes on with it.
+    committed,  // It has succeeded. Any command may remove the VMs' marks, and then the record.
+    aborting,   // Its VMs go back. It can only end.
+  };
+
+  State state = State::rolling;
+  std::string digest;  // Of the file's releases.
+  Names vms;
+  std::string failure;  // Why it is aborting. Empty if an operator asked.
+  uint64_t revision = 0;
+  std::string driver;  // Drawn by the command, which finds its own write by it when an answer is lost.
+
+  bool overlaps(const Names& names) const;
+};
+
+Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew);
+// A host of 0.4.0 neither keeps a record nor fences a VM.
+Result<> check_hosts_can_roll_out(Crew& crew);
+tl::unexpected<Error> overtaken();
+tl::unexpected<Error> in_other_rollout(const Names& vms);
+
+// One command's hold on a rollout. A change fails with reason::kOvertaken once another command has it.
+class Claim {
+ public:
+  Claim(Crew& crew, RolloutRecord record) : crew_(crew), record_(std::move(record)) {}
+
+  // Writes the record, in place of any of the same file. Its revision is above `fence`, the highest that its
+  // VMs have, since those outlive a rebuild of the lease store. True if it has taken another's place.
+  Result<bool> take(uint64_t fence);
+  Result<> enter(RolloutRecord::State state, const std::string& failure = "");
+  // Removes the marks, and then the record. A committed one need not be taken for this.
+  Result<> close();
+
+  const RolloutRecord& record() const { return record_; }
+  // Runs a job for each of its VMs that still exists.
+  Result<> for_each_vm(std::string_view doing,
+                       const std::function<Result<>(ApiClient&, const std::string&)>& job);
+  // Each returns once no restart of an earlier revision is under way on the VM, or can begin.
+  Result<> fence(ApiClient& api, const std::string& vm) const { return tell(api, vm, ""); }
+  Result<> mark(ApiClient& api, const std::string& vm, const Mark& mark) const;
+
+ private:
+  Result<> tell(ApiClient& api, const std::string& vm, const std::string& query) const;
+
+  Crew& crew_;
+  RolloutRecord record_;
+};
+
+// Such a failure says nothing of a release. Each job of a rollout looks at its VM first, so it can be
+// repeated.
+bool may_pass(const Error& error);
+// The VM has refused a restart, or holds its new program, until an operator acts.
+bool needs_operator(const Error& error);
+// Names the VM, and has the crew repeat what may pass.
+Result<> for_the_crew(const std::string& vm, const Result<>& result);
+
+}  // namespace keel::cli
