@@ -53,13 +53,13 @@ At a resume, every overdue timeout meets its outcome, and Python's asyncio then 
 That is within the noise. It was measured before the one byte, which adds a system call to each swap.
 
 ## Tests that were replaced
-The old tests asserted which guess was made. The new ones assert that every written form is at the bank, and that every swap there is booked or on the list.
+The old tests asserted which guess was made. The new ones assert that every written form is at the bank, and that every swap there is either booked or on the list.
 
 | Old, in `test_hasty_service.py` unless named | New |
 |---|---|
 | `a_held_swap_is_not_made_for_*` (four), `a_parting_swap_is_made_*`, `a_thread_that_waits_out_the_hold_*` | `a_swap_that_is_posted_at_sigterm_is_booked_or_owed`, over the same 13 guests. The frozen thread now stops as a JVM's does, and its program exits with 143 |
 | `swaps_that_wait_for_room_are_made_once_*`, `no_swap_is_dropped_*` (two), and `the_swaps_that_wait_for_room_are_made` in `test_out_of_memory.py` | `a_write_waits_for_room_and_is_then_made_once`, and `a_program_that_ends_beside_a_silent_bank_loses_no_swap` for each way to end |
 | `a_kill_*` (three) | `a_kill_loses_no_swap_of_a_program_that_waits_for_room` |
-| `the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended` | `..._that_is_ending`: its writes now wait, so it may be killed among them |
+| `the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended` | `posts_at_sigterm_are_kept_whether_or_not_the_grace_lasts`: its writes now wait, so a short grace ends among them |
 
 `owed_test.cc` has the kernel's rules one by one, `test_clerks.py` four real runtimes under random faults, and `upgrade/test_new_kernel.py` a new kernel on an old host.

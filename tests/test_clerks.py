@@ -62,17 +62,19 @@ def make_root(language, root):
 class Clerk:
     def __init__(self, c, language, folder):
         self.c, self.name, self.confirmed = c, language, []
+        self.crashes_begun = self.crashes_over = 0
         self.program, options = make_root(language, folder / language)
         started(c, "create", language, "--root", folder / language, "--http", 8080, "--restart", "on-failure",
                 "--env", "MANNER=abrupt", "--timeout", 110, *options, program=self.program)
         shutil.rmtree(folder / language)
 
     def ask(self, path, client="operator"):
-        """Gives the response's body, or None if the program ended first."""
+        """Gives the response's body, or None if the program crashed first."""
         target = f"/v1/vms/{self.name}/inbox/{client}/{next(self.c.numbers)}?path={path}"
+        crashes_before = self.crashes_over
         answer = self.c.call("PUT", target, timeout=120)
         if answer.status != 200:
-            assert b'"abandoned"' in answer.body, answer.body
+            assert b'"abandoned"' in answer.body and self.crashes_begun > crashes_before, answer.body
             return None
         response = parsed(answer.body)
         assert response.status == 200, answer.body
@@ -105,7 +107,9 @@ class Clerk:
             self.c.wait_until_protected(self.name)
             self.c.keel("vm", "move", self.name)
         elif fault == "crash":
+            self.crashes_begun += 1
             assert self.ask("/crash") is None
+            self.crashes_over += 1
         else:
             self.restart(fault)
         self.await_payments()

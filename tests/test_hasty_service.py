@@ -38,15 +38,18 @@ def expect_swaps(service, count):
 
 
 def check_books(service):
-    """Every written form has reached the bank, and each swap there is booked or owed. Gives their number."""
+    """Every written form has reached the bank, and each swap there is either booked or owed. Counts them."""
     c = service.cluster
     at_bank = sorted(int(key[1:]) for key in keys_at_bank(c, service.name))
     console = keel(c, "vm", "logs", service.name).stdout
     written, booked = ({int(n) for n in re.findall(rf"\b{mark}(\d+) ", console)} for mark in "wb")
-    assert at_bank == list(range(len(at_bank))) and written <= set(at_bank)
+    assert at_bank == list(range(len(at_bank)))
+    # Only the very last write can have ended the program before it was printed.
+    assert set(at_bank[:-1]) <= written <= set(at_bank)
     listing = owed(c, service.name)["swaps"]
     unlisted = sum(swap.get("unlisted", 0) for swap in listing)
-    assert len(set(at_bank) - booked - {swap.get("number") for swap in listing}) == unlisted
+    listed = {swap["number"] for swap in listing if "number" in swap}
+    assert len(set(at_bank) - booked - listed) == unlisted and not booked & listed
     return len(at_bank)
 
 
@@ -79,22 +82,28 @@ def test_a_program_that_ends_beside_a_silent_bank_loses_no_swap(shared_cluster, 
     assert check_books(service) == 1024
 
 
-def test_the_grace_does_not_cut_off_the_swaps_of_a_program_that_is_ending(cluster, program):
+@pytest.mark.parametrize("grace", [60, 1.5])
+def test_posts_at_sigterm_are_kept_whether_or_not_the_grace_lasts(cluster, program, grace):
     service = Service(cluster, program)
     service.ask(path="/term/8000")
     cluster.bank("behave", reply_ms=[300, 301])
-    restart(service, "--grace", 1.5)
-    assert check_books(service) >= 1024
+    restart(service, "--grace", grace)
+    killed = "was killed" in keel(cluster, "vm", "logs", service.name).stdout
+    made = check_books(service)
+    assert (killed, made == 8000) == (grace < 60, grace == 60)
 
 
-@pytest.mark.parametrize("kind, made", [
-    ("frozen", 2), ("single", 3), ("java", 3), ("edge", 2), ("input", 2), ("nimble", 2), ("node", 2),
-    ("mute", 2), ("late", 2), ("polled", 2), ("tardy", 2), ("parting", 2), ("blocked", 2)])
-def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(shared_cluster, program, kind, made):
+# Those with None wait only for a moment, so the bank's speed decides whether they have the outcome.
+@pytest.mark.parametrize("kind, made, left", [
+    ("calm", 2, []), ("frozen", 2, [1]), ("single", 3, [2]), ("java", 3, [2]), ("edge", 2, None),
+    ("input", 2, None), ("nimble", 2, None), ("late", 2, None), ("tardy", 2, None), ("node", 2, [1]),
+    ("mute", 2, [1]), ("polled", 2, [1]), ("parting", 2, [1]), ("blocked", 2, [1])])
+def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(shared_cluster, program, kind, made, left):
     service = Service(shared_cluster, program)
     service.ask(path=f"/{kind}/0")
     restart(service)
     assert check_books(service) == made
+    assert left in (None, [swap["number"] for swap in owed(shared_cluster, service.name)["swaps"]])
 
 
 @pytest.mark.parametrize("bank", ["slow", "silent"])

@@ -4,6 +4,7 @@
 // aborts. /greedy/COUNT then touches more memory than the VM has. /term/COUNT posts at SIGTERM, and exits.
 // /frozen/COUNT posts one, and another at SIGTERM from a thread that is stopped after its read, as by a JVM.
 // /single/COUNT and /java/COUNT do the same, but the thread posts a third if that read has the whole head.
+// /calm/COUNT posts one, and another at SIGTERM, and waits for both.
 // /edge/COUNT posts one, and another at SIGTERM for which it waits as Tokio does, but only for a moment.
 // /spent/COUNT posts on two connections, uses up the memory, and aborts.
 // /input/COUNT is like /edge, but waits for input alone, on a socket that blocks.
@@ -183,7 +184,8 @@ int main(void) {
     const int late = strcmp(kind, "late") == 0;
     const int tardy = strcmp(kind, "tardy") == 0;
     const int polled = strcmp(kind, "polled") == 0;
-    const int pays_twice = freezes || single || edge || node || mute || late || tardy || polled;
+    const int calm = strcmp(kind, "calm") == 0;
+    const int pays_twice = calm || freezes || single || edge || node || mute || late || tardy || polled;
     if (freezes || java) prctl(PR_SET_NAME, "VM Thread");
     if (pays_twice && read(post_swaps(0, 1, 1), request, sizeof request) > 0) print('b', 0);
     if (pays_twice || strcmp(kind, "term") == 0) {
@@ -197,6 +199,7 @@ int main(void) {
       if (freezes && pthread_create(&thread, NULL, post_and_freeze, NULL) == 0) sleep(3);
       if (single && pthread_create(&thread, NULL, post_and_read_once, NULL) == 0) sleep(3);
       if (edge) post_and_watch_edge(alone, blocks, !parts);
+      if (calm && read(post_swaps(1, 1, 1), request, sizeof request) > 0) print('b', 1);
       if (node) post_as_node();
       if (late || polled) post_and_time_out();
       if (polled) post_and_poll_briefly();
