@@ -39,6 +39,7 @@ At first a waiting daemon listened on its API port, and gave 503 with its reason
 ## What is left
 - A snapshot of the block device, and files restored into the same folder, keep the place. The protocol judges those, as [before](two-old-disks-undo-commits.md). So it does a copy between the roots of two ext4 volumes
   that were formatted in the same second, if `data_dir` is the mount point itself.
+- A store that `init-disk` made, and that no daemon has yet run in, takes over whenever one does. If that was a bare mount point, `adopt-disk` on the volume undoes it.
 - An emptied lease store has forgotten which place was disowned, and takes the first that a daemon starts in.
 - A host [cannot start on a full XFS](no-start-on-a-full-xfs-beside-a-copy.md) beside a copy that shares its blocks. It loses nothing, and says what to do.
 

@@ -67,7 +67,8 @@ def count(cluster):
 
 def renewals(cluster):
     """Less each host's first, when its disk was empty."""
-    return [event["detail"] for host in MEMBERS for event in cluster.events(kind="disk_renewed", host=host)[1:]]
+    return [event["detail"] for host in MEMBERS
+            for event in cluster.events(kind="disk_renewed", host=host)[1:]]
 
 
 @pytest.fixture

@@ -74,6 +74,34 @@ TEST_P(OldDisk, AndALaggardWaitForThePrimary) {
 
 INSTANTIATE_TEST_SUITE_P(Lives, OldDisk, testing::Combine(testing::Bool(), testing::Bool()));
 
+TEST_F(Lives, AStaleStoreThatIsAdoptedLosesItsIdThoughThePowerFailsAsTheRecordNamesIt) {
+  const auto record = [this] { return *decode_life(world.leases.get(life_key(B.name))); };
+  const auto stale = B.disk.files->copy();
+  const Request& confirmed = confirm(A);
+  B.put_back(stale, true);
+  const DiskIdentity old = storage::segments::survey(*B.disk.files, 0)->contents.catalog.identity;
+  ASSERT_EQ(record().disk, old.id);
+  B.place = {{1}, Place::Origin::copied, old.boots};
+  B.start();
+  ASSERT_TRUE(within(kPromptly, [&] { return record().place == B.place.id; }));
+  reboot(B);
+  ASSERT_EQ(await(EventKind::host_ready), &B);
+  EXPECT_NE(record().disk, old.id);
+  expect_resumes_with(confirmed);
+}
+
+TEST_F(Lives, AHostBeginsNoLifeInAPlaceThatItsRecordDoesNotName) {
+  const Entry before = world.leases.get(life_key(B.name));
+  B.place = {{1}};
+  reboot(B);
+  EXPECT_EQ(await(EventKind::host_superseded), &B);
+  wait(2s);
+  EXPECT_EQ(world.leases.get(life_key(B.name)).revision, before.revision);
+  B.place = {};
+  reboot(B);
+  expect_resumes_with(confirm(A));
+}
+
 TEST_F(Lives, ALogThatDamageHasTakenDoesNotHoldUpTwoSuspects) {
   const Request& confirmed = confirm(A);
   drop(on_data_lane());

@@ -47,6 +47,7 @@ void Host::start() {
                     life_->outlets, *this, evidence_,      life_->pulse};
   NodeConfig config = world_.setup.node;
   config.self = name;
+  config.place = place;
   config.address = machine.value;
   config.probe = [this, &process](const std::string& address, const std::function<void(bool)>& done) {
     const bool answers = world_.answers_at(address);

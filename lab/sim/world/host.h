@@ -63,6 +63,7 @@ class Host final : public Network, public Observer {
   const HostId machine;  // Its address, and its name in the audit. A clone has its own.
   const std::string rack;
   FakeDisk disk;
+  Place place;  // What its folder says at the next start.
 
  private:
   struct Life {
