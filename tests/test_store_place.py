@@ -251,7 +251,9 @@ def test_a_rebuild_goes_by_the_adopted_place_and_the_old_one_stays_disowned(clus
     cluster.dev("restart", "lease-store", "h1")
 
     def rebuilt():
-        return cluster.call("POST", "/v1/lease-store/rebuild", patience=20).status == 200
+        answer = cluster.call("POST", "/v1/lease-store/rebuild", patience=20)
+        assert answer.status in (200, 409), answer.body  # 409 until a host has noticed the restore.
+        return answer.status == 200
     wait_for(rebuilt, "the rebuild")
     assert count(cluster) == 3
     boot(cluster, ["h1"], mounted=True)
