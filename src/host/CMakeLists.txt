@@ -33,7 +33,8 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/index.html p
 configure_file(page/page_files.h.in page_files.h @ONLY)
 target_include_directories(keel_host SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
-keel_program(keeld SOURCES main.cc gate/commands.cc DEPS keel_host keel_cpu_check CLI11::CLI11)
+keel_library(keel_gate_commands SOURCES gate/commands.cc DEPS keel_host CLI11::CLI11)
+keel_program(keeld SOURCES main.cc DEPS keel_gate_commands keel_host keel_cpu_check CLI11::CLI11)
 keel_use_jemalloc(keeld)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 
