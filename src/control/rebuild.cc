@@ -222,7 +222,9 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
   // If another rebuild has finished, the hosts have moved on from what this one heard.
   void write(const Entry& entry, Callback<Entry> done) {
-    store_.swap_if({held_}, entry.key, entry.revision,
+    std::vector<Entry> conditions;
+    if (!held_.key.empty()) conditions.push_back(held_);  // The first write is the one that holds the hosts.
+    store_.swap_if(std::move(conditions), entry.key, entry.revision,
                    entry.value.empty() ? std::nullopt : std::optional(entry.value),
                    [entry, done = std::move(done)](const Result<Swapped>& swapped) {
                      if (!swapped) return done(pass_on(swapped));
