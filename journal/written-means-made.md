@@ -61,5 +61,6 @@ The old tests asserted which guess was made. The new ones assert that every writ
 | `swaps_that_wait_for_room_are_made_once_*`, `no_swap_is_dropped_*` (two), and `the_swaps_that_wait_for_room_are_made` in `test_out_of_memory.py` | `a_write_waits_for_room_and_is_then_made_once`, and `a_program_that_ends_beside_a_silent_bank_loses_no_swap` for each way to end |
 | `a_kill_*` (three) | `a_kill_loses_no_swap_of_a_program_that_waits_for_room` |
 | `the_grace_does_not_cut_off_the_swaps_of_a_program_that_has_ended` | `posts_at_sigterm_are_kept_whether_or_not_the_grace_lasts`: its writes now wait, so a short grace ends among them |
+| The case `swap-is-dropped-when-its-caller-leaves`, whose set-up needs 1,500 writes to end beside a silent bank | `a_write_waits_for_room_and_is_then_made_once[/swaps/1500]` |
 
 `owed_test.cc` has the kernel's rules one by one, `test_clerks.py` four real runtimes under random faults, and `upgrade/test_new_kernel.py` a new kernel on an old host.
