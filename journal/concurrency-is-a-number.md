@@ -28,6 +28,7 @@ stops the second. Only whoever wrote the program knows which it is.
 With the old guard, a service of 64 MiB never really had its 16 places: the ninth request needed 80 MiB free. That is why 8 polls held it up, and also why it
 survived handlers of 3 and 4 MiB. No guard can give both. With 16 places, the Go test service was killed by handlers of 4 MiB in 64 and in 128 MiB, and the test with handlers of 3 MiB got no answers.
 Those of 1 MiB pass. So such a service now has to declare its number, and the changelog says so. The crash loses no swap, since what a program owes at its end is kept.
+`test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap` has that crash, with the default number.
 
 Payments for a dead outlet still hold up others once they fill the memory. `test_a_payment_passes_more_for_a_dead_outlet_than_the_memory_holds` shows it.
 

@@ -267,7 +267,8 @@ def test_a_retried_rollout_does_not_run_its_finished_job_again(c, declare, tmp_p
     c.wait_for_vm("job", lambda vm: vm["swaps_issued"] == 3)
 
 
-@pytest.mark.parametrize("keys", [{"restart": "on-failure"}, {"restart": "always"}, {"kind": "worker"}], ids=str)
+@pytest.mark.parametrize("keys", [{"restart": "on-failure"}, {"restart": "always"}, {"kind": "worker"}],
+                         ids=str)
 def test_a_worker_runs_again_when_its_rollout_goes_back_or_is_named_as_down(c, declare, keys):
     def file(other, **more):
         args = ["handle-term", f"swap={other}", "sleep=600000", "exit=0"]
@@ -307,7 +308,8 @@ def test_a_job_for_a_vm_that_was_stopped_after_its_last_is_not_called_done(c, de
     code, message = refusal(c, "apply", job(declare, "april"), yes=True, watch=0)
     assert (code, "`kind`" in message, c.vm("job")["program"]["release"]) == (REFUSED, True, 1)
     for _ in range(2):
-        code, message = refusal(c, "apply", job(declare, "april", kind="job"), yes=True, watch=0, prune="name=old")
+        code, message = refusal(c, "apply", job(declare, "april", kind="job"), yes=True, watch=0,
+                                prune="name=old")
         assert (code, "keel vm start" in message, c.vm("old")["state"]) == (1, True, "running")
     c.call("POST", "/v1/vms/job/start")
     assert swaps_when_it_has_exited(c) == 2

@@ -17,6 +17,11 @@ def rollouts(cluster):
     return json.loads(cluster.call("GET", "/v1/rollouts").body)
 
 
+def rebuild(cluster):
+    wait_for(lambda: cluster.call("POST", "/v1/lease-store/rebuild", patience=30).status == 200, "a rebuild")
+    cluster.wait_until_protected("shop-1")
+
+
 def test_a_frozen_command_can_do_nothing_after_an_abort(c, declare, program):  # noqa: F811
     c.keel("apply", declare(), watch=0)
     before = settings(c)
@@ -69,18 +74,18 @@ def test_a_file_whose_secret_has_changed_is_another_file(c, declare):  # noqa: F
 
 
 @pytest.mark.parametrize("state", ["committed", "aborting"])
-def test_a_command_that_ended_just_after_its_decision_is_finished_by_the_next(c, declare, state):  # noqa: F811
+def test_a_command_that_ended_after_its_decision_is_finished_by_the_next(c, declare, state):  # noqa: F811
     c.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(c, file := declare("harmless", count=1))
     stored = rollouts(c)
     stored["last_revision"] += 1
-    stored["rollouts"][0] |= {"state": state, "revision": stored["last_revision"], "failure": "shop-1: a fault"}
+    stored["rollouts"][0] |= {"state": state, "revision": stored["last_revision"], "failure": "shop-1: bad"}
     assert c.call("PUT", f"/v1/rollouts?as_of={stored['as_of']}", json.dumps(stored).encode()).status == 200
     if state == "committed":
         c.keel("apply", declare("warms up", count=1), yes=True, watch=0)
     else:
         code, message = refusal(c, "apply", file, yes=True, watch=0)
-        assert code == REFUSED and "failed at shop-1: a fault" in message
+        assert code == REFUSED and "failed at shop-1: bad" in message
     vm = c.vm("shop-1")
     assert (vm["program"]["env"]["FLAW"], vm["labels"], rollouts(c)["rollouts"]) == (
         "warms up" if state == "committed" else "", {}, [])
@@ -115,11 +120,11 @@ def test_the_way_back_and_the_fence_outlive_a_failover_and_the_lease_store(clust
     for vm in VMS[:2]:
         cluster.wait_until_protected(vm)
     cluster.dev("delete-records")
-    wait_for(lambda: cluster.call("POST", "/v1/lease-store/rebuild", patience=30).status == 200, "the rebuild")
-    cluster.wait_until_protected("shop-1")
+    rebuild(cluster)
     assert is_in_the_way(cluster, declare("warms up", count=2)) and abort(cluster) == ["shop-1"]
     after = cluster.vm("shop-1")
-    assert after["program"]["env"] == {"FLAW": "", "KEY": "1"} and after["rollout_fence"] > before["rollout_fence"]
+    assert after["program"]["env"] == {"FLAW": "", "KEY": "1"}
+    assert after["rollout_fence"] > before["rollout_fence"]
 
 
 def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(cluster, declare):  # noqa: F811
@@ -129,6 +134,5 @@ def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(cluster, d
     cluster.keel("apply", file, yes=True, watch=0)
     cluster.dev("kill", "lease-store", restore=snapshot)
     cluster.dev("restart", "lease-store")
-    wait_for(lambda: cluster.call("POST", "/v1/lease-store/rebuild", patience=30).status == 200, "the rebuild")
-    cluster.wait_until_protected("shop-1")
+    rebuild(cluster)
     cluster.keel("apply", declare("warms up", count=1), yes=True, watch=0)

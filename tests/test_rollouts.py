@@ -411,7 +411,8 @@ def test_a_bad_release_that_no_request_has_reached_does_not_pass(c, declare, fla
 def test_the_command_says_what_has_tried_a_release_that_fails_only_payments(c, declare):
     c.keel("apply", declare(count=1), watch=0)
     command = [BUILD / "bin/keel", "--profile", c.profile, "apply", "--yes", "--watch", "0.2"]
-    told = subprocess.run([*command, declare("cannot pay", count=1)], capture_output=True, text=True, check=True)
+    told = subprocess.run([*command, declare("cannot pay", count=1)], capture_output=True, text=True,
+                          check=True)
     assert "no request and no health path has tried the release on shop-1" in told.stderr
     result = c.keel("apply", declare("cannot pay", count=1, health="/health"), yes=True, watch=0.2)
     assert (result.get("untried"), result["tried_by_health_path"]) == (None, ["shop-1"])

@@ -397,6 +397,25 @@ def test_very_dear_requests_amid_cheap_ones_do_not_end_a_service(
         assert all(map(body_of, sent))
 
 
+def test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap(
+        cluster, program, crowd_of):  # noqa: F811
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--restart", "always")
+    cluster.bank("behave", reply_ms=[100, 110])
+    with crowd_of(service) as crowd:
+        sent = {f"k{n}": crowd.send(n, f"number={n}&key=k{n}&value=v".encode(),
+                                    f"?path=/swap?idle_ms=50%26kib={16384 * (n > 64)}") for n in range(1, 97)}
+        ends = {key: future.result(120) for key, future in sent.items()}
+    abandoned = {key for key, (status, _) in ends.items() if status != 200}
+    assert abandoned and {json.loads(ends[key][1])["error"] for key in abandoned} == {"abandoned"}
+    confirmed = sent.keys() - abandoned
+    assert all(json.loads(body_of(sent[key]))["status"] == 200 for key in confirmed)
+    cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == vm["swaps_answered"])
+    paid = [base64.b64decode(line["key"]).decode() for line in cluster.audit() if line["kind"] == "applied"]
+    owed = {swap["key"] for swap in cluster.keel("vm", "swaps", service.name)["swaps"]}
+    print(f"{len(abandoned)} abandoned, {len(set(paid) & abandoned)} of them paid, {len(owed)} owed")
+    assert len(paid) == len(set(paid)) and confirmed | owed <= set(paid) <= sent.keys()
+
+
 def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(shared_cluster, tmp_path):
     shutil.copy(ONE_THREAD, tmp_path)
     service = Service(shared_cluster, "/one_thread", "--root", tmp_path, "--memory", 32)
