@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -10,7 +11,7 @@ from test_apply import refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, owed
 from test_owed_swaps import refusal as restart_refusal
-from test_restart import STARTER, started
+from test_restart import STARTER, keel, started
 from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
@@ -128,3 +129,30 @@ def test_a_stopped_job_whose_rollout_is_taken_back_runs_once(c, tmp_path, job, r
     vm = c.vm(job)
     assert (vm["swaps_issued"], vm["program"]["env"]["V"], vm["restarting"]) == (1, "1", None)
     assert not c.events(vm=job, kind="restarted")
+
+
+@pytest.mark.parametrize("kind", ["job", "undeclared"])
+@pytest.mark.parametrize("way_back", ["abort", "release"])
+def test_a_job_that_is_stopped_in_its_grace_and_taken_back_runs_once(c, tmp_path, kind, way_back):
+    vm = f"{kind}-{way_back}"
+
+    def declare(version):
+        steps = ["handle-term", "swap=bonus", "sleep=600000", "swap=signalled", "sleep=4000", "swap=last",
+                 "exit=0"]
+        return write_vms(tmp_path, name=vm, program=str(STARTER), up_after_s=0.1, args=steps,
+                         env={"V": version}, **({"kind": "job"} if kind == "job" else {}))
+
+    c.keel("apply", declare("1"), watch=0)
+    with ThreadPoolExecutor() as pool:
+        apply = pool.submit(keel, c, "apply", declare("2"), "--yes", "--watch", 0, "--kill")
+        c.wait_for_vm(vm, lambda now: now["swaps_issued"] == 2)
+        c.keel("vm", "stop", vm)
+        assert apply.result().returncode == 1 and "keel vm start" in apply.result().stderr
+    if way_back == "abort":
+        taken = keel(c, "apply", declare("2"), "--abort", "--yes")
+    else:
+        taken = keel(c, "vm", "restart", vm, "--release", 1)
+    assert taken.returncode != 0 and "keel vm start" in taken.stderr
+    keel(c, "vm", "start", vm)
+    now = c.wait_for_vm(vm, lambda now: now["state"] == "exited" and not now["restarting"])
+    assert (now["swaps_issued"], now["program"]["env"]["V"]) == (3, "1")
