@@ -30,4 +30,6 @@ The two tests of `through_a_proxy` in tests/test_calls.py, which used to fail, a
 |---|---|
 | That a forgotten number runs again, in test_api.py, test_clients.py and `InboxTest` | The same tests: it gets 410, from any owner, and the next number runs |
 | Three tests of late changes in test_calls.py, and the case `late-forget-lets-a-payment-run-twice`, which sent number 1 again after a forget | Those three send number 2, and still require that no late forget removes it |
+| That a trace shows only the new swap of a number that is used again after a forget, in test_trace.py | The same test: the forgotten number has no swap and is `too_old`, and the next has its own |
+| The case `paid-request-gets-404-after-a-restore`, whose requests have no id | `test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_tombstone` |
 | The case `reused-name-unreachable-without-etcd`, whose requests have no id | `test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store`, whose requests now have it |

@@ -17,3 +17,5 @@ in the same etcd transaction. So a create lands before the delete reads the reco
 **Cost.** A read and a write for each delete, two reads for each create, and one small key for each name that was ever deleted. A host of 0.4.0 neither renews the key nor heeds it.
 
 **Tests.** `test_a_create_whose_caller_has_left_does_not_land_after_a_delete_that_found_nothing`, by the route and by the command, and `test_a_create_that_a_delete_overtakes_says_so_and_does_not_try_again`.
+
+**A mistake on the way.** `swap_if` took one condition, where an empty key meant none, and now takes a list. The rebuild passed its empty one on, which etcd refuses and the simulator's store did not. That store now asserts it.

@@ -1,12 +1,14 @@
 """A lease store that has gone back, or been emptied, runs nothing stale, deletes nothing, and is rebuilt."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
 from harness.load import MEMBERS, VMS, Load
+from test_calls import once
 
 pytestmark = pytest.mark.network_faults
 # Several times what a takeover needs, if one were going to happen.
@@ -163,3 +165,30 @@ def test_a_rebuild_that_one_host_cannot_join_pauses_nothing(start_cluster):
     assert cluster.send("teller", "settle a paid", via=["h1"], timeout=5) == "settled 1"
     assert rebuild("?lost=h4").status == 200
     assert cluster.send("teller", "settle b paid", via=["h1"]) == "settled 2"
+
+
+def test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_tombstone(start_cluster):
+    cluster = start_cluster(hosts=6, racks=3)
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    cluster.keel("vm", "delete", "teller")
+    time.sleep(3)  # For its replicas to go.
+    snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
+    named = {"Keel-Vm-Id": cluster.create_vm("teller", hosts=["h4", "h5", "h6"])["id"]}
+    request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid", named
+    paid = once(cluster, "h4", *request)
+    assert paid == (200, b"settled 1")
+    time.sleep(2)  # For its hosts to write to the store again.
+
+    def repeat(host):
+        answers = set()
+        while time.monotonic() < until:
+            answers.add(once(cluster, host, *request))
+            time.sleep(0.05)
+        return answers
+
+    down = cluster.dev("kill", "lease-store", restore=snapshot)["fault"]
+    until = time.monotonic() + 10
+    with ThreadPoolExecutor(len(cluster.hosts)) as pool:
+        answers = pool.map(repeat, cluster.hosts)
+        cluster.dev("heal", down)
+    assert {answer for answer in set().union(*answers) if answer[0] not in (503, 504)} == {paid}

@@ -102,5 +102,6 @@ def test_a_trace_keeps_its_swaps_when_the_primary_crashes(cluster):
     assert 'applied: the key "acct"' in run(BUILD / "bin/keel", "--profile", cluster.profile, "trace",
                                             "teller", "east", 1)
     cluster.keel("vm", "forget", "teller", "east")
-    send(cluster, 1, "settle other paid")
-    assert [swap["key"] for swap in trace(cluster, 1)["swaps"]] == ["other"]
+    send(cluster, 4, "settle other paid")
+    assert [[swap["key"] for swap in trace(cluster, number)["swaps"]] for number in (1, 4)] == [[], ["other"]]
+    assert trace(cluster, 1)["state"] == "too_old"

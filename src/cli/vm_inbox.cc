@@ -78,9 +78,10 @@ Result<Addressee> address(ApiClient& api, Options& options) {
     if (to.error().code == Errc::busy) std::this_thread::sleep_for(1s);
     if (to.error().code != Errc::unavailable) api.change_host();  // A silent one has been left already.
   }
+  if (!to && to.error().code != Errc::unavailable && to.error().code != Errc::unknown) return to;
   if (!to) {
-    return tl::unexpected(with_state_of_vm(
-        api, options.vm, reword(to.error(), "the request was not sent: {}", to.error().message).value()));
+    const Error unsent{Errc::unavailable, "the request was not sent: " + to.error().message};
+    return tl::unexpected(with_state_of_vm(api, options.vm, unsent));
   }
   options.tag = options.tag.substr(0, options.tag.find('.')) + "." + to->vm_id;
   return to;

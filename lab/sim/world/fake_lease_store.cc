@@ -72,6 +72,8 @@ void LeaseClient::list(std::string prefix, Callback<std::vector<Entry>> done) {
 
 void LeaseClient::swap_if(std::vector<Entry> conditions, std::string key, Revision expected,
                           std::optional<std::string> value, Callback<Swapped> done) {
+  // As etcd has it.
+  KEEL_ASSERT(conditions.size() <= 2 && std::ranges::count(conditions, std::string(), &Entry::key) == 0);
   Entry write{key, value.value_or("")};
   attempt<Swapped>({[&store = store_, conditions = std::move(conditions), key = std::move(key), expected,
                      value = std::move(value)] {

@@ -1,5 +1,6 @@
 #include "protocol/devices/import.h"
 
+#include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/lineage.h"
 
 namespace keel {
@@ -39,6 +40,11 @@ Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end) {
     state.snapshot([&](const DeviceEvent& event) { events.push_back(event); });
     return events;
   });
+}
+
+bool needs_seventh_level(const DeviceEvent& event) {
+  const auto* found = std::get_if<device::Extension>(&event);
+  return found != nullptr && (found->kind == extension::kRun || found->kind == extension::kForgotten);
 }
 
 Bytes awaiting_import() {

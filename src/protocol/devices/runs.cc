@@ -49,11 +49,6 @@ device::Extension as_event(const std::string& name, std::optional<GuestExit> exi
   return {extension::kRun, name, protobuf::encode(Run{.exit = exit})};
 }
 
-bool is_about_a_run(const DeviceEvent& event) {
-  const auto* found = std::get_if<device::Extension>(&event);
-  return found != nullptr && found->kind == extension::kRun;
-}
-
 void forget_unnamed(Journal& journal, const Releases& kept) {
   std::vector<std::string> names;
   for (const auto& [key, value] : all_in(journal.state())) {

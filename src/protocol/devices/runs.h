@@ -16,7 +16,6 @@ bool has_room_for(const DeviceState& state, const std::string& name);
 
 // Without an exit, the run is under way.
 device::Extension as_event(const std::string& name, std::optional<GuestExit> exit);
-bool is_about_a_run(const DeviceEvent& event);
 // Only a kept release can bring one of Keel's own names back, so the others need no room.
 void forget_unnamed(Journal& journal, const Releases& kept);
 

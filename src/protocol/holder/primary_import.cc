@@ -1,6 +1,6 @@
 // An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
+#include "protocol/devices/import.h"
 #include "protocol/devices/lineage.h"
-#include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -51,7 +51,7 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
   }
   if (so_far.open) {
-    if (context_.level() < kSeventhLevel && std::ranges::any_of(events, runs::is_about_a_run))
+    if (context_.level() < kSeventhLevel && std::ranges::any_of(events, needs_seventh_level))
       return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));
     inbox_.recall_open();

@@ -12,8 +12,6 @@ inline constexpr Version kUnstatedVersion = 3;  // Of a host whose records name 
 inline constexpr Version kFirstLevel = 4;       // Of a cluster whose seal names none.
 // From here on a VM may keep its releases and restart in phases, and a store may take its third format.
 inline constexpr Version kLevelOfReleases = 5;
-// From here on hosts may use the formats of 0.4.0 that a host of 0.3.0 must not ignore.
-inline constexpr Version kSixthLevel = 6;
 // From here on hosts may use the formats of 0.5.0 that a host of 0.4.0 must not ignore.
 inline constexpr Version kSeventhLevel = 7;
 
