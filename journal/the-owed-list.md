@@ -44,6 +44,7 @@ A restart is now parked only if the VM is stopped during the grace.
 ## Old kernels
 A kernel of 0.4.0 or earlier reports nothing, which means unknown. Holding the successor would make the first restart after an upgrade an outage. So that restart is
 refused before it touches the program, until an operator acknowledges one entry that stands for all its swaps.
+At first that acknowledgement excused the program for good, so a crash a week later listed nothing. Now later swaps get a new entry, which only holds no successor.
 
 Below level 7 a host of 0.4.0 may take the VM. It keeps the list but ignores the hold, and lists nothing for a program that it replaces.
 

@@ -39,7 +39,7 @@ std::string list_text(const Json& list, bool acknowledged) {
   const std::string vm = word(list.at("vm"));
   const std::string hint = fmt::format("`keel vm swaps {} --acknowledge {}`", vm, word(list.at("through")));
   if (list.at("swaps").empty()) {
-    return fmt::format("{} is owed no outcome{}\n", vm,
+    return fmt::format("{} has no swap that waits to be acknowledged{}\n", vm,
                        acknowledged || list.at("through") == 0
                            ? ""
                            : fmt::format(". {} answers for all its swaps so far", hint));

@@ -104,7 +104,7 @@ Result<> check_nothing_is_owed(ApiClient& api, const std::string& vm) {
   const auto judge = [&](const Json& list) -> Pending {
     through = through.value_or(list.at("through").get<uint64_t>());
     const auto stays = [&](const Json& swap) {
-      return swap.at("program") == "ended" ||
+      return swap.at("program") == "ended" || swap.value("unreported", false) ||
              (swap.at("id") <= *through && swap.value("outcome", "") != "open");
     };
     if (std::ranges::none_of(list.at("swaps"), stays)) return kDone;

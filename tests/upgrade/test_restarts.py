@@ -96,7 +96,7 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
     directory, released, debtor = tmp_path / "prod", released_build(release), tmp_path / "debtor"
     write_folders(released / "bin/keel", directory)
     output(GO, "build", "-o", debtor, SOURCES / "debtor.go")
-    vms = {"idle": 0, "acknowledged": 2, "forced": 2, "crashed": 2}
+    vms = {"idle": 0, "acknowledged": 2, "forced": 2, "crashed": 2, "went-on": 2}
     try:
         with Site.open(directory, released) as site:
             site.start_all()
@@ -119,6 +119,12 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
             keel(c, "vm", "send", "crashed", "", "--path", "/crash")
             for vm in ("forced", "crashed"):
                 entry, = owed(c, vm)["swaps"]
-                assert entry == {"id": 1, "program": "ended", "unlisted": 2, "unreported": True}
+                assert entry == {"id": 2, "program": "ended", "unlisted": 2, "unreported": True}
+
+            acknowledge(c, "went-on")
+            keel(c, "vm", "send", "went-on", "", "--path", "/post?3")
+            started(c, "restart", "went-on", program=debtor)
+            entry, = owed(c, "went-on")["swaps"]
+            assert entry == {"id": 5, "program": "ended", "unlisted": 3, "unreported": True}
     finally:
         erase_data(directory)

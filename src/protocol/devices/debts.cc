@@ -116,10 +116,11 @@ std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestIn
     uint64_t made = 0;
     for (const std::string& outlet : outlets)
       made += state().stream(outlet).issued() - std::min(state().stream(outlet).issued(), mark(outlet));
-    if (owing.known || !is_excused(owing))
-      debts.push_back({.id = std::max(base, account_.acknowledged) + 1, .count = made, .unreported = true});
-    // Until it has ended, these would have no lasting ids.
-    uint64_t last_id = std::max(base, account_.acknowledged) + 1;
+    // Each counts as one serial, so an acknowledgement leaves those that came after it.
+    if (made > acknowledged_serial())
+      debts.push_back({.id = base + made, .count = made - acknowledged_serial(), .unreported = true});
+    // Until it has ended, the open ones would have no lasting ids.
+    uint64_t last_id = std::max(base + made, account_.acknowledged);
     for (const std::string& outlet : state().exit ? outlets : OutletNames{})
       add_open_swaps(outlet, last_id, debts);
   } else {
@@ -180,7 +181,9 @@ std::vector<InheritedSwap> Debts::for_successor() const {
 void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, bool holds) {
   KEEL_ASSERT(awaits_collection());
   DebtReport all = report(owing, untaken);
-  if (holds && !all.present.empty()) account_.held_until = all.present.back().id;
+  // A busy program with an old kernel always has later swaps than its operator has answered for.
+  const auto is_news = [&](const Debt& debt) { return !debt.unreported || acknowledged_serial() == 0; };
+  if (holds && std::ranges::any_of(all.present, is_news)) account_.held_until = all.present.back().id;
   account_.base = all.through;
   for (const std::string& outlet : state().outlets) set_mark(outlet, state().stream(outlet).issued());
   append(std::move(all.present));
