@@ -30,6 +30,11 @@ keel_program(keel
     export_folder.cc
     health.cc
     host.cc
+    image/catalog.cc
+    image/command.cc
+    image/defaults.cc
+    image/image.cc
+    image/package.cc
     init.cc
     local_http.cc
     local_vm.cc

@@ -71,6 +71,8 @@ Result<> run_locally(const VmSpec& spec, const RunOptions& options) {
     return fail(Errc::too_large, "a VM has at most {} GiB of memory and {} GiB of disk",
                 limits::kMemory / GiB, limits::kDisk / GiB);
   }
+  if (options.listen && spec.http_port.value_or(0) == 0)
+    return fail(Errc::invalid, "--listen requires --http, or an image that exposes a port");
   const auto pages = [](uint64_t mib) { return static_cast<uint32_t>(mib * MiB / kPageSize); };
   const ImageSizes sizes{pages(spec.memory_mib), pages(spec.disk_mib)};
   const Result<Bytes> image = probe_host().and_then([&](Tracker) { return load(spec, sizes); });

@@ -3,10 +3,13 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
+#include "cli/image/image.h"
 #include "client/json.h"
 #include "client/number.h"
 #include "config/files.h"
+#include "files/compression.h"
 #include "protocol/limits.h"
+#include "protocol/wire/reasons.h"
 #include "vm/loader.h"
 
 namespace keel::cli {
@@ -24,9 +27,17 @@ Result<uint64_t> parse_mebibytes(const std::string& text) {
 Result<std::string> read_root(const std::filesystem::path& path, size_t most,
                               const std::vector<std::filesystem::path>& left_out) {
   std::error_code ignored;  // Reading it will say what is wrong.
-  if (std::filesystem::is_directory(path, ignored)) return files::pack_folder(path, most, left_out);
-  return read_file(path, most).and_then([&](std::string tar) -> Result<std::string> {
-    if (tar.empty()) return fail(Errc::invalid, "{} is empty", path.string());
+  const auto is_image = [&] {
+    return fail(Errc::invalid, reason::kRootIsImage,
+                "{} is a container image. Give it with --image, not --root", path.string());
+  };
+  if (std::filesystem::is_directory(path, ignored))
+    return folder_holds_images(path) ? is_image() : files::pack_folder(path, most, left_out);
+  return read_file(path, most).and_then([&](std::string bytes) -> Result<std::string> {
+    Result<std::string> tar = files::decompress(std::move(bytes), most);
+    if (!tar) return reword(tar.error(), "{} {}", path.string(), tar.error().message);
+    if (tar->empty()) return fail(Errc::invalid, "{} is empty", path.string());
+    if (archive_holds_images(*tar)) return is_image();
     return tar;
   });
 }

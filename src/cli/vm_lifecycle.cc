@@ -5,6 +5,7 @@
 
 #include "cli/apply/vm_json.h"
 #include "cli/health.h"
+#include "cli/image/image.h"
 #include "cli/root_sender.h"
 #include "cli/run.h"
 #include "cli/text.h"
@@ -12,6 +13,7 @@
 #include "cli/wait.h"
 #include "config/files.h"
 #include "protocol/limits.h"
+#include "protocol/program/image_variables.h"
 #include "protocol/program/program.h"
 
 namespace keel::cli {
@@ -25,6 +27,8 @@ struct Options {
   VmSpec spec{.memory_mib = kDefaultMemoryMib};
   std::string program_file;
   std::optional<std::string> root;
+  std::optional<std::string> workdir;
+  ImageOptions image;
   RootOptions root_options;
   RunOptions run;
   std::optional<Duration> finish_within;
@@ -35,12 +39,17 @@ struct Options {
   bool accept_loss = false;
   std::optional<uint64_t> release;
   WaitOptions wait;
+
+  bool has_image() const { return !image.path.empty(); }
+  bool brings_files() const { return root || has_image(); }
 };
 
 // CLI11 would turn some arguments, such as {}, into others.
 std::vector<std::string> arguments_of(const CLI::App& command) {
   return command.get_option("ARGUMENTS")->results();
 }
+
+bool has_dashes(const CLI::App& command) { return std::ranges::count(command.remaining(), "--") > 0; }
 
 Result<> read_environment(const CLI::App& command, Json& environment) {
   if (const CLI::Option* unset = command.get_option_no_throw("--unset-env")) {
@@ -74,11 +83,17 @@ Result<std::string> read_body(const Options& options) {
   return read_root(*options.root, limits::kRoot);
 }
 
-Result<> read_program(const CLI::App& command, Options& options) {
+// `running` is the field `program` of a VM that is to be restarted.
+Result<> read_program(const CLI::App& command, Options& options, const Json& running = Json::object()) {
+  if (options.workdir && !options.spec.has_root)
+    return fail(Errc::invalid, "only a VM with a root has a working folder");
+  if (options.workdir && !options.workdir->starts_with('/'))
+    return fail(Errc::invalid, "--workdir takes an absolute path");
+  if (options.workdir) options.spec.environment[kWorkdirVariable] = *options.workdir;
   Result<std::string> program = read_body(options);
   if (!program) {
-    const auto& [code, message, reason] = program.error();
-    return fail(code == Errc::too_large ? code : Errc::invalid, "{}", message);
+    if (program.error().code != Errc::too_large) program.error().code = Errc::invalid;
+    return pass_on(program);
   }
   options.spec.program = std::move(*program);
   options.spec.program_name = options.spec.has_root
@@ -87,9 +102,13 @@ Result<> read_program(const CLI::App& command, Options& options) {
   options.spec.arguments = arguments_of(command);
   if (const auto& outlets = command.get_option("--outlet")->results(); !outlets.empty())
     options.spec.outlets = fmt::to_string(fmt::join(outlets, ","));
-  return read_environment(command, options.spec.environment).and_then([&] {
-    return read_secrets(command, options.spec.secrets);
-  });
+  if (command.count("--program") > 0) options.image.program = options.program_file;
+  options.image.confirms_command = has_dashes(command);
+  return read_environment(command, options.spec.environment)
+      .and_then([&] { return read_secrets(command, options.spec.secrets); })
+      .and_then([&] {
+        return options.has_image() ? take_image(options.image, options.spec, running) : Result<>();
+      });
 }
 
 tl::unexpected<Error> guest_has_ended(ApiClient& api, const Json& vm) {
@@ -107,7 +126,7 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
                 std::string_view wanted, bool and_protected = false) {
   if (!recorded) return pass_on(recorded);
   const bool loaded =
-      !options.program_file.empty() || options.back;  // A new program may well finish at once.
+      !options.spec.program_name.empty() || options.back;  // A new program may well finish at once.
   const Result<Json> vm = wait_for_vm(api, *recorded, options.wait, [&](const Json& now) -> Pending {
     const std::string state = now.at("state");
     if (state == "halted") return fail(Errc::conflict, "{}", describe_state(now));
@@ -144,9 +163,11 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
 }
 
 Result<> read_first_program(const CLI::App& command, Options& options) {
-  options.spec.has_root = options.root.has_value();
+  if (command.count("--program") == 0 && !options.has_image())
+    return fail(Errc::invalid, "--program is required, or else --image");
+  options.spec.has_root = options.brings_files();
   return read_program(command, options).map([&] {
-    if (options.root && command.count("--disk") == 0)
+    if (options.brings_files() && command.count("--disk") == 0)
       options.spec.disk_mib = default_disk_mib(options.spec.program.size());
   });
 }
@@ -181,7 +202,8 @@ Result<Json> get_with_program(ApiClient& api, const std::string& name) {
 }
 
 Result<Json> send_restart(ApiClient& api, Options& options, const RestartOptions& restart) {
-  if (!options.root) return api.restart_vm(options.spec, restart);
+  if (!options.brings_files()) return api.restart_vm(options.spec, restart);
+  if (options.has_image()) options.root_options.whole = true;
   return files::Tree::from_tar(Bytes(std::exchange(options.spec.program, {})), limits::kRoot)
       .and_then([&](const auto& tree) {
         return restart_with_root(api, options.spec, restart, *tree, options.root_options);
@@ -201,11 +223,16 @@ Result<Json> go_back(ApiClient& api, const Json& vm, const Options& options, con
 
 Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command, Options& options,
                         RestartOptions manner) {
-  if (command.count("--program") == 0) return fail(Errc::invalid, "give --program, --back or --release");
-  options.spec.has_root = options.root || has_root(vm);
-  if (Result<> read = read_program(command, options); !read) return pass_on(read);
-  manner.keep_arguments =
-      options.spec.arguments.empty() && std::ranges::count(command.remaining(), "--") == 0;
+  if (command.count("--program") == 0 && !options.has_image())
+    return fail(Errc::invalid, "give --program, --image, --back or --release");
+  if (!options.root_options.overwrite.empty() && !options.brings_files())
+    return fail(Errc::invalid, "--overwrite requires --root or --image");
+  if (options.has_image() && !has_root(vm))
+    return fail(Errc::conflict, "{} was created without a root, so it cannot take an image",
+                options.spec.name);
+  options.spec.has_root = options.brings_files() || has_root(vm);
+  if (Result<> read = read_program(command, options, vm.at("program")); !read) return pass_on(read);
+  manner.keep_arguments = options.spec.arguments.empty() && !has_dashes(command) && !options.has_image();
   return send_restart(api, options, manner);
 }
 
@@ -285,10 +312,22 @@ void add_program_options(CLI::App& command, Options& options) {
   command
       .add_option("--program", options.program_file,
                   "A static x86-64 executable, or in a VM with a root, a path among its files")
-      ->required()
       ->type_name("FILE");
   command.add_option("--root", options.root, "A folder or a tar archive of files for the VM")
       ->type_name("FILES");
+  command
+      .add_option("--image", options.image.path,
+                  "An OCI layout or a `docker save` archive, for the VM's files and its program's settings")
+      ->type_name("FILE")
+      ->excludes("--root");
+  command.add_option("--image-name", options.image.name, "Which image, if the file has several")
+      ->type_name("NAME")
+      ->needs("--image");
+  command.add_option("--user", options.image.user, "In place of the image's user; only root can run")
+      ->type_name("USER")
+      ->needs("--image");
+  command.add_option("--workdir", options.workdir, "The folder in which a program with a root starts")
+      ->type_name("PATH");
   // As an ordinary list it would split an argument such as [1,2].
   constexpr int kEndless = CLI::detail::expected_max_vector_size;
   command.add_option("ARGUMENTS")
@@ -315,7 +354,7 @@ void add_size_options(CLI::App& command, VmSpec& spec) {
       ->type_name("SIZE");
   command
       .add_option("--disk", spec.disk_mib,
-                  "In MiB, or such as 2G (default: none, or with --root 1G; 2G if that is over 256M)")
+                  "In MiB, or such as 2G (default: none, or with files 1G; 2G if they are over 256M)")
       ->transform(mebibytes())
       ->type_name("SIZE");
 }
@@ -364,8 +403,7 @@ void add_run_command(Cli& cli) {
       .add_option("--listen", options->run.listen,
                   "This machine's port for requests (default: that of --http)")
       ->type_name("PORT")
-      ->check(CLI::Range(1, 65535).description(""))
-      ->needs("--http");
+      ->check(CLI::Range(1, 65535).description(""));
   command.add_option("--core", options->run.core, "A new file to write for gdb if the program crashes")
       ->type_name("FILE");
 }
@@ -411,15 +449,13 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       .add_option("--overwrite", options->root_options.overwrite,
                   "Lets the root replace this file although the guest has written it; repeat it for more")
       ->type_name("PATH")
-      ->allow_extra_args(false)
-      ->needs("--root");
+      ->allow_extra_args(false);
   add_wait_option(restarting, "--finish-within", options->finish_within,
                   "How long the old program may take over its open requests", kDefaultFinishWithin);
   add_wait_option(restarting, "--grace", options->grace,
                   "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
   restarting.add_flag("--kill", options->kill,
                       "Even if it is an unfinished job, or is stopped and cannot end by itself");
-  restarting.get_option("--program")->required(false);
   restarting.get_option("--timeout")->default_str(fmt::to_string(kRestartTimeoutS));
   CLI::Option* back =
       restarting.add_flag("--back", options->back, "Starts the previous release, exactly as it was");

@@ -4,6 +4,7 @@
 #include "cli/cli.h"
 #include "cli/selector.h"
 #include "cli/text.h"
+#include "protocol/program/image_variables.h"
 #include "protocol/program/outlets.h"
 
 namespace keel::cli {
@@ -107,7 +108,8 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
                               word(program.at("sha256")), program.at("up") ? "" : ", not up")},
       {"arguments", arguments.empty() ? "none" : fmt::to_string(fmt::join(arguments, " "))}};
   if (const Json root = program.value("root", Json()); !root.is_null()) rows.push_back({"root", word(root)});
-  const Json variables = program.value("env", Json::object());
+  Json variables = program.value("env", Json::object());
+  variables.erase(kImageDefaultsVariable);
   for (const auto& [variable, value] : variables.items())
     rows.push_back({"variable", shell_word(variable + "=" + value.get<std::string>())});
   for (const Json& secret : program.value("secrets", Json::array()))

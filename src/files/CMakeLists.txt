@@ -3,7 +3,9 @@ set(volume bitmaps.cc inodes.cc listing.cc names.cc release_store.cc staging.cc 
 list(TRANSFORM volume PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 set(KEEL_VOLUME_SOURCES ${volume} PARENT_SCOPE)
 
-keel_library(keel_files SOURCES ${volume} root.cc tree.cc DEPS keel_base archive ext2fs com_err)
+keel_library(keel_files
+  SOURCES ${volume} compression.cc layers.cc root.cc tar.cc tree.cc unpacker.cc
+  DEPS keel_base archive ext2fs com_err z)
 
-keel_test(files_test SOURCES guest_test.cc release_test.cc root_test.cc DEPS keel_files keel_vm_testing)
+keel_test(files_test SOURCES guest_test.cc layers_test.cc release_test.cc root_test.cc DEPS keel_files keel_vm_testing)
 keel_fuzzer(root_fuzz SOURCES root_fuzz.cc DEPS keel_files)

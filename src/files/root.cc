@@ -1,8 +1,5 @@
 #include "files/root.h"
 
-#include <archive.h>
-#include <archive_entry.h>
-
 #include <algorithm>
 #include <climits>
 #include <cstring>
@@ -10,38 +7,12 @@
 #include <utility>
 
 #include "base/changes.h"
-#include "files/listing.h"
+#include "files/unpacker.h"
 
 namespace keel::files {
 namespace {
 
-using Archive = std::unique_ptr<archive, decltype(&archive_free)>;
-
-constexpr size_t kRecord = 512;
 constexpr size_t kPiece = 1 * MiB;
-constexpr size_t kMostPathBytes = 64 * MiB;  // All of a root's together.
-
-std::string complaint_of(const Archive& source) {
-  const char* why = archive_error_string(source.get());
-  return why != nullptr ? why : "it is damaged";
-}
-
-// Returns false at the end.
-bool proceeds(const Archive& source, int status) {
-  if (status < ARCHIVE_OK && status != ARCHIVE_WARN) throw Error{Errc::invalid, complaint_of(source)};
-  return status != ARCHIVE_EOF;
-}
-
-// After most warnings libarchive has passed over a part of the archive. It does no harm if a name keeps its
-// bytes for lack of a character set, or if an access list is left out. Only the text tells them apart.
-bool proceeds_whole(const Archive& source, int status) {
-  if (status == ARCHIVE_WARN) {
-    const std::string why = complaint_of(source);
-    if (why.find("can't be converted") == std::string::npos && why.find("SCHILY.acl") == std::string::npos)
-      throw Error{Errc::invalid, why};
-  }
-  return proceeds(source, status);
-}
 
 timespec wall_clock() {
   timespec time{};
@@ -49,131 +20,12 @@ timespec wall_clock() {
   return time;
 }
 
-std::filesystem::path from_top(const std::string& path) {
-  return std::filesystem::path("/" + path).lexically_normal().relative_path();
-}
-
-// A root that was copied out of an export has the hidden folder too.
-bool is_keels_own(const std::string& path) {
-  const auto below_top = from_top(path);
-  return !below_top.empty() && *below_top.begin() == kHiddenName;
-}
-
-class Unpacker {
- public:
-  Unpacker(Blocks& disk, size_t most_bytes)
-      : volume_(disk, Volume::Start::format, wall_clock),
-        free_at_first_(volume_.usage()),
-        most_bytes_(most_bytes) {}
-
-  void unpack(std::string_view tar, std::string& current) {
-    archive_read_support_format_tar(source_.get());
-    proceeds(source_, archive_read_open_memory(source_.get(), tar.data(), tar.size()));
-    for (archive_entry* entry = nullptr;
-         proceeds_whole(source_, archive_read_next_header(source_.get(), &entry));) {
-      const char* name = archive_entry_pathname(entry);
-      current = name != nullptr ? name : "";
-      add(*entry, current);
-    }
-    // libarchive takes an archive that stops between two entries as whole, and ignores what follows a record
-    // of zeros. A whole one has two or more such records where the next entry would be, and nothing else.
-    const std::string_view end =
-        tar.substr(std::min<size_t>(archive_read_header_position(source_.get()), tar.size()));
-    if (end.size() < 2 * kRecord || end.size() % kRecord != 0)
-      throw Error{Errc::invalid, "the archive is cut short"};
-    if (end.find_first_not_of('\0') != std::string_view::npos)
-      throw Error{Errc::invalid, "the archive goes on after its end"};
-    current = "/tmp";
-    change([&] {
-      if (const Place place = volume_.locate(kRoot, current, false); place.inode == 0)
-        volume_.make(place, S_IFDIR | S_ISVTX | ACCESSPERMS);
-    });
-    // Links make a path longer than its entry's, and the root's listing holds each whole.
-    size_t path_bytes = 0;
-    walk(volume_, [&](const std::string& path, Inode, mode_t) {
-      current = path;
-      if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
-      path_bytes += path.size();
-      if (path_bytes > kMostPathBytes)
-        throw Error{Errc::too_large, fmt::format("its paths take more than {} MiB", kMostPathBytes / MiB)};
-      return true;
-    });
-  }
-
-  void check_program(const std::string& path) {
-    const Inode inode = volume_.locate(kRoot, path, true).inode;
-    if (inode == 0) throw Refusal{ENOENT};
-    std::string start(4, '\0');
-    if (S_ISREG(volume_.status(inode).st_mode)) volume_.read(inode, 0, start);
-    if (start != "\177ELF") throw Refusal{ENOEXEC};
-  }
-
- private:
-  void change(const std::function<void()>& steps) {
-    volume_.change(steps);
-    if ((free_at_first_.free_blocks - volume_.usage().free_blocks) * kBlockSize > most_bytes_)
-      throw Error{Errc::too_large, fmt::format("the files take more than {} MiB", most_bytes_ / MiB)};
-  }
-
-  void add(archive_entry& entry, const std::string& path) {
-    const mode_t mode = archive_entry_mode(&entry);
-    const char* original = archive_entry_hardlink(&entry);
-    const char* target = S_ISLNK(mode) ? archive_entry_symlink(&entry) : nullptr;
-    const bool kept = original != nullptr ? !left_out_.contains(from_top(original))
-                                          : S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
-    if (!kept) return static_cast<void>(left_out_.insert(from_top(path)));
-    left_out_.erase(from_top(path));
-    if (path.size() >= PATH_MAX) throw Refusal{ENAMETOOLONG};
-    if (is_keels_own(path)) return;
-    Inode inode = 0;
-    change([&] {
-      Place place = volume_.make_way(path);  // An archive need not list the folders on the way.
-      const Inode linked = original != nullptr ? volume_.locate(kRoot, original, false).inode : 0;
-      if (original != nullptr && linked == 0) throw Refusal{ENOENT};
-      inode = place.inode;
-      if (inode != 0 && (inode == linked || (S_ISDIR(mode) && volume_.is_folder(inode)))) return;
-      if (inode != 0) {  // The later entry wins.
-        if (!place.has_own_name()) throw Refusal{EISDIR};
-        volume_.remove(place);
-        volume_.free_orphans([](Inode) { return false; });
-        place.inode = 0;
-      }
-      if (linked != 0) return volume_.link(place, linked);
-      inode = volume_.make(place, mode, target != nullptr ? target : "");
-      if (S_ISREG(mode)) volume_.resize(inode, archive_entry_size(&entry));
-    });
-    if (original != nullptr) return;
-    if (S_ISREG(mode)) fill(inode);
-    const timespec time{archive_entry_mtime(&entry),
-                        std::clamp(archive_entry_mtime_nsec(&entry), 0L, 999'999'999L)};
-    change([&] {
-      volume_.set(inode, {mode, static_cast<uid_t>(archive_entry_uid(&entry)),
-                          static_cast<gid_t>(archive_entry_gid(&entry)), time, time});
-      volume_.set_stamp(inode, Volume::kNoHash);
-    });
-  }
-
-  void fill(Inode file) {
-    const void* data = nullptr;
-    size_t size = 0;
-    for (int64_t at = 0;
-         proceeds_whole(source_, archive_read_data_block(source_.get(), &data, &size, &at));) {
-      const std::string_view bytes(static_cast<const char*>(data), size);
-      for (size_t done = 0; done < size; done += kPiece)
-        change([&] { volume_.write(file, at + done, bytes.substr(done, kPiece)); });
-    }
-  }
-
-  Archive source_{archive_read_new(), archive_free};
-  Volume volume_;
-  Volume::Usage free_at_first_;
-  size_t most_bytes_;
-  std::set<std::string> left_out_;  // Devices and pipes, whose hard links go with them.
-};
-
-la_ssize_t append(archive*, void* out, const void* data, size_t size) {
-  static_cast<std::string*>(out)->append(static_cast<const char*>(data), size);
-  return static_cast<la_ssize_t>(size);
+void check_program(Volume& volume, const std::string& path) {
+  const Inode inode = volume.locate(kRoot, path, true).inode;
+  if (inode == 0) throw Refusal{ENOENT};
+  std::string start(4, '\0');
+  if (S_ISREG(volume.status(inode).st_mode)) volume.read(inode, 0, start);
+  if (start != "\177ELF") throw Refusal{ENOEXEC};
 }
 
 // The bytes of a file that are not in holes.
@@ -253,9 +105,16 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
                      size_t most_bytes) {
   std::string current;
   try {
-    Unpacker unpacker(disk, most_bytes);
-    unpacker.unpack(tar, current);
-    if (program) unpacker.check_program(current = *program);
+    Unpacker unpacker(disk, most_bytes, wall_clock, current);
+    Volume& volume = unpacker.volume();
+    unpacker.unpack(tar, [](const std::string&) { return true; });
+    current = "/tmp";
+    unpacker.change([&] {
+      if (const Place place = volume.locate(kRoot, current, false); place.inode == 0)
+        volume.make(place, S_IFDIR | S_ISVTX | ACCESSPERMS);
+    });
+    unpacker.check_paths();
+    if (program) check_program(volume, current = *program);
     return {};
   } catch (const Refusal& refusal) {
     if (refusal.error == ENOSPC)
@@ -273,12 +132,10 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
   std::string tar;
   std::string sparse_files;  // Those that fit only without their holes.
   const Archive source(archive_read_disk_new(), archive_free);
-  const Archive sink(archive_write_new(), archive_free);
+  const Archive sink = write_gnu_tar(tar);
   const std::unique_ptr<archive_entry_linkresolver, decltype(&archive_entry_linkresolver_free)> links(
       archive_entry_linkresolver_new(), archive_entry_linkresolver_free);
-  archive_write_set_format_gnutar(sink.get());  // It keeps names as bytes, and no time of access.
   archive_entry_linkresolver_set_strategy(links.get(), ARCHIVE_FORMAT_TAR_GNUTAR);
-  proceeds(sink, archive_write_open(sink.get(), &tar, nullptr, append, nullptr));
   const std::string top = folder / ".";
   proceeds(source, archive_read_disk_open(source.get(), top.c_str()));
   std::string piece(kPiece, '\0');

@@ -1,9 +1,11 @@
 """Restarts of guests that earlier releases loaded."""
 
+import shutil
+
 import pytest
 
 from harness import BUILD, CommandFailed
-from harness.cluster import run
+from harness.cluster import run, wait_for
 from test_apply import write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, owed, refusal
@@ -126,5 +128,28 @@ def test_an_old_kernels_silence_is_not_taken_for_nothing_owed(tmp_path, release)
             started(c, "restart", "went-on", program=debtor)
             entry, = owed(c, "went-on")["swaps"]
             assert entry == {"id": 5, "program": "ended", "unlisted": 3, "unreported": True}
+    finally:
+        erase_data(directory)
+
+
+def test_a_working_folder_waits_until_every_host_knows_of_it(tmp_path):
+    directory, released = tmp_path / "prod", released_build("0.4.0")
+    write_folders(released / "bin/keel", directory)
+    (tmp_path / "root/app").mkdir(parents=True)
+    shutil.copy(STARTER, tmp_path / "root/app")
+    options = ["--root", tmp_path / "root", "--program", "/app/starter"]
+    try:
+        with Site.open(directory, released) as site:
+            site.start_all()
+            site.keel("vm", "create", "old", *options, "--timeout", 120)
+        with Site.open(directory, BUILD) as site:
+            site.start_all()
+            site.cluster.wait_until_protected("old")
+            for command in (["create", "new"], ["restart", "old"]):
+                with pytest.raises(CommandFailed, match="working folder only after"):
+                    site.keel("vm", *command, *options, "--workdir", "/app")
+            site.keel("host", "raise-level")
+            wait_for(lambda: keel(site.cluster, "vm", "restart", "old", *options, "--workdir", "/app")
+                     .returncode == 0, "the primary to learn of the level")
     finally:
         erase_data(directory)

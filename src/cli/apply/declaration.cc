@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/image/image.h"
 #include "cli/vm_inputs.h"
 #include "client/sha256.h"
 #include "config/files.h"
@@ -9,6 +10,7 @@
 #include "host/api/environment.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/image_variables.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/records/record.h"
 #include "vm/loader.h"
@@ -63,18 +65,35 @@ void read_executable(const TomlTable& in, Declaration& declared) {
   declared.spec.program_name = file.filename().string();
 }
 
+files::RootOptions read_root_options(const TomlTable& in, bool whole) {
+  return {.whole = whole,
+          .whole_if_known = true,
+          .overwrite = in.get<std::vector<std::string>>("overwrite", {}),
+          .overwrites_only_changes = true};
+}
+
 // A root may be the folder of the declarations, and a new label there is no reason for a restart.
 void read_files(const TomlTable& in, const fs::path& declarations, Declaration& declared) {
-  declared.spec.has_root = true;
   declared.spec.program_name = in.get<std::string>("program");
   if (!declared.spec.program_name.starts_with('/'))
     in.reject("program", "must be a path in the root, such as /app");
-  declared.root_options = {.whole = in.get<bool>("whole_root", false),
-                           .whole_if_known = true,
-                           .overwrite = in.get<std::vector<std::string>>("overwrite", {}),
-                           .overwrites_only_changes = true};
+  declared.root_options = read_root_options(in, in.get<bool>("whole_root", false));
   const auto tree = read_tree(in.get<fs::path>("root"), {declarations});
   if (!tree) return in.reject("root", "cannot be used: " + tree.error().message);
+  declared.root = *tree;
+  declared.digest = declared.root->id();
+}
+
+// After the other settings, which override the image's.
+void read_image(const TomlTable& in, Declaration& declared) {
+  if (in.has("root")) in.reject("root", "cannot go with image");
+  declared.root_options = read_root_options(in, true);
+  const ImageOptions options{in.get<fs::path>("image"), in.find<std::string>("image_name"),
+                             in.find<std::string>("program"), in.find<std::string>("user")};
+  const auto tree = take_image(options, declared.spec).and_then([&] {
+    return files::Tree::from_tar(Bytes(std::exchange(declared.spec.program, {})), limits::kRoot);
+  });
+  if (!tree) return in.reject("image", "cannot be used: " + tree.error().message);
   declared.root = *tree;
   declared.digest = declared.root->id();
 }
@@ -96,7 +115,7 @@ Result<> check_settings(const VmSpec& spec) {
 Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   Declaration declared{read_names(in)};
   VmSpec& spec = declared.spec;
-  in.has("root") ? read_files(in, file, declared) : read_executable(in, declared);
+  spec.has_root = in.has("root") || in.has("image");
   spec.memory_mib = read_size(in, "memory", kDefaultMemoryMib, kMinMemory, limits::kMemory);
   spec.disk_mib = read_size(in, "disk", spec.has_root ? kRootDiskMib : 0, 0, limits::kDisk);
   spec.concurrency = static_cast<uint32_t>(in.within<uint64_t>("concurrency", 1, limits::kOpenRequests, 0));
@@ -104,7 +123,10 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.environment = read_texts(in.table("env"));
   spec.secrets = read_secrets(in.table("secrets"));
   spec.labels = read_texts(in.table("labels"));
-  spec.http_port = static_cast<uint16_t>(in.within<uint64_t>("http", 0, UINT16_MAX, 0));
+  if (in.has("workdir")) spec.environment[kWorkdirVariable] = in.get<std::string>("workdir");
+  if (in.has("workdir") && !spec.has_root) in.reject("workdir", "needs root or image");
+  if (in.has("http") || !in.has("image"))
+    spec.http_port = static_cast<uint16_t>(in.within<uint64_t>("http", 0, UINT16_MAX, 0));
   spec.outlets =
       fmt::to_string(fmt::join(in.get<std::vector<std::string>>("outlets", {kDefaultOutlet}), ","));
   spec.restart = in.get<std::string>("restart", std::string(restart_policy::kNever));
@@ -114,6 +136,11 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.up_after = read_wait(in, "up_after_s");
   declared.grace = read_wait(in, "grace_s");
   spec.start_within = read_wait(in, "start_within_s");
+  if (in.has("image")) {
+    read_image(in, declared);
+  } else {
+    spec.has_root ? read_files(in, file, declared) : read_executable(in, declared);
+  }
   if (spec.labels.contains(kRolloutLabel))
     in.reject("labels", fmt::format("must not have {}, which a rollout sets", kRolloutLabel));
   if (const Result<> valid = check_labels(spec.labels.get<Labels>()); !valid)

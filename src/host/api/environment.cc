@@ -6,6 +6,7 @@
 #include "client/sha256.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/program/image_variables.h"
 #include "protocol/program/outlets.h"
 #include "protocol/program/restart_policy.h"
 #include "protocol/program/secrets.h"
@@ -17,7 +18,10 @@ namespace {
 using Variables = std::map<std::string, std::string>;
 
 // The loader uses GLIBC_TUNABLES to keep the program to instructions that every host has.
-bool is_reserved(std::string_view name) { return name.starts_with("KEEL_") || name == "GLIBC_TUNABLES"; }
+bool is_reserved(std::string_view name) {
+  return (name.starts_with("KEEL_") && name != kWorkdirVariable && name != kImageDefaultsVariable) ||
+         name == "GLIBC_TUNABLES";
+}
 
 Variables by_name(const Environment& environment) {
   Variables variables;
@@ -41,6 +45,9 @@ Result<> change_variables(Variables& variables, const std::string& text, bool se
       return fail(Errc::invalid, "a variable's name must not be empty or contain =");
     if (is_reserved(name))
       return fail(Errc::invalid, "only Keel sets GLIBC_TUNABLES, and variables that begin with KEEL_");
+    if (name == kWorkdirVariable && value.is_string() &&
+        (secret || !value.get<std::string>().starts_with('/')))
+      return fail(Errc::invalid, "the working folder is an absolute path, and no secret");
     if (secret && name.find(',') != std::string::npos)
       return fail(Errc::invalid, "a secret's name must not contain a comma");
     if (secrets.erase(name) > 0 || !secret) variables.erase(name);

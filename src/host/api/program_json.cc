@@ -6,6 +6,7 @@
 #include "client/sha256.h"
 #include "host/api/root_program.h"
 #include "host/api/shares.h"
+#include "protocol/program/image_variables.h"
 #include "vm/loader.h"
 
 namespace keel::host {
@@ -39,6 +40,8 @@ Result<NewProgram> load_given(const Exchange& exchange, Arguments arguments, uin
                     ? "in a VM with a root, the program is a path among its files, such as /app"
                     : "the VM was created without a root, so its program's name cannot be a path");
   }
+  if (!has_files(*environment) && variable_in(*environment, kWorkdirVariable))
+    return fail(Errc::invalid, "only a VM with a root has a working folder");
   const std::string& file = exchange.request().body;
   Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
   if (has_files(program.environment) && !new_disk_pages) {

@@ -8,6 +8,8 @@
 #include "protocol/limits.h"
 #include "protocol/node/parts.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/image_variables.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -19,6 +21,13 @@ constexpr int kGoalTries = 8;
 Result<> check_hosts(const std::vector<HostId>& hosts) {
   if (hosts.size() == kReplicas && std::set(hosts.begin(), hosts.end()).size() == kReplicas) return {};
   return fail(Errc::invalid, "a VM needs {} different hosts", kReplicas);
+}
+
+// A host of 0.4.0 that started the program again would start it in the top folder.
+Result<> check_workdir(const Program& program, Version level) {
+  if (level >= kSeventhLevel || !variable_in(program.environment, kWorkdirVariable)) return {};
+  return fail(Errc::conflict, reason::kOlderHost,
+              "a program can have a working folder only after `keel host raise-level`");
 }
 
 Result<Goal> checked(const Goal& goal) {
@@ -187,6 +196,7 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   }
   if (declared::is_job(vm.program.environment) && context.level() < kSeventhLevel)
     return done(too_early_for_jobs());
+  if (const Result<> known = check_workdir(vm.program, level()); !known) return done(pass_on(known));
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
@@ -304,6 +314,7 @@ void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> 
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
+  if (const Result<> known = check_workdir(request.with.program, level()); !known) return done(known);
   Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
 }

@@ -40,6 +40,12 @@ inline constexpr Reason kOvertaken{"overtaken"};               // Another `keel 
 inline constexpr Reason kOtherRollout{"other_rollout"};        // One that is unfinished has some of the VMs.
 inline constexpr Reason kRolloutsChanged{"rollouts_changed"};  // Since the caller read their records.
 
+// Container images. Only `keel` gives these, and it has then sent nothing.
+inline constexpr Reason kBadImage{"bad_image"};
+inline constexpr Reason kImageNeedsChoice{"image_needs_choice"};  // Of an image, a port or a command.
+inline constexpr Reason kImageNeedsFeature{"image_needs_feature"};
+inline constexpr Reason kRootIsImage{"root_is_image"};
+
 // Accepting a copy. Each of these has fenced nothing.
 inline constexpr Reason kHalted{"halted"};
 inline constexpr Reason kNoOriginal{"no_original"};

@@ -2,12 +2,14 @@
 #include "kernel/services/files/paths.h"
 
 #include <climits>
+#include <cstring>
 
 #include "kernel/paths.h"
 #include "kernel/process.h"
 #include "kernel/services/files/release.h"
 #include "kernel/sockets/socket.h"
 #include "kernel/special_files.h"
+#include "protocol/program/image_variables.h"
 
 namespace keel::kernel {
 namespace {
@@ -141,11 +143,21 @@ UnixName find_socket_file(const std::string& path, bool create) {
   return {'#' + std::to_string(place.inode), hold};  // So short a string allocates nothing.
 }
 
+void enter_first_folder() {
+  const std::string path = launch().variable(kWorkdirVariable).value_or("/");
+  try {
+    if (enter(existing(volume().locate(files::kRoot, path, true))) < 0) throw Failure{ENOTDIR};
+  } catch (const Failure& failure) {
+    note("cannot start in the folder " + path + ": " + strerrordesc_np(failure.error));
+    exit_guest(kCannotRun);
+  }
+}
+
 FilePointer open_from_root(std::string_view path) {
   if (!working_folder) {
     mount_root();
     take_release();
-    enter(files::kRoot);
+    enter_first_folder();
     find_unix_name = find_socket_file;
   }
   const Place place = volume().locate(files::kRoot, path, true);
