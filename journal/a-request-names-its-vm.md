@@ -33,3 +33,7 @@ The two tests of `through_a_proxy` in tests/test_calls.py, which used to fail, a
 | That a trace shows only the new swap of a number that is used again after a forget, in test_trace.py | The same test: the forgotten number has no swap and is `too_old`, and the next has its own |
 | The case `paid-request-gets-404-after-a-restore`, whose requests have no id | `test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_tombstone` |
 | The case `reused-name-unreachable-without-etcd`, whose requests have no id | `test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store`, whose requests now have it |
+
+## What is left
+A lease store that is emptied while every host restarts forgets which names were used, as the tester `checker`, a model, showed. No connection outlives those restarts, so only a plain client's own repeat of a request to the deleted VM can then run again.
+To treat every name as used after such a rebuild would turn away all plain clients in the middle of a disaster.

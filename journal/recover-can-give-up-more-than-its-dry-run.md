@@ -20,3 +20,5 @@ The survivor's host compares it with the plan that it is about to carry out, so 
 
 **Tests.** `test_a_worse_plan_that_another_operator_was_shown_is_no_consent`, and the frozen cases of `test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from`, in tests/test_old_disks.py.
 The first used to accept with no id, and now requires a refusal with none, with the better plan's, and with a mistyped one. Other tests that recover a VM take the id from a dry run.
+Five cases run `--accept-loss` with no id: `replicas-that-return-after-a-rebuild-are-ignored`, `known-k13-rebuild-beside-two-cut-off-hosts`, `halted-original-wedges-after-a-power-cut`,
+`recover-refused-beside-a-non-member` and `recover-of-a-held-copy-never-returns`. All are right with a wrapper that passes the dry run's id on.

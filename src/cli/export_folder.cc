@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kFormat = 2;
+constexpr int kFormatOfSeventhLevel = 3;
 constexpr const char* kManifestName = "vm.json";
 constexpr std::array kSpaceNames{"memory", "disk", "state"};
 constexpr size_t kReadBytes = 1 * MiB;
@@ -29,11 +30,12 @@ off_t least_size(const ImageSizes& sizes, Space space) {
 
 Result<Manifest> parse_manifest(const Json& in) {
   try {
-    if (in.at("format") != kFormat)
+    if (in.at("format") != kFormat && in.at("format") != kFormatOfSeventhLevel)
       return fail(Errc::invalid, "this version cannot read format {}", to_text(in.at("format")));
     Manifest manifest{in.at("name"),       in.at("id"),         in.at("host"),    in.at("generation"),
                       in.at("checkpoint"), in.at("memory_mib"), in.at("disk_mib")};
     for (size_t i = 0; i < kSpaces.size(); ++i) manifest.digests[i] = in.at("digests").at(kSpaceNames[i]);
+    manifest.needs_seventh_level = in.at("format") == kFormatOfSeventhLevel;
     if (manifest.json().at("checksum") != in.at("checksum"))
       return fail(Errc::invalid, "it fails its checksum");
     return manifest;
@@ -50,7 +52,7 @@ ImageSizes Manifest::sizes() const {
 }
 
 Json Manifest::json() const {
-  Json out{{"format", kFormat},
+  Json out{{"format", needs_seventh_level ? kFormatOfSeventhLevel : kFormat},
            {"name", name},
            {"id", id},
            {"host", host},

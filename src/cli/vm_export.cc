@@ -10,6 +10,7 @@
 #include "cli/wait.h"
 #include "config/files.h"
 #include "protocol/devices/guest_sizes.h"
+#include "protocol/devices/import.h"
 #include "protocol/devices/journal.h"
 
 namespace keel::cli {
@@ -162,7 +163,9 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   manifest.generation = std::stoull(response->headers[kGenerationHeader]);
   manifest.checkpoint = std::stoull(response->headers[kCheckpointHeader]);
   if (manifest.checkpoint == 0) return fail(Errc::conflict, "the replica on {} is still empty", host);
-  if (const Result<Journal> devices = read_devices(folder); devices && devices->state().import.open)
+  const Result<Journal> devices = read_devices(folder);
+  manifest.needs_seventh_level = devices && needs_seventh_level(devices->state());
+  if (devices && devices->state().import.open)
     return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored", options.vm);
   return folder.finish(manifest);
 }

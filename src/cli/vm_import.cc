@@ -6,6 +6,8 @@
 #include "cli/wait.h"
 #include "host/api/import_json.h"
 #include "protocol/devices/stream.h"
+#include "protocol/wire/reasons.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -30,6 +32,7 @@ class Import {
     if (!manifest) return pass_on(manifest);
     manifest_ = *manifest;
     return read_state()
+        .and_then([this] { return check_level(); })
         .and_then([this] { return each_page(std::bind_front(&Import::note_page, this)); })
         .and_then([this] { return create(); })
         .and_then([this] { return upload().map_error(explain_leftover); })
@@ -71,6 +74,21 @@ class Import {
       end_.decisions[outlet] = std::move(*found);
     }
     return {};
+  }
+
+  // A host of 0.4.0 would not refuse it. The state decides, since that release's command may have saved it.
+  Result<> check_level() {
+    const Result<Journal> journal = Journal::load(end_.state);
+    if (!journal) return pass_on(journal);
+    if (!needs_seventh_level(journal->state())) return {};
+    const Result<Json> status = api_.get("/v1/status");
+    if (!status) return pass_on(status);
+    const Json& level = status->at("versions").at("level");
+    if (level.is_null()) return fail(Errc::unavailable, "the cluster's level is not known at present");
+    if (level >= kSeventhLevel) return {};
+    return fail(Errc::conflict, reason::kOlderHost,
+                "the export needs level {}: upgrade every host, and run `keel host raise-level` first",
+                kSeventhLevel);
   }
 
   Result<> each_page(const std::function<Result<>(Space, uint32_t, const char*)>& visit) {

@@ -1,40 +1,58 @@
 """What a holder of 0.4.0 would ignore, and so run again, waits for the level to be raised."""
 
+from contextlib import suppress
+
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
+from test_languages import GO, SOURCES, output
 from upgrade.servers import HOSTS, Site, erase_data, released_build, write_folders
 from upgrade.test_rolling import Operator
 
 SETTLE, STARTER = BUILD / "guests/settle", BUILD / "guests/starter"
+TOO_NEW = ("held", "job", "teller")
 
 
-def export_a_job_and_a_forgotten_client(c, folder):
+def export_all(c, folder):
+    output(GO, "build", "-o", folder / "debtor", SOURCES / "debtor.go")
+    c.keel("vm", "create", "held", program=folder / "debtor", http=8080)
+    c.keel("vm", "send", "held", "", path="/post?2")
+    with suppress(CommandFailed):
+        c.keel("vm", "restart", "held", program=folder / "debtor", finish_within=0)
+    assert c.vm("held")["held"]
     c.keel("vm", "create", "job", program=STARTER, kind="job", run="april")
-    c.keel("vm", "create", "teller", program=SETTLE)
+    for vm in ("teller", "plain"):
+        c.keel("vm", "create", vm, program=SETTLE)
     c.keel("vm", "send", "teller", "count", client="branch", number=1)
     c.keel("vm", "forget", "teller", "branch")
-    for vm in ("job", "teller"):
+    for vm in (*TOO_NEW, "plain"):
         c.keel("vm", "export", vm, folder / vm)
 
 
-def test_a_forget_and_the_import_of_a_forgotten_client_or_a_job_are_refused_until_then(tmp_path):
+def test_a_forget_and_imports_of_what_an_older_holder_would_ignore_are_refused_until_then(tmp_path):
     newer, older, released = tmp_path / "newer", tmp_path / "older", released_build("0.4.0")
     write_folders(BUILD / "bin/keel", newer)
     write_folders(released / "bin/keel", older)
     try:
         with Site.open(newer, BUILD) as site:
             site.start_all()
-            export_a_job_and_a_forgotten_client(site.cluster, tmp_path)
+            export_all(site.cluster, tmp_path)
         with Site.open(older, released) as site:
             site.start_all()
             c = site.cluster
+            for vm in TOO_NEW:
+                with pytest.raises(CommandFailed, match="cannot read format 3"):
+                    site.keel("vm", "import", vm, tmp_path / vm)
+                with pytest.raises(CommandFailed, match="raise-level"):
+                    c.keel("vm", "import", vm, tmp_path / vm)
+            assert c.get("/v1/vms")["vms"] == []
             for host in HOSTS:
                 Operator(site).install(host, BUILD)
+            site.keel("vm", "import", "plain", tmp_path / "plain")
             c.keel("vm", "create", "own", program=SETTLE)
             c.keel("vm", "send", "own", "count", client="branch")
             commands = [["forget", "own", "branch"],
-                        *(["import", vm, tmp_path / vm] for vm in ("job", "teller"))]
+                        *(["import", vm, tmp_path / vm] for vm in TOO_NEW)]
             for command in commands:
                 with pytest.raises(CommandFailed, match="raise-level") as refusal:
                     c.keel("vm", *command)

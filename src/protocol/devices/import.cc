@@ -1,9 +1,18 @@
 #include "protocol/devices/import.h"
 
+#include <algorithm>
+
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/lineage.h"
 
 namespace keel {
+namespace {
+
+bool is_of_seventh_level(uint32_t kind) {
+  return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten;
+}
+
+}  // namespace
 
 Result<DeviceState> imported_state(const ImportEnd& end) {
   const Result<Journal> journal = Journal::load(end.state);
@@ -44,7 +53,14 @@ Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end) {
 
 bool needs_seventh_level(const DeviceEvent& event) {
   const auto* found = std::get_if<device::Extension>(&event);
-  return found != nullptr && (found->kind == extension::kRun || found->kind == extension::kForgotten);
+  return found != nullptr && is_of_seventh_level(found->kind);
+}
+
+bool needs_seventh_level(const DeviceState& state) {
+  // A host of 0.4.0 that ends the import would keep the senders' lists, which `imported_state` drops.
+  return !state.awaited.sessions().empty() || std::ranges::any_of(state.extensions, [](const auto& each) {
+    return is_of_seventh_level(each.first.first);
+  });
 }
 
 Bytes awaiting_import() {

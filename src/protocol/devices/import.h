@@ -19,8 +19,9 @@ struct ImportEnd {
 Result<DeviceState> imported_state(const ImportEnd& end);
 // The events that give an empty journal that state.
 Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end);
-// A holder of 0.4.0 would ignore it, and so could run a job or a request again.
+// A holder of 0.4.0 would ignore it, and so could run a job or a request again, or a held program.
 bool needs_seventh_level(const DeviceEvent& event);
+bool needs_seventh_level(const DeviceState& state);
 
 // Changes that make the state image of a VM that awaits its first part.
 Bytes awaiting_import();

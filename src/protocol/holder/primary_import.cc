@@ -51,8 +51,8 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     return done(fail(Errc::conflict, "the VM has been given {} parts, not {}", so_far.parts, parts));
   }
   if (so_far.open) {
-    if (context_.level() < kSeventhLevel && std::ranges::any_of(events, needs_seventh_level))
-      return done(too_new());
+    const auto is_too_new = [](const DeviceEvent& event) { return needs_seventh_level(event); };
+    if (context_.level() < kSeventhLevel && std::ranges::any_of(events, is_too_new)) return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));
     inbox_.recall_open();
     debts_.recall();
