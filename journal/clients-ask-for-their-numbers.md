@@ -26,3 +26,4 @@ A new sender's first request waits for a primary to answer the question. So a se
 
 ## Tests
 tests/test_client_clocks.py, and `test_a_request_that_is_too_old_takes_a_new_number_only_if_no_host_can_have_taken_it`.
+The test of the alert `KeelInboxFull` flooded a paused VM through an inbox, which now sends such a VM nothing. It sends the same 200 requests as plain calls.

@@ -4,6 +4,7 @@ Alerts wait for minutes, so Prometheus's own rule tester replays the scrapes: th
 hour, and then the fault, whose gauges stay as they are and whose counters grow as they did in real time.
 """
 
+import itertools
 import json
 import os
 import re
@@ -213,10 +214,14 @@ def the_backups_are_far_away(c):
 def a_guest_takes_no_requests(c):
     c.dev("kill", "h2", "h3")
 
+    numbers = itertools.count(1)
+
     def flood():
-        with Client(Profile([c.servers["h1"]["address"]], c.tls)) as client:
-            inbox = client.inbox("teller", "flood", in_flight=200)
-            for reply in [inbox.submit(bytes(65536), timeout=2) for _ in range(200)]:
+        """With plain requests, since an inbox numbers none until a primary has answered it."""
+        with Client(Profile([c.servers["h1"]["address"]], c.tls)) as client, ThreadPoolExecutor(200) as pool:
+            targets = [f"/v1/vms/teller/inbox/flood/{next(numbers)}" for _ in range(200)]
+            for reply in [pool.submit(client.call, "PUT", target, bytes(65536), timeout=2, vm_id="")
+                          for target in targets]:
                 reply.exception()
     return flood
 
