@@ -22,6 +22,10 @@ A host of 0.4.0 is told through its old flag for absent callers, so it refuses a
 **After SIGTERM** the design asks that the reader has gone on, to block. But a thread that a JVM has stopped is blocked too, in a futex with no timeout, so that one wait does not count.
 The price: a program that ignores the signal or exits with 143, and whose idle readers wait that way, leaves its last swaps on the list.
 
+That was too narrow. The second short run of `test_clerks.py` lost a Java payment, the last before a `Runtime.halt(1)`: a JVM stops its threads in the same way at any exit, and then naps,
+so that all are blocked. To ask for more before SIGTERM would leave every idle pool worker owed for ever. So such an outcome is consumed, but kept aside until the program next shows life,
+and an exit with an error puts it back.
+
 ## A library can read a response and drop it
 The plan was to delete every timer. One stays. With a timeout of 20 ms and a bank that takes 5 to 25, the Go guest `payer.go?persistent` asked again for outcomes that it had read whole:
 

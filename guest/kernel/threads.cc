@@ -96,6 +96,7 @@ bool run_once(Thread& thread) {
 
 void give_turn(Thread& thread) {
   current = &thread;
+  if (std::exchange(thread.parked, false)) thread_watcher.unparked();
   thread.watches.clear();
   thread.timer.set(kNever);
   int64_t time = now();
@@ -110,6 +111,8 @@ void give_turn(Thread& thread) {
     goes_on = goes_on && (!thread.in_call || try_call(thread));
     if (goes_on) Timer::run_due(time);
   }
+  thread.parked =
+      thread.in_call && thread.turn.registers.rax == SYS_futex && thread.timer.deadline() == kNever;
   thread_watcher.stopped(thread);
   if (thread.state == Thread::State::exited) threads.erase(thread.id);
 }

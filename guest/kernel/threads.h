@@ -33,6 +33,7 @@ struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   const int id;
   State state = State::ready;
   bool in_call = false;
+  bool parked = false;  // It waits for a futex, with no timeout.
   CallProgress call;
   std::forward_list<Watch> watches;  // These two wake it.
   Timer timer;
@@ -65,6 +66,7 @@ void watch_inputs(uint8_t kinds, void (*look)());
 // Its functions must neither allocate nor wake a thread.
 struct ThreadWatcher {
   void (*stopped)(const Thread&) = [](const Thread&) {};  // It has blocked or exited.
+  void (*unparked)() = [] {};                             // A thread that was parked is about to run.
   void (*all_blocked)(bool) = [](bool) {};                // As that begins, and as it ends.
 };
 inline constinit ThreadWatcher thread_watcher;

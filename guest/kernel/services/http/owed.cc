@@ -41,7 +41,7 @@ using Entries = boost::intrusive::list<Entry, SizeNotKept>;
 
 vm::OwedTable table;
 bool table_is_shown = false;
-std::map<Name, Entry> entries;
+std::map<Name, Entry> entries, set_aside;
 Entry* newest = nullptr;
 uint64_t serials = 0;
 Entries unread, read, doubted;  // The oldest first.
@@ -80,12 +80,23 @@ void move_to(Stage stage, Entry& entry) {
   tell_older_host();
 }
 
-void erase(Entry& entry) {
+void link(Entry& entry) {
+  entry.shown.older = table.newest_entry;
+  entry.shown.swap.serial = ++serials;
+  entry.newer = nullptr;
+  entry.older = std::exchange(newest, &entry);
+  if (entry.older != nullptr) entry.older->newer = &entry;
+  publish(table.newest_entry, as_word(&entry.shown));
+}
+
+// The entry is destroyed with the result.
+auto take_out(Entry& entry) {
   publish(entry.newer != nullptr ? entry.newer->shown.older : table.newest_entry, entry.shown.older);
   (entry.newer != nullptr ? entry.newer->older : newest) = entry.older;
   if (entry.older != nullptr) entry.older->newer = entry.newer;
   if (entry.stage != Stage::open) --decided;
-  entries.erase(entry.name());
+  entry.unlink();
+  return entries.extract(entry.name());
 }
 
 size_t most_decided() {
@@ -113,17 +124,30 @@ void count_instead_of_listing(bool may_grow) {
     if (entry.stage == Stage::unread) remember_counted(entry.name(), may_grow);
     vm::Unlisted& unlisted = entry.stage == Stage::unread ? table.unread : table.read;
     unlisted = {unlisted.count + 1, std::max(unlisted.newest_serial, entry.shown.swap.serial)};
-    erase(entry);
+    take_out(entry);
   }
 }
 
 void consume(bool whatever_the_reader_did) {
   for (auto next = read.begin(); next != read.end();) {
     Entry& entry = *next++;
-    if (whatever_the_reader_did || entry.reader_went_on) erase(entry);
+    if (!whatever_the_reader_did && !entry.reader_went_on) continue;
+    const Thread* reader = find_thread(entry.reader);
+    auto consumed = take_out(entry);
+    if (!has_taken_term() && reader != nullptr && reader->parked) set_aside.insert(std::move(consumed));
   }
   if (whatever_the_reader_did) table.read = {};
   tell_older_host();
+}
+
+void owe_those_set_aside() {
+  while (!set_aside.empty()) {
+    Entry& entry = entries.insert(set_aside.extract(set_aside.begin())).position->second;
+    entry.stage = Stage::open;
+    link(entry);
+    table.last_serial = serials;
+    move_to(Stage::unread, entry);
+  }
 }
 
 void end_doubts(int64_t time) {
@@ -137,9 +161,7 @@ void note_gone_on(const Thread& thread) {
 }
 
 void on_thread_stopped(const Thread& thread) {
-  const bool parked = thread.state == Thread::State::blocked && thread.in_call &&
-                      thread.turn.registers.rax == SYS_futex && thread.timer.deadline() == kNever;
-  if (has_taken_term() && !parked) note_gone_on(thread);
+  if (has_taken_term() && !thread.parked) note_gone_on(thread);
 }
 
 void on_all_blocked(bool blocked) {
@@ -151,11 +173,13 @@ void on_all_blocked(bool blocked) {
 
 void start() {
   show_table();
-  thread_watcher = {.stopped = on_thread_stopped, .all_blocked = on_all_blocked};
+  thread_watcher = {
+      .stopped = on_thread_stopped, .unparked = [] { set_aside.clear(); }, .all_blocked = on_all_blocked};
 }
 
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number) {
   show_table();
+  set_aside.clear();
   const Name name{outlet, form.number};
   Entry* known = find(name);
   if (known != nullptr && known->stage <= Stage::unread) return;
@@ -166,18 +190,14 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
   std::string text = form.key + form.value.substr(0, kOwedValueBytes);
   Entry& entry = entries[name];
   entry.text = std::move(text);
-  entry.shown = {.older = table.newest_entry,
-                 .text = as_word(entry.text.data()),
-                 .swap = {.serial = ++serials,
-                          .swap = stream_number,
+  entry.shown = {.text = as_word(entry.text.data()),
+                 .swap = {.swap = stream_number,
                           .number = form.number,
                           .outlet = outlet,
                           .verdict = static_cast<uint32_t>(verdict),
                           .key_size = static_cast<uint32_t>(form.key.size()),
                           .value_size = static_cast<uint32_t>(form.value.size())}};
-  entry.older = std::exchange(newest, &entry);
-  if (entry.older != nullptr) entry.older->newer = &entry;
-  publish(table.newest_entry, as_word(&entry.shown));
+  link(entry);
   if (verdict == SwapVerdict::open) return;
   if (!take_from_count(name)) has_dropped_a_response = true;
   table.last_serial = serials;
@@ -190,7 +210,7 @@ void note_made(Name name, uint64_t stream_number) {
   table.last_serial = serials;
 }
 
-void withdraw(Name name) { erase(entries.at(name)); }
+void withdraw(Name name) { take_out(entries.at(name)); }
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
@@ -220,6 +240,7 @@ void note_closed_after(Name name) {
 void note_end(Ending ending) {
   if (ending == Ending::success) end_doubts(kNever);
   const bool answers_term = ending == Ending::failure && has_taken_term();
+  if (ending == Ending::failure && !answers_term) owe_those_set_aside();
   if (answers_term) note_gone_on(current_thread());
   if (answers_term || ending == Ending::success) consume(ending == Ending::success);
   // An older host keeps no list, so this line is all that tells of it.

@@ -3,9 +3,11 @@
 // An outcome is *open* until the bank has decided, *unread* until the program has read a whole response that
 // gives it, and *read* until all the threads have blocked. Then it is consumed. No time ends any of these.
 //
-// A runtime that is exiting may stop a thread for good as soon as its read has returned. So once the program
-// has taken a SIGTERM, the reader must also have gone on: it has ended by itself, or has blocked anywhere but
-// in a wait for a futex with no timeout, which is where runtimes keep the threads that they stop.
+// A runtime that is exiting may stop a thread for good as soon as its read has returned. That thread is then
+// *parked*: it waits for a futex, with no timeout. So does any idle worker, hence two rules:
+// - Once the program has taken a SIGTERM, the reader must also have gone on, to end or to block elsewhere.
+// - Before that, an outcome whose reader is parked is consumed, but *set aside* until any thread is unparked
+//   or a form is written. If the program exits with an error first, it is owed again.
 #pragma once
 
 #include <keel/guest.h>

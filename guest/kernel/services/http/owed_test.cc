@@ -203,6 +203,24 @@ TEST(Owed, AfterSigtermTheReaderMustHaveGoneOn) {
   }
 }
 
+TEST(Owed, AnExitWithAnErrorOwesWhatAThreadReadJustBeforeItWasStopped) {
+  const auto owed_after = [](const std::string& then, const Steps& last) {
+    Steps steps{"open", "post=2", "thread", "open", "post=1", "read", then, "end", "read", "sleep=1"};
+    steps.insert(steps.end(), last.begin(), last.end());
+    Caller vm(steps);
+    vm.decide(2);
+    vm.await("200 OK");
+    vm.await_block();
+    EXPECT_THAT(vm.owed(), ElementsAre(2));
+    vm.decide(1);
+    return vm.owed_at_end();
+  };
+  EXPECT_THAT(owed_after("park", {"exit=1"}), ElementsAre(1));
+  EXPECT_THAT(owed_after("park", {"exit=0"}), IsEmpty());
+  EXPECT_THAT(owed_after("park", {"post=2", "exit=1"}), ElementsAre(2));
+  EXPECT_THAT(owed_after("sleep=60000", {"exit=1"}), IsEmpty());
+}
+
 TEST(Owed, TheNewestAreListedAndTheRestCounted) {
   Caller vm({"post-many=5000"});
   for (uint64_t number = 1; number <= 5000; ++number) vm.decide(number);
