@@ -58,15 +58,21 @@ def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, 
 
 
 @pytest.mark.network_faults
-def test_an_export_during_a_takeover_has_every_reply(start_cluster, tmp_path):
+@pytest.mark.parametrize("stand_ins", [False, True])
+def test_an_export_during_a_takeover_has_every_reply(start_cluster, tmp_path, stand_ins):
     """Backups hear of a commit later than clients do. A stalled disk then holds up the takeover."""
-    c = start_cluster(stand_ins=False)  # One would take the stalled disk's place, and nothing be held up.
+    def taking_over(vm):
+        if stand_ins:  # One may have taken the stalled disk's place, and then nothing is held up.
+            return vm["primary"] not in (None, "h1")
+        return (vm["state"], vm["primary"]) == ("starting", "h2")
+
+    c = start_cluster(stand_ins=stand_ins)
     c.create_vm("teller", hosts=["h1", "h2", "h3"])
     with Teller(c, "teller", per_s=1000) as teller, ThreadPoolExecutor() as pool:
         stall = c.dev("slow-disk", "h3", mib_per_s=0)["fault"]
         teller.wait_for_progress(50)
         c.dev("kill", "h1")
-        c.wait_for_vm("teller", lambda vm: (vm["state"], vm["primary"]) == ("starting", "h2"))
+        c.wait_for_vm("teller", taking_over)
         told = teller.answered[-1].reply
         exporting = pool.submit(c.keel, "vm", "export", "teller", tmp_path / "export")
         wait([exporting], timeout=1)
