@@ -51,6 +51,8 @@ So once a program has asked again for what it had read, each outcome that it rea
 A program's first dropped response is still covered by nothing. The promise is delivery, and the manual says so.
 
 At a resume, every overdue timeout meets its outcome, and Python's asyncio then drops it. So the runner gives no outcome until the service has slept once.
+One that never sleeps needs a bound, and 100 ms of the wall clock was wrong: on a starved host it ran out in 59 of 60 starts of a Go service, and 30 of those dropped their outcome.
+With 100 ms of the runner's processor time, none of 60 did.
 
 ## Cost
 8,000 swaps from a Go service, 64 at a time, alternating with 0.4.0 on a busy machine: 2.9 to 3.3 s against 3.7 to 4.5 s, with the runner's CPU at 2.2 to 2.5 s against 1.7 to 2.5 s.

@@ -54,7 +54,7 @@ void Guest::resume() {
   clock_zero_ = host_now() - Duration(state.monotonic_ns + down);
   // A library that finds a response and its own overdue timeout together may read the one and report the
   // other. So a service first sees to its timers, until it sleeps.
-  if (state.owed_table != 0) inputs.withhold_outcomes(host_now() + std::min(Duration(down), kTimeForTimers));
+  if (state.owed_table != 0) inputs.withhold_outcomes(std::min(Duration(down), kTimeForTimers));
   show_vitals();
 }
 

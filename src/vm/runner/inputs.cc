@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <ctime>
 
 namespace keel::vm {
 namespace {
@@ -11,6 +12,12 @@ T field(std::string_view bytes, size_t offset) {
   T value;
   std::memcpy(&value, bytes.data() + offset, sizeof value);
   return value;
+}
+
+Duration processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 Inputs::Input split(std::string_view body) {
@@ -39,9 +46,12 @@ std::optional<Inputs::Input> Inputs::end_of_hold() {
   return split(made_up_);
 }
 
+void Inputs::withhold_outcomes(Duration most) { withheld_until_ = processor_time() + most; }
+
 bool Inputs::withholds(std::string_view event) {
-  if (withheld_until_ != Time{} && host_now() >= withheld_until_) withheld_until_ = {};
-  return withheld_until_ != Time{} && field<uint32_t>(event, offsetof(keel_event, type)) == KEEL_OUTCOME;
+  if (!withheld_until_ || field<uint32_t>(event, offsetof(keel_event, type)) != KEEL_OUTCOME) return false;
+  if (processor_time() >= *withheld_until_) release_outcomes();
+  return withheld_until_.has_value();
 }
 
 std::optional<Inputs::Input> Inputs::peek(bool outcomes_only) {

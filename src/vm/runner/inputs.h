@@ -27,8 +27,11 @@ class Inputs {
   void take(bool outcomes_only);
   // The ticket of a request that an operator has ended, or 0.
   uint64_t take_abandoned();
-  // Until then, no outcome is given, and nothing that is behind one.
-  void withhold_outcomes(Time until) { withheld_until_ = until; }
+  // Gives no outcome, and nothing that is behind one, until `release_outcomes`, or until the runner has had
+  // the processor for this long. On a busy host, the wall clock would run out before the guest had done
+  // anything.
+  void withhold_outcomes(Duration most);
+  void release_outcomes() { withheld_until_.reset(); }
 
  private:
   bool withholds(std::string_view event);
@@ -37,7 +40,7 @@ class Inputs {
 
   DaemonLink& link_;
   uint64_t& held_outlets_;
-  Time withheld_until_;
+  std::optional<Duration> withheld_until_;  // Of the runner's processor time.
   std::string made_up_;             // The event that `peek` has just given, if it is from `end_of_hold`.
   std::deque<std::string> passed_;  // All are older than what the link holds.
   std::vector<uint64_t> abandoned_;

@@ -114,7 +114,7 @@ void KernelHost::stop_thread(Stop why, const Trap& trap) {
 }
 
 void KernelHost::idle(int64_t deadline, uint32_t inputs) {
-  if (deadline > guest_.clock()) guest_.inputs.withhold_outcomes({});
+  if (deadline > guest_.clock()) guest_.inputs.release_outcomes();
   scheduler_.wait(deadline, inputs);
 }
 

@@ -102,7 +102,7 @@ void enter_sandbox(uint64_t guest_memory) {
   filter.allow(SYS_write, 0, {kDoorbellFd});
   filter.allow(SYS_madvise, 2, {MADV_POPULATE_WRITE, MADV_DONTNEED, MADV_REMOVE, MADV_NOHUGEPAGE});
   filter.allow(SYS_mmap, 3, {kGuestMemoryFlags});
-  filter.allow(SYS_clock_gettime, 0, {CLOCK_MONOTONIC, CLOCK_REALTIME});
+  filter.allow(SYS_clock_gettime, 0, {CLOCK_MONOTONIC, CLOCK_REALTIME, CLOCK_THREAD_CPUTIME_ID});
   for (const int call : {SYS_timer_settime, SYS_mprotect, SYS_munmap, SYS_getrandom, SYS_getrusage, SYS_brk,
                          SYS_rt_sigreturn, SYS_restart_syscall, SYS_exit_group}) {
     filter.allow(call);
