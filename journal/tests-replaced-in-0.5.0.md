@@ -33,7 +33,7 @@ The set-ups of `queued-command-runs-after-later-ones` and `two-applies-leave-the
 | No test had a job that is stopped in its grace | `test_a_job_that_is_stopped_in_its_grace_and_taken_back_runs_once` |
 | Every test of very dear requests declared a concurrency | `test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap` has the default |
 | The export during a takeover was taken off the default stand-ins after it failed with them | It runs both ways |
-| A Go call whose timeout falls into a stop was expected to fail sometimes, so its test could not fail | The mark was removed. The test then failed in 1 run of 26, with a swap that was neither booked nor owed |
+| A Go call whose timeout falls into a stop was expected to fail sometimes, so its test could not fail | The mark was removed. The test then failed in 1 run of 26, with a swap that was neither booked nor owed. A bound on the wall clock had run out on a busy host. It now counts processor time, and 16 runs of 16 passed |
 
 ## What is less strict, by design
 - Two disks that go back unseen, a release that no request has tried, and hosts that cannot hear of a revocation are stated conditions. Their tests check what Keel says or still prevents.
