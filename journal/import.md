@@ -89,3 +89,7 @@ Each finds the original's stream fenced and not ahead, and each would send the s
 `FirstCopy.IsAtMostOneInEveryOrderOfTheirCalls` tries all 70 interleavings. A copy whose host dies between setting the mark and
 committing takes its own mark for another's, and then asks for the endless range, which is the safe side. Copies made by 0.1.0
 left no mark.
+
+## A replaced original that returns
+After its hosts had all restarted, it took the fence for a later generation, and so asked for a rebuild of a sound lease store. A refusal does not say how high the
+stream's token is, and to probe just below the fence would fence a stream that was not. So the fence now leaves a mark, `{stream}.ended`, which the original tests.

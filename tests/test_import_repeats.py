@@ -258,6 +258,19 @@ def test_a_copy_replaces_an_original_that_still_runs(site, known):
     assert site.put("copy", 4) == "settled 2"
 
 
+def test_a_replaced_original_whose_site_returns_does_not_blame_the_lease_store(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3)
+    site = Site(cluster, tmp_path, "keel-bank")
+    site.keel("vm", "export", "original", site.export)
+    site.keel("vm", "import", "copy", site.export)
+    cluster.wait_for_vm("copy", lambda vm: vm["protected"])
+    assert not site.keel("vm", "accept", "copy", replace=True)["held"]
+    cluster.dev("reboot", *cluster.hosts)
+    cluster.wait_for_vm("original", lambda vm: "replaced by a copy" in vm["reason"], timeout=60)
+    assert not site.keel("status")["unexplained"]
+    site.keel("vm", "delete", "original", accept_loss=True)
+
+
 def test_an_original_is_fenced_only_for_a_held_copy_on_three_disks(start_cluster, tmp_path):
     cluster = start_cluster(hosts=4, racks=3)
     site = Site(cluster, tmp_path, "keel-bank")

@@ -22,6 +22,8 @@ struct Opening {
 std::string mark_stream(const std::string& original) { return original + ".copied"; }
 // Marks that a copy runs which need not be the only one.
 std::string shared_stream(const std::string& original) { return original + ".shared"; }
+// Marks that the stream is fenced for good, which a refusal alone does not tell from a later generation.
+std::string ended_stream(const std::string& original) { return original + ".ended"; }
 
 void open_in_turn(Outlet& outlet, std::deque<Opening> openings, Callback<> done) {
   if (openings.empty()) return done({});
@@ -73,7 +75,10 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
   void fence() {
     outlet_.open(stream_, kFence, [this, self = shared_from_this()](const Result<Opened>& opened) {
       findings_->fenced = opened.has_value();
-      take(opened, std::nullopt);
+      if (!opened) return done_(pass_on(opened));
+      open_in_turn(outlet_, {{ended_stream(stream_), kMarked}}, [this, self, opened](const Result<>& marked) {
+        marked ? take(opened, std::nullopt) : done_(marked);
+      });
     });
   }
 
@@ -114,6 +119,12 @@ void inquire(Outlet& outlet, const HeldCopy& copy, std::optional<Generation> sen
              const std::shared_ptr<Findings>& findings, Callback<> done) {
   std::make_shared<Inquiry>(outlet, copy, findings, std::move(done))
       ->read(copy.next(), copy.open.size() + kShownAhead, sender);
+}
+
+void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<void(bool)> done) {
+  outlet.open(ended_stream(original), kUnmarked, [done = std::move(done)](const Result<Opened>& opened) {
+    done(!opened && opened.error().code == Errc::fenced);
+  });
 }
 
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done) {

@@ -12,6 +12,9 @@ namespace keel {
 void inquire(Outlet& outlet, const HeldCopy& copy, std::optional<Generation> sender,
              const std::shared_ptr<Findings>& findings, Callback<> done);
 
+// Gives true if the service says that an inquiry has fenced this stream.
+void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<void(bool)> done);
+
 // Both leave a mark at the service, where every cluster can see it, that a copy may run. `original` names
 // the stream that it has there.
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done);

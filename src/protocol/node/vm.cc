@@ -198,7 +198,7 @@ ReplicaStatus Vm::replica_status() const {
   if (holder_ || !watchdog_.holder_silent()) return status;
   if (const VmRecord* known = record()) {
     status.awaited = watchdog_.awaited(*known);
-    status.outdated_record = service_disagrees_ == known->generation;
+    status.outdated_record = !replaced_ && service_disagrees_ == known->generation;
   }
   if (!context_.trouble.empty()) {
     status.waiting = context_.trouble;
@@ -211,6 +211,9 @@ ReplicaStatus Vm::replica_status() const {
             : fmt::format("{}: unless the disk reads again, import an export", kOnlyReplicaDamaged);
   } else if (!store_trouble_.empty() && (watchdog_.has_quorum() || record() == nullptr)) {
     status.waiting = store_trouble_;
+  } else if (replaced_) {
+    status.waiting =
+        "it has been replaced by a copy, and can make no swap again: delete it with --accept-loss";
   } else if (status.outdated_record) {
     status.waiting =
         "the external service has seen a later generation than the lease store has: if that was restored, "

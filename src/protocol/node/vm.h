@@ -106,7 +106,7 @@ class Vm {
   void ask_former_outlets(const VmRecord& record, const OutletNames& outlets);
   bool awaits_former_outlets(const VmRecord& record) const;
   void ask_outlet(const VmRecord& record, const std::string& outlet, Callback<Opened> done);
-  void check_disagreement(const VmRecord& record);
+  void check_disagreement(const VmRecord& record, const std::string& outlet);
   void ask_in_turn(const VmRecord& record, OutletNames outlets);
   void tend_offer();
   void publish(const VmRecord& record, const Entry& condition, Time give_up_at,
@@ -143,6 +143,7 @@ class Vm {
   Generation service_agrees_;
   bool ran_until_rebuild_ = false;  // As this daemon saw for itself, so they need not be asked.
   Generation service_disagrees_;
+  bool replaced_ = false;  // By a copy, whose fence is no sign of an old lease store.
   struct {
     Generation generation;
     Time until;

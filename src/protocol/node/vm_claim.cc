@@ -1,4 +1,5 @@
 // How a host comes to hold a VM, and how it ceases to.
+#include "protocol/devices/inquiry.h"
 #include "protocol/node/vm.h"
 #include "protocol/records/salvage.h"
 
@@ -177,21 +178,26 @@ void Vm::ask_services(const VmRecord& record) {
 void Vm::ask_former_outlets(const VmRecord& record, const OutletNames& outlets) {
   if (awaits_former_outlets(record)) return;
   former_outlets_ = {record.generation, context_.now() + kFormerOutletWait, outlets.size()};
-  const auto take = [this, record, until = former_outlets_.until](const Result<Opened>& opened) {
+  const auto take = [this, record, until = former_outlets_.until](const std::string& outlet,
+                                                                  const Result<Opened>& opened) {
     if (former_outlets_.generation != record.generation) return;
     if (former_outlets_.until == until) --former_outlets_.unanswered;
     if (opened || opened.error().code != Errc::fenced) return;
     former_outlets_.fenced = true;
-    check_disagreement(record);
+    check_disagreement(record, outlet);
   };
-  for (const std::string& outlet : outlets) ask_outlet(record, outlet, take);
+  for (const std::string& outlet : outlets) ask_outlet(record, outlet, std::bind_front(take, outlet));
 }
 
-void Vm::check_disagreement(const VmRecord& record) {
-  context_.directory.read(record.name,
-                          life_.guard([this, generation = record.generation](const Result<VmRecord>& now) {
-                            if (now && now->generation == generation) service_disagrees_ = generation;
-                          }));
+void Vm::check_disagreement(const VmRecord& record, const std::string& outlet) {
+  const auto compare = life_.guard([this, generation = record.generation](const Result<VmRecord>& now) {
+    if (now && now->generation == generation) service_disagrees_ = generation;
+  });
+  ask_if_replaced(context_.ports.outlets.named(outlet), stream_name(record.id, outlet),
+                  life_.guard([this, name = record.name, compare](bool replaced) {
+                    replaced_ = replaced_ || replaced;
+                    if (!replaced_) context_.directory.read(name, compare);
+                  }));
 }
 
 // A holder's attempts count from 1, so this token is refused exactly if a later generation has opened the
@@ -213,7 +219,7 @@ void Vm::ask_in_turn(const VmRecord& record, OutletNames outlets) {
                               : fmt::format("its hosts have all restarted, so it waits for {}: {}",
                                             service_of(outlet), opened.error().message);
     if (opened) service_agrees_ = record.generation;
-    if (fenced) check_disagreement(record);
+    if (fenced) check_disagreement(record, outlet);
   };
   ask_outlet(record, outlet, take);
 }
