@@ -175,7 +175,7 @@ class Rollout {
   // No request is sure to be harmless, so one of Keel's own goes to a copy. Nor need a good program take it
   // well, so an error counts only if the old release gives none.
   Result<> probe(ApiClient& api, const Step& step) {
-    const Result<> answer = probe_release(api, step.name, watch_.judged_release(step).value_or(0));
+    Result<> answer = probe_release(api, step.name, watch_.judged_release(step).value_or(0));
     if (answer) {
       const std::lock_guard lock(mutex_);
       watch_.has_passed_probe(*step.declared);
