@@ -34,6 +34,9 @@ The two tests of `through_a_proxy` in tests/test_calls.py, which used to fail, a
 | The case `paid-request-gets-404-after-a-restore`, whose requests have no id | `test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_tombstone` |
 | The case `reused-name-unreachable-without-etcd`, whose requests have no id | `test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store`, whose requests now have it |
 
-## What is left
-A lease store that is emptied while every host restarts forgets which names were used, as the tester `checker`, a model, showed. No connection outlives those restarts, so only a plain client's own repeat of a request to the deleted VM can then run again.
-To treat every name as used after such a rebuild would turn away all plain clients in the middle of a disaster.
+## After the loss of the lease store
+A lease store that was emptied while every host restarted forgot which names were used, as the tester `checker`, a model, showed. I had reasoned that no connection outlives those restarts, but a plain client's own repeat does, and it paid again.
+The primary now notes `name_reused` in the VM's state too, and the first host says when it has filled the id in, so the primary can refuse by itself.
+
+A name whose VM was deleted, and that has no VM at the time, leaves nothing on any disk. Its next VM demands no id. To treat every name as used after such a rebuild would turn away the plain clients of all new VMs for good.
+`test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart` has both, and the second is expected to fail.

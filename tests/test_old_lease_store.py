@@ -2,12 +2,13 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
 from harness.load import MEMBERS, VMS, Load
+from open_bugs import open_bug
 from test_calls import once
 
 pytestmark = pytest.mark.network_faults
@@ -192,3 +193,36 @@ def test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_to
         answers = pool.map(repeat, cluster.hosts)
         cluster.dev("heal", down)
     assert {answer for answer in set().union(*answers) if answer[0] not in (503, 504)} == {paid}
+
+
+@pytest.mark.parametrize("made", ["before", pytest.param(
+    "after", marks=open_bug("a-rebuild-forgets-that-a-name-was-used"))])
+def test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart(cluster, made):
+    request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
+    for vm in ("teller", "other"):
+        cluster.create_vm(vm, hosts=["h1", "h2", "h3"])
+    assert once(cluster, "h1", *request)[0] == 200
+    cluster.keel("vm", "delete", "teller")
+    wait_for(lambda: all(len(cluster.get(f"/v1/hosts/{host}/report")["replicas"]) <= 1
+                         for host in cluster.hosts), "its replicas to go")
+    if made == "before":
+        cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+        cluster.send("teller", "count")
+
+    down = cluster.dev("kill", "lease-store", wipe=True)["fault"]
+    cluster.dev("reboot", *cluster.hosts)
+    cluster.dev("heal", down)
+
+    def rebuilt():
+        with suppress(CommandFailed):
+            return cluster.keel("lease-store", "rebuild", start_found=True)
+    wait_for(rebuilt, "the rebuild", timeout=90)
+    if made == "after":
+        cluster.wait_until_protected("other")
+        cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    for vm in ("teller", "other"):
+        cluster.wait_until_protected(vm)
+    for host in cluster.hosts:
+        with closing(cluster.api([host], patience=30)) as api:
+            assert api.client.call("PUT", "/v1/vms/other/inbox/branch/1", "count", vm_id="").status == 200
+            assert api.client.call(*request, vm_id="").status == 428

@@ -17,12 +17,16 @@ struct EndedNote {
 struct ReassignedNote {
   bool reassigned = false;
 };
+struct ReusedNote {
+  bool reused = false;
+};
 struct ForgottenNote {
   Floor floor;
 };
 
 }  // namespace
 
+KEEL_FIELDS(ReusedNote, (1, reused));
 KEEL_FIELDS(ForgottenNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
 KEEL_FIELDS(EndedNote, (1, tickets));
@@ -107,6 +111,16 @@ void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floo
 size_t count_forgotten(const DeviceState& state) {
   return std::distance(state.extensions.lower_bound({extension::kForgotten, ""}),
                        state.extensions.lower_bound({extension::kForgotten + 1, ""}));
+}
+
+bool is_name_reused(const DeviceState& state, VmId vm) {
+  return state.extensions.contains({extension::kNameReused, to_hex(vm.value)});
+}
+
+void note_name_reused(Journal& journal, VmId vm) {
+  if (is_name_reused(journal.state(), vm)) return;
+  journal.record(
+      device::Extension{extension::kNameReused, to_hex(vm.value), protobuf::encode(ReusedNote{true})});
 }
 
 }  // namespace inbox_notes

@@ -25,4 +25,8 @@ Floor forgotten_floor(const DeviceState& state, const std::string& name);
 void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floor);
 size_t count_forgotten(const DeviceState& state);
 
+// As in the VM's record, which a rebuild of the lease store may have to make from the replicas alone.
+bool is_name_reused(const DeviceState& state, VmId vm);
+void note_name_reused(Journal& journal, VmId vm);
+
 }  // namespace keel::inbox_notes

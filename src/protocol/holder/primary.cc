@@ -5,6 +5,7 @@
 
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -79,6 +80,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
 void Primary::tick() {
   inbox_.tick(context_.now());
   activity_.tick(context_.now(), [this] { return machine_ ? machine_->cpu_time() : Duration{}; });
+  if (group_.record().name_reused && replicated()) inbox_notes::note_name_reused(journal_, local_.meta().vm);
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
 }
@@ -171,7 +173,9 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
     return answer && leased() ? done(std::move(answer))
                               : after_commit([done = std::move(done), answer] { done(answer); });
   }
-  if (const Result<> named = check_names_its_vm(submission, group_.record()); !named)
+  const bool name_reused =
+      group_.record().name_reused || inbox_notes::is_name_reused(journal_.state(), local_.meta().vm);
+  if (const Result<> named = check_names_its_vm(submission, name_reused); !named)
     return after_commit([done = std::move(done), named] { done(pass_on(named)); });
   // A copy knows its original's requests up to the export, once its import has ended.
   const bool for_another = submission.vm_id && submission.vm_id != local_.meta().vm;

@@ -189,7 +189,7 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
     call.reminded_at = now;
     return context_.send(record.holder, Remind{id, record.name, call.tries});
   }
-  if (const Result<> named = check_names_its_vm(call.submission, record); !named)
+  if (const Result<> named = check_names_its_vm(call.submission, record.name_reused); !named)
     return finish(id, pass_on(named));
   if (!begin_try(id, call)) return;
   call.tried_on = record.id;
@@ -198,7 +198,8 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   call.missing = false;
   Submit submit{id, call.submission, record.generation};
   // It may arrive so late that another VM has the name.
-  if (!submit.submission.vm_id) submit.submission.vm_id = record.id;
+  submit.submission.id_is_the_hosts = !call.submission.vm_id;
+  if (!call.submission.vm_id) submit.submission.vm_id = record.id;
   context_.send(record.holder, std::move(submit));
 }
 

@@ -2,12 +2,12 @@
 
 namespace keel {
 
-Result<> check_names_its_vm(const Submission& submission, const VmRecord& record) {
-  if (submission.vm_id || !record.name_reused || submission.is_question) return {};
+Result<> check_names_its_vm(const Submission& submission, bool name_reused) {
+  if (!name_reused || submission.is_question || (submission.vm_id && !submission.id_is_the_hosts)) return {};
   return fail(Errc::id_required,
               "an earlier VM was named {0} too, so a request must say which it is for. For a new request, "
               "get the id from GET /v1/vms/{0}/id, and send it in the header Keel-Vm-Id",
-              record.name);
+              submission.vm);
 }
 
 }  // namespace keel

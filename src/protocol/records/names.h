@@ -3,13 +3,13 @@
 
 #include <string_view>
 
-#include "protocol/records/record.h"
+#include "protocol/ports/lease_store.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
 
 // A request without an id could be a late repeat of one that an earlier VM of the name has run.
-Result<> check_names_its_vm(const Submission& submission, const VmRecord& record);
+Result<> check_names_its_vm(const Submission& submission, bool name_reused);
 
 }  // namespace keel
 

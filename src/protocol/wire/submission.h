@@ -36,8 +36,9 @@ struct Submission {
   std::string serial;
   int64_t issued_ns = 0;
   std::optional<Awaits> awaits;
-  bool is_question =
-      false;  // It runs nothing, and asks for the client's Numbering. Only from the seventh level.
+  // It runs nothing, and asks for the client's Numbering. Only from the seventh level.
+  bool is_question = false;
+  bool id_is_the_hosts = false;  // The client gave no `vm_id`, and the first host has filled it in.
 };
 
 // What a sender must know to number a new request. Its own clock may be behind an earlier sender's.

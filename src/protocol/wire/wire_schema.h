@@ -52,7 +52,7 @@ KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
-            (169, serial), (170, issued_ns), (210, awaits), (211, is_question));
+            (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts));
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));
