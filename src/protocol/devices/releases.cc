@@ -128,10 +128,4 @@ device::Extension as_event(const GuestClock& clock) {
   return {extension::kClock, "", protobuf::encode(clock)};
 }
 
-bool is_about_releases(const DeviceEvent& event) {
-  const auto* extension = std::get_if<device::Extension>(&event);
-  return extension != nullptr &&
-         (extension->kind == extension::kReleases || extension->kind == extension::kRestart);
-}
-
 }  // namespace keel

@@ -106,6 +106,4 @@ device::Extension as_event(const std::optional<RestartProgress>& restart);
 GuestClock clock_in(const DeviceState& state);
 device::Extension as_event(const GuestClock& clock);
 
-bool is_about_releases(const DeviceEvent& event);
-
 }  // namespace keel

@@ -42,6 +42,4 @@ bool importable(std::string_view changes, const ImageSizes& sizes) {
          });
 }
 
-bool touched_by(std::string_view changes) { return any_patch(changes, holds); }
-
 }  // namespace keel::shelf

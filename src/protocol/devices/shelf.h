@@ -32,6 +32,5 @@ Bytes erase(Place place);
 
 // Whether the changes are valid, and touch only what an import brings as pages: memory, disk and shelf.
 bool importable(std::string_view changes, const ImageSizes& sizes);
-bool touched_by(std::string_view changes);
 
 }  // namespace keel::shelf
