@@ -1,5 +1,5 @@
 // Prints what it was started with, and every file under the folder that TREE names.
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <ftw.h>
 #include <limits.h>
 #include <stdio.h>

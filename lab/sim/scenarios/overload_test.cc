@@ -117,10 +117,13 @@ TEST_F(Overload, AQuietVmStaysQuickBesideWritersOnSlowDisks) {
 // The case own-load-is-taken-for-a-bad-link-again, which the tester `distance`, a model, found.
 TEST_F(Overload, DISABLED_APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
   for (int i = 0; i < 8; ++i) launch(fmt::format("writer{}", i), {A.name, B.name, C.name}, {4096, 4096});
-  for (Host& host : world.hosts) world.network.cap(host.index, 512 * KiB);
   world.habits.pages = 8;
-  wait(10s);
-  EXPECT_EQ(count(EventKind::deposed), 0);
+  // At any one speed, whether it shows depends on the timing.
+  for (const uint64_t kib : {512, 480, 448, 416, 384}) {
+    for (Host& host : world.hosts) world.network.cap(host.index, kib * KiB);
+    wait(10s);
+    ASSERT_EQ(count(EventKind::deposed), 0) << kib;
+  }
 }
 
 // The same, on links so full that no checkpoint arrives for a second.
