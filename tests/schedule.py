@@ -30,6 +30,10 @@ def is_alone(item):
     return item.get_closest_marker("alone") is not None
 
 
+def part_of(item):
+    return next((mark for mark in ("alone", "apart") if item.get_closest_marker(mark)), "together")
+
+
 def fills_the_disk(item):
     return is_alone(item) and item.get_closest_marker("alone").kwargs.get("disk", False)
 
@@ -84,16 +88,17 @@ class Recorder:
 
 
 def pytest_addoption(parser):
-    parser.addoption("--part", choices=["together", "alone"],
-                     help="only the tests without that mark, or only those with it, on cores of their own")
+    parser.addoption("--part", choices=["together", "apart", "alone"],
+                     help="only the tests with that mark, on cores of their own, or those with neither")
     parser.addoption("--record-durations", action="store_true", help="rewrites tests/durations.txt")
 
 
 def pytest_configure(config):
     config.addinivalue_line(
         "markers", "alone(disk=False): can saturate its cores, so shares them with no test; or the disk too")
+    config.addinivalue_line("markers", "apart: times answers in its own process, which must not starve")
     worker = getattr(config, "workerinput", None)
-    if worker and config.getoption("part") == "alone":
+    if worker and config.getoption("part") in ("apart", "alone"):
         take_own_cores(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
     if not worker and config.getoption("record_durations"):
         config.pluginmanager.register(Recorder())
@@ -107,14 +112,14 @@ def pytest_xdist_make_scheduler(config, log):
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
     if part := config.getoption("part"):
-        items[:] = [item for item in items if is_alone(item) == (part == "alone")]
+        items[:] = [item for item in items if part_of(item) == part]
     if hasattr(config, "workerinput"):
         items.sort(key=lambda item: -seconds(item.nodeid))
     items.sort(key=lambda item: (is_alone(item), fills_the_disk(item)))
 
 
 def pytest_sessionfinish(session):
-    """A choice of tests may leave one part empty. scripts/test fails if both are."""
+    """A choice of tests may leave one part empty. scripts/test fails if all are."""
     if session.config.getoption("part") and session.exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED:
         session.exitstatus = pytest.ExitCode.OK
 

@@ -132,7 +132,8 @@ def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(cluster, d
     kill_apply_at_its_first_vm(cluster, file := declare("harmless", count=1))
     snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
     cluster.keel("apply", file, yes=True, watch=0)
-    cluster.dev("kill", "lease-store", restore=snapshot)
+    # Hosts always notice this kind of restore, and another only if they have written their records since.
+    cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
     cluster.dev("restart", "lease-store")
     rebuild(cluster)
     cluster.keel("apply", declare("warms up", count=1), yes=True, watch=0)

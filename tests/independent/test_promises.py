@@ -96,6 +96,7 @@ def summarise(judge: Judge) -> str:
             f"longest outage {gap:.2f} s, of {where}")
 
 
+@pytest.mark.apart
 @pytest.mark.network_faults
 @pytest.mark.parametrize("kind", KINDS, ids=[kind.__name__ for kind in KINDS])
 def test_the_promises_hold_under_faults_and_each_check_can_fail(
