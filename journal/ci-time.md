@@ -50,7 +50,7 @@ The tests marked `alone` run afterwards, in two lanes with their own cores. Lane
 
 The first whole run, on an idle machine with 14 workers, took 45 s to build from the cache, 149 s for the unit tests, 70 s for a cached lint and 687 s for the end-to-end tests.
 The `alone` tests took 303 s in another run. In the first, the independent check saw all three of its VMs silent for about 4 s. Its own clients, which ask another
-host after 0.2 s, sent almost nothing in that time, and no host logged a stall: so the test's process had starved. It now runs `apart`, on the unit tests' cores and with its limits unchanged, and the rest have 13 workers.
+host after 0.2 s, sent almost nothing in that time, and no host logged a stall: so the test's process had stalled, and not the cluster. That came as some 280 of its requests to a restarted host were answered, so it may also overload itself. It now runs `apart`, on the unit tests' cores and with its limits unchanged, and the rest have 13 workers.
 
 ## Stand-ins
 Only 18 files had them on. Now all have, except the 24 in `WITHOUT_STAND_INS`. Most of those were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import wait_for
+from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal
 from test_rollouts import (VMS, abort, await_flaw, c, declare, is_in_the_way,  # noqa: F401
                            kill_apply_at_its_first_vm, program, running_apply, settings)
@@ -127,13 +128,15 @@ def test_the_way_back_and_the_fence_outlive_a_failover_and_the_lease_store(clust
     assert after["rollout_fence"] > before["rollout_fence"]
 
 
-def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(cluster, declare):  # noqa: F811
+@pytest.mark.parametrize("by_etcd", [True, pytest.param(False, marks=open_bug(
+    "a restore of etcd's files shows only if a host has written its own record since", race=True))])
+def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(
+        cluster, declare, by_etcd):  # noqa: F811
     cluster.keel("apply", declare(count=1), watch=0)
     kill_apply_at_its_first_vm(cluster, file := declare("harmless", count=1))
     snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
     cluster.keel("apply", file, yes=True, watch=0)
-    # Hosts always notice this kind of restore, and another only if they have written their records since.
-    cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=True)
+    cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=by_etcd)
     cluster.dev("restart", "lease-store")
     rebuild(cluster)
     cluster.keel("apply", declare("warms up", count=1), yes=True, watch=0)
