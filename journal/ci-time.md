@@ -52,6 +52,12 @@ The first whole run, on an idle machine with 14 workers, took 45 s to build from
 The `alone` tests took 303 s in another run. In the first, the independent check saw all three of its VMs silent for about 4 s. Its own clients, which ask another
 host after 0.2 s, sent almost nothing in that time, and no host logged a stall: so the test's process had stalled, and not the cluster. That came as some 280 of its requests to a restarted host were answered, so it may also overload itself. It now runs `apart`, on the unit tests' cores and with its limits unchanged, and the rest have 13 workers.
 
+The second whole run took 130 s for the unit tests, 209 s for those `apart`, 65 s for lint and 653 s for the rest. One test failed, because `keel status` found etcd silent.
+The etcd of several other clusters logged a stall in the same second, and blamed the disk, which all tests share. Both runs' failures came in the first three minutes, while the unit
+tests and the longest end-to-end tests ran.
+
+So the stages run in turn again by default, with eight workers, and the aim of 18 minutes is not met. Not tried: running the unit tests first, and giving the heavy writers a disk of their own.
+
 ## Stand-ins
 Only 18 files had them on. Now all have, except the 24 in `WITHOUT_STAND_INS`. Most of those were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
 or a certain host to have or run it. The others passed, but a stand-in can take the place of the very replica that they put behind, damage or restore, and they would then show less.
