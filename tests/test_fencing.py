@@ -59,9 +59,12 @@ def test_a_frozen_primary_changes_nothing_when_it_wakes(cluster, freeze_s, lease
 
     noticed = {event["kind"] for event in cluster.events(host="h1", generation=first["generation"])
                if event["time_ns"] > frozen_ns}
+    # A backup may give up its claim as h1 wakes. h1 then takes a new generation itself, past that claim's.
+    heirs = {event["host"] for event in cluster.events(kind="claimed")
+             if event["generation"] > first["generation"]}
     did_end, was_replaced = bool(noticed & {"paused", "deposed"}), vm["generation"] > first["generation"]
     assert lease_ends in (None, did_end) and replaced in (None, was_replaced)
-    assert was_replaced == ("deposed" in noticed)
+    assert was_replaced == ("deposed" in noticed or (heirs == {"h1"} and "handing_over" in noticed))
     if replaced:
         assert vm["primary"] != "h1" and vm["generation"] == first["generation"] + 1
 
