@@ -517,6 +517,18 @@ paths:
                   no_majority: {$ref: "#/components/schemas/Names"}
         "409": {$ref: "#/components/responses/Error", description: "The store is in service, or a host that is named as lost answers"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/lease-store/trust-names:
+    post:
+      operationId: trustNames
+      summary: After a rebuild, declare that no client still repeats a request to a deleted VM
+      responses:
+        "200":
+          description: New VMs need Keel-Vm-Id only if their name is known to be used
+          content:
+            application/json:
+              schema: {type: object, properties: {trusted: {type: boolean}}}
+        "409": {$ref: "#/components/responses/Error", description: The store needs a rebuild}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/labels:
     parameters: *vm
     post:

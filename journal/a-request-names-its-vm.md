@@ -38,5 +38,13 @@ The two tests of `through_a_proxy` in tests/test_calls.py, which used to fail, a
 A lease store that was emptied while every host restarted forgot which names were used, as the tester `checker`, a model, showed. I had reasoned that no connection outlives those restarts, but a plain client's own repeat does, and it paid again.
 The primary now notes `name_reused` in the VM's state too, and the first host says when it has filled the id in, so the primary can refuse by itself.
 
-A name whose VM was deleted, and that has no VM at the time, leaves nothing on any disk. Its next VM demands no id. To treat every name as used after such a rebuild would turn away the plain clients of all new VMs for good.
-`test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart` has both, and the second is expected to fail.
+A name whose VM was deleted, and that has no VM at the time, leaves nothing on any disk. At first its next VM demanded no id, and paid again.
+
+| Option | Trouble |
+|---|---|
+| Hosts keep deleted names on their disks | The hosts that knew may be gone too, and the list never shrinks |
+| After a rebuild every name counts as used, for good | It turns away the plain clients of all new VMs |
+| The same, with a flag on each create that declares its name new | The flag would stay in files for `keel apply`, and be false after the next rebuild |
+| The same, until one command vouches for the era | Chosen. It lapses by itself at the next rebuild, even from a snapshot that holds it |
+
+`test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart` has both cases.

@@ -18,7 +18,7 @@ Each run also caught 32 forged records. Swaps that a program never booked were n
 | An export of level 7 ran a forgotten request again on hosts of 0.4.0 | Mended: it has a format that they refuse |
 | An acknowledgement covered an old kernel's later swaps | Mended |
 | A replaced original blamed the lease store | Mended |
-| The loss of etcd with every host's restart forgets used names | [Half mended](a-request-names-its-vm.md). The rest is a known issue. A refusal would end it, if an operator could then declare a name new |
+| The loss of etcd with every host's restart forgets used names | [Mended](a-request-names-its-vm.md), in two steps |
 
 ## Not explained
 - Three Python clients with journals sent batches of up to 24 requests to a Go service of 128 MiB, with one reply in six of 700 KB, while clients were killed and hosts failed.

@@ -8,7 +8,6 @@ import pytest
 
 from harness import BUILD, CommandFailed, wait_for
 from harness.load import MEMBERS, VMS, Load
-from open_bugs import open_bug
 from test_calls import once
 
 pytestmark = pytest.mark.network_faults
@@ -195,8 +194,7 @@ def test_a_paid_request_gets_no_404_when_the_store_goes_back_to_its_namesakes_to
     assert {answer for answer in set().union(*answers) if answer[0] not in (503, 504)} == {paid}
 
 
-@pytest.mark.parametrize("made", ["before", pytest.param(
-    "after", marks=open_bug("a-rebuild-forgets-that-a-name-was-used"))])
+@pytest.mark.parametrize("made", ["before", "after"])
 def test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_restart(cluster, made):
     request = "PUT", "/v1/vms/teller/inbox/branch/1", b"settle invoice paid"
     for vm in ("teller", "other"):
@@ -226,3 +224,25 @@ def test_a_reused_name_needs_the_id_after_the_store_is_emptied_and_its_hosts_res
         with closing(cluster.api([host], patience=30)) as api:
             assert api.client.call("PUT", "/v1/vms/other/inbox/branch/1", "count", vm_id="").status == 200
             assert api.client.call(*request, vm_id="").status == 428
+
+
+def test_trust_in_the_names_serves_later_vms_and_lapses_at_the_next_rebuild(cluster):
+    def restore_and_rebuild():
+        snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
+        cluster.dev("heal", cluster.dev("kill", "lease-store", restore=snapshot, by_etcd=True)["fault"])
+        rebuild(cluster)
+
+    def answer_without_id(vm):
+        with closing(cluster.api(patience=30)) as api:
+            return api.client.call("PUT", f"/v1/vms/{vm}/inbox/branch/1", "count", vm_id="").status
+
+    restore_and_rebuild()
+    cluster.create_vm("doubted")
+    cluster.keel("lease-store", "trust-names")
+    cluster.create_vm("trusted")
+    assert [answer_without_id(vm) for vm in ("doubted", "trusted")] == [428, 200]
+
+    restore_and_rebuild()
+    cluster.create_vm("later")
+    cluster.wait_until_protected("trusted")
+    assert [answer_without_id(vm) for vm in ("later", "trusted")] == [428, 200]

@@ -343,6 +343,7 @@ def test_restoring_the_lease_store_on_new_machines(site):
     site.shell("rm -r /etc/keel/lease2 /etc/keel/lease3")
     site.shell(SECTIONS["Restoring the lease store"][1].replace("/var/lib/keel", "/var/lib/keel/new-$member"))
     site.follow("Restoring the lease store", 2)
+    assert "from now on" in site.follow("Restoring the lease store", 3)
     site.cluster.wait_until_protected("teller")
     site.cluster.keel("vm", "move", "teller")
     assert all((site.folder / f"units/keel@{member}.enabled").exists() for member in MEMBERS)

@@ -1,4 +1,4 @@
-// keel vm recover, and keel lease-store rebuild
+// keel vm recover, and keel lease-store
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/devices/import.h"
@@ -97,7 +97,18 @@ Result<> rebuild(const Cli& cli, ApiClient& api, const Options& options) {
       text += fmt::format("{}: {}\n", meaning,
                           fmt::join(rebuilt->at(field).get<std::vector<std::string>>(), " "));
   }
+  fmt::print(stderr,
+             "The names of deleted VMs may be forgotten, so requests to new VMs need Keel-Vm-Id.\n"
+             "Once no client repeats a request to a deleted VM, run `keel lease-store trust-names`.\n");
   cli.print(*rebuilt, text);
+  return {};
+}
+
+Result<> trust_names(const Cli& cli, ApiClient& api) {
+  const Result<Json> trusted = api.json("POST", "/v1/lease-store/trust-names");
+  if (!trusted) return pass_on(trusted);
+  cli.print(*trusted,
+            "A VM that is created from now on needs Keel-Vm-Id only if its name is known to be used.\n");
   return {};
 }
 
@@ -116,13 +127,17 @@ void add_recovery_commands(Cli& cli, CLI::App& vm) {
       ->needs(accept);
   options->wait.add_to(recovering);
 
+  CLI::App& store = cli.group("lease-store", "Repair the lease store");
   CLI::App& rebuilding = *cli.api_command(
-      cli.group("lease-store", "Repair the lease store"), "rebuild",
+      store, "rebuild",
       "After the lease store was restored or emptied, write the VMs' records anew from their replicas",
       [&cli, options](ApiClient& api) { return rebuild(cli, api, *options); });
   rebuilding.add_option("--lost", options->lost, "Hosts to go on without")->delimiter(',')->type_name("A,B");
   rebuilding.add_flag("--start-found", options->start_found, "Start even the VMs that have no record")
       ->excludes(rebuilding.add_flag("--stopped", options->stopped, "Leave every VM stopped"));
+  cli.api_command(store, "trust-names",
+                  "After a rebuild, declare that no client still repeats a request to a deleted VM",
+                  [&cli](ApiClient& api) { return trust_names(cli, api); });
 }
 
 }  // namespace keel::cli

@@ -3,6 +3,7 @@
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "protocol/records/names.h"
 #include "protocol/records/salvage.h"
 #include "protocol/wire/reasons.h"
 
@@ -115,6 +116,12 @@ void rebuild(const Services& services, const Exchange& exchange) {
                   }));
 }
 
+void trust_names(const Services& services, const Exchange& exchange) {
+  names::trust_notes(services.leases, [exchange](const Result<>& trusted) {
+    trusted ? exchange.reply({{"trusted", true}}) : exchange.refuse(trusted.error());
+  });
+}
+
 }  // namespace
 
 void add_recovery_routes(Router& router, const Services& services) {
@@ -124,6 +131,7 @@ void add_recovery_routes(Router& router, const Services& services) {
               "/v1/lease-store/rebuild",
               on_core(services, rebuild),
               {"hosts", "lost", "stopped", "start_found"}});
+  router.add({"POST", "/v1/lease-store/trust-names", on_core(services, trust_names)});
 }
 
 }  // namespace keel::host

@@ -65,6 +65,7 @@ const char* name_of(const ApiRoute& route) {
       {{"DELETE", "/v1/hosts/{host}"}, "host remove"},
       {{"POST", "/v1/level"}, "host raise-level"},
       {{"POST", "/v1/lease-store/rebuild"}, "lease-store rebuild"},
+      {{"POST", "/v1/lease-store/trust-names"}, "lease-store trust-names"},
       {{"POST", "/v1/revocations"}, "cert revoke"}};
   const auto found = names.find({route.method, route.pattern});
   return found == names.end() ? nullptr : found->second;

@@ -69,9 +69,10 @@ void Node::Parts::begin_life(const std::optional<Evidence>& evidence) {
 
 // `old` was read first, because a name's use is noted before its tombstone goes.
 void Node::Parts::create(const NewVm& vm, const VmRecord& old, const Callback<VmRecord>& done) {
-  names::read_used(context.leases, vm.name, life_.guard([this, vm, old, done](const Result<bool>& used) {
+  const auto record = life_.guard([this, vm, old, done](const Result<bool>& used) {
     used ? store_and_record(vm, old, *used || old.has_used_name(), done) : done(pass_on(used));
-  }));
+  });
+  names::read_used(context.leases, vm.name, context.leases.seal().value_or(Seal{}).era, record);
 }
 
 void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool name_reused,

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "protocol/ports/lease_store.h"
+#include "protocol/records/life_record.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
@@ -22,7 +23,10 @@ void renew_delete_mark(LeaseStore& leases, std::string_view name, Callback<> don
 Entry while_delete_mark_is(std::string_view name, std::string mark);  // A condition for `swap_if`.
 
 // Whether a VM of this name may have taken requests. The sweeper notes it before it removes the tombstone.
-void read_used(LeaseStore& leases, std::string_view name, Callback<bool> done);
+// A store that had to be rebuilt may have lost both, and no disk has them. So in a new era every name counts
+// as used, until an operator trusts the notes again.
+void read_used(LeaseStore& leases, std::string_view name, Era era, Callback<bool> done);
 void note_used(LeaseStore& leases, std::string_view name, Callback<> done);
+void trust_notes(LeaseStore& leases, Callback<> done);
 
 }  // namespace keel::names
