@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
+#include "base/hash.h"
 #include "bench/report.h"
 #include "load/fake_vm.h"
 
@@ -277,6 +279,16 @@ TEST(History, SurvivesItsFileAndRefusesADamagedOne) {
   file[file.size() / 2] ^= 1;
   EXPECT_THAT(decode_history(file).error().message, HasSubstr("damaged"));
   EXPECT_THAT(decode_history("keel history 0\n").error().message, HasSubstr("another version"));
+}
+
+TEST(History, OpensOneOfFormatTwo) {
+  World world;
+  world.settle(5);
+  world.finish();
+  std::string body = encode(world.history);
+  body.resize(body.size() - encode(Traffic{}).size());
+  const std::string file = "keel history 2\n" + encode(hash64(body)) + body;
+  EXPECT_EQ(judge(decode_history(file).value()), judge(world.history));
 }
 
 }  // namespace

@@ -8,7 +8,8 @@ namespace keel::bench {
 namespace {
 
 constexpr std::string_view kMagic = "keel history ";
-constexpr std::string_view kHeading = "keel history 2\n";
+constexpr std::string_view kHeading = "keel history 3\n";
+constexpr std::string_view kSecondHeading = "keel history 2\n";
 constexpr std::string_view kFirstHeading = "keel history 1\n";
 constexpr size_t kLargestFile = 64 * GiB;
 
@@ -21,10 +22,16 @@ bool refers_only_to_its_vms(const History& history) {
                              [&](const auto& fault) { return std::ranges::all_of(fault.vms, known); });
 }
 
-// Format 1 lacks the last field, `chain_keys`. Its swaps had numbers of 64 bits, whose upper halves now read
+// Format 2 lacks the last field, `traffic`.
+Result<History> decode_second_format(const Bytes& body) {
+  return decode<History>(Bytes(std::string(body.view()) + encode(Traffic{})));
+}
+
+// Format 1 lacks `chain_keys` as well. Its swaps had numbers of 64 bits, whose upper halves now read
 // as a `heard_s` of 0. And its guests were audited even while they still worked, which proves nothing.
 Result<History> decode_first_format(const Bytes& body) {
-  Result<History> history = decode<History>(Bytes(std::string(body.view()) + encode(History().chain_keys)));
+  Result<History> history =
+      decode_second_format(Bytes(std::string(body.view()) + encode(History().chain_keys)));
   if (!history) return history;
   const auto open_at_end = [&](const Sent& sent) {
     return sent.sent != kNever && sent.answered > history->end;
@@ -67,13 +74,16 @@ std::string encode_history(const History& history) {
 Result<History> decode_history(std::string contents) {
   if (!contents.starts_with(kMagic)) return fail(Errc::invalid, "is not a history from keel bench");
   const bool first_format = contents.starts_with(kFirstHeading);
-  if (!first_format && !contents.starts_with(kHeading))
+  const bool second_format = contents.starts_with(kSecondHeading);
+  if (!first_format && !second_format && !contents.starts_with(kHeading))
     return fail(Errc::invalid, "is a history in another version's format");
   const Bytes rest = Bytes(std::move(contents)).slice(kHeading.size());
   const size_t sum_size = std::min(sizeof(uint64_t), rest.size());
   const Bytes body = rest.slice(sum_size);
   if (rest.view().substr(0, sum_size) == encode(hash64(body.view()))) {
-    Result<History> history = first_format ? decode_first_format(body) : decode<History>(body);
+    Result<History> history = first_format    ? decode_first_format(body)
+                              : second_format ? decode_second_format(body)
+                                              : decode<History>(body);
     if (history && refers_only_to_its_vms(*history)) return history;
   }
   return fail(Errc::invalid, "is damaged or cut short");

@@ -98,6 +98,13 @@ struct LeaseCount {
   uint64_t requests = 0;
 };
 
+// Over the duration.
+struct Traffic {
+  uint64_t blocks = 0;  // That the guests' background work wrote.
+  uint64_t checkpoints = 0;
+  std::vector<Seconds> mean_wait;  // For each of kWaitStages. Empty if the hosts timed none.
+};
+
 struct History {
   std::string name;
   uint64_t seed = 0;
@@ -119,6 +126,7 @@ struct History {
   std::vector<std::string> mishaps;  // Such as a daemon that ended by itself.
   // By VM and then by instruction, for the VMs that run chains. A chain waits for others on its key.
   std::vector<std::vector<uint64_t>> chain_keys;
+  Traffic traffic;
 };
 
 Result<> save_history(const History& history, const std::filesystem::path& file);

@@ -29,16 +29,26 @@ Meter::Meter(const Site& site, RunClock clock)
 Meter::~Meter() { thread_.stop(); }
 
 void Meter::take(const HostId& host, std::string_view text) {
-  const Counters now{sum_of_metric(text, "keel_cpu_seconds_total{"),
-                     sum_of_metric(text, R"(keel_network_bytes_total{direction="sent"})"),
-                     sum_of_metric(text, R"(keel_disk_bytes_total{direction="written"})"),
-                     sum_of_metric(text, R"(keel_lease_requests_total{about="vm"})")};
+  Counters now{sum_of_metric(text, "keel_cpu_seconds_total{"),
+               sum_of_metric(text, R"(keel_network_bytes_total{direction="sent"})"),
+               sum_of_metric(text, R"(keel_disk_bytes_total{direction="written"})"),
+               sum_of_metric(text, R"(keel_lease_requests_total{about="vm"})"),
+               sum_of_metric(text, "keel_commit_seconds_count"),
+               sum_of_metric(text, "keel_waits_total")};
+  for (size_t stage = 0; stage < kWaitStages.size(); ++stage) {
+    now.waited[stage] =
+        sum_of_metric(text, fmt::format(R"(keel_wait_seconds_total{{stage="{}"}})", kWaitStages[stage]));
+  }
   Counters last = std::exchange(last_[host], now);
   if (now.net_bytes < last.net_bytes || now.lease_requests < last.lease_requests) last = {};  // A restart.
   total_.cpu_seconds += now.cpu_seconds - last.cpu_seconds;
   total_.net_bytes += now.net_bytes - last.net_bytes;
   total_.disk_bytes += now.disk_bytes - last.disk_bytes;
   total_.lease_requests += now.lease_requests - last.lease_requests;
+  total_.checkpoints += now.checkpoints - last.checkpoints;
+  total_.waits += now.waits - last.waits;
+  for (size_t stage = 0; stage < kWaitStages.size(); ++stage)
+    total_.waited[stage] += now.waited[stage] - last.waited[stage];
   memory_bytes_[host] = sum_of_metric(text, R"(keel_memory_bytes{of="daemon"})");
 }
 
@@ -75,23 +85,31 @@ Costs Meter::costs() const {
 void Meter::read() { read_then({}); }
 
 // On this machine the kernel's own account is used, which also has the lease store and the runners.
-void Meter::mark(Costs& into) {
+void Meter::mark(Mark& into) {
   read_then([this, &into] {
-    into.net_bytes = costs().net_bytes;
-    if (!site_.local) into = costs();
+    into.total = total_;
+    into.costs.net_bytes = costs().net_bytes;
+    if (!site_.local) into.costs = costs();
   });
   if (!site_.local) return;
   run_soon(thread_.executor(), [this, &into] {
     const cluster::Usage usage = site_.local->usage();
-    into = {to_seconds(usage.cpu), into.net_bytes, usage.disk_bytes, usage.overhead_bytes};
+    into.costs = {to_seconds(usage.cpu), into.costs.net_bytes, usage.disk_bytes, usage.overhead_bytes};
   });
 }
 
 void Meter::finish(History& history) {
   while (rounds_ > 0) std::this_thread::sleep_for(10ms);
   thread_.stop();
-  history.costs = {at_end_.cpu_seconds - at_begin_.cpu_seconds, at_end_.net_bytes - at_begin_.net_bytes,
-                   at_end_.disk_bytes - at_begin_.disk_bytes, at_end_.overhead_bytes};
+  const auto& [costs_before, before] = at_begin_;
+  const auto& [costs, total] = at_end_;
+  history.costs = {costs.cpu_seconds - costs_before.cpu_seconds, costs.net_bytes - costs_before.net_bytes,
+                   costs.disk_bytes - costs_before.disk_bytes, costs.overhead_bytes};
+  history.traffic.checkpoints = static_cast<uint64_t>(std::max(total.checkpoints - before.checkpoints, 0.0));
+  for (size_t stage = 0; total.waits > before.waits && stage < kWaitStages.size(); ++stage) {
+    history.traffic.mean_wait.push_back((total.waited[stage] - before.waited[stage]) /
+                                        (total.waits - before.waits));
+  }
   history.lease_counts = std::move(lease_counts_);
 }
 

@@ -6,6 +6,7 @@
 #include "bench/clocks.h"
 #include "bench/site.h"
 #include "net/io_thread.h"
+#include "protocol/ports/wait_stages.h"
 
 namespace keel::bench {
 
@@ -32,10 +33,17 @@ class Meter {
     double net_bytes = 0;
     double disk_bytes = 0;
     double lease_requests = 0;
+    double checkpoints = 0;
+    double waits = 0;
+    std::array<Seconds, kWaitStages.size()> waited{};
+  };
+  struct Mark {
+    Costs costs;
+    Counters total;
   };
 
   void read_then(std::function<void()> done);
-  void mark(Costs& into);
+  void mark(Mark& into);
   void take(const HostId& host, std::string_view text);
   Costs costs() const;
 
@@ -48,8 +56,8 @@ class Meter {
   std::map<HostId, double> memory_bytes_;
   Counters total_;
   std::vector<LeaseCount> lease_counts_;
-  Costs at_begin_;
-  Costs at_end_;
+  Mark at_begin_;
+  Mark at_end_;
   std::atomic<size_t> rounds_ = 0;  // Under way.
   HttpClient http_;                 // Last, as dropping its calls ends their rounds.
 };

@@ -1,9 +1,12 @@
 #include "bench/report.h"
 
+#include <numeric>
+
 #include "base/bytes.h"
 #include "bench/latency.h"
 #include "bench/recovery.h"
 #include "bench/report_keys.h"
+#include "protocol/ports/wait_stages.h"
 
 namespace keel::bench {
 namespace {
@@ -28,13 +31,26 @@ uint64_t total(const History& history, Field field) {
   return sum;
 }
 
+// The rest is spent outside the primary: by the client, on the way, and at the bank.
+Report mean_wait_ms(const std::vector<Seconds>& stages, const std::vector<Seconds>& waits) {
+  Report by_stage = Report::object();
+  if (stages.size() != kWaitStages.size() || waits.empty()) return by_stage;
+  for (size_t stage = 0; stage < stages.size(); ++stage)
+    by_stage[std::string(kWaitStages[stage])] = rounded(stages[stage], 1000);
+  const Seconds mean = std::reduce(waits.begin(), waits.end()) / static_cast<double>(waits.size());
+  by_stage["rest"] = rounded(mean - std::reduce(stages.begin(), stages.end()), 1000);
+  return by_stage;
+}
+
 void add_latencies(Report& report, const History& history, const Latencies& latencies) {
   report["p50_ms"] = percentile_ms(latencies.undisturbed, 0.5);
   report["p99_ms"] = percentile_ms(latencies.undisturbed, 0.99);
   report["p999_ms"] = percentile_ms(latencies.undisturbed, 0.999);
   for (const auto& [name, values] : latencies.undisturbed_by_class)
     report["class_p99_ms"][name] = percentile_ms(values, 0.99);
+  report["all_p50_ms"] = percentile_ms(latencies.all, 0.5);
   report["all_p99_ms"] = percentile_ms(latencies.all, 0.99);
+  report["mean_wait_ms"] = mean_wait_ms(history.traffic.mean_wait, latencies.all);
   report["reply_p50_ms"] = percentile_ms(latencies.undisturbed_replies, 0.5);
   report["reply_p99_ms"] = percentile_ms(latencies.undisturbed_replies, 0.99);
   report["burst_p99_ms"] = percentile_ms(latencies.bursting, 0.99);
@@ -121,7 +137,11 @@ std::optional<double> written_per_sent(const Costs& costs) {
 
 void add_costs(Report& report, const History& history) {
   report["background_done"] = std::floor(background_done(history) * 1e4) / 1e4;
+  const auto blocks = static_cast<double>(history.traffic.blocks);
+  report["blocks_per_s"] = rounded(blocks / history.duration);
+  report["checkpoints_per_s"] = rounded(static_cast<double>(history.traffic.checkpoints) / history.duration);
   report["cpu_cores"] = rounded(history.costs.cpu_seconds / history.duration);
+  report["cpu_us_per_block"] = blocks > 0 ? rounded(history.costs.cpu_seconds / blocks, 1e6) : Report();
   report["net_bytes"] = history.costs.net_bytes;
   report["disk_bytes"] = history.costs.disk_bytes;
   report["written_per_sent"] = rounded(written_per_sent(history.costs));

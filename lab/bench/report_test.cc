@@ -297,6 +297,22 @@ TEST_F(ReportTest, HoldsAreUpperLimitsExceptForBackgroundWork) {
   EXPECT_FALSE(passes({"instructions", "", 0}));
 }
 
+TEST_F(ReportTest, SplitsTheMeanWaitAndPricesABlock) {
+  settle(2, 1, 1.004);
+  settle(2, 2, 2.016);
+  EXPECT_TRUE(report()["mean_wait_ms"].empty());
+  EXPECT_TRUE(report()["cpu_us_per_block"].is_null());
+  history.traffic = {.blocks = 500'000, .checkpoints = 700, .mean_wait = {0.001, 0.002, 0.003, 0.0005}};
+  history.costs.cpu_seconds = 10;
+  const Report all = report();
+  EXPECT_EQ(all["all_p50_ms"], 4);
+  EXPECT_EQ(all["mean_wait_ms"]["turn"], 2);
+  EXPECT_EQ(all["mean_wait_ms"]["rest"], 3.5);
+  EXPECT_EQ(all["blocks_per_s"], 5000);
+  EXPECT_EQ(all["checkpoints_per_s"], 7);
+  EXPECT_EQ(all["cpu_us_per_block"], 20);
+}
+
 TEST_F(ReportTest, AHoldOnAFigureThatWasNotMeasuredFails) {
   settle(2, 1, 1.004);
   ASSERT_TRUE(report()["passed"]);

@@ -33,10 +33,10 @@ std::string hold_line(const Report& hold) {
 std::string report_text(const Report& report) {
   std::string text = fmt::format("{} (seed {})\n", report["name"].get<std::string>(), figure(report["seed"]));
   for (const auto& [key, value] : report.items()) {
-    if (key == "class_p99_ms") {
+    if (key == "class_p99_ms" || key == "mean_wait_ms") {
       for (const auto& [name, of_class] : value.items())
         text += line(fmt::format("{}.{}", key, name), figure(of_class));
-    } else if (std::ranges::count(kHoldKeys, key) > 0) {
+    } else if (std::ranges::count(kHoldKeys, key) > 0 || key == "blocks_per_s") {
       text += line(key, figure(value));
     }
   }

@@ -91,6 +91,18 @@ class Run {
     return {};
   }
 
+  // A guest counts its reads and writes together, and makes them in a fixed proportion.
+  uint64_t blocks_written(const History& history) const {
+    const Workload& workload = stage_.workload;
+    double blocks = 0;
+    for (VmIndex vm = 0; vm < history.vms.size(); ++vm) {
+      const double written = 1 - workload.classes[workload.class_of(vm)].disk.read_share;
+      if (const auto& audit = history.vms[vm].audit)
+        blocks += written * static_cast<double>(audit->disk.done);
+    }
+    return std::llround(blocks);
+  }
+
   void tell_progress() const {
     const Tally& tally = generator_.tally();
     stage_.tell(fmt::format("{} answered, {} open, {} of {} VMs protected", tally.answered.load(),
@@ -134,6 +146,7 @@ class Run {
     generator_.move_records_to(history);
     history.bursts = script_.bursts();
     meter_.finish(history);
+    history.traffic.blocks = blocks_written(history);
     if (const auto& local = stage_.site.local) {
       for (const cluster::Server& server : local->servers()) {
         if (local->status(server.name).value().state != cluster::ServerState::exited) continue;

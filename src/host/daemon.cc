@@ -402,6 +402,7 @@ class Daemon : Observer {
     metrics_.count(event);
   }
   void committed(size_t bytes, Duration took) override { metrics_.committed(bytes, took); }
+  void waited(const WaitStages& stages) override { metrics_.waited(stages); }
   void service_failed(ServiceError error) override { metrics_.service_failed(error); }
 
   Lasting& lasting_;

@@ -139,6 +139,9 @@ struct Metrics::Parts {
   Counter& errors_by_keel = service_errors.Add({{"by", "keel"}});
   Histogram& commit = latency(registry, "keel_commit_seconds", "From cutting a checkpoint to its commit.");
   Histogram& inbox = latency(registry, "keel_inbox_seconds", "From an inbox request to its reply.");
+  Counter& waits = counters(registry, "keel_waits_total", "Requests whose first swap was committed.").Add({});
+  Family<Counter>& waited = counters(registry, "keel_wait_seconds_total", "Their time until then, by stage.");
+  std::array<Counter*, kWaitStages.size()> stages{};
 };
 
 // Every kind starts at zero, or Prometheus would see no increase in the first event.
@@ -146,6 +149,8 @@ Metrics::Metrics() : parts_(std::make_unique<Parts>()) {
   boost::mp11::mp_for_each<boost::describe::describe_enumerators<EventKind>>([this](auto kind) {
     parts_->events.Add({{"kind", kind.name}});
   });
+  for (size_t stage = 0; stage < kWaitStages.size(); ++stage)
+    parts_->stages[stage] = &parts_->waited.Add({{"stage", std::string(kWaitStages[stage])}});
 }
 
 Metrics::~Metrics() = default;
@@ -158,6 +163,12 @@ void Metrics::count(const Event& event) {
 void Metrics::committed(size_t bytes, Duration took) {
   parts_->checkpoint_bytes.Increment(static_cast<double>(bytes));
   parts_->commit.Observe(seconds(took));
+}
+
+void Metrics::waited(const WaitStages& stages) {
+  parts_->waits.Increment();
+  for (size_t stage = 0; stage < stages.size(); ++stage)
+    parts_->stages[stage]->Increment(seconds(stages[stage]));
 }
 
 void Metrics::inbox_answered(Duration took) { parts_->inbox.Observe(seconds(took)); }

@@ -6,6 +6,7 @@
 #include "etcd/etcd_lease_store.h"
 #include "net/peer_network.h"
 #include "protocol/event.h"
+#include "protocol/ports/wait_stages.h"
 #include "storage/disk_store.h"
 
 namespace keel::host {
@@ -37,6 +38,7 @@ class Metrics {
 
   void count(const Event& event);
   void committed(size_t bytes, Duration took);
+  void waited(const WaitStages& stages);
   void inbox_answered(Duration took);
   void inbox_failed(Errc code);
   void service_failed(ServiceError error);

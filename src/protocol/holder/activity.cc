@@ -122,7 +122,8 @@ void Activity::answered(const Outcome& outcome, Time now) {
   swap.swapped = outcome.swapped;
 }
 
-void Activity::committed(CheckpointNumber checkpoint, size_t bytes, Time now) {
+void Activity::committed(CheckpointNumber checkpoint, size_t bytes, Time now,
+                         const std::function<void(Time)>& released) {
   totals_.bytes += bytes;
   const auto commit = [&](Sighting::Step& step) {
     const bool first = !step.committed && step.checkpoint <= checkpoint;
@@ -133,6 +134,8 @@ void Activity::committed(CheckpointNumber checkpoint, size_t bytes, Time now) {
     Sighting* seen = at(uncommitted_.front().serial);
     if (seen == nullptr) continue;
     if (seen->taken) commit(*seen->taken);
+    if (!seen->swaps.empty() && commit(seen->swaps.front().issued) && seen->arrived && released)
+      released(*seen->arrived);
     for (Sighting::Swap& swap : seen->swaps) commit(swap.issued);
     if (!seen->replied || !commit(*seen->replied) || !seen->arrived) continue;
     ++totals_.replies;

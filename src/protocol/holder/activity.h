@@ -70,7 +70,9 @@ class Activity {
   void abandoned(const std::vector<uint64_t>& tickets);
   void program_changed();
   void answered(const Outcome& outcome, Time now);
-  void committed(CheckpointNumber checkpoint, size_t bytes, Time now);
+  // `released` gets the arrival of each request whose first swap this commits.
+  void committed(CheckpointNumber checkpoint, size_t bytes, Time now,
+                 const std::function<void(Time)>& released = {});
   // `cpu` gives the present machine's total, and is seldom called.
   void tick(Time now, const std::function<Duration()>& cpu);
 

@@ -356,6 +356,21 @@ bool Group::fully_protected() const {
          });
 }
 
+WaitStages Group::stages_of(CheckpointNumber number, Time arrived) const {
+  const Time now = context_.now();
+  const Time cut = log_.pushed_at(number);
+  Time sent = cut;
+  Time stored = now;
+  for (const auto& [host, follower] : followers_) {
+    const auto passage = follower.feeder ? follower.feeder->passage(number) : std::nullopt;
+    if (!passage) continue;
+    sent = std::max(sent, passage->sent_at);
+    stored = std::min(stored, passage->durable_at);
+  }
+  stored = std::max(stored, sent);
+  return {cut - arrived, sent - cut, stored - sent, now - stored};
+}
+
 std::vector<FollowerStatus> Group::describe() const {
   std::vector<FollowerStatus> all;
   for (const auto& [host, follower] : followers_) {

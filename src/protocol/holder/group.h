@@ -97,6 +97,8 @@ class Group {
   // leaves the other two well, so their fitness does not show that.
   bool is_much_slower(const HostId& host) const;
   bool fully_protected() const;
+  // For a request that arrived then, and that this checkpoint's commit has just released.
+  WaitStages stages_of(CheckpointNumber number, Time arrived) const;
   std::vector<FollowerStatus> describe() const;
 
  private:

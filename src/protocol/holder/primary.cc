@@ -121,7 +121,9 @@ void Primary::release_committed() {
     const Log& log = group_.log();
     const Duration took = context_.now() - log.pushed_at(number);
     pacer_.committed(took);
-    activity_.committed(number, log.at(number).size(), context_.now());
+    activity_.committed(number, log.at(number).size(), context_.now(), [this, number](Time arrived) {
+      context_.ports.observer.waited(group_.stages_of(number, arrived));
+    });
     context_.ports.observer.committed(log.at(number).size(), took);
   });
   if (!replicated()) return;

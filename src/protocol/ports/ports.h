@@ -10,6 +10,7 @@
 #include "protocol/ports/machine.h"
 #include "protocol/ports/outlet.h"
 #include "protocol/ports/store.h"
+#include "protocol/ports/wait_stages.h"
 #include "protocol/wire/messages.h"
 #include "protocol/wire/status.h"
 
@@ -43,6 +44,7 @@ class Observer {
   virtual void event(const Event& event) = 0;
   // For metrics: a checkpoint of this size was committed, this long after it was cut.
   virtual void committed(size_t bytes, Duration took) = 0;
+  virtual void waited(const WaitStages& /*stages*/) {}
   virtual void service_failed(ServiceError /*error*/) {}
 };
 

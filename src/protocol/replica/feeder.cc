@@ -163,6 +163,10 @@ void Feeder::on(const Appended& appended) {
   heard();
   // An answer from before a copy can arrive during it or after, so its stamp vouches only for its own number.
   if (appended.stamped && !copying()) vote_ = std::max(vote_.value_or(0), appended.durable);
+  for (auto sent = std::ranges::upper_bound(unapplied_, durable_, {}, &Sent::number);
+       sent != unapplied_.end() && sent->number <= appended.durable; ++sent) {
+    sent->durable_at = feed_.context.now();
+  }
   durable_ = std::max(durable_, appended.durable);
   applied_ = std::max(applied_, appended.applied);
   sent_ = std::max(sent_, appended.durable);
@@ -255,6 +259,12 @@ Duration Feeder::lag(Time now) const {
 Duration Feeder::delay(Time now) const {
   return std::max(sender_.path().delay(now),
                   unapplied_.empty() ? Duration{} : now - unapplied_.front().sent_at);
+}
+
+std::optional<Feeder::Passage> Feeder::passage(CheckpointNumber number) const {
+  const auto sent = std::ranges::lower_bound(unapplied_, number, {}, &Sent::number);
+  if (sent == unapplied_.end() || sent->number != number || !sent->durable_at) return std::nullopt;
+  return Passage{sent->sent_at, *sent->durable_at};
 }
 
 void Feeder::describe(FollowerStatus& status) const {

@@ -20,6 +20,12 @@ class Feeder {
     uint64_t epoch_bytes = 0;
   };
 
+  // When a checkpoint left for a replica, and when that had it on its disk.
+  struct Passage {
+    Time sent_at;
+    Time durable_at;
+  };
+
   Feeder(const Feed& feed, HostId to, Route route, const LogShape& shape, bool suspect = false);
 
   void pump();         // Sends what is new.
@@ -48,6 +54,7 @@ class Feeder {
   Duration lag(Time now) const;
   // How long its host takes over what it is sent. Unlike the lag, this leaves out the wait for a turn.
   Duration delay(Time now) const;
+  std::optional<Passage> passage(CheckpointNumber number) const;  // If it is durable and not yet applied.
   uint64_t progress() const { return durable_ + applied_ + (copier_ ? copier_->steps_done() : 0); }
   void describe(FollowerStatus& status) const;
 
@@ -57,6 +64,7 @@ class Feeder {
     size_t bytes;
     Time pushed_at;
     Time sent_at;
+    std::optional<Time> durable_at;
   };
 
   void follow_from(const LogShape& shape);
