@@ -56,7 +56,8 @@ The second whole run took 130 s for the unit tests, 209 s for those `apart`, 65 
 The etcd of several other clusters logged a stall in the same second, and blamed the disk, which all tests share. Both runs' failures came in the first three minutes, while the unit
 tests and the longest end-to-end tests ran.
 
-So the stages run in turn again by default, with eight workers, and the aim of 18 minutes is not met. Not tried: running the unit tests first, and giving the heavy writers a disk of their own.
+I guessed that running the stages in turn, with eight workers, would be safe. That took 41 minutes, and two tests still timed out as they created Java VMs at the same moment: each took 8 s to store a root of 236 MB, and 12 s to copy it.
+So the tests that run together now keep their files in RAM. None of them could tell whether a sync reached a disk, since a kill leaves the page cache as it is. The unit tests, the independent check and the benches stay on the disk.
 
 ## Stand-ins
 Only 18 files had them on. Now all have, except the 24 in `WITHOUT_STAND_INS`. Most of those were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
