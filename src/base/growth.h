@@ -8,7 +8,8 @@
 namespace keel {
 
 inline ImageSizes larger_of(ImageSizes one, ImageSizes other) {
-  return {std::max(one.memory_pages, other.memory_pages), std::max(one.disk_pages, other.disk_pages)};
+  return {std::max(one.memory_pages, other.memory_pages), std::max(one.disk_pages, other.disk_pages),
+          std::max(one.key_pages, other.key_pages)};
 }
 
 inline bool holds(ImageSizes outer, ImageSizes inner) { return larger_of(outer, inner) == outer; }

@@ -10,7 +10,7 @@ namespace {
 
 int64_t memory_of(ImageSizes sizes) { return int64_t{sizes.memory_pages} * int64_t{kPageSize}; }
 int64_t footprint_of(ImageSizes sizes) {
-  return memory_of(sizes) + int64_t{sizes.disk_pages} * int64_t{kPageSize};
+  return memory_of(sizes) + (int64_t{sizes.disk_pages} + sizes.key_pages) * int64_t{kPageSize};
 }
 int64_t mib(int64_t bytes) { return bytes / int64_t{MiB}; }
 

@@ -49,6 +49,7 @@ struct Context {
   std::string trouble;    // While not empty, this host's replicas answer nothing.
   bool leaving = false;
   Time next_handover = kLongAgo;
+  Time next_move_to_pages = kLongAgo;     // Of an inbox that an older release kept in the journal.
   Time runner_failed_at = kLongAgo;       // When it last could not run a guest, unless one has run since.
   std::optional<Time> disk_probed_since;  // A write that tests the disk has been unfinished since then.
   std::map<std::string, Time> outlet_heard_at;  // When each last answered any of this host's streams.

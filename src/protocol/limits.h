@@ -32,6 +32,10 @@ inline constexpr size_t kClients = 100'000;     // Beyond these, idle names are 
 static_assert(kClients > 2 * (kReplyShares * kRememberedReplies + kOpenRequests), "most names must be idle");
 inline constexpr size_t kForgottenClients = 10'000;
 
+inline constexpr size_t kKeyRoom = 16 * GiB;        // For a VM's idempotency keys and their replies.
+inline constexpr size_t kDefaultKeyRoom = 1 * GiB;  // A million keys, with replies of 900 bytes.
+inline constexpr size_t kLeastKeyRoom = 8 * MiB;
+
 inline constexpr size_t kKey = 256;
 inline constexpr size_t kValue = 4 * KiB;
 inline constexpr size_t kOpenSwaps = 1024;  // Issued by a guest that has not yet taken their outcomes.

@@ -9,6 +9,8 @@
 // Those of format 1.
 template <>
 inline constexpr size_t keel::kCodedFields<keel::ReplicaMeta> = 7;
+template <>
+inline constexpr size_t keel::kCodedFields<keel::ImageSizes> = 2;
 
 namespace keel::storage {
 

@@ -27,7 +27,7 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
   const bool for_import = source == Source::import;
   const Result<ImageSizes> sizes = read_sizes(exchange);
   if (!sizes) return pass_on(sizes);
-  const auto [memory, disk] = *sizes;
+  const auto [memory, disk, key_room] = *sizes;
   Result<Labels> labels = read_labels(exchange);
   if (!labels) return pass_on(labels);
   const Result<uint32_t> concurrency = read_concurrency(exchange, 0);

@@ -36,6 +36,14 @@ enum Kind : uint32_t {
   kAwaited = 211,     // One for each session (awaited.h). An older holder must not meet it.
   kNameReused = 212,  // By the id of the VM whose name it is, so that no copy inherits it.
 
+  // The inbox's tables. An older holder must meet none of these.
+  kTableLayout = 294,     // One for each table.
+  kPagedClients = 295,    // Once this is there, names and replies are in pages.
+  kInheritedFloor = 296,  // One for each owner whose names have been retired.
+  kKeyClock = 297,
+  kOpenKey = 298,       // By the ticket of a request that the guest has taken.
+  kQuotedSecret = 299,  // By the hash of a secret that a reply has had.
+
   // Outlets.
   kTie = 150,
 };

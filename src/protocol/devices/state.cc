@@ -41,6 +41,12 @@ void DeviceState::apply(DeviceEvent event) {
             Replies::Reply reply{taken.mapped().digest, std::move(replied.reply)};
             awaited.lists(key) ? awaited.keep(key, std::move(reply)) : replies.add(key, std::move(reply));
           },
+          [&](device::Filed& filed) { open.erase(filed.ticket); },
+          [&](device::TableMarks& marks) { tables[marks.table] = marks; },
+          [&](device::TableEnd& moved) {
+            if (const auto marks = tables.find(moved.table); marks != tables.end())
+              marks->second.end = moved.end;
+          },
           [&](Replies::Saved& saved) { replies = Replies(std::move(saved)); },
           [&](ClientTable::Owners& owners) { replies.load_owners(owners); },
           [&](device::Claimed& claimed) { replies.claim(claimed.client, claimed.owner); },
@@ -93,6 +99,7 @@ void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) 
     emit(device::Replied{0, reply.text});
   });
   for (const auto& [ticket, taken] : open) emit(taken);
+  for (const auto& [table, marks] : tables) emit(marks);
   for (const auto& [outlet, stream] : streams) {
     emit(device::OnOutlet{outlet, device::Learned{stream.learned}});
     for (const SwapRequest& request : stream.swaps) emit(device::OnOutlet{outlet, device::Issued{request}});

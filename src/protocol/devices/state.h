@@ -113,6 +113,24 @@ struct Salvaged {
   bool unchecked = false;
 };
 
+// The request is answered, and its reply is in a table (table.h).
+struct Filed {
+  uint64_t ticket = 0;
+};
+enum class TableName : uint8_t { names, replies, keys };
+// Positions in a table's log.
+struct TableMarks {
+  TableName table{};
+  uint64_t begin = 0;
+  uint64_t indexed = 0;
+  uint64_t end = 0;
+  uint32_t buckets = 0;
+};
+struct TableEnd {  // For the usual checkpoint, which moves no other mark.
+  TableName table{};
+  uint64_t end = 0;
+};
+
 struct SnapshotEnd {};
 
 }  // namespace device
@@ -124,7 +142,8 @@ using DeviceEvent =
                  device::Learned, device::Ceiling, device::Printed, device::Ended, device::Halted,
                  device::SnapshotEnd, device::Import, device::Inherited, device::Claimed, ClientTable::Owners,
                  ClientTable::Retired, Program, device::Starting, device::Restarted, device::Held,
-                 device::Extension, device::OnOutlet, device::Salvaged>;
+                 device::Extension, device::OnOutlet, device::Salvaged, device::Filed, device::TableMarks,
+                 device::TableEnd>;
 
 struct StreamState {
   void apply(device::Issued event) { swaps.push_back(std::move(event.request)); }
@@ -149,14 +168,16 @@ struct DeviceState {
   // The fewest events that rebuild this state.
   void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
 
+  bool has_paged_clients() const { return extensions.contains({extension::kPagedClients, ""}); }
   const Replies::Reply* reply_to(const RequestKey& key) const;
   const StreamState& stream(const std::string& outlet) const;
   // The program's outlets, and then any at which an earlier program has left swaps open.
   OutletNames outlets_in_use() const;
 
   std::map<uint64_t, device::Taken> open;  // By ticket.
-  Replies replies;
+  Replies replies;                         // Once they are in pages, this has only the latest claims.
   Awaited awaited;
+  std::map<device::TableName, device::TableMarks> tables;
 
   OutletNames outlets{kDefaultOutlet};         // The program's.
   std::map<std::string, StreamState> streams;  // By outlet. None is removed, as its numbers must go on.

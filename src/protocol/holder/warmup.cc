@@ -21,7 +21,7 @@ void Warmup::begin() {
   asked_at_ = context_.now();
   if (reading_ || journal_) return;
   const ReplicaMeta& meta = local_.meta();
-  standby_ = context_.ports.machines.prepare(meta.vm, meta.name, meta.sizes);
+  standby_ = context_.ports.machines.prepare(meta.vm, meta.name, meta.sizes.of_guest());
   reading_ = true;
   followed_ = local_.log().position(*holding);
   local_.on_applying = life_.guard([this](const Checkpoint& checkpoint) { follow(checkpoint); });

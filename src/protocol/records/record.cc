@@ -35,7 +35,7 @@ Goal take_goal(json& in) {
 VmRecord take_record(json& in) {
   VmRecord record{.name = take(in, "name"),
                   .id = {from_hex(take(in, "id"))},
-                  .sizes = {take(in, "memory_pages"), take(in, "disk_pages")},
+                  .sizes = {take(in, "memory_pages"), take(in, "disk_pages"), take_or(in, "key_pages", 0)},
                   .generation = {take(in, "generation")},
                   .holder = {take(in, "holder")},
                   .holder_life = {from_hex(take(in, "holder_boot"))},
@@ -188,6 +188,7 @@ std::string encode_record(const VmRecord& record) {
              {"forced", record.forced.value},
              {"doubted", record.doubted.value},
              {"buried", std::move(buried)}};
+  if (record.sizes.key_pages != 0) known["key_pages"] = record.sizes.key_pages;
   if (record.name_reused) known["name_reused"] = true;
   if (record.roster != 0) known["roster"] = record.roster;
   return stored_json::join(known, std::move(unknown));

@@ -16,6 +16,10 @@ inline constexpr Reason kNumberUsed{"number_used"};  // Another request has that
 inline constexpr Reason kOnlyTry{"only_try"};
 inline constexpr Reason kDeletedMeanwhile{"deleted_meanwhile"};  // A delete has overtaken this create.
 
+// Idempotency keys. The try that gets one of these has not run.
+inline constexpr Reason kKeyMismatch{"key_mismatch"};  // Another request has that key.
+inline constexpr Reason kKeysFull{"keys_full"};
+
 // Forced recovery.
 inline constexpr Reason kOtherPlan{"other_plan"};  // The accepted plan does not cover the present loss.
 

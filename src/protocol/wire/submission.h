@@ -24,6 +24,14 @@ struct Awaits {
   std::vector<uint64_t> numbers;  // In rising order.
 };
 
+// A request with this runs once under its key, whatever its client, number and body are on each try.
+struct Idempotency {
+  std::string key;                         // With the name of its exposure, as it is unique in the VM.
+  std::string fingerprint;                 // A secure hash of all that a repeat must have the same.
+  Duration lifetime{};                     // For which the key is kept after the reply.
+  std::vector<uint32_t> freeing_statuses;  // A reply with one of these had no effect, and frees the key.
+};
+
 struct Submission {
   std::string vm;
   std::string client;
@@ -38,7 +46,8 @@ struct Submission {
   std::optional<Awaits> awaits;
   // It runs nothing, and asks for the client's Numbering. Only from the seventh level.
   bool is_question = false;
-  bool id_is_the_hosts = false;  // The client gave no `vm_id`, and the first host has filled it in.
+  bool id_is_the_hosts = false;            // The client gave no `vm_id`, and the first host has filled it in.
+  std::optional<Idempotency> idempotency;  // Only from the seventh level.
 };
 
 // What a sender must know to number a new request. Its own clock may be behind an earlier sender's.

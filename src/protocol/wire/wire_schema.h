@@ -38,7 +38,7 @@ KEEL_VALUES(Space, std::nullopt, (0, memory), (1, disk), (2, state));
 KEEL_FIELDS(RecordText, (1, json), (2, revision));
 KEEL_FIELDS(Error, (1, code), (2, message), (3, reason));
 KEEL_FIELDS(Position, (1, generation), (2, number));
-KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages));
+KEEL_FIELDS(ImageSizes, (1, memory_pages), (2, disk_pages), (294, key_pages));
 KEEL_FIELDS(PageRange, (1, space), (2, first), (3, count));
 KEEL_FIELDS(Checkpoint, (1, position), (2, guest), (3, devices), (4, unpacked_size), (5, checksum));
 KEEL_FIELDS(Route, (1, vm), (2, replica), (3, life), (4, generation));
@@ -51,8 +51,10 @@ KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers),
 KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
+KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
-            (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts));
+            (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
+            (294, idempotency));
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));

@@ -82,6 +82,7 @@ void set(stored::Record& to, const MetaRecord& record) {
   meta.set_name(name);
   meta.set_memory_pages(sizes.memory_pages);
   meta.set_disk_pages(sizes.disk_pages);
+  meta.set_key_pages(sizes.key_pages);
   meta.set_salt(salt);
   meta.set_promised(promised.value);
   meta.set_promised_to(promised_to.value);
@@ -139,7 +140,7 @@ Seating seating_of(const stored::Record::Seating& stored) {
 MetaRecord meta_of(VmId vm, const stored::Record::Meta& meta) {
   return {{vm,
            meta.name(),
-           {meta.memory_pages(), meta.disk_pages()},
+           {meta.memory_pages(), meta.disk_pages(), meta.key_pages()},
            meta.salt(),
            Generation{meta.promised()},
            Generation{meta.stamp()},
