@@ -102,7 +102,7 @@ std::vector<Elf64_Phdr> segments_of(const AddressSpace& space) {
     last->p_filesz += stored ? run.bytes() : 0;
   };
   space.for_each({0, kEndOfPages}, [&](Region region) {
-    if ((region.kind & kAnyAccess) == 0) return;
+    if ((region.kind & kAnyAccess) == 0 || (region.kind & kAbsent) != 0) return;
     add(region.pages.within(space.direct()), region.kind, true);
     PageRun rest = region.pages.within(space.sparse());
     for (auto loan = space.loans().lower_bound(space.frame_around(rest.first).first);
@@ -133,7 +133,7 @@ Result<> write_core(const ReadMemory& read, uint32_t memory_pages, const std::fi
   const auto first = std::make_unique<StatePage>();
   read({0, 1}, first->bytes());
   GuestState& state = first->state;
-  if (state.format != kImageFormat) {
+  if (state.format != kImageFormat && state.format != kPagedImageFormat) {
     return fail(Errc::conflict, "the guest has not run under this version, so its memory has no map yet");
   }
   AddressSpace space(state.page_table, memory_pages);

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "config/files.h"
+#include "vm/layout.h"
 
 namespace keel::cli {
 namespace {
@@ -76,7 +77,7 @@ tl::unexpected<Error> ExportFolder::io_error() const {
 
 Result<> ExportFolder::create(const ImageSizes& sizes) {
   for (const Space space : kSpaces) {
-    const int file = ::open(image(space).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    const int file = ::open(image(space).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
     if (file < 0 || ftruncate(*files_.emplace_back(file), least_size(sizes, space)) != 0) return io_error();
   }
   return {};
@@ -96,6 +97,12 @@ Result<Manifest> ExportFolder::finish(Manifest manifest) {
   if (!written) return pass_on(written);
   if (!sync_path(path_ / kManifestName) || !sync_path(path_) || !sync_path(path_ / "..")) return io_error();
   return manifest;
+}
+
+bool ExportFolder::has_paged_memory() const {
+  uint64_t format = 0;
+  return pread(*files_[index_of(Space::memory)], &format, sizeof format, 0) > 0 &&
+         format == vm::kPagedImageFormat;
 }
 
 Result<Manifest> ExportFolder::open() {

@@ -41,6 +41,7 @@ class ExportFolder {
   Result<> read(Space space, const PageVisitor& visit) const;
 
   std::filesystem::path image(Space space) const;
+  bool has_paged_memory() const;  // See vm::kPagedImageFormat.
 
  private:
   tl::unexpected<Error> io_error() const;

@@ -164,7 +164,8 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   manifest.checkpoint = std::stoull(response->headers[kCheckpointHeader]);
   if (manifest.checkpoint == 0) return fail(Errc::conflict, "the replica on {} is still empty", host);
   const Result<Journal> devices = read_devices(folder);
-  manifest.needs_seventh_level = devices && needs_seventh_level(devices->state());
+  manifest.needs_seventh_level =
+      folder.has_paged_memory() || (devices && needs_seventh_level(devices->state()));
   if (devices && devices->state().import.open)
     return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored", options.vm);
   return folder.finish(manifest);

@@ -80,7 +80,7 @@ class Import {
   Result<> check_level() {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
-    if (!needs_seventh_level(journal->state())) return {};
+    if (!needs_seventh_level(journal->state()) && !folder_.has_paged_memory()) return {};
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");

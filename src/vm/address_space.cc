@@ -93,10 +93,10 @@ Region AddressSpace::region_at(uint32_t page) const {
            above == index_.end() ? UINT32_MAX : above->second.region.pages.first}};
 }
 
-PageRun AddressSpace::leading(PageRun run, uint32_t any_of) const {
+PageRun AddressSpace::leading(PageRun run, uint32_t any_of, uint32_t none_of) const {
   for (uint32_t page = run.first; page < run.end;) {
     const Region region = region_at(page);
-    if ((region.kind & any_of) == 0) return {run.first, page};
+    if ((region.kind & any_of) == 0 || (region.kind & none_of) != 0) return {run.first, page};
     page = region.pages.end;
   }
   return run;

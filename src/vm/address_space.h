@@ -44,8 +44,8 @@ class AddressSpace {
       use(region);
     }
   }
-  // The part of `run` before its first page whose kind has none of the bits in `any_of`.
-  PageRun leading(PageRun run, uint32_t any_of) const;
+  // The part of `run` before its first page whose kind has none of the bits in `any_of`, or one in `none_of`.
+  PageRun leading(PageRun run, uint32_t any_of, uint32_t none_of = 0) const;
   bool all_free(PageRun run) const;
   uint32_t longest_free_run() const;  // Of direct pages.
   uint32_t free_pages() const { return direct().count() - used_pages_; }

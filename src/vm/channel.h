@@ -30,6 +30,7 @@ static_assert(sizeof(OwedRecord::key) == limits::kKey &&
 
 inline constexpr uint64_t kChannelFormat = 8;
 inline constexpr const char* kRunnerName = "keel-runner";
+inline constexpr const char* kCheckPatchesVariable = "KEEL_CHECK_PATCHES";  // See runner/patch_check.h.
 inline constexpr int kInterruptSignal = SIGALRM;
 inline constexpr size_t kMaxEpochReplies = 1024;
 // An epoch has at most this many new pages and blocks, whatever the pace, and as many hot pages again. A
@@ -59,6 +60,7 @@ struct Setup {
   int32_t daemon_pid = 0;
   Tracker tracker = Tracker::automatic;
   bool trial = false;
+  bool checks_patches = false;
 };
 
 // Owing, without its list.
@@ -79,6 +81,7 @@ struct Control {
   std::atomic<uint32_t> outlets;  // This and the next two are written before the first lease.
   std::array<std::atomic<uint64_t>, limits::kOutlets> next_swap, oldest_open_swap;
   std::atomic<uint32_t> report_up;
+  std::atomic<uint32_t> allows_paging;  // MachineStart::allows_paging. Before the first lease.
   std::atomic<uint64_t>
       terminate;               // Not 0: it names a restart that wants SIGTERM sent. Before the first lease.
   std::atomic<uint32_t> kill;  // MachineStart::kill. Before the first lease.

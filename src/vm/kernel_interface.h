@@ -81,6 +81,20 @@ enum class KernelCall : uint32_t {
   // (serial, OwedRecord*). Gives the next that earlier programs were owed. Returns 1, or 0 if there is none,
   // or -EAGAIN while the list is being changed.
   next_inherited,
+  // (). Returns 0 if the next two may be used, and -ENOSYS while the cluster has hosts that lack them.
+  start_paging = 0x1e0,
+  // (address, size, kind). Changes the kind of mapped pages, and not what they hold. Returns 1 if that
+  // changed
+  // anything, or -ENOMEM. A thread whose call to the runner names an absent page stops as if it had touched
+  // it.
+  set_kind,
+  // (Heap*). Gives the program's heap. From now on brk and getpid go to the kernel.
+  start_processes,
+};
+
+struct Heap {
+  uint64_t start = 0;
+  uint64_t end = 0;
 };
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those

@@ -23,6 +23,8 @@
 namespace keel::vm {
 
 inline constexpr uint64_t kImageFormat = 0x02'6d'65'6d'6c'65'65'6b;  // "keelmem", version 2.
+// The same, once the kernel may have made pages absent or started processes. A runner of 0.4.0 refuses it.
+inline constexpr uint64_t kPagedImageFormat = 0x03'6d'65'6d'6c'65'65'6b;
 inline constexpr uint32_t kFirstGuestPage = 0x20;
 inline constexpr uint32_t kEndOfPages = 1U << 31;
 
@@ -117,6 +119,8 @@ inline constexpr uint32_t kFromFile = 16;  // A copy of one, such as the program
 inline constexpr uint32_t kShared = 32;
 // Direct pages that are not the guest's to map: the page table, and frames that are lent.
 inline constexpr uint32_t kWithheld = 64;
+// The page allows nothing until the kernel has put the right bytes there, which it does at the first touch.
+inline constexpr uint32_t kAbsent = 128;
 
 struct Region {
   PageRun pages;
@@ -198,6 +202,7 @@ struct GuestState {
   uint64_t made_swap = 0;
   uint64_t awaited_request = 0;  // It has taken one, or waited for an event with no swap open.
   uint64_t owed_table = 0;       // See KernelCall::set_owed_table.
+  uint64_t has_processes = 0;    // See KernelCall::start_processes.
 };
 
 // The first page of the image.

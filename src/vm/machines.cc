@@ -73,6 +73,7 @@ class RunnerMachine final : public Machine {
     if (!link_) return;
     link_->number_swaps(start_.outlets);
     link_->report_up(start_.report_up);
+    link_->allow_paging(start_.allows_paging);
     link_->set_clock(start_.clock);
     if (start_.terminate) link_->terminate(*start_.terminate);
     if (start_.kill) link_->kill_program();
@@ -152,7 +153,8 @@ class RunnerMachine final : public Machine {
     const Setup setup{.sizes = start_.sizes,
                       .daemon_pid = getpid(),
                       .tracker = shared_.options.tracker,
-                      .trial = start_.trial.has_value()};
+                      .trial = start_.trial.has_value(),
+                      .checks_patches = secure_getenv(kCheckPatchesVariable) != nullptr};
     auto link = RunnerLink::create(setup, *inheritance);
     if (!link) return pass_on(link);
     auto images = shared_.options.open_images(start_.vm).and_then([&](ReadPages read) {

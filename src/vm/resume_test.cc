@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "vm/channel.h"
 #include "vm/testing/machine_test.h"
 
 namespace keel::vm {
@@ -342,6 +343,20 @@ TEST_P(Resume, MemoryMappedAgainIsZeros) {
   ASSERT_EQ(ask("remap"), 1);
   vm->resume();
   EXPECT_EQ(ask("digest", 0, pages), 0);
+}
+
+TEST_P(Resume, TheCheckOfPatchesStopsOneThatWouldDamageTheImage) {
+  setenv(kCheckPatchesVariable, "1", 1);  // NOLINT(concurrency-mt-unsafe)
+  start({});
+  unsetenv(kCheckPatchesVariable);  // NOLINT(concurrency-mt-unsafe)
+  for (const int bytes : {4096, 8, 2000}) ask("scribble", 0, 50, 1, bytes, bytes);
+  // The image and the runner now disagree, as they would if the tracker had missed a write.
+  ask("digest", 100, 1);
+  vm->memory.change(page_of(ask("address", 100)), [](TestImage::Page& stored) {
+    stored.content[80] ^= 1;
+    stored.sum = page_sum(stored.content.data());
+  });
+  EXPECT_THAT(vm->call("scribble 100 101 1 8 1"), testing::HasSubstr("made a wrong patch"));
 }
 
 TEST_P(Resume, CorruptPageOrBlockIsNeverGivenToTheGuest) {

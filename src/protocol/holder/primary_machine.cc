@@ -98,7 +98,8 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
           .name = meta.name,
           .sizes = guest_sizes(),
           .outlets = streams_.numbers(outlets),
-          .clock = clock_in(journal_.state())};
+          .clock = clock_in(journal_.state()),
+          .allows_paging = context_.level() >= kSeventhLevel};
 }
 
 void Primary::start_machine() {

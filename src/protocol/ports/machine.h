@@ -176,6 +176,8 @@ struct MachineStart {
   std::optional<uint64_t> terminate;
   bool kill = false;  // It gets SIGKILL instead. Only for a guest with Vitals::sees_to_end.
   GuestClock clock;   // From which a newly loaded program's goes on.
+  // The memory may take the format that processes and lazy mappings need, which a host of 0.4.0 cannot run.
+  bool allows_paging = true;
 };
 
 struct Program;

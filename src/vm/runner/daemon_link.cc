@@ -110,6 +110,7 @@ void DaemonLink::send_started() {
 }
 
 void DaemonLink::close_changes_frame() {
+  if (control_.setup.checks_patches) patch_check_.check({changes_room_.data(), changes_size_});
   if (changes_size_ > 0) outputs_.commit(FrameKind::changes, changes_size_);
   bytes_ += std::exchange(changes_size_, 0);
   changes_room_ = {};

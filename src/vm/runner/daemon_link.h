@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "protocol/ports/machine.h"
+#include "vm/runner/patch_check.h"
 #include "vm/runner/system.h"
 
 namespace keel::vm {
@@ -96,6 +97,7 @@ class DaemonLink {
   RingWriter outputs_{control_.outputs, channel().outputs};
   std::span<char> changes_room_;
   size_t changes_size_ = 0;
+  PatchCheck patch_check_;
   Uncut uncut_;
   uint64_t epochs_ = 0;
   uint64_t reply_bytes_ = 0;

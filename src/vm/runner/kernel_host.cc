@@ -133,6 +133,25 @@ int64_t KernelHost::write_blocks(uint64_t list, uint64_t count) {
   return 0;
 }
 
+int64_t KernelHost::start_paging() {
+  if (channel().control.allows_paging != 0) guest_.state.format = kPagedImageFormat;
+  return guest_.state.format == kPagedImageFormat ? 0 : -ENOSYS;
+}
+
+int64_t KernelHost::set_kind(PageRun run, uint32_t kind) {
+  const AddressSpace& space = guest_.memory.space();
+  if (guest_.state.format != kPagedImageFormat) return -ENOSYS;
+  if (run.empty() || space.leading(run, kMapped) != run) return -EINVAL;
+  kind = kMapped | (kind & (kAnyAccess | kFromFile | kShared | kAbsent));
+  const Region first = space.region_at(run.first);
+  if (first.kind == kind && first.pages.contains(run)) return 0;
+  const bool whole_regions =
+      first.pages.first == run.first && space.region_at(run.end - 1).pages.end == run.end;
+  if (space.full() && !whole_regions) return -ENOMEM;
+  guest_.memory.set(run, kind);
+  return 1;
+}
+
 bool KernelHost::serve_call() {
   if (!loaded() || thread_running()) return false;
   const uint64_t a = guest_.registers.rsi;
@@ -216,6 +235,16 @@ bool KernelHost::serve_call() {
       if (result == 1 && system_calls_.put(b, record) != 0) result = -EFAULT;
       break;
     }
+    case KernelCall::start_paging:
+      result = start_paging();
+      break;
+    case KernelCall::set_kind:
+      result = set_kind(pages_of(a, b), guest_.registers.rcx);
+      break;
+    case KernelCall::start_processes:
+      guest_.state.has_processes = 1;
+      result = system_calls_.put(a, Heap{guest_.state.heap_start, guest_.state.heap_end});
+      break;
     case KernelCall::takes_term:
       guest_.state.took_term = 1;
       break;

@@ -97,18 +97,25 @@ class Runner {
     if (static_cast<uint32_t>(guest_.registers.rdi) == KEEL_CALL_WAIT_UNTIL && result == KEEL_NOTHING) {
       guest_.cpu.polled_in_vain(seen);
     }
-    result ? guest_.cpu.complete(trap, *result) : kernel_.stop_thread(Stop::waiting);
+    result ? complete(trap, *result) : kernel_.stop_thread(Stop::waiting);
   }
 
   void on_system_call(const Trap& trap) {
     const SystemCall call = SystemCall::in(guest_.registers);
-    if (kernel_.thread_running() && !SystemCalls::needs_no_kernel(call)) {
+    if (kernel_.thread_running() && !system_calls_.needs_no_kernel(call)) {
       return kernel_.stop_thread(Stop::system_call);
     }
     const auto result = system_calls_.serve(call);
     // The program makes its call again once the kernel has started.
     if (!result && !kernel_.loaded() && kernel_.load()) return;
-    guest_.cpu.complete(trap, result ? *result : system_calls_.refuse(call));
+    complete(trap, result ? *result : system_calls_.refuse(call));
+  }
+
+  // A call checks its pointers before it does anything, so the thread can make it again.
+  void complete(const Trap& trap, int64_t result) {
+    const auto absent = guest_.memory.take_absent();
+    if (result != -EFAULT || !absent || !kernel_.thread_running()) return guest_.cpu.complete(trap, result);
+    kernel_.stop_thread(Stop::fault, {.signal = SIGSEGV, .code = SEGV_ACCERR, .address = *absent});
   }
 
   void on_page_fault(Trap trap) {
@@ -163,7 +170,8 @@ int main() {
   be_killed_first();
   static Guest guest(setup);
   // Twice the writes, because a block that is written again is held in two versions until the next cut.
-  enter_sandbox(address_of(setup.sizes.memory_pages) + (setup.trial ? 2 * kMaxTrialWrites : 0));
+  enter_sandbox(address_of(setup.sizes.memory_pages) * (setup.checks_patches ? 3 : 1) +
+                (setup.trial ? 2 * kMaxTrialWrites : 0));
   guest.link.send_started();
   guest.resume();
   Runner(guest).run();

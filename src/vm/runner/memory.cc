@@ -49,8 +49,12 @@ void Memory::start() {
 bool Memory::allows(uint64_t address, uint64_t size, uint32_t access) const {
   if (size == 0) return true;
   const PageRun run = pages_of(address, size);
-  return in_address_space(address, size) &&
-         space_.leading(run, access == PROT_READ ? kAnyAccess : access) == run;
+  met_absent_.reset();
+  if (!in_address_space(address, size)) return false;
+  const PageRun allowed = space_.leading(run, access == PROT_READ ? kAnyAccess : access, kAbsent);
+  if (allowed == run) return true;
+  if ((space_.region_at(allowed.end).kind & kAbsent) != 0) met_absent_ = address_of(allowed.end);
+  return false;
 }
 
 void Memory::apply_protections(PageRun run) {
@@ -139,7 +143,7 @@ bool Memory::holds_zeros(uint32_t place) {
 
 void Memory::set(PageRun run, uint32_t kind) {
   space_.set(run, kind);
-  hid_pages_ |= (kind & kAnyAccess) == 0;
+  hid_pages_ |= (kind & kAnyAccess) == 0 || (kind & kAbsent) != 0;
   note_crowding();
   if (!protections_.is_unlocked(run)) apply_protections(run);
 }

@@ -35,6 +35,8 @@ class Memory {
   const AddressSpace& space() const { return space_; }
   // `access` is one of PROT_READ, PROT_WRITE and PROT_EXEC.
   bool allows(uint64_t address, uint64_t size, uint32_t access) const;
+  // An address in the absent page for which `allows` last said no, if that was why.
+  std::optional<uint64_t> take_absent() { return std::exchange(met_absent_, std::nullopt); }
   // These make bytes that allow it ready for the guest or the runner, as a fault on them would. They stay
   // ready until the next cut or `between_steps`.
   std::string_view readable(uint64_t address, size_t size);
@@ -79,6 +81,7 @@ class Memory {
   Pager pager_;
   OpenPages open_;
   BurstTracker burst_;
+  mutable std::optional<uint64_t> met_absent_;
   size_t counted_ = 0;
   size_t whole_pages_ = 0;  // In the last cut, apart from hot ones.
 

@@ -148,8 +148,10 @@ int64_t MemoryCalls::mmap(uint64_t address, uint64_t size, uint64_t protection, 
       in_address_space(address, size) ? PageRun{page_of(address), page_of(address) + count} : PageRun{};
   // Memory that is asked for outright is set aside at once, so that the guest learns when there is no more.
   // A program with no heap has no libc. Go is one, and maps tables of which it will use a page or two.
-  const bool reservation = (kind & kAnyAccess) == 0 || (flags & (MAP_NORESERVE | MAP_STACK)) != 0 ||
-                           guest_.state.heap_end == guest_.state.heap_start;
+  // A kernel that has the heaps says so by the flag.
+  const bool reservation =
+      (kind & kAnyAccess) == 0 || (flags & (MAP_NORESERVE | MAP_STACK)) != 0 ||
+      (guest_.state.has_processes == 0 && guest_.state.heap_end == guest_.state.heap_start);
   std::optional<PageRun> run;
   if (fixed) {
     if (!may_replace(asked)) return -ENOMEM;

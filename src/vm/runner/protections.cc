@@ -18,7 +18,7 @@ void Protections::apply(PageRun run, uint32_t mask) const {
   if (!is_unlocked(run)) {
     space_.for_each(run, [mask](Region region) {
       // Only some processors can forbid reading a page that may be run, and all hosts must agree.
-      const uint32_t access = region.kind & kAnyAccess;
+      const uint32_t access = (region.kind & kAbsent) != 0 ? PROT_NONE : region.kind & kAnyAccess;
       set_protection(region.pages, (access == PROT_NONE ? PROT_NONE : access | PROT_READ) & mask);
     });
   }

@@ -34,13 +34,14 @@ std::optional<T> SystemCalls::get(uint64_t address) {
   return value;
 }
 
-bool SystemCalls::needs_no_kernel(const SystemCall& call) {
+bool SystemCalls::needs_no_kernel(const SystemCall& call) const {
   switch (call.number) {
     case SYS_clock_gettime:
       return call.arguments[0] == CLOCK_REALTIME || call.arguments[0] == CLOCK_MONOTONIC;
-    case SYS_arch_prctl:
     case SYS_brk:
     case SYS_getpid:
+      return guest_.state.has_processes == 0;
+    case SYS_arch_prctl:
     case SYS_getrandom:
     case SYS_gettimeofday:
     case SYS_time:

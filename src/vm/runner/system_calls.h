@@ -14,7 +14,7 @@ class SystemCalls {
   SystemCalls(Guest& guest, Scheduler& scheduler) : guest_(guest), scheduler_(scheduler) {}
 
   // Whether the call means the same with a kernel as without, so that it need not go through the kernel.
-  static bool needs_no_kernel(const SystemCall& call);
+  bool needs_no_kernel(const SystemCall& call) const;
   // Nothing if it is not a basic call.
   std::optional<int64_t> serve(const SystemCall& call);
   int64_t refuse(const SystemCall& call) { return refusals_.refuse(call); }
