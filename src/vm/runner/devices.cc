@@ -107,6 +107,8 @@ int64_t transfer(Guest& guest, Scheduler& scheduler, bool write, uint64_t first,
     const uint64_t address = buffer + address_of(done);
     if (write) {
       guest.disk.write(blocks, guest.memory.readable(address, blocks.bytes()).data());
+    } else if (guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0) {
+      guest.disk.read_cached(blocks, guest.memory.writable(address, blocks.bytes()));
     } else {
       guest.disk.read(blocks, guest.memory.writable(address, blocks.bytes()));
     }

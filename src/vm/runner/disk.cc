@@ -19,6 +19,25 @@ void Disk::read(PageRun blocks, char* out) const {
   }
 }
 
+// A file is mostly read from start to end, and its blocks mostly lie in a row.
+void Disk::fetch(uint32_t block) {
+  PageRun run{block, block + 1};
+  if (cache_.find(block - 1) != nullptr) {
+    while (run.count() < Image::kMaxRead && run.end < blocks_ && !overlay_.contains(run.end)) ++run.end;
+  }
+  const Image::Answer answer = image_.ask(run);
+  for (uint32_t i = 0; i < run.count(); ++i) answer.copy(i, cache_.add(block + i));
+}
+
+void Disk::read_cached(PageRun blocks, char* out) {
+  for (uint32_t number = blocks.first; number < blocks.end; ++number, out += kPageSize) {
+    const auto written = overlay_.find(number);
+    if (written == overlay_.end() && cache_.find(number) == nullptr) fetch(number);
+    std::memcpy(out, written != overlay_.end() ? written->second.content.data() : cache_.find(number),
+                kPageSize);
+  }
+}
+
 void Disk::write(PageRun blocks, const char* content) {
   for (uint32_t number = blocks.first; number < blocks.end; ++number, content += kPageSize) {
     Block& block = overlay_[number];
@@ -28,6 +47,7 @@ void Disk::write(PageRun blocks, const char* content) {
       dirty_.push_back(number);
     }
     std::memcpy(block.content.data(), content, kPageSize);
+    if (char* cached = cache_.find(number)) std::memcpy(cached, content, kPageSize);
   }
   if (trial_ && address_of(overlay_.size()) > kMaxTrialWrites) {
     give_up(Errc::io, "a program may write at most %zu MiB of its disk before it is up",

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "vm/runner/block_cache.h"
 #include "vm/runner/daemon_link.h"
 #include "vm/runner/image.h"
 #include "vm/runner/packer.h"
@@ -13,14 +14,18 @@ namespace keel::vm {
 
 class Disk {
  public:
-  Disk(const Image& image, bool trial) : image_(image), trial_(trial) {}
+  Disk(const Image& image, uint32_t blocks, bool trial) : image_(image), blocks_(blocks), trial_(trial) {}
 
   void read(PageRun blocks, char* out) const;
+  // The same for the kernel. A program that uses the disk itself has a cache that suits it.
+  void read_cached(PageRun blocks, char* out);
   void write(PageRun blocks, const char* content);
   bool discard(uint32_t block);  // False on trial.
 
   size_t dirty_blocks() const { return dirty_.size(); }
   size_t unapplied_blocks() const { return overlay_.size(); }
+  size_t cached_blocks() const { return cache_.size(); }
+  void drop_cache() { cache_ = {}; }
   // The guest must wait for the replica to apply more.
   bool full() const {
     return !trial_ && (overlay_.size() >= kMaxUnapplied || sent_.size() >= 16 * kMaxUnapplied);
@@ -49,11 +54,15 @@ class Disk {
     uint32_t block;
   };
 
+  void fetch(uint32_t block);
+
   const Image& image_;
+  const uint32_t blocks_;
   const bool trial_;  // No write ever reaches the image.
   std::unordered_map<uint32_t, Block> overlay_;
   std::vector<uint32_t> dirty_;
   std::deque<Sent> sent_;
+  BlockCache cache_;  // Each write keeps it up to date.
 };
 
 }  // namespace keel::vm

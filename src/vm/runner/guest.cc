@@ -24,7 +24,7 @@ Guest::Guest(const Setup& setup)
     : space_(state_page_.state.page_table, setup.sizes.memory_pages),
       sizes(setup.sizes),
       memory(memory_image_, space_, setup.tracker),
-      disk(disk_image_, setup.trial) {}
+      disk(disk_image_, setup.sizes.disk_pages, setup.trial) {}
 
 void Guest::resume() {
   for (uint32_t seen = link.updates(); link.lease() == Time{} && !link.finishing(); seen = link.updates())
@@ -116,11 +116,13 @@ void Guest::crash(int signal, uint64_t address) {
 }
 
 bool Guest::uses_much_memory() const {
-  return memory.twins() > kFewPages || disk.unapplied_blocks() > kFewPages || link.ring_grown();
+  return memory.twins() > kFewPages || disk.unapplied_blocks() > kFewPages ||
+         disk.cached_blocks() > kFewPages || link.ring_grown();
 }
 
 void Guest::trim() {
   if (memory.twins() > kFewPages) memory.drop_twins();
+  if (disk.cached_blocks() > kFewPages) disk.drop_cache();
   link.trim_ring();
   malloc_trim(0);
 }

@@ -15,13 +15,15 @@ void Image::read(PageRun run, char* out) const {
   for (uint32_t first = run.first; first < run.end; first += kMaxRead) {
     const PageRun piece = run.within({first, first + kMaxRead});
     const Answer answer = ask(piece);
-    for (uint32_t i = 0; i < piece.count(); ++i, out += kPageSize) {
-      if ((answer.with_data >> i & 1) != 0) {
-        std::memcpy(out, answer.pages + address_of(i), kPageSize);
-      } else {
-        std::memset(out, 0, kPageSize);
-      }
-    }
+    for (uint32_t i = 0; i < piece.count(); ++i, out += kPageSize) answer.copy(i, out);
+  }
+}
+
+void Image::Answer::copy(uint32_t index, char* out) const {
+  if ((with_data >> index & 1) != 0) {
+    std::memcpy(out, pages + address_of(index), kPageSize);
+  } else {
+    std::memset(out, 0, kPageSize);
   }
 }
 

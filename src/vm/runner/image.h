@@ -20,6 +20,8 @@ class Image {
     uint32_t with_data;    // A bit for each page that is not all zeros. Only those are in `pages`.
     uint32_t zeros_until;  // From the end of the run up to this page, all are zeros.
     const char* pages;
+
+    void copy(uint32_t index, char* out) const;
   };
   Answer ask(PageRun run) const;  // For at most kMaxRead pages.
 

@@ -25,7 +25,7 @@ void Mirrors::copy(uint32_t place, const char* content, Disk& disk) const {
   const size_t size = std::min<uint64_t>(mirror.bytes - address_of(skipped), kPageSize);
   const PageRun block{mirror.block + skipped, mirror.block + skipped + 1};
   std::array<char, kPageSize> stored;
-  disk.read(block, stored.data());
+  disk.read_cached(block, stored.data());
   if (std::memcmp(stored.data(), content, size) == 0) return;
   std::memcpy(stored.data(), content, size);
   disk.write(block, stored.data());
