@@ -7,7 +7,7 @@ add_executable(keel-runner
   runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/owed.cc
   runner/pager.cc runner/patch_check.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S
-  runner/system.cc runner/system_calls.cc runner/termination.cc runner/userfault_mapping.cc
+  runner/system.cc runner/system_calls.cc runner/termination.cc runner/twin_patch.cc runner/userfault_mapping.cc
   address_space.cc executable.cc ring.cc tracker.cc ../base/changes.cc)
 target_include_directories(keel-runner PRIVATE
   ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_BINARY_DIR})
@@ -38,6 +38,7 @@ add_dependencies(keel_vm_testing guest_caller guest_compute guest_compute-pie gu
 keel_test(vm_test
   SOURCES address_space_test.cc devices_test.cc loader_test.cc native_test.cc pacing_test.cc resume_test.cc
           sandbox_test.cc starting_test.cc runner/cpu_state.cc runner/cpu_state_test.cc
+          runner/twin_patch.cc runner/twin_patch_test.cc
   DEPS keel_vm_testing)
 file(GLOB_RECURSE kernel_tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/guest/kernel/*_test.cc)
 keel_test(kernel_test SOURCES ${kernel_tests} ${PROJECT_SOURCE_DIR}/guest/kernel/services/http/number_set.cc

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "vm/runner/twin_patch.h"
+
 namespace keel::vm {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr size_t kThrashing = 16;
 // cost of a cut and save nothing. They are then kept up only now and again, to see if that still holds.
 constexpr ptrdiff_t kChurning = 256;
 constexpr uint64_t kCutsPerFreshTwin = 8;
+// To look for a shorter form costs as much as to send this many bytes.
+constexpr size_t kSmallPatch = 512;
 
 }  // namespace
 
@@ -58,21 +62,30 @@ void OpenPages::reopen(PageRun places) {
   }
 }
 
+char* OpenPages::write_patch(char* out, Page& page, const char* content, Packer& packer) {
+  page.changed = page.sent_whole = true;
+  if (!page.twin_stale) {
+    const Page& next = *std::min(&page + 1, &pages_.back());
+    const Differences differences(page.twin->data(), content, next.twin->data(), at(address_of(next.place)));
+    const size_t bytes = differences.bytes();
+    char* end = bytes > kSmallPatch ? write_sparse_patch(out, page.number, content, bytes - kSmallPatch / 2)
+                                    : nullptr;
+    if (end == nullptr) end = differences.write_patch(out, page.number);
+    page.changed = bytes > 0;
+    page.sent_whole = end == nullptr;
+    if (end != nullptr) return end;
+  } else if (char* end = write_sparse_patch(out, page.number, content, kPageSize - kSmallPatch)) {
+    return end;
+  }
+  return packer.write(out, Space::memory, page.number, content);
+}
+
 size_t OpenPages::send_changes(DaemonLink& link, Packer& packer, const ContentAt& content_at) {
   size_t whole = 0;
   for (Page& page : pages_) {
-    link.send_patch([&](char* out) {
-      const char* content = content_at(page.place);
-      char* end = page.twin_stale
-                      ? nullptr
-                      : write_diff_patch(out, Space::memory, page.number, page.twin->data(), content);
-      page.sent_whole = end == nullptr;
-      page.changed = end != out;
-      if (end != nullptr) return end;
-      // Only direct pages can be scanned instead, and a page that was replaced took no fault.
-      whole += page.hot || page.twin_stale || page.place != page.number ? 0 : 1;
-      return packer.write(out, Space::memory, page.number, content);
-    });
+    link.send_patch([&](char* out) { return write_patch(out, page, content_at(page.place), packer); });
+    // Only direct pages can be scanned instead, and a page that was replaced took no fault.
+    whole += !page.sent_whole || page.hot || page.twin_stale || page.place != page.number ? 0 : 1;
   }
   return whole;
 }
@@ -110,8 +123,8 @@ void OpenPages::close_cold(Time now, bool had_output) {
     }
     const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
     page.hot = page.hot && !idle && kept++ < kMaxEpochPages;
-    page.twin_stale = churning && page.sent_whole;
-    if (page.hot && page.changed && !page.twin_stale) {
+    const bool was_stale = std::exchange(page.twin_stale, churning && page.sent_whole);
+    if (page.hot && was_stale && !page.twin_stale) {
       std::memcpy(page.twin->data(), at(address_of(page.place)), kPageSize);
     }
   }

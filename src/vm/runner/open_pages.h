@@ -65,6 +65,7 @@ class OpenPages {
 
   static uint64_t bit_of(uint32_t page) { return uint64_t{1} << page % 64; }
   void add(uint32_t page, uint32_t place, bool with_twin);
+  char* write_patch(char* out, Page& page, const char* content, Packer& packer);
   template <class Predicate>
   void close_if(Predicate should_close);
 
