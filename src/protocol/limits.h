@@ -19,6 +19,8 @@ inline constexpr size_t kLabels = 16;
 
 inline constexpr size_t kRequest = 64 * KiB;
 inline constexpr size_t kReply = 16 * KiB;
+inline constexpr size_t kGatewayBody = 1 * MiB;                   // Of a request, and of a response.
+inline constexpr size_t kWholeMessage = kGatewayBody + 64 * KiB;  // Either of those, with its head.
 inline constexpr size_t kOpenRequests = 2048;  // Admitted to a VM's inbox and not yet answered.
 inline constexpr size_t kQueuedRequestBytes = 8 * MiB;
 inline constexpr size_t kRememberedReplies = 8192;  // For each certificate's holder, as are the bytes.

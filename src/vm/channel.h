@@ -124,7 +124,8 @@ struct Inherited {
 struct Channel {
   Control control;
   PageDesk desk;
-  alignas(kPageSize) std::array<char, 256 * KiB> inputs;
+  // The largest input fits an empty ring wherever the last one ended.
+  alignas(kPageSize) std::array<char, 2 * (limits::kWholeMessage + kPageSize)> inputs;
   std::array<char, 4 * MiB> outputs;
   Inherited inherited;
 };

@@ -106,7 +106,7 @@ Result<> EpochReader::take_swap(std::string_view body) {
 Result<> EpochReader::take_reply(std::string_view body) {
   const auto header = take_header<ReplyFrame>(body);
   reply_bytes_ += body.size();
-  if (!header || body.size() > KEEL_MAX_LARGE_REPLY || reply_bytes_ > kMaxEpochBytes ||
+  if (!header || body.size() > limits::kWholeMessage || reply_bytes_ > kMaxEpochBytes ||
       epoch_.replies.size() >= kMaxEpochReplies) {
     return bad("an invalid reply");
   }

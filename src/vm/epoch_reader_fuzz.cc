@@ -19,7 +19,7 @@ void check(const Epoch& epoch) {
     KEEL_ASSERT(!key.empty() && key.size() <= limits::kKey);
     KEEL_ASSERT(expected.value_or("").size() <= limits::kValue && value.size() <= limits::kValue);
   }
-  for (const GuestReply& reply : epoch.replies) KEEL_ASSERT(reply.body.size() <= KEEL_MAX_LARGE_REPLY);
+  for (const GuestReply& reply : epoch.replies) KEEL_ASSERT(reply.body.size() <= limits::kWholeMessage);
   KEEL_ASSERT(epoch.console.size() <= limits::kConsole && (epoch.last || !epoch.exit));
 }
 

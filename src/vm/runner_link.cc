@@ -82,11 +82,11 @@ bool RunnerLink::write_input(const GuestInput& input) {
     event.ticket = outcome.too_large();
     if (outcome.found) data = outcome.too_large() ? std::string_view(KEEL_TOO_LARGE_TEXT) : *outcome.found;
   }
-  data = data.substr(0, KEEL_MAX_REQUEST);
+  data = data.substr(0, event.type == KEEL_REQUEST ? limits::kWholeMessage : KEEL_MAX_REQUEST);
   event.size = data.size();
 
   const size_t size = kEventHeaderSize + data.size() + 1;
-  inputs_.rewind();
+  if (data.size() <= KEEL_MAX_REQUEST) inputs_.rewind();  // It leaves room for no more than that.
   const std::span<char> room = inputs_.room(size + owner.size());
   if (room.empty()) return false;
   std::memcpy(room.data(), &event, kEventHeaderSize);

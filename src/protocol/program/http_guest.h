@@ -70,6 +70,16 @@ inline bool is_by_keel(std::string_view reply) {
   return reply.substr(0, reply.find("\r\n\r\n")).find("\r\nKeel-Error:") != std::string_view::npos;
 }
 
+// Whether the kernel says that it gave the program nothing of the request.
+inline bool says_not_run(std::string_view reply) {
+  return reply.starts_with("HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n");
+}
+
+// A body that begins like this goes on with the very text that the program is to read. The kernels of 0.4.0
+// and before find an empty method there, and so refuse it.
+inline constexpr std::string_view kWholeMark{"\0keel-http\x9d\x3b\xe1\x57\n\n", 16};
+static_assert(kWholeMark.starts_with(kMark));
+
 inline std::optional<Request> unwrap(std::string_view body) {
   Request request{.body = body};
   if (!body.starts_with(kMark)) return request;

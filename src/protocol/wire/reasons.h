@@ -23,6 +23,11 @@ inline constexpr Reason kKeysFull{"keys_full"};
 // Forced recovery.
 inline constexpr Reason kOtherPlan{"other_plan"};  // The accepted plan does not cover the present loss.
 
+// The gateway.
+inline constexpr Reason kNoReplyInTime{"no_reply_in_time"};  // The VM has neither answered nor refused.
+inline constexpr Reason kHostnameTaken{"hostname_taken"};    // Another VM is exposed under it.
+inline constexpr Reason kKeysStillLive{"keys_still_live"};   // Those of the hostname's last VM.
+
 // Upgrades.
 inline constexpr Reason kOlderHost{"older_host"};  // It needs a host's upgrade, or a higher level.
 

@@ -10,7 +10,16 @@ namespace {
 struct Wanted {
   bool outcomes_only = false;
   std::optional<uint64_t> owner;  // Where that goes.
+  std::optional<uint64_t> room;   // For an event of any size.
 };
+
+// Only the gateway's requests are so large. A kernel that cannot take them refuses them by their start.
+std::string cut_off(std::string_view event) {
+  constexpr uint32_t kSize = KEEL_MAX_REQUEST;
+  std::string start = std::string(event.substr(0, kEventHeaderSize + kSize)) + '\0';
+  std::memcpy(&start[offsetof(keel_event, size)], &kSize, sizeof kSize);
+  return start;
+}
 
 std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t address, int64_t deadline,
                                   const Wanted& wanted) {
@@ -38,6 +47,14 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     return KEEL_NOTHING;
   }
 
+  if (wanted.room && input->event.size() > sizeof(keel_event)) {
+    if (input->event.size() > *wanted.room) return input->event.size();
+    if (!guest.memory.allows(address, input->event.size(), PROT_WRITE)) return -EFAULT;
+  }
+  std::string shortened;
+  if (!wanted.room && input->event.size() > kEventHeaderSize + KEEL_MAX_REQUEST + 1)
+    input->event = shortened = cut_off(input->event);
+
   keel_event event;  // Only its header is used.
   std::memcpy(&event, input->event.data(), kEventHeaderSize);
   if (event.type == KEEL_OUTCOME) {
@@ -57,7 +74,11 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
 }
 
 int64_t reply(Guest& guest, uint64_t ticket, uint64_t body, uint64_t size) {
-  if (size > guest.link.largest_reply()) return -EMSGSIZE;
+  // The kernel's may have a head besides the largest body.
+  const bool by_kernel = guest.state.kernel.heap_start != 0 && guest.state.kernel.turn == 0;
+  const size_t largest = guest.link.largest_reply();
+  if (size > (by_kernel && largest == KEEL_MAX_LARGE_REPLY ? limits::kWholeMessage : largest))
+    return -EMSGSIZE;
   if (!guest.memory.allows(body, size, PROT_READ)) return -EFAULT;
   guest.link.send_reply(ticket, guest.memory.readable(body, size));
   return 0;
@@ -130,6 +151,8 @@ std::optional<int64_t> serve_call(Guest& guest, Scheduler& scheduler) {
       return next_event(guest, scheduler, a, static_cast<int64_t>(b), {.outcomes_only = true});
     case KEEL_CALL_WAIT_WITH_OWNER:
       return next_event(guest, scheduler, a, static_cast<int64_t>(b), {.owner = c});
+    case kTakeAnyEventCall:
+      return next_event(guest, scheduler, a, 0, {.owner = c, .room = b});
     case KEEL_CALL_REPLY:
       return reply(guest, a, b, c);
     case KEEL_CALL_SWAP:

@@ -12,6 +12,7 @@
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/threads.h"
+#include "protocol/limits.h"
 
 namespace keel::kernel {
 namespace {
@@ -25,9 +26,11 @@ constexpr int64_t kWaitForMemory = 5 * kSecond;
 struct Request {
   uint64_t ticket = 0;
   std::string text;
+  size_t reply_limit = KEEL_MAX_LARGE_REPLY;
 };
 struct Running {
   uint64_t ticket = 0;
+  size_t reply_limit = 0;
   std::optional<HttpConnection> connection;
   std::optional<int64_t> short_since;  // Of memory for its response.
 };
@@ -39,7 +42,8 @@ struct Offer {
 uint16_t port = 0;
 bool started = false;  // It takes inputs.
 bool serving = false;
-keel_event event;
+keel_event small_event;
+std::vector<uint64_t> large_event;  // Empty unless it stands in for that.
 keel_owner owner;
 bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
@@ -56,23 +60,42 @@ void reply(uint64_t ticket, std::string_view text) {
   keel_reply(ticket, error.data(), error.size());
 }
 
+keel_event& latest_event() {
+  return large_event.empty() ? small_event : *reinterpret_cast<keel_event*>(large_event.data());
+}
+
+bool fetch_event() {
+  while (true) {
+    const size_t room = std::max(sizeof small_event, large_event.size() * sizeof(uint64_t));
+    const int64_t result =
+        vm::call_gate(vm::kTakeAnyEventCall, as_word(&latest_event()), room, as_word(&owner));
+    if (result == -ENOSYS) return keel_wait_with_owner(&latest_event(), 0, &owner) > 0;
+    if (std::cmp_less_equal(result, room)) return result > 0;
+    large_event.resize(result / sizeof(uint64_t) + 1);
+  }
+}
+
 // Deals with one event, if there is one. An event for which there is no memory is kept for
 // the next call.
 bool take_event(bool outcomes_only) {
   if (!has_event) {
     owner.name[0] = '\0';
-    has_event =
-        (outcomes_only ? keel_wait_for_outcome(&event, 0) : keel_wait_with_owner(&event, 0, &owner)) > 0;
+    has_event = outcomes_only ? keel_wait_for_outcome(&latest_event(), 0) > 0 : fetch_event();
   }
   if (!has_event) return false;
+  const keel_event& event = latest_event();
+  const std::string_view body(reinterpret_cast<const char*>(&event) + offsetof(keel_event, data), event.size);
   if (event.type != KEEL_REQUEST) {
     on_outcome(event);
-  } else if (const auto request = http_guest::unwrap({event.data, event.size})) {
+  } else if (body.starts_with(http_guest::kWholeMark)) {
+    taken = {event.ticket, std::string(body.substr(http_guest::kWholeMark.size())), limits::kWholeMessage};
+  } else if (const auto request = http_guest::unwrap(body)) {
     taken = {event.ticket, request_text(*request, port, event.client, event.number, owner.name)};
   } else {
     reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
   }
   has_event = false;
+  large_event = decltype(large_event)();
   return true;
 }
 
@@ -82,7 +105,7 @@ void advance(std::list<Running>::iterator request) {
     connection.send();
     const Progress progress = connection.receive();
     if (progress == Progress::waiting) return request->short_since.reset();
-    reply(request->ticket, reply_for(progress, connection.reader));
+    reply(request->ticket, reply_for(progress, connection.reader, request->reply_limit));
   } catch (const std::bad_alloc&) {
     if (!request->short_since) request->short_since = now();
     if (now() - *request->short_since < kWaitForMemory) throw;
@@ -104,6 +127,7 @@ bool on_accept() try {
   std::list<Running> fresh(1);
   const auto added = fresh.begin();
   added->ticket = request.ticket;
+  added->reply_limit = request.reply_limit;
   added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.starts_with("HEAD "),
                             [added] { advance(added); });
   added->connection->queue(request.text);
@@ -157,7 +181,8 @@ void send_last_replies(bool clean) {
         connection.reader.end();
         progress = connection.reader.read();
       }
-      if (progress == Progress::complete) reply(request.ticket, reply_for(progress, connection.reader));
+      if (progress == Progress::complete)
+        reply(request.ticket, reply_for(progress, connection.reader, request.reply_limit));
     } catch (const std::bad_alloc&) {
       reply(request.ticket, no_memory_reply);
     }

@@ -1,6 +1,5 @@
 #include "kernel/services/http/messages.h"
 
-#include <keel/guest.h>
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -64,7 +63,7 @@ std::string error_reply(http::status status, std::string_view error, std::string
   return response_text(status, std::string(why) + '\n', header(kErrorHeader, error));
 }
 
-std::string reply_for(Progress progress, const HttpReader<false>& reader) {
+std::string reply_for(Progress progress, const HttpReader<false>& reader, size_t limit) {
   if (progress == Progress::broken) {
     return error_reply(http::status::bad_gateway, "no-response",
                        "the program gave no whole response; the request may have run");
@@ -75,7 +74,7 @@ std::string reply_for(Progress progress, const HttpReader<false>& reader) {
     for (const HttpField& field : response.fields) text += reply_field(field, response.bodiless);
     if (!response.bodiless) text += header("Content-Length", std::to_string(response.body.size()));
     text += "\r\n";
-    if (text.size() + response.body.size() <= KEEL_MAX_LARGE_REPLY) return std::move(text) + response.body;
+    if (text.size() + response.body.size() <= limit) return std::move(text) + response.body;
   }
   return error_reply(http::status::bad_gateway, "too-large",
                      "the request ran, but its response is over the limit of 1 MiB");

@@ -16,8 +16,8 @@ std::string request_text(const http_guest::Request& request, uint16_t port, std:
 std::string response_text(http::status status, std::string_view body, std::string_view headers = "");
 // The reply for a request that has no response from the program.
 std::string error_reply(http::status status, std::string_view error, std::string_view why);
-// The reply for a reader that is no longer waiting. It fits KEEL_MAX_LARGE_REPLY.
-std::string reply_for(Progress progress, const HttpReader<false>& reader);
+// The reply for a reader that is no longer waiting. It fits the limit.
+std::string reply_for(Progress progress, const HttpReader<false>& reader, size_t limit);
 
 struct SwapForm {
   uint64_t number = 0;  // The program's name for the swap.

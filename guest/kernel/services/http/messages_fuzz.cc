@@ -39,7 +39,7 @@ void check_request(std::string_view body) {
 void check_response(std::string_view text, size_t piece) {
   HttpReader<false> reader(KEEL_MAX_LARGE_REPLY);
   const Progress progress = read_all(reader, text, piece);
-  const std::string reply = reply_for(progress, reader);
+  const std::string reply = reply_for(progress, reader, KEEL_MAX_LARGE_REPLY);
   KEEL_ASSERT(reply.size() <= KEEL_MAX_LARGE_REPLY);
   HttpReader<false> client(KEEL_MAX_LARGE_REPLY);
   KEEL_ASSERT(read_all(client, reply, SIZE_MAX) == Progress::complete);
