@@ -1,0 +1,114 @@
+"""Runs examples/clearing/bank.py on a PostgreSQL of its own. Start it after the cluster, in its network."""
+
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any
+
+import psycopg2  # type: ignore[import]
+
+from harness.cluster import wait_for
+
+EXAMPLE = Path(__file__).parents[2] / "examples/clearing"
+
+
+def make_certificate(name: str, certificate: Path, key: Path) -> None:
+    """One that signs itself, for a name such as DNS:localhost."""
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                    "-nodes", "-subj", f"/CN={name}", "-addext", f"subjectAltName={name}", "-days", "365",
+                    "-keyout", key, "-out", certificate], check=True, capture_output=True)
+
+
+@contextmanager
+def postgres(folder: Path) -> Iterator[str]:
+    """Gives the connection string. The server has only a socket in a private folder."""
+    programs = max(Path("/usr/lib/postgresql").glob("*/bin"), key=lambda path: int(path.parent.name))
+    # In a private network everybody is root, and PostgreSQL wants an ordinary user with no capabilities.
+    as_user = ["unshare", "--map-user=65534", "--map-group=65534"] if os.geteuid() == 0 else []
+    as_user += ["setpriv", "--pdeathsig", "QUIT"]
+    subprocess.run([*as_user, programs / "initdb", "--no-sync", "--auth=trust", "--username=bank",
+                    "--encoding=UTF8", "--locale=C", folder], check=True, stdout=subprocess.DEVNULL)
+    # A socket's path has room for about 100 bytes, which `folder` may have used up.
+    with tempfile.TemporaryDirectory(prefix="pg") as sockets, open(folder / "output.log", "w") as log:
+        with subprocess.Popen([*as_user, programs / "postgres", "-D", folder, "-k", sockets, "-h", "",
+                               "-c", "shared_buffers=32MB", "-c", "dynamic_shared_memory_type=mmap"],
+                              stderr=log, start_new_session=True) as server:
+            try:
+                ready = [str(programs / "pg_isready"), "-q", "-h", sockets, "-U", "bank", "-d", "postgres"]
+                wait_for(lambda: server.poll() or subprocess.run(ready).returncode == 0, "PostgreSQL", 120)
+                assert server.poll() is None, Path(log.name).read_text()
+                yield f"host={sockets} user=bank dbname=postgres"
+            finally:
+                server.send_signal(signal.SIGQUIT)
+
+
+class HttpsBank:
+    @classmethod
+    @contextmanager
+    def start(cls, folder: Path, keys: bool = True, address: str = "127.0.0.1") -> Iterator["HttpsBank"]:
+        folder.mkdir()
+        with tempfile.TemporaryDirectory(dir=folder) as data, postgres(Path(data)) as database:
+            bank = cls(folder, database, keys, address)
+            bank.serve()
+            try:
+                yield bank
+            finally:
+                bank.kill()
+
+    def __init__(self, folder: Path, database: str, keys: bool, address: str) -> None:
+        self.folder, self.database, self.keys, self.address = folder, database, keys, address
+        self.port = 0
+        self.token = secrets.token_hex()
+        self.ca = folder / "certificate.pem"
+        (folder / "token").write_text(self.token)
+        (folder / "authorization").write_text(f"Bearer {self.token}\n")
+        make_certificate(f"IP:{address}", self.ca, folder / "key.pem")
+
+    def serve(self) -> None:
+        """After `kill`, it has the same port and data."""
+        self.process = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", sys.executable, EXAMPLE / "bank.py", "--address", self.address,
+             "--port", str(self.port), "--database", self.database, "--certificate", self.ca,
+             "--key", "key.pem", "--token-file", "token", *([] if self.keys else ["--no-keys"])],
+            cwd=self.folder, stdout=subprocess.PIPE, start_new_session=True)
+        assert self.process.stdout
+        with self.process.stdout as output:
+            self.port = int(output.readline())
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    @property
+    def url(self) -> str:
+        return f"https://{self.address}:{self.port}/v1"
+
+    def outlet(self, name: str) -> str:
+        """The table for a keeld.toml."""
+        keys = 'idempotency_header = "Idempotency-Key"\nkey_lifetime_s = 86400\n' if self.keys else ""
+        return (f'\n[outlets.{name}]\nkind = "http"\nurl = "{self.url}"\nca = "{self.ca}"\n{keys}'
+                f'headers = {{ Authorization = {{ file = "{self.folder}/authorization" }} }}\n')
+
+    def sql(self, statement: str, *values: object) -> list[Any]:
+        with closing(psycopg2.connect(self.database)) as connection, connection, connection.cursor() as rows:
+            rows.execute(statement, values)
+            return list(rows) if rows.description else []
+
+    def set(self, delay_ms: int = 0, refusal: int | None = None) -> None:
+        """The delay comes after a payment is made. A refusal is a status that every request then gets."""
+        self.sql("update settings set delay_ms = %s, refusal = %s", delay_ms, refusal)
+
+    def paid(self) -> dict[str, int]:
+        """How often each reference was paid."""
+        return dict(self.sql("select reference, count(*) from payments group by reference"))
+
+    def arrivals(self) -> list[tuple[str | None, bytes]]:
+        """The key and the body of every POST, in order."""
+        rows = self.sql("select key, body from arrivals where method = 'POST' order by id")
+        return [(key, bytes(body)) for key, body in rows]
