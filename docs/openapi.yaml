@@ -215,6 +215,7 @@ paths:
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
+        - {name: prefer_site, in: query, schema: {$ref: "#/components/schemas/Name"}}
         - {name: request, in: query, description: Tells a repeat from a second create, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: &created
@@ -538,6 +539,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Recorded"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/prefer-site:
+    parameters: *vm
+    post:
+      operationId: preferSite
+      summary: Set the site for a VM's primary
+      parameters: [{name: site, in: query, required: true, description: Empty for none, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Recorded"}
+        "400": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/grow:
     parameters: *vm
     post:
@@ -740,12 +751,26 @@ paths:
                   waiting: {$ref: "#/components/schemas/Names"}
                   no_quorum: {$ref: "#/components/schemas/Names"}
                   replicas: {type: integer}
+                  site: {$ref: "#/components/schemas/Name"}
+                  sites_left: {$ref: "#/components/schemas/Names"}
+        "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: declareLoss
       summary: Declares that these hosts will never return
       parameters: [*also, {name: as_of, in: query, required: true, schema: {type: integer}}]
+      responses: *loss
+  /v1/sites/{site}/lost:
+    parameters: [{name: site, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}]
+    get:
+      operationId: planSiteLoss
+      summary: What follows if this site is declared lost
+      responses: *loss
+    post:
+      operationId: declareSiteLoss
+      summary: Declares that this site and its hosts will not return
+      parameters: [{name: as_of, in: query, required: true, schema: {type: integer}}]
       responses: *loss
   /v1/vms/{vm}/discard:
     parameters:
@@ -1077,6 +1102,7 @@ components:
         old_kernel: {type: [boolean, "null"]}
         stream_checked: {type: boolean}
         labels: {type: object, additionalProperties: {$ref: "#/components/schemas/Name"}}
+        prefer_site: {type: [string, "null"]}
         usage:
           type: [object, "null"]
           properties:
@@ -1110,6 +1136,7 @@ components:
             type: object
             properties:
               host: {type: string}
+              site: {type: [string, "null"]}
               rack: {type: string}
               member: {type: boolean}
               state: {enum: [current, behind, copying, unreachable, unknown]}
@@ -1131,6 +1158,7 @@ components:
       required: [name, rack, mode]
       properties:
         name: {$ref: "#/components/schemas/Name"}
+        site: {type: [string, "null"]}
         rack: {$ref: "#/components/schemas/Name"}
         api_address: {type: string}
         peer_address: {type: string}
@@ -1207,6 +1235,24 @@ components:
       properties:
         answered_by: {type: string}
         controller: {type: [string, "null"]}
+        sites:
+          type: object
+          properties:
+            ok: {type: boolean}
+            warnings: {type: array, items: {type: string}}
+            list:
+              type: array
+              items:
+                type: object
+                properties:
+                  name: {$ref: "#/components/schemas/Name"}
+                  lost: {type: boolean}
+                  hosts: {type: integer}
+                  hosts_up: {type: integer}
+                  primaries: {type: [integer, "null"]}
+                  lease_members: {type: [integer, "null"]}
+                  would_pause: {type: [integer, "null"]}
+                  would_stop_lease_store: {type: [boolean, "null"]}
         versions:
           type: object
           properties:

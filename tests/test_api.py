@@ -119,7 +119,7 @@ def test_a_client_may_use_its_inbox_and_the_health_checks_and_nothing_else(telle
     with closing(Api([teller.servers["h1"]["address"]],
                      tls_context(teller.directory / "clients/branch"), 30)) as api:
         for method, pattern in documented_routes():
-            target = pattern.format(vm="teller", client="e", number=1, host="h1", file="f")
+            target = pattern.format(vm="teller", client="e", number=1, host="h1", file="f", site="s1")
             status = api.once(method, target).status
             assert status in (200, 403), pattern
             allowed |= {pattern} if status == 200 else set()
@@ -142,6 +142,7 @@ def root_with(program):
 
 
 OWN_CALLS = {
+    "declareSiteLoss": ("/v1/sites/s1/lost?as_of=1", b""),
     "createVmWithRoot": ("/v1/vms/rooted/root?memory_mib=16&disk_mib=8&program=/app&hosts=h1,h2,h3",
                          root_with(BUILD / "guests/settle")),
     "compareFiles": ("/v1/vms/rooted/files", b""),
@@ -173,7 +174,7 @@ def test_every_route_answers_as_the_openapi_description_says(cluster):
                  ("DELETE", "/v1/hosts/{host}")):
         operations[last] = operations.pop(last)
     for (method, path), operation in operations.items():
-        target = path.format(vm="teller", client="a", number=1, file="f",
+        target = path.format(vm="teller", client="a", number=1, file="f", site="s1",
                              host="h1" if "replicas" in path else "h4")
         if operation["operationId"] == "createVm":
             target = "/v1/vms/new?memory_mib=8&hosts=h1,h2,h3"

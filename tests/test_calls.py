@@ -101,7 +101,7 @@ def test_no_change_is_carried_out_by_a_host_that_wakes_with_it(c, caller_leaves)
         for link, (method, pattern) in zip(links, changes):
             vm = "new" if method == "PUT" else "stopped" if pattern.endswith("/start") else "a"
             host = "h3" if pattern.endswith("/uncordon") else "h2"
-            target = pattern.format(vm=vm, client="done", number=1, host=host)
+            target = pattern.format(vm=vm, client="done", number=1, host=host, site="s1")
             link.request(method, target + LATE_QUERIES.get((method, pattern), ""))
         stack.close() if caller_leaves else time.sleep(1.5)
         c.dev("resume", "h4")

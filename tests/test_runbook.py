@@ -25,7 +25,7 @@ SECTIONS = {text.split("\n")[0]: re.findall(r"```sh\n(.*?)```", text, re.S)
 
 
 class Site:
-    def __init__(self, folder, members):
+    def __init__(self, folder, members, sites=()):
         self.folder = folder
         self.members = [f"lease{n}" for n in range(1, members + 1)]
         self.in_ram = set()  # The files that hosts leave there for their next start.
@@ -36,6 +36,9 @@ class Site:
         servers = [f'[[host]]\nname = "h{n}"\nrack = "r{n}"\naddress = "127.0.8.{n}"\n' for n in range(1, 6)]
         servers += [f'[[lease_member]]\nname = "lease{n}"\nrack = "r{n}"\naddress = "127.0.8.1{n}"\n'
                     for n in range(1, members + 1)]
+        if sites:
+            numbers = [*range(len(HOSTS)), *range(members)]
+            servers = [f'{server}site = "{sites[n % len(sites)]}"\n' for server, n in zip(servers, numbers)]
         (folder / "cluster.toml").write_text(
             f'name = "prod"\nstate_dir = "{folder}/lib"\n{"".join(servers)}[bank]\naddress = "127.0.8.20"\n')
 
@@ -125,10 +128,10 @@ class Site:
 
 
 @contextmanager
-def open_site(folder, members=len(MEMBERS)):
+def open_site(folder, members=len(MEMBERS), sites=()):
     """No server runs yet."""
     with network.fresh_network() if network.permitted() else nullcontext():
-        with closing(Site(folder, members)) as site:
+        with closing(Site(folder, members, sites)) as site:
             yield site
 
 
@@ -485,6 +488,33 @@ def test_a_host_that_will_never_return(site):
     site.follow("A host that will never return", 1)
     assert cluster.send("teller", "count", via=["h4"]) == "settled 1 refused 0"
     assert cluster.keel("status")["hosts"]["total"] == 4
+
+
+def test_a_site_that_is_lost(tmp_path):
+    section = "A site that is lost"
+    with open_site(tmp_path, sites=("north", "south", "west")) as site:
+        site.start()
+        cluster, others = site.cluster, ["h1", "h2", "h4", "h5"]
+        cluster.create_vm("teller", hosts=["h3", "h1", "h2"])
+
+        def await_protection_in(*sites):
+            def protected(vm):
+                return vm["protected"] and {replica["site"] for replica in vm["replicas"]} == set(sites)
+            cluster.wait_for_vm("teller", protected, others)
+
+        with Teller(cluster, "teller", via=others) as teller:
+            site.destroy("h3", "lease3")
+            teller.wait_for_progress()
+            shown = site.follow(section)
+            assert re.search(r"west +down +0/1", shown) and "two replicas in one site" in shown
+            assert not cluster.vm("teller", via=others)["protected"]
+            site.follow(section, 1)
+            await_protection_in("north", "south")
+            site.follow("Replacing a lease store member")
+            site.follow(section, 2)
+            await_protection_in("north", "south", "west")
+            teller.wait_for_progress()
+        assert tally(cluster, teller).exactly_once()
 
 
 def test_discarding_replicas_that_no_record_explains(site):

@@ -13,9 +13,11 @@ using Kind = Target::Kind;
 constexpr double kLargest = 1e6;
 
 // In the order of Target::Kind.
-constexpr std::array<std::string_view, 12> kPlainTargets{
-    "random-host",  "busiest-host", "most-takeovers",    "move-source", "move-destination", "every-host",
-    "lease-leader", "random-rack",  "lease-leader-rack", "every-rack",  "lease-store",      "same"};
+constexpr std::array<std::string_view, 14> kPlainTargets{
+    "random-host",       "busiest-host", "most-takeovers", "move-source",
+    "move-destination",  "every-host",   "lease-leader",   "random-rack",
+    "lease-leader-rack", "every-rack",   "random-site",    "lease-leader-site",
+    "lease-store",       "same"};
 
 std::optional<VmIndex> parse_vm(std::string_view text, const Workload& workload) {
   const size_t slash = text.rfind('/');
@@ -33,6 +35,8 @@ Target read_target(const TomlTable& in, std::string_view key, bool wants_vm, con
   if (const auto* plain = std::ranges::find(kPlainTargets, rest); plain != kPlainTargets.end()) {
     target.kind = static_cast<Kind>(plain - kPlainTargets.begin());
     if (wants_vm && target.kind != Kind::same) in.reject(key, "must be a VM, as CLASS/N");
+    if ((target.kind == Kind::random_site || target.kind == Kind::lease_leader_site) && workload.sites == 0)
+      in.reject(key, "needs cluster.sites");
     return target;
   }
   if (wants_vm) {

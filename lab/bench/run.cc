@@ -227,6 +227,8 @@ Result<History> run(const Site& site, const Workload& workload, const RunOptions
   if (!able) return pass_on(able);
   Fleet fleet = name_fleet(site, workload);
   Result<History> history = catch_failures([&] { return run_fleet(site, workload, options, fleet); });
+  if (const std::string trouble = site.local ? site.local->injector_trouble() : ""; !trouble.empty())
+    progress("warning: " + trouble);
   if (!site.local && !options.keep_vms) delete_vms(site, fleet);
   return history;
 }

@@ -106,6 +106,7 @@ void Script::schedule_with_copy(const FaultPlan& plan) {
   const Target::Kind kind = plan.target.kind;
   const bool certain =
       plan.age == 0 || kind == Target::Kind::random_host || kind == Target::Kind::random_rack ||
+      kind == Target::Kind::random_site ||
       (std::ranges::none_of(stage_.workload.faults,
                             [&](const FaultPlan& other) { return &other != &plan && between(other.at); }) &&
        std::ranges::none_of(stage_.workload.bursts,

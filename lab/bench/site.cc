@@ -34,7 +34,9 @@ Result<size_t> learn_hosts(Site& site) {
     const Result<Address> address = parse_address(host.value("api_address", ""));
     if (!address) continue;
     site.profile.hosts.try_emplace(HostId{host.at("name")}, *address);
-    site.racks[host.at("name")] = host.at("rack");
+    const Json named = host.value("site", Json());
+    const std::string& in = site.sites[host.at("name")] = named.is_null() ? "" : named.get<std::string>();
+    site.racks[host.at("name")] = in + "/" + host.at("rack").get<std::string>();
     if (host.at("up") == true && host.value("trouble", "").empty()) ++ready;
   }
   return ready;
@@ -45,6 +47,8 @@ Result<size_t> learn_hosts(Site& site) {
 Result<Site> Site::start(const Workload& workload, cluster::LocalOptions where) {
   where.hosts = workload.hosts;
   where.racks = workload.racks;
+  where.sites = workload.sites;
+  where.site_delay_ms = workload.site_delay_ms;
   auto local = cluster::LocalCluster::start(where);
   if (!local) return pass_on(local);
   const cluster::Server& bank = *(*local)->find(kBank);

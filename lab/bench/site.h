@@ -16,7 +16,8 @@ struct Site {
   Profile profile;                               // With every host.
   Tls tls;
   std::unique_ptr<bank::Client> bank;
-  std::map<std::string, std::string> racks;  // Of each host.
+  std::map<std::string, std::string> racks;  // Of each host, with its site in front.
+  std::map<std::string, std::string> sites;
   Names lease_members;
 
   static Result<Site> start(const Workload& workload, cluster::LocalOptions where);

@@ -18,6 +18,14 @@ Names highest(const Map& scores) {
   return {std::ranges::max_element(scores, {}, &Map::value_type::second)->first};
 }
 
+Names hosts_beside(const std::string& server, const std::map<std::string, std::string>& places) {
+  Names hosts;
+  for (const auto& [host, place] : places) {
+    if (place == places.at(server)) hosts.push_back(host);
+  }
+  return hosts;
+}
+
 }  // namespace
 
 Names flatten(const std::vector<Names>& groups) {
@@ -61,6 +69,7 @@ Result<std::vector<Names>> Targets::servers(const Target& target) {
 Result<Names> Targets::group(const Target& target) {
   const auto alone = [](std::string name) { return Names{std::move(name)}; };
   const auto whole_rack = [this](const Names& one) { return rack_of(one.front()); };
+  const auto whole_site = [this](const Names& one) { return site_of(one.front()); };
   switch (target.kind) {
     case Kind::primary:
       return vm(target).map([&](VmIndex vm) { return alone(watcher_.placement(vm).primary); });
@@ -84,6 +93,10 @@ Result<Names> Targets::group(const Target& target) {
       return lease_leader().map(alone).map(whole_rack);
     case Kind::random_rack:
       return any_of(site_.hosts(), "host").map(whole_rack);
+    case Kind::lease_leader_site:
+      return lease_leader().map(alone).map(whole_site);
+    case Kind::random_site:
+      return any_of(site_.hosts(), "host").map(whole_site);
     default:
       return any_of(site_.hosts(), "host");
   }
@@ -131,11 +144,13 @@ Names Targets::most_takeovers() const {
 }
 
 Names Targets::rack_of(const std::string& server) const {
-  if (site_.local) return site_.local->rack(site_.local->find(server)->rack);
-  Names hosts = site_.hosts();
-  std::erase_if(hosts,
-                [&](const std::string& host) { return site_.racks.at(host) != site_.racks.at(server); });
-  return hosts;
+  return site_.local ? site_.local->servers_in(site_.local->find(server)->rack)
+                     : hosts_beside(server, site_.racks);
+}
+
+Names Targets::site_of(const std::string& server) const {
+  return site_.local ? site_.local->servers_in(site_.local->find(server)->site)
+                     : hosts_beside(server, site_.sites);
 }
 
 // An election may be under way.

@@ -37,6 +37,7 @@ class Targets {
   Names busiest() const;
   Names most_takeovers() const;
   Names rack_of(const std::string& server) const;
+  Names site_of(const std::string& server) const;
   Result<std::string> lease_leader() const;
 
   const Site& site_;

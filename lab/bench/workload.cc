@@ -183,7 +183,12 @@ Workload read_all(const TomlTable& in, const std::filesystem::path& file) {
                     .duration = in.within<double>("duration_s", 0.001, kLongest),
                     .drain = seconds(in, "drain_s", 30),
                     .hosts = cluster.within<uint32_t>("hosts", 3, 10'000, 3)};
-  workload.racks = cluster.within<uint32_t>("racks", 3, workload.hosts, 3);
+  workload.sites = cluster.within<uint32_t>("sites", 1, workload.hosts, 0);
+  const uint32_t least_racks = std::max<uint32_t>(3, workload.sites);
+  workload.racks = cluster.within<uint32_t>("racks", least_racks, workload.hosts, least_racks);
+  workload.site_delay_ms = cluster.within<double>("site_delay_ms", 0, 10'000, 0);
+  if (workload.site_delay_ms > 0 && workload.sites < 2)
+    cluster.reject("site_delay_ms", "needs two or more sites");
   workload.rate_scale = cluster.within<double>("rate_scale", 0, 1e6, 1);
   read_service(in.table("service"), workload);
   for (const TomlTable& table : in.tables("class")) workload.classes.push_back(read_class(table, workload));

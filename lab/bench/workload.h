@@ -98,6 +98,8 @@ struct Target {
     random_rack,
     lease_leader_rack,
     every_rack,
+    random_site,
+    lease_leader_site,
     lease_store,
     same,
     primary,
@@ -148,6 +150,8 @@ struct Workload {
 
   uint32_t hosts = 0;
   uint32_t racks = 0;
+  uint32_t sites = 0;
+  double site_delay_ms = 0;
   double rate_scale = 1;
 
   double reply_median_ms = 0;

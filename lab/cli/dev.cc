@@ -14,12 +14,13 @@ namespace {
 using cluster::LocalOptions;
 
 std::string show_status(const Json& status) {
-  constexpr std::string_view kRow = "{:<8} {:<5} {:<21} {:<8} {}\n";
+  constexpr std::string_view kRow = "{:<8} {:<6} {:<21} {:<8} {}\n";
   std::string text = fmt::format(kRow, "SERVER", "RACK", "ADDRESS", "STATE", "PID");
   for (const Json& server : status["servers"]) {
     auto field = [&](const char* key) { return server[key].get<std::string>(); };
-    text += fmt::format(kRow, field("name"), field("rack"), field("address"), field("state"),
-                        server["pid"] == 0 ? "-" : server["pid"].dump());
+    text += fmt::format(kRow, field("name"),
+                        is_blank(server.value("site", Json())) ? field("rack") : rack_text(server),
+                        field("address"), field("state"), server["pid"] == 0 ? "-" : server["pid"].dump());
   }
   for (const Json& server : status["servers"]) {
     if (is_blank(server["reason"])) continue;
@@ -51,7 +52,7 @@ class DevCommands {
     CLI::App* up = cli_.command(
         dev_, "up", "Start a cluster, or start one again with its data",
         [&cli = cli_, options = options_, foreground, racks] {
-          options->racks = racks->value_or(std::min<size_t>(options->hosts, 10));
+          options->racks = racks->value_or(std::min(options->hosts, std::max<size_t>(options->sites, 10)));
           auto show = [&](const Json& status) { cli.print(status, show_status(status)); };
           return *foreground ? supervise(*options, show) : supervise_in_background(*options).map(show);
         });
@@ -59,6 +60,10 @@ class DevCommands {
         ->check(CLI::Range(kReplicas, cluster::kMaxLocalHosts))
         ->capture_default_str();
     up->add_option("--racks", *racks, "How many racks (default: one for each host, up to 10)");
+    up->add_option("--sites", options_->sites,
+                   "How many sites the racks are dealt out to (default: none is named)");
+    up->add_option("--site-delay-ms", options_->site_delay_ms, "Added to each packet between two sites")
+        ->check(CLI::Range(0.0, 10'000.0));
     up->add_option("--lease-members", options_->lease_members,
                    "5, 3 or 1 (default: as many as the racks allow)");
     up->add_flag("--etcd-outlet", options_->etcd_outlet, "Send guests' swaps to etcd, and not to the bank");
@@ -121,8 +126,8 @@ class DevCommands {
     }
 
     Request& targets() {
-      return option<cluster::Names>("targets", "Hosts, clones, lease members, racks, lease-store, or bank",
-                                    true);
+      return option<cluster::Names>("targets",
+                                    "Hosts, clones, lease members, racks, sites, lease-store, or bank", true);
     }
 
    private:

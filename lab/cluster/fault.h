@@ -53,7 +53,7 @@ struct Partition {
 struct SlowNet {
   Names targets;
   Duration delay{};
-  Duration jitter{};  // A uniformly random extra of up to this much. Packets keep their order.
+  Duration jitter{};  // A uniformly random extra of up to this much. A connection's packets keep their order.
   double loss = 0;    // The share of packets dropped.
   double mbit_s = 0;  // Each target's total; 0 sets no limit.
 };

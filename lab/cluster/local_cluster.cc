@@ -35,6 +35,15 @@ Result<> LocalCluster::State::check_names(const Names& names) const {
   return {};
 }
 
+Result<> LocalCluster::State::separate_sites() const {
+  std::map<std::string, std::string> sites;
+  for (const Server& server : plan.servers) {
+    if (!server.site.empty()) sites[server.name] = server.site;
+  }
+  const std::chrono::duration<double, std::milli> delay(options.site_delay_ms);
+  return network->separate(std::move(sites), std::chrono::round<Duration>(delay));
+}
+
 Result<> LocalCluster::State::prepare(const Fault& fault) const {
   KEEL_TRY(validate(fault));
   if (std::holds_alternative<Pause>(fault) || std::holds_alternative<Kill>(fault) ||
@@ -137,6 +146,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalOptions& gi
   KEEL_TRY(state->trash.throw_away(state->plan.directory / kSnapshotsFolder));
   for (const Server& place : state->plan.clones) state->destroy_clone(place.name);
   if (state->plan.isolated) state->network = std::make_unique<NetworkFaults>(state->plan.subnets);
+  if (options.site_delay_ms > 0) KEEL_TRY(state->separate_sites());
   for (const Server& server : state->plan.servers) {
     auto created = LocalServer::create(server, options, state->plan.isolated);
     if (!created) return pass_on(created);
@@ -198,12 +208,21 @@ const Server* LocalCluster::find(std::string_view name) const {
   return nullptr;
 }
 
-Names LocalCluster::rack(std::string_view name) const {
+Names LocalCluster::servers_in(std::string_view name) const {
   Names names;
   for (const Server& server : servers()) {
-    if (!name.empty() && server.rack == name) names.push_back(server.name);
+    if (!name.empty() && (server.rack == name || server.site == name)) names.push_back(server.name);
   }
   return names;
+}
+
+std::string LocalCluster::injector_trouble() const {
+  const std::lock_guard lock(state_->mutex);
+  const Relay::Counts counts = state_->network ? state_->network->relayed() : Relay::Counts{};
+  if (counts.lost == 0 && 100 * counts.late <= counts.released) return {};
+  return fmt::format(
+      "the relay that delays packets did not keep up: of {}, it lost {}, and held {} for over {} ms too long",
+      counts.released + counts.lost, counts.lost, counts.late, Relay::kLate / 1ms);
 }
 
 Names LocalCluster::lease_members() const {

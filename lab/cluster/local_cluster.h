@@ -23,6 +23,8 @@ struct LocalOptions {
   std::filesystem::path directory;
   size_t hosts = 4;            // Named h1, h2, ...
   size_t racks = 4;            // Named r1, r2, ...; the hosts are dealt out in turn.
+  size_t sites = 0;            // Named s1, s2, ...; the racks are dealt out in turn. With 0, none is named.
+  double site_delay_ms = 0;    // Added to each packet from one site to another. It needs a private network.
   size_t lease_members = 0;    // Named lease1, ..., on r1, ...; 0 takes 5, 3 or 1, as racks allow.
   bool etcd_outlet = false;    // Guests' swaps go to the lease store's etcd, not to the bank.
   double repair_after_s = 30;  // How long a host may be away before its replicas are rebuilt elsewhere.
@@ -45,6 +47,7 @@ struct Server {
   std::filesystem::path data;
   std::filesystem::path log;     // Its standard output and error, kept across restarts.
   std::filesystem::path events;  // A host's event log.
+  std::string site;
 };
 
 enum class ServerState : uint8_t {
@@ -94,8 +97,8 @@ class LocalCluster {
   const std::vector<Server>& servers() const;
   std::vector<Server> clones() const;  // Those whose fault has not been healed.
   const Server* find(std::string_view name) const;
-  // The hosts and the lease store member that fail with a rack.
-  Names rack(std::string_view name) const;
+  // The hosts and lease store members that fail with a rack or a site.
+  Names servers_in(std::string_view name) const;
   Names lease_members() const;
 
   std::filesystem::path profile() const;  // The operator's, for `keel --profile`.
@@ -105,6 +108,8 @@ class LocalCluster {
   std::string awaited_store(const std::string& name) const;  // Why that host waits, if it does.
   Result<std::string> lease_leader() const;                  // A member's name.
   Usage usage() const;
+  // Says so if the delays that were injected have been much worse than those asked for. Otherwise empty.
+  std::string injector_trouble() const;
 
   // Whether this machine can inject such a fault. It ignores the targets, so it can be asked in advance.
   Result<> can_inject(const Fault& fault) const;

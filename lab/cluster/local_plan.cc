@@ -38,7 +38,9 @@ struct Shape {
   bool etcd_outlet = false;
   bool isolated = false;
   uint64_t block = 0;
+  uint64_t sites = 0;
 
+  std::string site_of(uint64_t rack) const { return sites == 0 ? "" : fmt::format("s{}", rack % sites + 1); }
   std::string address(uint64_t last) const {
     return fmt::format("127.{}.{}.{}", block >> 8, block & 0xff, last);
   }
@@ -51,8 +53,9 @@ struct Shape {
 std::string to_toml(const Shape& shape) {
   return fmt::format(
       "version = 1\nhosts = {}\nracks = {}\nlease_members = {}\netcd_outlet = {}\nisolated = {}\nblock = "
-      "{}\n",
-      shape.hosts, shape.racks, shape.lease_members, shape.etcd_outlet, shape.isolated, shape.block);
+      "{}\n{}",
+      shape.hosts, shape.racks, shape.lease_members, shape.etcd_outlet, shape.isolated, shape.block,
+      shape.sites == 0 ? "" : fmt::format("sites = {}\n", shape.sites));
 }
 
 Shape read_shape(const TomlTable& in) {
@@ -62,7 +65,8 @@ Shape read_shape(const TomlTable& in) {
           in.within<uint64_t>("lease_members", 1, kMaxLeaseMembers),
           in.get<bool>("etcd_outlet"),
           in.get<bool>("isolated"),
-          in.within<uint64_t>("block", kFirstBlock, kLastBlock)};
+          in.within<uint64_t>("block", kFirstBlock, kLastBlock),
+          in.within<uint64_t>("sites", 0, kMaxLocalHosts, 0)};
 }
 
 Result<Shape> new_shape(const LocalOptions& options) {
@@ -70,12 +74,14 @@ Result<Shape> new_shape(const LocalOptions& options) {
     return fail(Errc::invalid, "a local cluster has at least {} racks, a host on each, and at most {} hosts",
                 kReplicas, kMaxLocalHosts);
   }
+  if (options.sites > options.racks) return fail(Errc::invalid, "each site needs a rack of its own");
   uint64_t members = options.lease_members;
   if (members == 0) members = options.racks >= kMaxLeaseMembers ? kMaxLeaseMembers : 3;
   if (members % 2 == 0 || members > std::min<uint64_t>(options.racks, kMaxLeaseMembers)) {
     return fail(Errc::invalid, "the lease store has 5, 3 or 1 members, each on a rack of its own");
   }
-  return Shape{options.hosts, options.racks, members, options.etcd_outlet, in_private_network()};
+  return Shape{options.hosts, options.racks, members, options.etcd_outlet, in_private_network(), 0,
+               options.sites};
 }
 
 // The name of an abstract socket is a lock that spans one network and ends with its holder.
@@ -95,6 +101,8 @@ Result<Shape> claim_shape(const LocalOptions& options, LocalPlan& plan) {
   }
   auto shape = restarting ? read_toml(file, read_shape) : new_shape(options);
   if (!shape) return shape;
+  if (options.site_delay_ms > 0 && shape->sites < 2)
+    return fail(Errc::invalid, "a delay between sites needs a cluster with at least two");
   if (shape->isolated != in_private_network()) {
     return fail(Errc::conflict, "the cluster in {} was made {} a private network, and can run only there",
                 plan.directory.string(), shape->isolated ? "inside" : "outside");
@@ -112,7 +120,8 @@ Result<Shape> claim_shape(const LocalOptions& options, LocalPlan& plan) {
 LeaseMemberSpec describe_member(const Shape& shape, uint64_t index) {
   LeaseMemberSpec member{.name = fmt::format("lease{}", index + 1),
                          .rack = fmt::format("r{}", index + 1),
-                         .client = {shape.member_address(index), kEtcdClientPort}};
+                         .client = {shape.member_address(index), kEtcdClientPort},
+                         .site = shape.site_of(index)};
   member.peer = {shape.isolated ? member.name : member.client.host, kEtcdPeerPort};
   if (!shape.isolated) member.listeners = {member.peer};
   for (uint64_t caller = 0; shape.isolated && caller < shape.lease_members; ++caller) {
@@ -128,7 +137,8 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
     spec.hosts.push_back({fmt::format("h{}", index + 1),
                           fmt::format("r{}", index % shape.racks + 1),
                           {address, kPeerPort},
-                          {address, kApiPort}});
+                          {address, kApiPort},
+                          shape.site_of(index % shape.racks)});
   }
   for (uint64_t index = 0; index < shape.lease_members; ++index) {
     spec.lease_members.push_back(describe_member(shape, index));
@@ -146,17 +156,19 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
 }
 
 void list_servers(const Shape& shape, LocalPlan& plan) {
-  auto add = [&](const std::string& name, ServerKind kind, const std::string& rack, const Address& address) {
+  auto add = [&](const std::string& name, ServerKind kind, const std::string& rack, const Address& address,
+                 const std::string& site = {}) {
     fs::path folder = plan.directory / kServersFolder / name;
     (kind == ServerKind::clone ? plan.clones : plan.servers)
         .push_back({name, kind, rack, address.host, address.port, folder / "data", folder / "output.log",
-                    runs_keeld(kind) ? folder / "log" / kEventLogName : fs::path()});
+                    runs_keeld(kind) ? folder / "log" / kEventLogName : fs::path(), site});
     plan.subnets.emplace(name, Subnet(boost::asio::ip::make_address_v4(address.host),
                                       kind == ServerKind::lease_member ? 29 : 32));
   };
-  for (const HostSpec& host : plan.spec.hosts) add(host.name, ServerKind::host, host.rack, host.api);
+  for (const HostSpec& host : plan.spec.hosts)
+    add(host.name, ServerKind::host, host.rack, host.api, host.site);
   for (const LeaseMemberSpec& member : plan.spec.lease_members) {
-    add(member.name, ServerKind::lease_member, member.rack, member.client);
+    add(member.name, ServerKind::lease_member, member.rack, member.client, member.site);
   }
   add(kBankName, ServerKind::bank, "", *plan.spec.bank);
   for (uint64_t index = 0; index < kMaxClones; ++index) {
@@ -197,6 +209,9 @@ Result<> write_clone(const LocalPlan& plan, const std::string& host, const Serve
 }
 
 Result<LocalPlan> plan_local_cluster(const LocalOptions& options) {
+  if (options.site_delay_ms > 0 && !in_private_network())
+    return fail(Errc::conflict,
+                "a delay between sites needs a cluster that is started under `keel dev isolate`");
   KEEL_TRY(make_directory(options.directory));
   LocalPlan plan{.directory = canonical(options.directory)};
   auto lock = lock_directory(plan.directory);

@@ -39,6 +39,7 @@ struct LocalCluster::State {
   };
 
   Result<> check_names(const Names& names) const;
+  Result<> separate_sites() const;
   // Makes whatever the fault needs.
   Result<> prepare(const Fault& fault) const;
   // Brings everything into line with `faults`.

@@ -87,13 +87,21 @@ Result<> NetworkFaults::prepare_delays() {
   return Relay::start("keel-relay").map([&](std::unique_ptr<Relay> relay) { relay_ = std::move(relay); });
 }
 
+Result<> NetworkFaults::separate(std::map<std::string, std::string> sites, Duration delay) {
+  KEEL_TRY(prepare_delays());
+  sites_ = std::move(sites);
+  site_delay_ = delay;
+  return apply({});
+}
+
 Result<> NetworkFaults::apply(const Effects& effects) {
   if (relay_) {
     std::vector<Relay::Delay> delays;
-    for (const auto& [name, server] : effects.servers) {
-      if (delayed(server.link)) delays.push_back({subnets_.at(name), server.link.delay, server.link.jitter});
+    for (const auto& [name, subnet] : subnets_) {
+      const LinkEffects link = effects.on(name).link;
+      delays.push_back({subnet, link.delay, link.jitter, sites_.contains(name) ? sites_.at(name) : ""});
     }
-    relay_->set_delays(std::move(delays));
+    relay_->set_delays(delays, site_delay_);
   }
   KEEL_TRY(install_queues(queue_commands(effects)));
   return install_filter(filter_rules(effects));
@@ -143,7 +151,25 @@ std::string NetworkFaults::queue_commands(const Effects& effects) const {
           divert("ingress", fmt::format("{} match ip {} {}", Relay::kNotRelayed, side, subnet), "keel-delay");
     }
   }
-  return commands;
+  return commands + site_diversions();
+}
+
+// A filter for each pair would be too many. So the relay also gets what stays within a site, and passes it on
+// at once. Servers share a /24 (local_plan.h), which clients are not in.
+std::string NetworkFaults::site_diversions() const {
+  if (sites_.empty()) return {};
+  std::string commands;
+  for (const auto& [name, subnet] : subnets_) {
+    if (sites_.contains(name)) continue;
+    for (std::string_view side : {"src", "dst"}) {
+      commands += fmt::format("filter add dev lo ingress protocol ip prio 1 u32 match ip {} {} flowid 1:1\n",
+                              side, subnet.to_string());
+    }
+  }
+  const std::string block = Subnet(subnets_.begin()->second.address(), 24).canonical().to_string();
+  return commands + divert("ingress",
+                           fmt::format("{0} match ip src {1} match ip dst {1}", Relay::kNotRelayed, block),
+                           "keel-delay");
 }
 
 // nft applies its whole input as one transaction.

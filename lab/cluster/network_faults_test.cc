@@ -99,6 +99,23 @@ TEST_F(NetworkFaultsTest, APartitionCutsOnlyItsLinksAndDirections) {
   EXPECT_TRUE(reaches("a", "b"));
 }
 
+TEST_F(NetworkFaultsTest, TheDelayBetweenSitesOutlastsFaultsAndSparesWhatStaysInOne) {
+  ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}, {"c", "one"}}, 1h));
+  apply({SlowNet{{"b"}, 1ms}});
+  apply({});
+  EXPECT_FALSE(reaches("a", "b"));
+  EXPECT_TRUE(reaches("a", "c"));
+  ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}}, 50ms));
+  EXPECT_GE(transfer({{"a", "b"}}, 1), 150ms);
+}
+
+TEST_F(NetworkFaultsTest, AServerInNoSiteDoesNotPassTheRelay) {
+  ASSERT_TRUE(network_->separate({{"a", "one"}, {"b", "two"}}, 1h));
+  EXPECT_TRUE(reaches("a", "c"));
+  EXPECT_TRUE(reaches("c", "b"));
+  EXPECT_EQ(network_->relayed().released, 0);
+}
+
 TEST_F(NetworkFaultsTest, ACrashedServerSendsNoReset) {
   auto knock = [&] {
     ip::tcp::socket socket(io_);

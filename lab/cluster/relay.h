@@ -1,16 +1,10 @@
 // Delays packets, since many kernels are built without netem. Traffic control diverts packets from the
-// loopback device to a veth pair, where a thread picks them up, holds them and puts them back. A TUN device
+// loopback device to a veth pair, where threads pick them up, hold them and put them back. A TUN device
 // would be simpler, but on some machines only root may open one.
 #pragma once
 
-#include <netinet/in.h>
-
 #include <boost/asio/ip/network_v4.hpp>
-#include <map>
 #include <memory>
-#include <mutex>
-#include <random>
-#include <thread>
 #include <vector>
 
 #include "base/time.h"
@@ -28,7 +22,16 @@ class Relay {
     Subnet subnet;
     Duration fixed{};
     Duration jitter{};
+    std::string site;  // Empty for none.
   };
+
+  // Of packets, since it started.
+  struct Counts {
+    uint64_t released = 0;
+    uint64_t late = 0;  // Of those, by more than kLate.
+    uint64_t lost = 0;
+  };
+  static constexpr Duration kLate = 5ms;
 
   // A u32 selector for the loopback packets that have not yet been through the relay, which marks their
   // otherwise empty Ethernet source address.
@@ -38,29 +41,15 @@ class Relay {
   static Result<std::unique_ptr<Relay>> start(const std::string& device);
   ~Relay();
 
-  void set_delays(std::vector<Delay> delays);
+  void set_delays(const std::vector<Delay>& delays, Duration between_sites);
+  Counts counts() const;
 
  private:
-  Relay() = default;
-  void run(const std::stop_token& stop);
-  void collect();
-  void hold(std::string_view packet);
-  void release_due();
+  class Lane;
 
-  Descriptor input_;
-  Descriptor output_;
-  char* ring_ = nullptr;
+  Relay();
 
-  std::mutex mutex_;
-  std::vector<Delay> delays_;
-
-  // Only the thread uses these.
-  size_t next_frame_ = 0;
-  std::multimap<Time, std::string> held_;
-  size_t held_bytes_ = 0;
-  std::map<std::pair<in_addr_t, in_addr_t>, Time> last_release_;
-  std::mt19937_64 random_{std::random_device()()};
-  std::jthread thread_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
 }  // namespace keel::cluster

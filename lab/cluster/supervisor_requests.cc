@@ -28,13 +28,14 @@ constexpr std::string_view kLeaseStore = "lease-store";
 
 bool contains(const Names& names, const std::string& name) { return std::ranges::count(names, name) > 0; }
 
-// A rack stands for its servers, and the lease store for its members.
+// A rack or a site stands for its servers, and the lease store for its members.
 Result<Names> expand(const LocalCluster& cluster, const Names& given) {
   Names names;
   for (const std::string& name : given) {
-    Names meant = cluster.find(name) != nullptr ? Names{name} : cluster.rack(name);
+    Names meant = cluster.find(name) != nullptr ? Names{name} : cluster.servers_in(name);
     if (name == kLeaseStore) meant = cluster.lease_members();
-    if (meant.empty()) return fail(Errc::not_found, "the cluster has no server or rack named {}", name);
+    if (meant.empty())
+      return fail(Errc::not_found, "the cluster has no server or rack named {}, and no such site", name);
     std::ranges::copy_if(meant, std::back_inserter(names),
                          [&](const auto& one) { return !contains(names, one); });
   }
@@ -52,6 +53,7 @@ Json describe(const LocalCluster& cluster, const Server& server) {
   const bool ended = status.state == ServerState::exited || status.state == ServerState::yielded;
   return {{"name", server.name},
           {"kind", server.kind},
+          {"site", server.site},
           {"rack", server.rack},
           {"address", to_string(Address{server.address, server.port})},
           {"state", status.state},

@@ -59,7 +59,7 @@ def wait_for(probe: Callable[[], T | None], what: str, timeout: float = 30) -> T
 
 
 class Cluster:
-    """Hosts are named h1, h2, ..., lease store members lease1, ..., and racks r1, ...."""
+    """Hosts are named h1, h2, ..., lease store members lease1, ..., racks r1, ..., and sites s1, ...."""
 
     @classmethod
     @contextmanager

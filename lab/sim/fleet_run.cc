@@ -21,6 +21,7 @@ class FleetRun {
       : world_({.seed = plan.seed,
                 .hosts = plan.hosts,
                 .racks = plan.racks,
+                .sites = plan.sites,
                 .through_wire = false,
                 .drift = 0.0001,
                 .controller = true,
@@ -33,7 +34,7 @@ class FleetRun {
     FleetReport report;
     if (create_vms()) {
       report.steady = measure();
-      lose_rack(report);
+      lose_hosts(report);
     }
     report.failure = world_.sim.failure();
     return report;
@@ -107,10 +108,10 @@ class FleetRun {
             spread_of(calls), load.controller_messages, load.controller_lease_calls};
   }
 
-  void lose_rack(FleetReport& report) {
-    const std::string& rack = world_.any_host().rack;
+  void lose_hosts(FleetReport& report) {
+    const Host& victim = world_.any_host();
     for (Host& host : world_.hosts) {
-      if (host.rack == rack) host.lose_power();
+      if (victim.site.empty() ? host.rack == victim.rack : host.site == victim.site) host.lose_power();
     }
     world_.leases.down = true;
     world_.sim.after(FakeLeaseStore::kElection, [this] { world_.leases.down = false; });
@@ -157,7 +158,7 @@ class FleetRun {
 
 std::string FleetReport::text() const {
   std::string text =
-      fmt::format("{:<36}{:>20}{:>20}\n", "For each host (median, most)", "steady", "losing a rack");
+      fmt::format("{:<36}{:>20}{:>20}\n", "For each host (median, most)", "steady", "during the loss");
   for (const auto& [name, field] : {std::pair{"peers", &HostLoad::peers},
                                     {"heartbeats a second", &HostLoad::heartbeats},
                                     {"messages a second", &HostLoad::messages},

@@ -1,4 +1,5 @@
-// A whole fleet, placed by its controller, that loses a rack together with the lease store's leader.
+// A whole fleet, placed by its controller, that loses a rack or a site together with the lease store's
+// leader.
 #pragma once
 
 #include "sim/simulation.h"
@@ -8,6 +9,7 @@ namespace keel::sim {
 struct FleetPlan {
   size_t hosts = 200;
   size_t racks = 10;
+  size_t sites = 0;  // With any, it loses one of those.
   size_t vms_per_host = 20;
   uint64_t seed = 1;
 };

@@ -10,17 +10,19 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kUsageError = 2;
 
-int replay(uint64_t seed, bool trace) {
+using TrialKind = Verdict (*)(uint64_t seed, Tracer tracer);
+
+int replay(TrialKind trial, uint64_t seed, bool trace) {
   // Line by line, so that a crash loses none of it.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const Tracer print = [](std::string_view line) { fmt::print("{}\n", line); };
-  const Verdict verdict = run_trial(seed, trace ? print : nullptr);
+  const Verdict verdict = trial(seed, trace ? print : nullptr);
   fmt::print("seed {}: {}\n", seed, verdict.failure.empty() ? "passed" : verdict.failure);
   return verdict.failure.empty() ? 0 : kFailed;
 }
 
-int search(Sweep sweep) {
-  sweep.trial = [](uint64_t seed) { return run_trial(seed); };
+int search(TrialKind trial, Sweep sweep) {
+  sweep.trial = [trial](uint64_t seed) { return trial(seed, nullptr); };
   const auto began = std::chrono::steady_clock::now();
   const SweepResult result = run_sweep(sweep);
   fmt::print("{}Simulated {:.1f} hours in {:.1f} s. The longest timed outage was {:.0f} ms.\n",
@@ -30,7 +32,7 @@ int search(Sweep sweep) {
   return result.failures == 0 ? 0 : kFailed;
 }
 
-int lose_a_rack(const FleetPlan& plan) {
+int lose_part_of(const FleetPlan& plan) {
   const FleetReport report = run_fleet(plan);
   fmt::print("{} hosts on {} racks, with {} VMs\n{}{}\n", plan.hosts, plan.racks,
              plan.hosts * plan.vms_per_host, report.text(),
@@ -53,18 +55,24 @@ int run(int argc, char** argv) {
   app.add_option("--max-failures", sweep.max_failures, "Stop after this many")->check(positive);
   auto* one = app.add_option("--seed", seed, "Replay one seed")->check(positive)->excludes(seeds, first);
   app.add_flag("--trace", trace, "Print all that happens in it")->needs(one);
+  bool sites = false;
+  app.add_flag("--sites", sites, "Draw clusters of three or four sites, which also fail as wholes");
   FleetPlan plan;
   auto* fleet = app.add_subcommand("fleet", "Lose a rack of a large fleet, and report each host's load");
   fleet->add_option("--hosts", plan.hosts, "In 10 racks, each with 20 primaries")
       ->check(CLI::Range(10, 5000));
+  fleet->add_option("--sites", plan.sites, "Deal 4 racks to each of this many sites, and lose a whole site")
+      ->check(CLI::Range(3, 10));
   fleet->add_option("--seed", plan.seed)->check(positive);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageError;
   }
-  if (*fleet) return lose_a_rack(plan);
-  return *one ? replay(seed, trace) : search(sweep);
+  if (plan.sites > 0) plan.racks = 4 * plan.sites;
+  if (*fleet) return lose_part_of(plan);
+  const TrialKind trial = sites ? run_trial_with_sites : run_trial;
+  return *one ? replay(trial, seed, trace) : search(trial, sweep);
 }
 
 }  // namespace

@@ -20,6 +20,26 @@ void Nemesis::strike(Fault fault, Host& victim, Duration lasting) {
   }));
 }
 
+void Nemesis::strike_site(const std::string& site) {
+  const Fault fault = world_.sim.random.one_of({Fault::power_loss, Fault::freeze, Fault::isolate});
+  world_.sim.trace("FAULT {} of site {}", boost::describe::enum_to_string(fault, "?"), site);
+  ++world_.sim.counters[Sight::sites_struck];
+  std::set<size_t> inside;
+  for (Host& host : world_.hosts) {
+    if (host.site != site) continue;
+    inside.insert(host.index);
+    if (fault == Fault::power_loss) host.lose_power();
+    if (fault == Fault::freeze) host.freeze();
+    if (fault == Fault::isolate) world_.leases.cut_off.insert(host.name);
+  }
+  if (fault == Fault::isolate)
+    block([inside](const Packet& packet) {
+      return inside.contains(packet.from) != inside.contains(packet.to);
+    });
+  world_.leases.down = true;
+  world_.sim.after(FakeLeaseStore::kElection, lifetime_.guard([this] { world_.leases.down = false; }));
+}
+
 void Nemesis::relent() {
   lifetime_.renew();
   for (Host* host : std::exchange(drained_, {})) host->crash();
@@ -41,7 +61,7 @@ Action Nemesis::upset_host(Fault fault, Host& victim) {
     case Fault::crash:
     case Fault::power_loss:
       return stop(victim, fault == Fault::power_loss);
-    case Fault::site_power_loss:
+    case Fault::blackout:
       for (Host& host : world_.hosts) host.lose_power();
       return [this] {
         for (Host& host : world_.hosts) {

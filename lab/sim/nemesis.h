@@ -13,6 +13,9 @@ class Nemesis {
 
   // A fault that would destroy more than the promises allow is skipped.
   void strike(Fault fault, Host& victim, Duration lasting);
+  // All of a site's hosts lose power, freeze or are cut off together, until `relent`. The lease store holds
+  // an election.
+  void strike_site(const std::string& site);
   // Ends every fault at once.
   void relent();
 

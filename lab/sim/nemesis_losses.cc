@@ -146,7 +146,7 @@ Action Nemesis::restore_lease_store() {
         ++world_.sim.counters[Sight::lease_stores_put_back];
         meddled_.insert(vms_.begin(), vms_.end());
         for (const std::string& vm : vms_) clients_.excuse(vm);
-        if (random.chance(0.4)) strike(Fault::site_power_loss, world_.any_host(), random.spread(10ms, 2s));
+        if (random.chance(0.4)) strike(Fault::blackout, world_.any_host(), random.spread(10ms, 2s));
         world_.restore_lease_store(snapshot, random.chance(0.2));
         operator_.rebuild_lease_store(random.spread(10ms, 6s));
       };

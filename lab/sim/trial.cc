@@ -1,5 +1,6 @@
 #include "sim/trial.h"
 
+#include "control/goals.h"
 #include "sim/ailment.h"
 #include "sim/describe.h"
 #include "sim/nemesis.h"
@@ -83,13 +84,29 @@ Setup draw_setup(uint64_t seed, Random& random, bool storm, const std::vector<Fa
   return setup;
 }
 
+Setup in_sites(Setup setup, Random& random) {
+  setup.sites = random.one_of<size_t>({3, 3, 3, 4});
+  setup.hosts = setup.racks = random.one_of<size_t>({6, 6, 7, 8});
+  setup.controller = true;
+  return setup;
+}
+
+// An operator cannot choose a backup except by a move, which keeps the sites apart.
+std::vector<Fault> under_control(std::vector<Fault> faults) {
+  std::ranges::replace(faults, Fault::replace_backup, Fault::move);
+  return faults;
+}
+
 class Trial {
  public:
-  Trial(uint64_t seed, Random plan, Tracer tracer)
+  Trial(uint64_t seed, Random plan, bool sites, Tracer tracer)
       : ailing_(seed % kAilingEvery == 0),
         storm_(plan.chance(0.85) && !ailing_),
-        faults_(draw_faults(plan)),
-        world_(draw_setup(seed, plan, storm_, faults_, std::move(tracer))),
+        faults_(sites ? under_control(draw_faults(plan)) : draw_faults(plan)),
+        world_([&] {
+          Setup setup = draw_setup(seed, plan, storm_, faults_, std::move(tracer));
+          return sites ? in_sites(setup, plan) : setup;
+        }()),
         sim_(world_.sim),
         random_(sim_.random),
         vms_(plan.chance(0.7) ? std::vector<std::string>{"x"} : std::vector<std::string>{"x", "y"}),
@@ -99,6 +116,10 @@ class Trial {
 
   Verdict run() {
     open_for_business();
+    if (world_.setup.sites > 0) {
+      keep_checking_sites();
+      time_site_loss();
+    }
     ailing_ ? time_ailment() : storm_ ? weather_storm() : time_single_faults();
     come_to_rest();
     return {sim_.failure(), sim_.counters};
@@ -222,6 +243,60 @@ class Trial {
     sim_.counters.worst_outage = std::max(sim_.counters.worst_outage, probe.took());
   }
 
+  // Two members in one site could commit alone.
+  void keep_checking_sites() {
+    for (const std::string& name : vms_) {
+      const VmAudit* vm = operator_.find(name);
+      if (vm != nullptr && !may_share_sites_ && world_.sites_of(vm->record()) < vm->record().members.size())
+        sim_.fail("two members are in one site, and none was declared lost: {}", describe(vm->record()));
+    }
+    sim_.after(10ms, traffic_.guard([this] { keep_checking_sites(); }));
+  }
+
+  // A site fails for a while, and an operator may declare it lost. A storm begins as it returns.
+  void time_site_loss() {
+    clients_.patience = 300ms;
+    if (!await_protection()) return;
+    sim_.run_for(random_.between(1100ms, 2s));
+    const std::string& site = choose_victim().site;
+    std::vector<Host*> others;
+    for (Host& host : world_.hosts) {
+      if (host.site != site) others.push_back(&host);
+    }
+    nemesis_.strike_site(site);
+    std::vector<const Request*> probes;
+    probes.reserve(vms_.size());
+    for (const std::string& vm : vms_) probes.push_back(&clients_.send(vm, {}, others));
+    for (const Request* probe : probes) expect_answer(*probe, kPromisedOutage, "after the loss of " + site);
+    sim_.run_for(random_.between(0ms, world_.setup.repair_after + 4s));
+    if (random_.chance(0.3)) declare_lost(site);
+    nemesis_.relent();
+    // The other kinds of trial time a cluster that is at rest.
+    const auto spread = [this](const std::string& vm) {
+      const VmRecord& record = operator_.find(vm)->record();
+      return world_.sites_of(record) == kReplicas && at_rest(record) && !record.goal.stand_in;
+    };
+    if (!storm_ && !world_.poll_until([&] { return std::ranges::all_of(vms_, spread); }, kRecoveryLimit))
+      sim_.fail("a VM did not return to three sites");
+    if (!storm_) sim_.run_for(kPromisedOutage);
+  }
+
+  void declare_lost(const std::string& site) {
+    may_share_sites_ = world_.setup.sites == kReplicas;
+    world_.declare_lost(site, [this](const Result<LossPlan>& declared) {
+      if (!declared) return sim_.fail("a site could not be declared lost: {}", declared.error().message);
+      ++sim_.counters[Sight::sites_declared_lost];
+    });
+    const auto has_left = [&](const std::string& name) {
+      VmAudit& vm = *operator_.find(name);
+      const auto is_there = [&](const Member& member) { return world_.host(member.host).site == site; };
+      return sim_.counters[Sight::sites_declared_lost] > 0 && world_.fully_protected(vm) &&
+             std::ranges::none_of(vm.record().members, is_there);
+    };
+    if (!world_.poll_until([&] { return std::ranges::all_of(vms_, has_left); }, kRecoveryLimit))
+      sim_.fail("a VM was not repaired after {} was declared lost", site);
+  }
+
   // One fault at a time in a healthy cluster, where exactly what may follow is known.
   void time_single_faults() {
     clients_.patience = 300ms;
@@ -339,12 +414,15 @@ class Trial {
       VmAudit* vm = operator_.find(name);
       const std::string why = vm == nullptr ? "it does not exist" : world_.unsettled(*vm);
       if (!why.empty()) return fmt::format("{}: {}", name, why);
+      if (world_.setup.sites > 0 && world_.sites_of(vm->record()) < kReplicas)
+        return fmt::format("{} is not in three sites", name);
     }
     return {};
   }
 
   bool ailing_;
   bool storm_;
+  bool may_share_sites_ = false;
   std::vector<Fault> faults_;
   World world_;
   Simulation& sim_;
@@ -359,7 +437,11 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(uint64_t seed, Tracer tracer) {
-  return Trial(seed, Random(~seed), std::move(tracer)).run();
+  return Trial(seed, Random(~seed), false, std::move(tracer)).run();
+}
+
+Verdict run_trial_with_sites(uint64_t seed, Tracer tracer) {
+  return Trial(seed, Random(~seed), true, std::move(tracer)).run();
 }
 
 }  // namespace keel::sim

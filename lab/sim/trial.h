@@ -11,5 +11,7 @@ struct Verdict {
 };
 
 Verdict run_trial(uint64_t seed, Tracer tracer = nullptr);
+// The same on six to eight hosts in three or four sites, which also fail as wholes.
+Verdict run_trial_with_sites(uint64_t seed, Tracer tracer = nullptr);
 
 }  // namespace keel::sim

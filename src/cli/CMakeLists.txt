@@ -38,12 +38,14 @@ keel_program(keel
     init.cc
     local_http.cc
     local_vm.cc
+    loss.cc
     main.cc
     recover.cc
     replica.cc
     revoke.cc
     root_sender.cc
     run.cc
+    site.cc
     status.cc
     top.cc
     trace.cc
@@ -61,6 +63,7 @@ keel_program(keel
     wait.cc
   DEPS
     keel_cli
+    keel_control
     keel_cpu_check
     keel_host_common
     keel_setup

@@ -14,6 +14,7 @@
 #include "cli/encryption.h"
 #include "cli/text.h"
 #include "config/host_config.h"
+#include "control/site_risks.h"
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
 #include "net/timer.h"
@@ -138,9 +139,7 @@ Finding check_peers(const Tls& tls) {
   return check_expiry(peers.front());
 }
 
-Finding check_lease_store(const HostConfig& config, const Tls& tls) {
-  const std::vector<EtcdMember> members =
-      ask_etcd_members(tls, {config.lease_store, config.peer_address.host});
+Finding check_lease_store(const std::vector<EtcdMember>& members) {
   std::vector<std::string> problems;
   for (const EtcdMember& member : members) {
     if (!member.problem.empty()) problems.push_back(fmt::format("{}: {}", member.address, member.problem));
@@ -150,6 +149,36 @@ Finding check_lease_store(const HostConfig& config, const Tls& tls) {
   if (!led) problems.insert(problems.begin(), "no leader");
   return {led ? Verdict::warning : Verdict::failed, fmt::format("{}", fmt::join(problems, "; ")),
           "Start the missing members, and check lease_store.addresses and the firewall"};
+}
+
+// It goes by the records, in which a member whose host is down is soon marked out.
+Finding check_sites(const HostConfig& config, const Tls& tls, const std::vector<EtcdMember>& members) {
+  const EtcdOptions store{config.lease_store, config.peer_address.host};
+  const auto list = [&](std::string_view prefix) -> Result<std::vector<Entry>> {
+    if (std::ranges::none_of(members, &EtcdMember::leader)) return fail(Errc::unavailable, "no leader");
+    return ask_etcd_list(tls, store, prefix);
+  };
+  const auto host_entries = list(kHostKeyPrefix);
+  const auto vm_entries = host_entries.and_then([&](const auto&) { return list(kVmKeyPrefix); });
+  if (!vm_entries) {
+    return {Verdict::warning, "the records cannot be read: " + vm_entries.error().message,
+            "See the lease store's line"};
+  }
+  std::map<HostId, HostRecord> hosts = decode_hosts(*host_entries);
+  hosts[config.name] = {.name = config.name, .rack = config.rack, .site = config.site};
+  std::vector<VmRecord> vms;
+  for (const Entry& entry : *vm_entries) {
+    if (Result<VmRecord> vm = decode_record(entry)) vms.push_back(std::move(*vm));
+  }
+  std::vector<LeaseMemberPlace> places;
+  places.reserve(members.size());
+  for (const std::string& site : config.lease_store_sites)
+    places.push_back({site, members.at(places.size()).answers});
+  const std::vector<std::string> warnings = assess_sites(hosts, {}, vms, places).warnings;
+  if (warnings.empty())
+    return {Verdict::ok, "the loss of any one site would pause no VM, nor stop the lease store"};
+  return {Verdict::warning, fmt::to_string(fmt::join(warnings, "; ")),
+          "Have hosts and lease store members running in three sites, as sites.md shows"};
 }
 
 Finding check_elections(const HostConfig& config, const Tls& tls) {
@@ -188,8 +217,11 @@ Result<> doctor(Cli& cli, const std::string& file) {
       {"encryption", check_encryption(nearest_existing(config->data_dir))},
       {"certificate", check_certificate(*config, tls)}};
   if (tls) {
-    findings.emplace_back("lease store", check_lease_store(*config, *tls));
+    const std::vector<EtcdMember> members =
+        ask_etcd_members(*tls, {config->lease_store, config->peer_address.host});
+    findings.emplace_back("lease store", check_lease_store(members));
     findings.emplace_back("elections", check_elections(*config, *tls));
+    findings.emplace_back("sites", check_sites(*config, *tls, members));
     for (const auto& [name, outlet] : config->outlets)
       findings.emplace_back(name == kDefaultOutlet ? "outlet" : "outlet " + name,
                             check_outlet(*config, name, *tls));

@@ -1,6 +1,5 @@
 // keel host list|cordon|uncordon|drain|ok-to-stop|lost|remove
-#include <set>
-
+#include "cli/loss.h"
 #include "cli/text.h"
 #include "cli/wait.h"
 
@@ -30,7 +29,7 @@ Result<> list(const Cli& cli, ApiClient& api) {
                                               "MEMORY MiB", "DISK MiB", "API", "WIRE", "TROUBLE"}};
   for (const Json& host : listed->at("hosts")) {
     const auto field = [&](const char* name) { return word(host.at(name)); };
-    rows.push_back({field("name"), field("rack"),
+    rows.push_back({field("name"), rack_text(host),
                     host.at("leaving") ? "leaving"
                     : host.at("up")    ? "up"
                     : host.at("lost")  ? "lost"
@@ -77,79 +76,6 @@ Result<> ok_to_stop(Cli& cli, ApiClient& api, const std::vector<std::string>& ho
   });
 }
 
-std::string describe_loss(const Json& plan) {
-  const std::string hosts = some_of(plan.at("hosts"));
-  const Json& waiting = plan.at("waiting");
-  std::string text =
-      waiting.empty()
-          ? fmt::format("No VM waits only for {}.\n", hosts)
-          : fmt::format("These VMs wait for {}, and will go on from their other two replicas: {}\n", hosts,
-                        some_of(waiting));
-  if (!plan.at("no_quorum").empty()) {
-    text += fmt::format(
-        "These will still have no quorum. Start their other hosts, or see `keel vm recover`: {}\n",
-        some_of(plan.at("no_quorum")));
-  }
-  return text + fmt::format(
-                    "Replicas to be made anew on other hosts: {}\n"
-                    "This assumes that:\n"
-                    "  - {} will stay off for good, and\n"
-                    "  - no other disk of these VMs was put back to an old copy. If one was, confirmed "
-                    "commits can be lost.\n",
-                    word(plan.at("replicas")), hosts);
-}
-
-// A VM that has halted waits for no host, so it fails the command once the others have resumed.
-Pending still_waiting(const Json& listed, const std::set<std::string>& names) {
-  size_t left = 0;
-  std::optional<std::string> halted;
-  std::string example;
-  for (const Json& vm : listed.at("vms")) {
-    const Json& state = vm.at("state");
-    if (!names.contains(vm.at("name"))) continue;
-    if (state == "halted") halted = describe_state(vm);
-    if (state != "paused" && state != "starting" && state != "unknown") continue;
-    ++left;
-    example = describe_state(vm);
-  }
-  if (left > 0) return fmt::format("{} of {} VMs have yet to resume; {}", left, names.size(), example);
-  if (halted) return fail(Errc::conflict, "the loss is recorded, but {}", *halted);
-  return kDone;
-}
-
-Result<> declare_lost(Cli& cli, ApiClient& api, const Options& options) {
-  const std::string target = hosts_target(options.hosts, "lost");
-  const auto ask = [&](const char* method, const std::string& query) {
-    return api.call({.method = method, .target = target + query, .timeout = 15s}).and_then(body_json);
-  };
-  const Result<Json> plan = ask("GET", "");
-  if (!plan) return pass_on(plan);
-  const bool repeat = plan->at("declared").size() == plan->at("hosts").size();
-  if (!options.accept_loss) {
-    cli.print(*plan,
-              describe_loss(*plan) + (repeat ? "This was already declared.\n"
-                                             : "Nothing was done. If both hold, add --accept-loss.\n"));
-    if (!repeat) cli.set_exit(Exit::refused);
-    return {};
-  }
-  fmt::print(stderr, "{}", describe_loss(*plan));
-  const Result<Json> done = ask("POST", "&as_of=" + word(plan->at("as_of")));
-  if (!done) return pass_on(done);
-  const auto waiting = done->at("waiting").get<std::set<std::string>>();
-  std::string text = fmt::format("Declared lost: {}\n", some_of(done->at("hosts")));
-  if (!options.wait.no_wait && !waiting.empty()) {
-    Result<> waited = wait_for(options.wait, [&] {
-      return api.get("/v1/vms?brief=true").and_then([&](const Json& listed) {
-        return still_waiting(listed, waiting);
-      });
-    });
-    if (!waited) return waited;
-    text += fmt::format("No longer paused: {}\n", some_of(done->at("waiting")));
-  }
-  cli.print(*done, text);
-  return {};
-}
-
 }  // namespace
 
 void add_host_commands(Cli& cli) {
@@ -185,7 +111,10 @@ void add_host_commands(Cli& cli) {
 
   CLI::App& losing =
       *cli.api_command(group, "lost", "Declare that hosts will never return, so that no VM waits for them",
-                       [&cli, options](ApiClient& api) { return declare_lost(cli, api, *options); });
+                       [&cli, options](ApiClient& api) {
+                         return declare_lost(cli, api, hosts_target(options->hosts, "lost"),
+                                             options->accept_loss, options->wait);
+                       });
   losing.add_option("HOST", options->hosts)->required();
   losing.add_flag("--accept-loss", options->accept_loss, "Do it. Without this, it only says what is assumed");
   options->wait.add_to(losing);

@@ -1,4 +1,5 @@
 #include "cli/program.h"
+#include "cli/site.h"
 
 namespace keel::cli {
 namespace {
@@ -23,6 +24,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_accept_command(cli, vm);
   add_recovery_commands(cli, vm);
   add_host_commands(cli);
+  add_site_commands(cli);
   add_replica_commands(cli);
   add_trace_command(cli);
   add_events_command(cli);

@@ -36,6 +36,21 @@ std::string hosts_line(const Json& hosts) {
   return count + part("down") + part("lost");
 }
 
+// Nothing for a cluster that names no site.
+Rows sites_rows(const Json& status) {
+  const Json sites = status.value("sites", Json::object());
+  std::vector<std::string> names;
+  for (const Json& site : sites.value("list", Json::array()))
+    names.push_back(word(site.at("name")) + (site.at("lost")            ? " (lost)"
+                                             : site.at("hosts_up") == 0 ? " (down)"
+                                                                        : ""));
+  if (names.empty()) return {};
+  Rows rows{{"sites", fmt::format("{}; {}", fmt::join(names, ", "),
+                                  sites.at("ok") ? "any one can be lost" : "NOT SAFE from the loss of one")}};
+  for (const Json& warning : sites.at("warnings")) rows.push_back({"", word(warning)});
+  return rows;
+}
+
 std::string vms_line(const Json& vms, size_t unexplained) {
   std::string line = fmt::format("{} of {} running", word(vms.at("running")), word(vms.at("total")));
   for (const char* state : {"starting", "paused", "stopped", "exited", "halted", "unknown"}) {
@@ -80,11 +95,12 @@ std::string unexplained_text(const Json& status) {
 
 std::string status_text(const Json& status) {
   const Json& hosts = status.at("hosts");
-  const std::string summary = table({{"lease store", lease_store_line(status.at("lease_store"))},
-                                     {"hosts", hosts_line(hosts)},
-                                     {"VMs", vms_line(status.at("vms"), status.at("unexplained").size())},
-                                     {"controller", word(status.at("controller"))},
-                                     {"versions", versions_line(status.at("versions"))}});
+  Rows summary{{"lease store", lease_store_line(status.at("lease_store"))},
+               {"hosts", hosts_line(hosts)},
+               {"VMs", vms_line(status.at("vms"), status.at("unexplained").size())},
+               {"controller", word(status.at("controller"))},
+               {"versions", versions_line(status.at("versions"))}};
+  std::ranges::copy(sites_rows(status), std::back_inserter(summary));
   Rows notes;
   for (const Json& host : hosts.at("troubled"))
     notes.push_back({word(host.at("host")), word(host.at("trouble"))});
@@ -99,7 +115,7 @@ std::string status_text(const Json& status) {
   for (const Json& vm : status.at("problems")) {
     problems.push_back({word(vm.at("vm")), word(vm.at("state")), word(vm.at("reason"))});
   }
-  return summary + unexplained_text(status) + section(members, "status --json") +
+  return table(summary) + unexplained_text(status) + section(members, "status --json") +
          section(notes, "host list") + section(problems, "vm list");
 }
 

@@ -60,6 +60,11 @@ std::string some_of(const Json& names) {
   return names.size() <= kShown ? list : fmt::format("{} and {} more", list, names.size() - kShown);
 }
 
+std::string rack_text(const Json& placed) {
+  const Json site = placed.value("site", Json());
+  return (is_blank(site) ? "" : word(site) + "/") + word(placed.at("rack"));
+}
+
 void warn_if_partial(const Json& list) {
   if (const Json& error = list.at("lease_store_error"); !error.is_null()) {
     fmt::print(stderr, "keel: {}, so this is only what the hosts that answer know\n", word(error));

@@ -22,6 +22,8 @@ inline std::string short_digest(const std::string& digest) { return printable(di
 std::string table(const std::vector<std::vector<std::string>>& rows);
 // The first few names, and a count of the rest.
 std::string some_of(const Json& names);
+// Of a host or a replica, such as "r1" or "london/r1".
+std::string rack_text(const Json& placed);
 // Says so on stderr if a list was made without the lease store.
 void warn_if_partial(const Json& list);
 

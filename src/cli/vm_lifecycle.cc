@@ -415,6 +415,9 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   CLI::App& creating = add_program_command(
       cli, vm, "create", "Create a VM, and wait until it is up and protected", options, create);
   add_size_options(creating, spec);
+  creating
+      .add_option("--prefer-site", spec.prefer_site, "Keep its primary in this site while that is possible")
+      ->type_name("SITE");
   add_concurrency_option(creating, spec.concurrency);
   add_hosts_option(creating, spec.hosts);
   add_repeatable_option(creating, "--label", "KEY=VALUE", "A label, for selectors; repeat it for more");

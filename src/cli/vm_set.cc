@@ -9,13 +9,14 @@ struct Options {
   std::string vm;
   uint32_t concurrency = 0;
   Declarations declarations;
+  std::optional<std::string> prefer_site;
 };
 
 Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_concurrency) {
   const auto& [kind, run, reconciles] = options.declarations;
   const bool declares = kind || run || reconciles;
-  if (!declares && !sets_concurrency)
-    return fail(Errc::invalid, "give --concurrency, --kind or --reconciles");
+  if (!declares && !sets_concurrency && !options.prefer_site)
+    return fail(Errc::invalid, "give --concurrency, --prefer-site, --kind or --reconciles");
   Result<Json> answer;
   std::string text;
   if (declares) {
@@ -27,6 +28,13 @@ Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_c
     text += options.concurrency == 0
                 ? fmt::format("{} has the default concurrency\n", options.vm)
                 : fmt::format("{} has a concurrency of {}\n", options.vm, options.concurrency);
+  }
+  if (const std::optional<std::string>& site = options.prefer_site; answer && site) {
+    answer = api.prefer_site(options.vm, *site);
+    text += site->empty()
+                ? fmt::format("{} prefers no site\n", options.vm)
+                : fmt::format("{} prefers {}, and runs there once the cluster has been calm for a minute\n",
+                              options.vm, *site);
   }
   return answer.map([&](const Json& last) { cli.print(last, text); });
 }
@@ -60,12 +68,17 @@ void add_declaration_options(CLI::App& command, Declarations& declarations) {
 void add_vm_set_command(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
-      *cli.api_command(vm, "set", "Change a VM's concurrency or its program's declarations, with no restart",
+      *cli.api_command(vm, "set", "Change a VM's concurrency, site or declarations, with no restart",
                        [&cli, &vm, options](ApiClient& api) {
                          return set(cli, api, *options, vm.get_subcommand("set")->count("--concurrency") > 0);
                        });
   command.add_option("VM", options->vm)->required();
   add_concurrency_option(command, options->concurrency);
+  command
+      .add_option_function<std::string>(
+          "--prefer-site", [options](const std::string& site) { options->prefer_site = site; },
+          "Keep its primary in this site while that is possible, or with '' in any")
+      ->type_name("SITE");
   add_declaration_options(command, options->declarations);
 }
 

@@ -88,7 +88,7 @@ std::string replica_table(const Json& vm) {
     std::string state = word(replica.at("state"));
     if (state == "copying") state += " " + Progress::bar(replica.at("copy_share"));
     state += marks(replica.at("suspect"), replica.at("out"));
-    rows.push_back({word(replica.at("host")), word(replica.at("rack")),
+    rows.push_back({word(replica.at("host")), rack_text(replica),
                     primary                ? "primary"
                     : replica.at("member") ? "backup"
                                            : "joining",
@@ -146,6 +146,8 @@ std::string vm_text(const Json& vm) {
       {"checkpoint", fmt::format("{}, committed up to {}", field("checkpoint"), field("committed"))},
       {"swaps", fmt::format("{} issued, {} answered", field("swaps_issued"), field("swaps_answered"))},
       {"inbox", inbox_text(vm)}};
+  if (const Json site = vm.value("prefer_site", Json()); !site.is_null())
+    rows.push_back({"prefers site", word(site)});
   if (const Json places = vm.value("places", Json()); !places.is_null())
     rows.push_back({"concurrency", word(places) + (vm.at("concurrency").is_null() ? " (the default)" : "")});
   if (const uint64_t owed = vm.value("owed_swaps", uint64_t{0}); owed > 0)

@@ -345,6 +345,7 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
                                argv_parameter(spec.arguments));
   if (!spec.labels.empty()) create.target += "&labels=" + url_escape(to_text(spec.labels));
   if (spec.concurrency != 0) create.target += fmt::format("&concurrency={}", spec.concurrency);
+  if (!spec.prefer_site.empty()) create.target += "&prefer_site=" + url_escape(spec.prefer_site);
   if (!spec.hosts.empty())
     create.target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
   return call(create).and_then(body_json);
@@ -375,6 +376,10 @@ Result<Json> ApiClient::grow_vm(std::string_view vm, std::optional<uint64_t> mem
   if (memory_mib) sizes.push_back(fmt::format("memory_mib={}", *memory_mib));
   if (disk_mib) sizes.push_back(fmt::format("disk_mib={}", *disk_mib));
   return json("POST", fmt::format("{}/grow?{}", vm_target(vm), fmt::join(sizes, "&")));
+}
+
+Result<Json> ApiClient::prefer_site(std::string_view vm, std::string_view site) {
+  return json("POST", vm_target(vm) + "/prefer-site?site=" + url_escape(site));
 }
 
 Result<Json> ApiClient::set_concurrency(std::string_view vm, uint32_t concurrency) {

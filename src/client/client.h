@@ -37,6 +37,7 @@ struct VmSpec {
   std::optional<Duration> start_within;       // For a program with a port to listen there.
   uint32_t concurrency = 0;                   // 0 for the default. A restart ignores it.
   Declarations declarations;
+  std::string prefer_site;  // Empty for none. A restart ignores it.
 };
 
 struct RestartOptions {
@@ -108,6 +109,7 @@ class ApiClient {
   // For a sender that is about to number a request to this VM.
   Result<Addressee> identify(std::string_view vm, std::string_view client, Duration timeout);
   Result<Json> set_concurrency(std::string_view vm, uint32_t concurrency);
+  Result<Json> prefer_site(std::string_view vm, std::string_view site);  // Empty for none.
   // A host gives up by itself after 15 s, unless the VM is restarting.
   Result<Reply> submit(std::string_view vm, std::string_view client, uint64_t number, std::string body,
                        Duration timeout = 300s, const HttpFields& parameters = {},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "protocol/limits.h"
 
 namespace keel {
 namespace {
@@ -48,8 +49,17 @@ OutletConfig read_outlet(const TomlTable& in) {
   return outlet;
 }
 
+std::vector<std::string> read_member_sites(const TomlTable& in, size_t members) {
+  auto sites = in.get<std::vector<std::string>>("sites", {});
+  if (in.has("sites") && sites.size() != members) in.reject("sites", "must name one site for each address");
+  if (!std::ranges::all_of(sites, limits::valid_name))
+    in.reject("sites", fmt::format("must each be {}", limits::kNameRule));
+  return sites;
+}
+
 HostConfig read_host_config(const TomlTable& in) {
   HostConfig config{.name = {in.name("name")},
+                    .site = in.has("site") ? in.name("site") : "",
                     .rack = in.name("rack"),
                     .data_dir = in.get<fs::path>("data_dir"),
                     .log_dir = in.get<fs::path>("log_dir"),
@@ -57,6 +67,7 @@ HostConfig read_host_config(const TomlTable& in) {
                     .api_address = read_own_address(in, "api_address"),
                     .tls = read_tls_files(in),
                     .lease_store = read_addresses(in.table("lease_store"))};
+  config.lease_store_sites = read_member_sites(in.table("lease_store"), config.lease_store.size());
   if (config.peer_address == config.api_address) in.reject("api_address", "must differ from peer_address");
   if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
   read_outlets(in, config);
@@ -91,12 +102,14 @@ std::string to_toml(const std::string& name, const OutletConfig& outlet) {
 Result<HostConfig> load_host_config(const fs::path& file) { return read_toml(file, read_host_config); }
 
 std::string to_toml(const HostConfig& config) {
-  std::string out = line("name", config.name.value) + line("rack", config.rack) +
-                    line("data_dir", config.data_dir) + line("log_dir", config.log_dir) +
-                    line("peer_address", to_string(config.peer_address)) +
+  std::string out = line("name", config.name.value) + (config.site.empty() ? "" : line("site", config.site)) +
+                    line("rack", config.rack) + line("data_dir", config.data_dir) +
+                    line("log_dir", config.log_dir) + line("peer_address", to_string(config.peer_address)) +
                     line("api_address", to_string(config.api_address));
   out += "\n" + to_toml(config.tls);
   out += "\n[lease_store]\n" + to_toml(config.lease_store);
+  if (!config.lease_store_sites.empty())
+    out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
   for (const auto& [name, outlet] : config.outlets) out += "\n" + to_toml(name, outlet);
   if (config.memory_mib || config.disk_mib) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);

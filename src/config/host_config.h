@@ -31,6 +31,7 @@ struct OutletConfig {
 
 struct HostConfig {
   HostId name;
+  std::string site;  // Empty if it names none.
   std::string rack;
   std::filesystem::path data_dir;  // The replicas.
   std::filesystem::path log_dir;   // events.jsonl, which outlasts a wiped or restored `data_dir`.
@@ -39,6 +40,7 @@ struct HostConfig {
   Address api_address;
   TlsFiles tls;
   std::vector<Address> lease_store;
+  std::vector<std::string> lease_store_sites;  // One for each of those, or none.
   std::map<std::string, OutletConfig> outlets;
   // What placement may promise to VMs. By default, most of the machine's memory and of `data_dir`'s disk.
   std::optional<uint64_t> memory_mib;

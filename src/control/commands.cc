@@ -71,6 +71,31 @@ void Commands::cancel_move(const std::string& vm, Callback<VmRecord> done, const
   node_.change_goal(vm, cancel, lifetime_.guard(std::move(done)), /*fences=*/true);
 }
 
+void Commands::prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
+                           const Wanted& wanted) {
+  const auto change = [site, wanted](const VmRecord& record) {
+    Goal goal = record.goal;
+    goal.prefer_site = site;
+    return wanted().map([&] { return goal; });
+  };
+  const auto changed = [this, done](const Result<VmRecord>& record) {
+    record && !record->goal.prefer_site.empty() ? unpin(*record, done) : done(record);
+  };
+  node_.change_goal(vm, change, lifetime_.guard(changed), /*fences=*/true);
+}
+
+// A pin that is newer than the record is that of a later move, and stays.
+void Commands::unpin(const VmRecord& vm, const Callback<VmRecord>& done) {
+  const std::string key = std::string(kPinKeyPrefix).append(vm.name);
+  const auto answer = [vm, done](const auto& step) {
+    step ? done(vm) : done(fail(Errc::unknown, "{}", step.error().message));
+  };
+  leases_.get(key, lifetime_.guard([=, this](const Result<Entry>& pin) {
+    if (!pin || pin->revision == 0 || pin->revision > vm.revision) return answer(pin);
+    leases_.swap(key, pin->revision, std::nullopt, lifetime_.guard(answer));
+  }));
+}
+
 void Commands::set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done,
                         const Wanted& wanted) {
   const auto change = [mode, wanted](HostRecord& record) -> Result<> {

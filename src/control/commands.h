@@ -14,6 +14,8 @@ class Commands {
   void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
             const Wanted& wanted);
   void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted);
+  void prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
+                   const Wanted& wanted);
   void set_mode(const HostId& host, HostMode mode, const Callback<HostRecord>& done, const Wanted& wanted);
   void drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done, const Wanted& wanted);
   void follow_drain(const HostId& host, bool for_removal, const Callback<DrainProgress>& done);
@@ -26,6 +28,7 @@ class Commands {
   template <class T>
   void with_peers_of(const std::vector<HostId>& hosts, const Callback<T>& done,
                      std::function<void(const FleetView&)> use);
+  void unpin(const VmRecord& vm, const Callback<VmRecord>& done);
   void pin(const VmRecord& vm, const Callback<VmRecord>& done);
 
   Node& node_;

@@ -52,6 +52,8 @@ struct Control::Parts {
     if (introductions == 0) return;
     ports.leases.get(host_key(config.self.name), lifetime.guard([this](const Result<Entry>& entry) {
       if (!entry) return;
+      // This host may have started just as its site was being declared lost.
+      if (const auto own = decode_host(*entry); own && own->site_lost) return register_host();
       // A controller's round may have missed the record just before it was written again.
       if (entry->revision != 0) return registered ? void() : register_host();
       for (const ReplicaStatus& replica : node.report().replicas) {
@@ -159,6 +161,11 @@ void Control::move(const std::string& vm, const std::optional<HostId>& to, const
 
 void Control::cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted) {
   parts_->commands.cancel_move(vm, std::move(done), wanted);
+}
+
+void Control::prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
+                          const Wanted& wanted) {
+  parts_->commands.prefer_site(vm, site, done, wanted);
 }
 
 void Control::review_import(ReviewRequest request, Callback<Reviewed> done) {

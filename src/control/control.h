@@ -16,9 +16,10 @@ struct PlacementRequest {
   ImageSizes sizes;
   // For a VM that is to grow by `sizes`: the hosts that it has, the primary first. They are also the answer.
   std::vector<HostId> grows_on;
+  std::string prefer_site;
 };
 
-using Placement = std::vector<HostId>;  // Three hosts on three racks, the primary first.
+using Placement = std::vector<HostId>;  // Three hosts that are far enough apart, the primary first.
 
 struct ControlConfig {
   HostRecord self;                 // Its mode is ignored: the store's is kept.
@@ -73,6 +74,9 @@ class Control {
   void move(const std::string& vm, const std::optional<HostId>& to, const Callback<VmRecord>& done,
             const Wanted& wanted = always_wanted);
   void cancel_move(const std::string& vm, Callback<VmRecord> done, const Wanted& wanted = always_wanted);
+  // An empty `site` ends the preference. The controller makes the move, even if an operator has moved the VM.
+  void prefer_site(const std::string& vm, const std::string& site, const Callback<VmRecord>& done,
+                   const Wanted& wanted = always_wanted);
 
   void review_import(ReviewRequest request, Callback<Reviewed> done);  // See import_review.h.
 

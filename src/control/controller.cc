@@ -51,6 +51,10 @@ Repairs repairs_of(const Fleet& fleet) {
   return repairs;
 }
 
+bool is_stray(const Fleet& fleet, const VmRecord& vm) {
+  return !vm.goal.deleted && !vm.goal.prefer_site.empty() && !fleet.is_preferred(vm, vm.holder);
+}
+
 // Only the controller can tell, since each host's metrics count just the VMs that it has.
 size_t count_with_hosts_down(const Fleet& fleet) {
   const auto answers = [&](const HostId& name) {
@@ -142,10 +146,11 @@ void Controller::ask_through_backups(const FleetView& fleet) {
 }
 
 void Controller::list_and_finish(const FleetView& fleet) {
-  const bool filling =
-      std::ranges::any_of(fleet->hosts, [](auto& host) { return host.second.record.filling; });
+  const bool may_rebalance =
+      std::ranges::any_of(fleet->hosts, [](auto& host) { return host.second.record.filling; }) ||
+      std::ranges::any_of(fleet->vms, [&](auto& vm) { return is_stray(*fleet, *vm); });
   const bool silent = std::ranges::any_of(fleet->hosts, [](auto& host) { return !host.second.report; });
-  list_if(filling, kPinKeyPrefix, [this, fleet, silent](const std::vector<Entry>& pins) {
+  list_if(may_rebalance, kPinKeyPrefix, [this, fleet, silent](const std::vector<Entry>& pins) {
     list_if(silent, kLifeKeyPrefix, [this, fleet, pins](const std::vector<Entry>& lives) {
       finish_round(fleet, read_pins(*fleet, pins), lost_hosts(lives));
     });
@@ -180,8 +185,9 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   vms_with_hosts_down_ = count_with_hosts_down(*fleet);
   busy_ = plan.busy;
 
+  const std::set<VmId> strays = settled_strays(*fleet, now);
   if (plan.changes.empty() && plan.calm_for >= config_.rebalance_after) {
-    const Rebalancing rebalancing = rebalance(*fleet, pins, placer);
+    const Rebalancing rebalancing = rebalance(*fleet, pins, placer, strays);
     carry_out(rebalancing.changes);
     set_filling(rebalancing.filled, false);
     busy_ = busy_ || !rebalancing.changes.empty();
@@ -202,6 +208,17 @@ void Controller::finish_round(const FleetView& fleet, const Pins& pins, const st
   round_ended_ = now;
   reading_ = false;
   for (const Order& order : std::exchange(in_round_, {})) order.done(desk_.place(order.request, now));
+}
+
+// A VM that has just left its site may have had a reason that only its holder could see, such as a bad link.
+std::set<VmId> Controller::settled_strays(const Fleet& fleet, Time now) {
+  strays_.begin_look(now);
+  std::set<VmId> settled;
+  for (const auto& vm : fleet.vms) {
+    if (is_stray(fleet, *vm) && strays_.note({vm->id, vm->generation}) >= config_.rebalance_after)
+      settled.insert(vm->id);
+  }
+  return settled;
 }
 
 // A round reads the records before it asks the hosts, so only the next can tell that a VM is not simply new.

@@ -39,6 +39,7 @@ class Controller {
   void list_if(bool needed, std::string_view prefix, std::function<void(const std::vector<Entry>&)> use);
   void give_up_round(const Error& error);
   void finish_round(const FleetView& fleet, const Pins& pins, const std::set<HostId>& lost);
+  std::set<VmId> settled_strays(const Fleet& fleet, Time now);
   void count_unexplained(const Fleet& fleet, Time now);
   void look_for_old_records(const Fleet& fleet);
   void carry_out(const std::vector<GoalChange>& changes);
@@ -69,6 +70,7 @@ class Controller {
   bool missed_a_repair_ = false;
   bool should_resign_ = false;
   bool removed_ = false;
+  Streaks<std::pair<VmId, Generation>> strays_;
   Streaks<VmId> unexplained_;
   size_t unexplained_vms_ = 0;
   size_t vms_with_hosts_down_ = 0;

@@ -28,6 +28,17 @@ const FleetHost* Fleet::host(const HostId& name) const {
   return found == hosts.end() ? nullptr : &found->second;
 }
 
+Sites Fleet::sites() const {
+  Sites sites;
+  for (const auto& [name, host] : hosts) sites.add(host.record);
+  return sites;
+}
+
+bool Fleet::is_preferred(const VmRecord& vm, const HostId& name) const {
+  return !vm.goal.prefer_site.empty() && host(name) != nullptr &&
+         host(name)->record.site == vm.goal.prefer_site;
+}
+
 const VmRecord* Fleet::vm(const std::string& name) const {
   const auto found = std::ranges::lower_bound(vms, name, {}, &VmRecord::name);
   return found != vms.end() && (*found)->name == name ? found->get() : nullptr;

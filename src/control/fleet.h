@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "control/host_record.h"
+#include "control/sites.h"
 #include "protocol/records/record.h"
 #include "protocol/wire/status.h"
 
@@ -32,6 +32,9 @@ struct Fleet {
   std::vector<std::string> unreadable;               // A sentence for each record that could not be decoded.
 
   const FleetHost* host(const HostId& name) const;
+  Sites sites() const;
+  // Whether the VM prefers a site, and this host is in it.
+  bool is_preferred(const VmRecord& vm, const HostId& host) const;
   const VmRecord* vm(const std::string& name) const;
   // What the VM's holder says of it, if the holder answered.
   const VmStatus* status(const VmRecord& vm) const;

@@ -15,13 +15,15 @@ Result<> check_destination(const Fleet& fleet, const HostId& name) {
               host->report->leaving ? "shutting down" : to_string(host->record.mode));
 }
 
-// Three racks stay three: the newcomer replaces the member on its own rack, or else the old primary.
-HostId displaced_by(const Fleet& fleet, const VmRecord& vm, const HostId& newcomer) {
-  for (const HostId& name : vm.goal.hosts) {
-    const FleetHost* host = fleet.host(name);
-    if (host != nullptr && host->record.rack == fleet.host(newcomer)->record.rack) return name;
-  }
-  return vm.holder;
+// The newcomer replaces the member on its own rack, or else one in its own site, or else the old primary. So
+// the VM spans as many of each as before.
+HostId displaced_by(const Fleet& fleet, const VmRecord& vm, const HostId& name) {
+  const HostRecord& newcomer = fleet.host(name)->record;
+  return std::ranges::max(vm.goal.hosts, {}, [&](const HostId& member) {
+    const FleetHost* host = fleet.host(member);
+    return std::tuple(host != nullptr && same_rack(host->record, newcomer),
+                      host != nullptr && same_site(host->record, newcomer), member == vm.holder);
+  });
 }
 
 }  // namespace
@@ -50,7 +52,8 @@ Goal with_replica_moved(Goal goal, const HostId& from, const HostId& to) {
 Result<HostId> best_successor(const Fleet& fleet, const Placer& placer, const VmRecord& vm) {
   const auto cost = [&](const HostId& host) {
     const HostReport& report = *fleet.host(host)->report;
-    return std::tuple(report.runner_fails, report.lacks_lease_store, placer.primaries(host));
+    return std::tuple(report.runner_fails, report.lacks_lease_store, !fleet.is_preferred(vm, host),
+                      placer.primaries(host));
   };
   const HostId* best = nullptr;
   const HostId* cut_off = nullptr;
@@ -90,7 +93,7 @@ Result<Goal> move_goal(const Fleet& fleet, const Placer& placer, const VmRecord&
 
   if (auto open = check_destination(fleet, *to); !open) return pass_on(open);
   if (std::ranges::count(vm.goal.hosts, *to) > 0) return with_primary(vm.goal, *to);
-  // A stand-in with a seat is one of the three racks from now on.
+  // A stand-in with a seat is one of the three from now on.
   if (vm.goal.stand_in && vm.stand_in_has_seat_of(vm.goal.stand_in->seat)) {
     VmRecord settled = vm;
     settled.goal.keep_stand_in();

@@ -20,6 +20,8 @@ HostRecord parse(json in) {
   HostRecord record;
   record.name.value = take(in, "name");
   record.rack = take(in, "rack");
+  record.site = take_or(in, "site", "");
+  record.site_lost = take_or(in, "site_lost", false);
   record.peer_address = take(in, "peer_address");
   record.api_address = take(in, "api_address");
   record.memory_bytes = take(in, "memory_bytes");
@@ -57,17 +59,19 @@ std::string_view to_string(HostMode mode) { return boost::describe::enum_to_stri
 std::string host_key(const HostId& name) { return std::string(kHostKeyPrefix).append(name.value); }
 
 std::string encode_host(const HostRecord& record) {
-  const json known{{"format", kFormat},
-                   {"name", record.name.value},
-                   {"rack", record.rack},
-                   {"peer_address", record.peer_address},
-                   {"api_address", record.api_address},
-                   {"memory_bytes", record.memory_bytes},
-                   {"disk_bytes", record.disk_bytes},
-                   {"most_replicas", record.most_replicas},
-                   {"mode", to_string(record.mode)},
-                   {"filling", record.filling},
-                   {"version", record.version}};
+  json known{{"format", kFormat},
+             {"name", record.name.value},
+             {"rack", record.rack},
+             {"peer_address", record.peer_address},
+             {"api_address", record.api_address},
+             {"memory_bytes", record.memory_bytes},
+             {"disk_bytes", record.disk_bytes},
+             {"most_replicas", record.most_replicas},
+             {"mode", to_string(record.mode)},
+             {"filling", record.filling},
+             {"version", record.version}};
+  if (!record.site.empty()) known["site"] = record.site;
+  if (record.site_lost) known["site_lost"] = true;
   return stored_json::join(known, stored_json::from_unknown(record.unknown));
 }
 

@@ -30,6 +30,8 @@ struct HostRecord {
   uint64_t most_replicas = UINT64_MAX;  // That its limit on open files allows.
   Version version = kUnstatedVersion;   // The newest that its daemon has.
   std::string unknown;                  // The fields of later versions (stored_json.h).
+  std::string site;                     // Empty if its configuration names none.
+  bool site_lost = false;               // An operator has declared so. A host that runs takes that back.
 
   bool operator==(const HostRecord&) const = default;
 };

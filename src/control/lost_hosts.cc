@@ -81,6 +81,7 @@ struct LostHosts::Inquiry {
   std::vector<HostId> hosts;
   std::optional<Revision> accepted;
   Callback<LossPlan> done;
+  std::string site;  // If `hosts` are all of one.
   std::map<HostId, LifeRecord> to_declare;
   LossPlan plan;
 };
@@ -91,6 +92,25 @@ void LostHosts::plan(std::vector<HostId> hosts, Callback<LossPlan> done) {
 
 void LostHosts::declare(std::vector<HostId> hosts, Revision as_of, Callback<LossPlan> done) {
   begin(std::make_shared<Inquiry>(Inquiry{std::move(hosts), as_of, std::move(done)}));
+}
+
+void LostHosts::plan_site(const std::string& site, Callback<LossPlan> done) {
+  find_hosts(std::make_shared<Inquiry>(Inquiry{{}, std::nullopt, std::move(done), site}));
+}
+
+void LostHosts::declare_site(const std::string& site, Revision as_of, Callback<LossPlan> done) {
+  find_hosts(std::make_shared<Inquiry>(Inquiry{{}, as_of, std::move(done), site}));
+}
+
+void LostHosts::find_hosts(const std::shared_ptr<Inquiry>& inquiry) {
+  const auto listed = [this, inquiry](const Result<std::vector<Entry>>& entries) {
+    if (!entries) return inquiry->done(pass_on(entries));
+    auto hosts = hosts_in_site(decode_hosts(*entries), inquiry->site);
+    if (!hosts) return inquiry->done(pass_on(hosts));
+    inquiry->hosts = std::move(*hosts);
+    begin(inquiry);
+  };
+  leases_.list(std::string(kHostKeyPrefix), lifetime_.guard(listed));
 }
 
 // The lives are read before the surveys, so a host that starts too late to answer those fails the swap.
@@ -128,6 +148,8 @@ void LostHosts::listen(const std::shared_ptr<Inquiry>& inquiry, int surveys) {
     if (!silent) return inquiry->done(pass_on(silent));
 
     LossPlan& plan = inquiry->plan = plan_loss(fleet, inquiry->hosts);
+    if (!inquiry->site.empty()) plan.sites_left = fleet.sites().standing();
+    plan.sites_left.erase(inquiry->site);
     for (const HostId& host : plan.hosts) {
       const auto life = inquiry->to_declare.find(host);
       if (life == inquiry->to_declare.end()) {
@@ -143,7 +165,7 @@ void LostHosts::listen(const std::shared_ptr<Inquiry>& inquiry, int surveys) {
 }
 
 void LostHosts::write_next(const std::shared_ptr<Inquiry>& inquiry) {
-  if (inquiry->to_declare.empty()) return inquiry->done(inquiry->plan);
+  if (inquiry->to_declare.empty()) return mark_site(inquiry, 0);
   const auto next = inquiry->to_declare.extract(inquiry->to_declare.begin());
   const auto written = [this, inquiry, host = next.key()](const Result<Swapped>& swapped) {
     if (!swapped) return inquiry->done(fail(Errc::unknown, "{}", swapped.error().message));
@@ -155,6 +177,20 @@ void LostHosts::write_next(const std::shared_ptr<Inquiry>& inquiry) {
   };
   leases_.swap(life_key(next.key()), next.mapped().revision, encode_life(next.mapped().declared_lost()),
                lifetime_.guard(written));
+}
+
+// The site stands until the last of its hosts has the mark, so a declaration that is cut short does no harm.
+void LostHosts::mark_site(const std::shared_ptr<Inquiry>& inquiry, size_t marked) {
+  if (inquiry->site.empty() || marked == inquiry->hosts.size()) return inquiry->done(inquiry->plan);
+  const auto mark = [site = inquiry->site](HostRecord& record) -> Result<> {
+    if (record.site == site) record.site_lost = true;
+    return {};
+  };
+  const auto written = [this, inquiry, marked](const Result<HostRecord>& record) {
+    if (!record) return inquiry->done(fail(Errc::unknown, "{}", record.error().message));
+    mark_site(inquiry, marked + 1);
+  };
+  change_host(leases_, inquiry->hosts[marked], mark, lifetime_.guard(written));
 }
 
 }  // namespace keel

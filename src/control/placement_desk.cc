@@ -46,7 +46,7 @@ Result<Placement> PlacementDesk::place(const PlacementRequest& request, Time now
   if (promises_.size() >= kMaxPromises) return fail(Errc::busy, "too many VMs are being created");
   const Result<Layout> placed =
       request.grows_on.empty()
-          ? placer_->place(request.sizes)
+          ? placer_->place(request.sizes, request.prefer_site)
           : placer_->check_growth({request.sizes, request.grows_on.front(), request.grows_on});
   return placed.map([&](const Layout& layout) {
     placer_->add(layout);

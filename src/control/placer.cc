@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
@@ -14,10 +15,35 @@ int64_t footprint_of(ImageSizes sizes) {
 }
 int64_t mib(int64_t bytes) { return bytes / int64_t{MiB}; }
 
+using Groups = std::map<std::string, std::vector<const FleetHost*>>;
+
+// Spreads each group evenly among the others.
+std::vector<const FleetHost*> interleave(const Groups& groups) {
+  std::multimap<double, const FleetHost*> by_angle;
+  for (const auto& [name, hosts] : groups) {
+    for (double row = 0.5; const FleetHost* host : hosts)
+      by_angle.emplace(row++ / static_cast<double>(hosts.size()), host);
+  }
+  std::vector<const FleetHost*> all;
+  all.reserve(by_angle.size());
+  for (const auto& [angle, host] : by_angle) all.push_back(host);
+  return all;
+}
+
+// Hosts that are down keep their places.
+std::vector<const FleetHost*> ring_order(const Fleet& fleet) {
+  std::map<std::string, Groups> racks_by_site;
+  for (const auto& [name, host] : fleet.hosts)
+    racks_by_site[host.record.site][host.record.rack].push_back(&host);
+  Groups sites;
+  for (const auto& [site, racks] : racks_by_site) sites[site] = interleave(racks);
+  return interleave(sites);
+}
+
 }  // namespace
 
 Layout layout_of(const VmRecord& vm, const Goal& goal) {
-  return {vm.sizes, goal.primary.value_or(vm.holder), goal.hosts};
+  return {vm.sizes, goal.primary.value_or(vm.holder), goal.hosts, goal.prefer_site};
 }
 
 // Images are sparse and counted at their full size, so the report guards only against other users of the
@@ -35,28 +61,23 @@ bool Placer::Host::has_memory_to_run(ImageSizes sizes) const {
 }
 
 // Either backup may win a failover, so both keep room.
-bool Placer::Host::has_memory_to_back(ImageSizes sizes, size_t primary_rack) const {
-  return std::cmp_less_equal(memory + standby[primary_rack].memory + memory_of(sizes),
+bool Placer::Host::has_memory_to_back(ImageSizes sizes, size_t primary_domain) const {
+  return std::cmp_less_equal(memory + standby[primary_domain].memory + memory_of(sizes),
                              info->record.memory_bytes);
 }
 
-Placer::Placer(const Fleet& fleet) {
-  std::map<std::string, std::vector<const FleetHost*>> racks;
-  for (const auto& [name, host] : fleet.hosts) racks[host.record.rack].push_back(&host);
-
-  // Each rack is spread evenly around the ring. Hosts that are down keep their places.
-  std::multimap<double, Host> by_angle;
-  for (size_t rack = 0; const auto& [name, hosts] : racks) {
-    for (double row = 0.5; const FleetHost* host : hosts) {
-      by_angle.emplace(row++ / static_cast<double>(hosts.size()),
-                       Host{.info = host, .rack = rack, .standby = std::vector<Standby>(racks.size())});
-    }
-    ++rack;
+Placer::Placer(const Fleet& fleet) : sites_(fleet.sites()) {
+  std::map<std::string, size_t> places;
+  const auto place_of = [&](const std::string& name) {
+    return places.try_emplace(name, places.size()).first->second;
+  };
+  for (const FleetHost* host : ring_order(fleet)) {
+    index_[host->record.name] = ring_.size();
+    ring_.push_back({.info = host,
+                     .rack = place_of(full_rack_name(host->record)),
+                     .domain = place_of(sites_.domain_of(host->record))});
   }
-  for (auto& [angle, host] : by_angle) {
-    index_[host.name()] = ring_.size();
-    ring_.push_back(std::move(host));
-  }
+  for (Host& host : ring_) host.standby.resize(places.size());
   for (const auto& vm : fleet.vms) {
     if (vm->goal.deleted) continue;
     add(layout_of(*vm, vm->goal));
@@ -64,7 +85,7 @@ Placer::Placer(const Fleet& fleet) {
   }
 }
 
-Result<Layout> Placer::place(ImageSizes sizes) const {
+Result<Layout> Placer::place(ImageSizes sizes, const std::string& prefer_site) const {
   Hosts candidates;
   for (const Host& host : ring_) {
     if (can_join(host, sizes, {}) && host.has_memory_to_run(sizes)) candidates.push_back(&host);
@@ -77,37 +98,55 @@ Result<Layout> Placer::place(ImageSizes sizes) const {
   }
   std::ranges::sort(candidates, {}, [&](const Host* host) {
     const auto lacked = std::ranges::count_if(outlets, std::bind_front(&FleetHost::lacks, host->info));
-    return std::tuple(host->info->report->lacks_lease_store, lacked, host->primaries, host->memory,
+    const bool elsewhere = !prefer_site.empty() && host->record().site != prefer_site;
+    return std::tuple(host->info->report->lacks_lease_store, lacked, elsewhere, host->primaries, host->memory,
                       host->replicas, host);
   });
   for (const Host* primary : candidates) {
+    Layout layout{sizes, primary->name(), {}, prefer_site};
     Hosts chosen{primary};
     while (chosen.size() < kReplicas) {
-      const Host* backup = best_backup(sizes, chosen);
-      if (backup == nullptr || !backup->has_memory_to_back(sizes, primary->rack)) break;
+      const Host* backup = best_backup(layout, chosen);
+      if (backup == nullptr || !backup->has_memory_to_back(sizes, primary->domain)) break;
       chosen.push_back(backup);
     }
     if (chosen.size() < kReplicas) continue;
-    Layout layout{sizes, primary->name()};
     for (const Host* host : chosen) layout.hosts.push_back(host->name());
     return layout;
   }
-  return fail(Errc::busy, "{}", why_full(sizes));
+  return why_full(sizes);
 }
 
 Result<HostId> Placer::replacement(const Layout& layout, const HostId& leaving) const {
   const Hosts others = staying(layout, leaving);
-  const Host* best = others.empty() ? nullptr : best_backup(layout.sizes, others, find(leaving));
+  const Host* best = others.empty() ? nullptr : best_backup(layout, others, find(leaving));
   if (best != nullptr) return best->name();
-  return fail(Errc::busy, "no other host on a third rack is up, uncordoned and has {} MiB of disk free",
+  return fail(Errc::busy, "no other host {} is up, uncordoned and has {} MiB of disk free",
+              sites_.one_for_each_replica() ? "in a third site" : "on a third rack",
               mib(footprint_of(layout.sizes)));
+}
+
+std::optional<HostId> Placer::in_further_site(const Layout& layout, const HostId& leaving) const {
+  const Host* from = find(leaving);
+  if (from == nullptr || sites_.standing().size() < 2) return std::nullopt;
+  const Hosts others = staying(layout, leaving);
+  const auto is_used = [&](const std::string& site) {
+    return std::ranges::any_of(others, [&](const Host* other) { return other->record().site == site; });
+  };
+  if (from->record().site.empty() || !is_used(from->record().site) ||
+      std::ranges::all_of(sites_.standing(), is_used))
+    return std::nullopt;
+  const Host* best = best_backup(layout, others, from);
+  const bool helps = best != nullptr && !best->record().site.empty() && !is_used(best->record().site) &&
+                     best->has_memory_to_back(layout.sizes, others.front()->domain);
+  return helps ? std::optional(best->name()) : std::nullopt;
 }
 
 bool Placer::suits(const Layout& layout, const HostId& leaving, const HostId& name) const {
   const Hosts others = staying(layout, leaving);
   const Host* host = find(name);
   return host != nullptr && !others.empty() && name != leaving && can_join(*host, layout.sizes, others) &&
-         host->has_memory_to_back(layout.sizes, others.front()->rack) && overreach(*host, others) == 0;
+         host->has_memory_to_back(layout.sizes, others.front()->domain) && overreach(*host, others) == 0;
 }
 
 bool Placer::can_replace(const Layout& layout, const HostId& leaving, const HostId& name) const {
@@ -124,18 +163,20 @@ std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function
     const Hosts others = staying(layout, name);
     if (seat == nullptr || others.empty()) continue;
     const auto could = [&](const Host& host) {
-      const int64_t disk = host.disk + host.standby[seat->rack].spare_disk + footprint_of(vm.sizes);
+      const int64_t disk =
+          host.disk + host.standby[called_for(host, *seat)].spare_disk + footprint_of(vm.sizes);
       return &host != seat && can_join(host, vm.sizes, others) &&
              std::cmp_less_equal(disk, host.info->record.disk_bytes);
     };
-    // One on the same rack would be lost with it. The hash spreads a host's replicas over its neighbours.
+    // One in the same domain is lost with it. The hash spreads a host's replicas over its neighbours.
     const auto cost = [&](const Host& host) {
-      return std::tuple(host.rack == seat->rack, !host.has_memory_to_back(vm.sizes, others.front()->rack),
+      return std::tuple(site_cost(host, layout, others).first, host.domain == seat->domain,
+                        host.rack == seat->rack, !host.has_memory_to_back(vm.sizes, others.front()->domain),
                         overreach(host, others), hash64(host.name().value, vm.id.value));
     };
     const auto old = std::ranges::find(vm.goal.spares, name, &Spare::seat);
     const Host* best = old != vm.goal.spares.end() ? find(old->host) : nullptr;
-    if (best == nullptr || !(could(*best) || keep(best->name()))) {
+    if (best == nullptr || !(could(*best) || (keeps_apart(*best, others) && keep(best->name())))) {
       best = nullptr;
       for (const Host& host : ring_) {
         if (could(host) && (best == nullptr || cost(host) < cost(*best))) best = &host;
@@ -148,15 +189,22 @@ std::vector<Spare> Placer::choose_spares(const VmRecord& vm, const std::function
 
 void Placer::count(const Spare& spare, ImageSizes sizes, int64_t sign) {
   const Host* seat = find(spare.seat);
-  if (const auto found = index_.find(spare.host); seat != nullptr && found != index_.end())
-    ring_[found->second].standby[seat->rack].spare_disk += sign * footprint_of(sizes);
+  const auto found = index_.find(spare.host);
+  if (seat == nullptr || found == index_.end()) return;
+  Host& host = ring_[found->second];
+  host.standby[called_for(host, *seat)].spare_disk += sign * footprint_of(sizes);
+}
+
+// The largest loss that takes the seat and leaves the spare.
+size_t Placer::called_for(const Host& spare, const Host& seat) {
+  return spare.domain == seat.domain ? seat.rack : seat.domain;
 }
 
 bool Placer::can_promote(const Layout& layout, const HostId& name) const {
   const Host* host = find(name);
   return host != nullptr && host->has_memory_to_run(layout.sizes) &&
          std::ranges::all_of(staying(layout, name), [&](const Host* backup) {
-           return backup->name() == layout.primary || backup->has_memory_to_back(layout.sizes, host->rack);
+           return backup->name() == layout.primary || backup->has_memory_to_back(layout.sizes, host->domain);
          });
 }
 
@@ -169,7 +217,7 @@ Result<Layout> Placer::check_growth(Layout more) const {
       return fail(Errc::busy, "{} has no room for {} MiB more on its disk", name,
                   mib(footprint_of(more.sizes)));
     const bool fits = host == primary ? host->has_memory_to_run(more.sizes)
-                                      : host->has_memory_to_back(more.sizes, primary->rack);
+                                      : host->has_memory_to_back(more.sizes, primary->domain);
     if (!fits && more.sizes.memory_pages > 0)
       return fail(Errc::busy, "{} has no room for {} MiB more of memory", name, mib(memory_of(more.sizes)));
   }
@@ -185,8 +233,8 @@ Result<> Placer::check_primary(ImageSizes sizes, const HostId& name) const {
     return fail(Errc::busy, "{} does not have {} MiB of disk free", name, mib(footprint_of(sizes)));
   }
   if (!host->has_memory_to_run(sizes)) {
-    return fail(Errc::busy, "{} does not have {} MiB of memory free, beyond what it keeps for a rack's loss",
-                name, mib(memory_of(sizes)));
+    return fail(Errc::busy, "{} does not have {} MiB of memory free, beyond what it keeps for a {}'s loss",
+                name, mib(memory_of(sizes)), sites_.one_for_each_replica() ? "site" : "rack");
   }
   return {};
 }
@@ -218,8 +266,8 @@ void Placer::count(const Layout& layout, int64_t sign) {
       host.primaries += sign;
       host.memory += sign * memory_of(layout.sizes);
     } else if (primary != nullptr) {
-      host.standby[primary->rack].vms += sign;
-      host.standby[primary->rack].memory += sign * memory_of(layout.sizes);
+      host.standby[primary->domain].vms += sign;
+      host.standby[primary->domain].memory += sign * memory_of(layout.sizes);
     }
   }
 }
@@ -234,9 +282,24 @@ Placer::Hosts Placer::staying(const Layout& layout, const HostId& leaving) const
   return hosts;
 }
 
-bool Placer::can_join(const Host& host, ImageSizes sizes, const Hosts& others) {
+bool Placer::keeps_apart(const Host& host, const Hosts& others) const {
+  return std::ranges::all_of(
+      others, [&](const Host* other) { return sites_.far_enough_apart(host.record(), other->record()); });
+}
+
+// Where replicas must share sites, the primary has its own, so that the commits which it takes part in span
+// two. A host that names no site may be in that one. Next, the site that the VM prefers should have a
+// replica.
+std::pair<bool, bool> Placer::site_cost(const Host& host, const Layout& layout, const Hosts& others) {
+  const auto preferred = [&](const Host* each) { return each->record().site == layout.prefer_site; };
+  const std::string& primary_site = others.front()->record().site;
+  return {!primary_site.empty() && (host.record().site == primary_site || host.record().site.empty()),
+          !layout.prefer_site.empty() && !preferred(&host) && std::ranges::none_of(others, preferred)};
+}
+
+bool Placer::can_join(const Host& host, ImageSizes sizes, const Hosts& others) const {
   return host.info->accepting() && host.has_disk(sizes) && host.has_descriptors() &&
-         std::ranges::find(others, host.rack, &Host::rack) == others.end();
+         keeps_apart(host, others);
 }
 
 size_t Placer::overreach(const Host& host, const Hosts& others) const {
@@ -248,12 +311,13 @@ size_t Placer::overreach(const Host& host, const Hosts& others) const {
   return farthest - kReach;
 }
 
-const Placer::Host* Placer::best_backup(ImageSizes sizes, const Hosts& others, const Host* except) const {
-  const size_t primary_rack = others.front()->rack;
-  // Counting the primary's rack again spreads that rack's VMs, so that its loss burdens no one host.
+const Placer::Host* Placer::best_backup(const Layout& layout, const Hosts& others, const Host* except) const {
+  const ImageSizes sizes = layout.sizes;
+  const size_t primary_domain = others.front()->domain;
+  // Counting the primary's domain again spreads that domain's VMs, so that its loss burdens no one host.
   const auto cost = [&](const Host& host) {
-    return std::tuple(!host.has_memory_to_back(sizes, primary_rack), overreach(host, others),
-                      host.replicas + host.standby[primary_rack].vms, host.disk);
+    return std::tuple(!host.has_memory_to_back(sizes, primary_domain), site_cost(host, layout, others),
+                      overreach(host, others), host.replicas + host.standby[primary_domain].vms, host.disk);
   };
   const Host* best = nullptr;
   for (const Host& host : ring_) {
@@ -263,34 +327,43 @@ const Placer::Host* Placer::best_backup(ImageSizes sizes, const Hosts& others, c
   return best;
 }
 
-std::string Placer::why_full(ImageSizes sizes) const {
+tl::unexpected<Error> Placer::why_full(ImageSizes sizes) const {
   std::set<size_t> open;
   std::set<size_t> with_disk;
   std::set<size_t> with_descriptors;
   for (const Host& host : ring_) {
-    if (host.info->accepting()) open.insert(host.rack);
-    if (host.info->accepting() && host.has_descriptors()) with_descriptors.insert(host.rack);
-    if (can_join(host, sizes, {})) with_disk.insert(host.rack);
+    if (host.info->accepting()) open.insert(host.domain);
+    if (host.info->accepting() && host.has_descriptors()) with_descriptors.insert(host.domain);
+    if (can_join(host, sizes, {})) with_disk.insert(host.domain);
   }
-  if (open.size() < kReplicas) {
-    return fmt::format(
-        "a VM needs hosts that are up and uncordoned on 3 racks, and the cluster has them on {}",
+  const std::string_view domain = sites_.one_for_each_replica() ? "site" : "rack";
+  if (open.size() < kReplicas && sites_.one_for_each_replica()) {
+    return fail(
+        Errc::busy, reason::kSiteDown,
+        "a VM needs hosts that are up and uncordoned in 3 sites, and the cluster has them in {}. If a "
+        "site will not return, see `keel site lost`",
         open.size());
   }
+  if (open.size() < kReplicas) {
+    return fail(Errc::busy,
+                "a VM needs hosts that are up and uncordoned on 3 racks, and the cluster has them on {}",
+                open.size());
+  }
   if (with_descriptors.size() < kReplicas) {
-    return fmt::format(
-        "the cluster is full: the hosts' limits on open files leave room for a replica on {} racks, and a VM "
-        "needs 3",
-        with_descriptors.size());
+    return fail(Errc::busy,
+                "the cluster is full: the hosts' limits on open files leave room for a replica on {} {}s, "
+                "and a VM needs 3",
+                with_descriptors.size(), domain);
   }
   if (with_disk.size() < kReplicas) {
-    return fmt::format("the cluster is full: a VM this size needs {} MiB of disk on 3 racks, and {} have it",
-                       mib(footprint_of(sizes)), with_disk.size());
+    return fail(Errc::busy,
+                "the cluster is full: a VM this size needs {} MiB of disk on 3 {}s, and {} have it",
+                mib(footprint_of(sizes)), domain, with_disk.size());
   }
-  return fmt::format(
-      "the cluster is full: no hosts on 3 racks have {} MiB of memory free, beyond what they keep for the "
-      "loss of a rack",
-      mib(memory_of(sizes)));
+  return fail(Errc::busy,
+              "the cluster is full: no hosts on 3 {0}s have {1} MiB of memory free, beyond what they keep "
+              "for the loss of a {0}",
+              domain, mib(memory_of(sizes)));
 }
 
 }  // namespace keel

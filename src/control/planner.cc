@@ -33,6 +33,9 @@ class Planner::Look {
       return std::pair(need.safe_copies, need.vm->sizes.memory_pages + need.vm->sizes.disk_pages);
     });
     for (const Need& need : needs_) start_copy(need);
+    for (const Vm& vm : sound_) {
+      if (!spread_over_sites(vm)) choose_spares(vm);
+    }
     return std::move(plan_);
   }
 
@@ -75,7 +78,7 @@ class Planner::Look {
     const FleetHost* host = fleet_.host(name);
     return host != nullptr && std::ranges::any_of(vm.goal.hosts, [&](const HostId& other) {
              return other != name && fleet_.host(other) != nullptr &&
-                    fleet_.host(other)->record.rack == host->record.rack;
+                    same_rack(fleet_.host(other)->record, host->record);
            });
   }
 
@@ -117,7 +120,7 @@ class Planner::Look {
     }
     if (avoid_destination_out_of_reach(vm, *status)) return;
     if (hand_over_if_draining(vm) || make_way_for_another_stand_in(vm, *status)) return;
-    if (at_rest(*vm) && !note_need(vm, *status) && !vm->goal.stand_in) choose_spares(vm);
+    if (at_rest(*vm) && !note_need(vm, *status) && !vm->goal.stand_in) sound_.push_back(vm);
   }
 
   // A destination may answer the controller, and not the holder that is to fill it or hand over to it.
@@ -223,7 +226,7 @@ class Planner::Look {
     return true;
   }
 
-  // It has its copy already. If it has a seat, any other replica that moves must keep off its rack.
+  // It has its copy already. If it has a seat, any other replica that moves must keep apart from it.
   bool keep_stand_in(const Need& need) {
     const VmRecord& vm = *need.vm;
     if (!vm.goal.stand_in) return false;
@@ -257,14 +260,33 @@ class Planner::Look {
     ++copies_to_[to];
   }
 
+  bool may_copy_from(const HostId& holder) {
+    return copies_ < kCopiesInTheFleet && copies_from_[holder] < kCopiesFromAHost;
+  }
+
   void start_copy(const Need& need) {
-    const VmRecord& vm = *need.vm;
-    if (copies_ >= kCopiesInTheFleet || copies_from_[vm.holder] >= kCopiesFromAHost) return;
-    const auto to = placer_.replacement(layout_of(vm, vm.goal), need.leaving);
-    if (!to || copies_to_[*to] >= kCopiesToAHost) return;
-    count_copy(vm.holder, *to);
-    change(need.vm, with_replica_moved(vm.goal, need.leaving, *to),
-           fmt::format("copying to {}: {}", *to, need.why));
+    if (!may_copy_from(need.vm->holder)) return;
+    if (const auto to = placer_.replacement(layout_of(*need.vm, need.vm->goal), need.leaving))
+      copy_to(*to, need);
+  }
+
+  bool copy_to(const HostId& to, const Need& need) {
+    if (copies_to_[to] >= kCopiesToAHost) return false;
+    count_copy(need.vm->holder, to);
+    change(need.vm, with_replica_moved(need.vm->goal, need.leaving, to),
+           fmt::format("copying to {}: {}", to, need.why));
+    return true;
+  }
+
+  // For a VM that was placed before its hosts named sites, or while one was lost. Repairs have had their
+  // turn.
+  bool spread_over_sites(const Vm& vm) {
+    if (!fleet_.status(*vm)->fully_protected || !may_copy_from(vm->holder)) return false;
+    const Layout layout = layout_of(*vm, vm->goal);
+    return std::ranges::any_of(vm->goal.hosts, [&](const HostId& host) {
+      const auto to = host == vm->holder ? std::nullopt : placer_.in_further_site(layout, host);
+      return to && copy_to(*to, {vm, host, fmt::format("{} shares a site with another replica", host)});
+    });
   }
 
   Planner& memory_;
@@ -273,6 +295,7 @@ class Planner::Look {
   const std::set<HostId>& lost_;
   Plan plan_;
   std::vector<Need> needs_;
+  std::vector<Vm> sound_;  // At rest, and in need of no repair.
   int copies_ = 0;
   std::map<HostId, int> copies_from_;
   std::map<HostId, int> copies_to_;

@@ -1,5 +1,5 @@
-// Gives hosts that have joined or returned their share. Nothing else is ever evened out, so a steady
-// cluster stays as its operators left it.
+// Gives hosts that have joined or returned their share, and brings VMs to the sites that they prefer. Nothing
+// else is ever evened out, so a steady cluster stays as its operators left it.
 #pragma once
 
 #include "control/goals.h"
@@ -18,7 +18,9 @@ struct Rebalancing {
   std::vector<HostId> filled;  // Nothing more can usefully go to these.
 };
 
-// The next step for each filling host that has none under way. Counts its changes in `placer`.
-Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer);
+// The next step for each filling host that has none under way, and for each of the `strays`, which run
+// outside the sites that they prefer. Counts its changes in `placer`.
+Rebalancing rebalance(const Fleet& fleet, const Pins& pins, Placer& placer,
+                      const std::set<VmId>& strays = {});
 
 }  // namespace keel

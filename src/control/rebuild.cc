@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/rebuild_plan.h"
+#include "control/sites.h"
 #include "protocol/records/life_record.h"
 #include "protocol/timing.h"
 #include "protocol/wire/reasons.h"
@@ -42,11 +43,12 @@ class Rebuild : public std::enable_shared_from_this<Rebuild> {
 
   void list_hosts(const std::function<void()>& next) {
     store_.list(std::string(kHostKeyPrefix), then<std::vector<Entry>>([this, next](const auto& entries) {
-                  for (const Entry& entry : entries) {
-                    const Result<HostRecord> host = decode_host(entry);
-                    if (!host) continue;
-                    racks_[host->name] = host->rack;
-                    versions_[host->name] = host->version;
+                  const std::map<HostId, HostRecord> hosts = decode_hosts(entries);
+                  const Sites sites(hosts);
+                  for (const auto& [name, host] : hosts) {
+                    racks_[name] = full_rack_name(host);
+                    options_.domains[name] = sites.domain_of(host);
+                    versions_[name] = host.version;
                   }
                   for (const auto& [host, rack] : racks_) options_.expected.insert(host);
                   next();

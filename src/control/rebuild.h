@@ -18,6 +18,7 @@ struct RebuildOptions {
   bool stopped = false;                            // Start no VM.
   bool start_found = false;                        // Start even those that had no record.
   std::map<HostId, std::string> remembered_racks;  // An emptied store knows no lost host.
+  std::map<HostId, std::string> domains;           // The rebuild fills these in (Sites::domain_of).
 };
 
 // Names of VMs.

@@ -148,6 +148,7 @@ struct Planner {
     record.goal = {.run =
                        !options.stopped && !latest.stopped && (known ? old->goal.run : options.start_found)};
     if (known) record.goal.labels = old->goal.labels;
+    if (known) record.goal.prefer_site = old->goal.prefer_site;
     // It may have grown since that record, and since some of the replicas last heard.
     for (const Found& each : traces.replicas) record.sizes = larger_of(record.sizes, each.replica->sizes);
     record.members.clear();
@@ -155,9 +156,10 @@ struct Planner {
     std::set<std::string> used;
     const auto seat = [&](const HostId& host, ReplicaId replica, bool on_any_rack = false) {
       const auto rack = racks.find(host);
-      if (record.members.size() == kReplicas || rack == racks.end() || record.member_on(host) != nullptr ||
-          (!used.insert(rack->second).second && !on_any_rack))
+      if (record.members.size() == kReplicas || rack == racks.end() || record.member_on(host) != nullptr)
         return;
+      const std::string& domain = options.domains.contains(host) ? options.domains.at(host) : rack->second;
+      if (!used.insert(domain).second && !on_any_rack) return;
       record.members.push_back({host, replica, record.members.size() == kReplicas - 1});
       record.goal.hosts.push_back(host);
     };
@@ -165,7 +167,7 @@ struct Planner {
     const bool complete =
         include_a_majority(traces.witnesses)
             .value_or(racks_without_data(traces.replicas) < 2 || include_a_pair(traces.replicas));
-    // Repair parts two of one rack later.
+    // Repair parts two of one rack or site later.
     for (const bool on_any_rack : {false, true}) {
       for (const auto& [host, replica] : traces.replicas) {
         if (record.members.size() < (complete ? 2 : 1)) seat(host, replica->id, on_any_rack);

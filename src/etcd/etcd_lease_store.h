@@ -31,6 +31,9 @@ class EtcdLeaseStore : public LeaseStore {
 // The same question for commands and tools, on the calling thread.
 std::vector<EtcdMember> ask_etcd_members(const Tls& tls, const EtcdOptions& options);
 
+// LeaseStore::list, on the calling thread.
+Result<std::vector<Entry>> ask_etcd_list(const Tls& tls, const EtcdOptions& options, std::string_view prefix);
+
 // A bound on a member's election timeout, in steps of two thirds of a second. On the calling thread.
 Result<Duration> ask_etcd_election_bound(const Tls& tls, const Address& member);
 

@@ -1,4 +1,5 @@
 // The blocking questions that commands ask of etcd.
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 
 #include "etcd/etcd_client.h"
@@ -13,6 +14,17 @@ std::vector<EtcdMember> ask_etcd_members(const Tls& tls, const EtcdOptions& opti
   client.members([&](std::vector<EtcdMember> found) { members = std::move(found); });
   while (members.empty()) context.run_one();
   return members;
+}
+
+Result<std::vector<Entry>> ask_etcd_list(const Tls& tls, const EtcdOptions& options,
+                                         std::string_view prefix) {
+  boost::asio::io_context context(1);
+  const auto busy = boost::asio::make_work_guard(context);
+  const auto store = EtcdLeaseStore::start(context.get_executor(), tls, options);
+  std::optional<Result<std::vector<Entry>>> answer;
+  store->list(std::string(prefix), [&](Result<std::vector<Entry>> listed) { answer = std::move(listed); });
+  while (!answer) context.run_one();
+  return std::move(*answer);
 }
 
 // etcd shows the setting only through its shortest lease: one and a half timeouts, rounded up to seconds.

@@ -15,7 +15,7 @@ keel_library(keel_host
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
-    api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
+    api/chosen_places.cc api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/import_routes.cc api/recovery_routes.cc
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc

@@ -74,7 +74,8 @@ HostRecord describe_host(const HostConfig& config) {
           .api_address = to_string(config.api_address),
           .memory_bytes = config.memory_mib.value_or(memory / MiB * kPercentForVms / 100) * MiB,
           .disk_bytes = config.disk_mib.value_or(disk / MiB / 2) * MiB,
-          .most_replicas = descriptor_shares().replicas};
+          .most_replicas = descriptor_shares().replicas,
+          .site = config.site};
 }
 
 // An upgrade replaces the file while this daemon runs, and the new runner may not work with it. So the old

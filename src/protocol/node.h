@@ -28,6 +28,7 @@ struct NewVm {
   // host would take a VM with a lower one for out of date.
   Generation remembered;
   Labels labels;
+  std::string prefer_site;
   Duration start_within = kDefaultStartWithin;
   Bytes executable;
   std::string delete_mark;   // The name's, as the create first read it (records/names.h).

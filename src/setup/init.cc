@@ -58,13 +58,17 @@ class ServerWriter {
   Result<> host(const HostSpec& host, const std::string& server) const {
     HostConfig config = spec_.shared;
     config.name = {host.name};
+    config.site = host.site;
     config.rack = host.rack;
     config.data_dir = state(server) / "data";
     config.log_dir = state(server) / "log";
     config.peer_address = host.peer;
     config.api_address = host.api;
     config.tls = tls_files({});
-    for (const LeaseMemberSpec& member : spec_.lease_members) config.lease_store.push_back(member.client);
+    for (const LeaseMemberSpec& member : spec_.lease_members) {
+      config.lease_store.push_back(member.client);
+      if (!member.site.empty()) config.lease_store_sites.push_back(member.site);
+    }
 
     fs::path folder = servers_ / server;
     KEEL_TRY(certify(authority_, folder, {host.name, Role::host}, {host.api.host}));

@@ -20,6 +20,13 @@ class ServerReader {
     return name;
   }
 
+  std::string site(const TomlTable& in) {
+    if (!has_sites_.has_value()) has_sites_ = in.has("site");
+    if (has_sites_ != in.has("site"))
+      in.reject("site", "must be given for every host and lease member, or for none");
+    return in.has("site") ? in.name("site") : "";
+  }
+
   Address address(const TomlTable& in, std::string_view port_key, uint32_t default_port) {
     Address address{in.get<std::string>("address"),
                     static_cast<uint16_t>(in.within<uint32_t>(port_key, 1, UINT16_MAX, default_port))};
@@ -40,15 +47,16 @@ class ServerReader {
 
   std::set<std::string> names_{kBankName};
   std::set<Address> addresses_;
+  std::optional<bool> has_sites_;
 };
 
 void check_shape(const ClusterSpec& spec, const TomlTable& in) {
-  std::set<std::string> racks;
-  for (const HostSpec& host : spec.hosts) racks.insert(host.rack);
+  std::set<std::pair<std::string, std::string>> racks;
+  for (const HostSpec& host : spec.hosts) racks.emplace(host.site, host.rack);
   if (racks.size() < kReplicas) in.reject("host", "must list hosts on at least three racks");
 
   racks.clear();
-  for (const LeaseMemberSpec& member : spec.lease_members) racks.insert(member.rack);
+  for (const LeaseMemberSpec& member : spec.lease_members) racks.emplace(member.site, member.rack);
   size_t members = spec.lease_members.size();
   if (members % 2 == 0 || members > 5) in.reject("lease_member", "must list 5, 3 or 1 members");
   if (racks.size() != members) in.reject("lease_member", "must put each member on a rack of its own");
@@ -59,7 +67,7 @@ ClusterSpec read_spec(const TomlTable& in) {
   ServerReader read;
   for (const TomlTable& host : in.tables("host")) {
     spec.hosts.push_back({read.name(host), host.name("rack"), read.address(host, "peer_port", kPeerPort),
-                          read.address(host, "api_port", kApiPort)});
+                          read.address(host, "api_port", kApiPort), read.site(host)});
   }
   for (const TomlTable& member : in.tables("lease_member")) {
     Address peer = read.address(member, "peer_port", kEtcdPeerPort);
@@ -67,7 +75,8 @@ ClusterSpec read_spec(const TomlTable& in) {
                                   member.name("rack"),
                                   read.address(member, "client_port", kEtcdClientPort),
                                   peer,
-                                  {peer}});
+                                  {peer},
+                                  read.site(member)});
   }
   check_shape(spec, in);
 

@@ -21,6 +21,7 @@ struct HostSpec {
   std::string rack;
   Address peer;
   Address api;
+  std::string site;  // Every server of a cluster has one, or none has.
 };
 
 struct LeaseMemberSpec {
@@ -29,6 +30,7 @@ struct LeaseMemberSpec {
   Address client;
   Address peer;                    // What other members dial.
   std::vector<Address> listeners;  // Where it takes those calls.
+  std::string site;
 };
 
 struct ClusterSpec {

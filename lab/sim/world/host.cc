@@ -16,10 +16,11 @@ Host::Life::Life(Host& host, Process& process, std::unique_ptr<storage::DiskStor
       machines(host.sim_, host.world_.audit, host.world_.banks, process, *store, host.world_.habits),
       pulse(host.world_.setup.leases) {}
 
-Host::Host(World& world, size_t index, HostId name, std::string rack, bool is_clone)
+Host::Host(World& world, size_t index, HostId name, std::string site, std::string rack, bool is_clone)
     : index(index),
       name(std::move(name)),
       machine(is_clone ? clone_of(this->name) : this->name),
+      site(std::move(site)),
       rack(std::move(rack)),
       disk(world.sim.random.next()),
       world_(world),
@@ -80,7 +81,9 @@ ControlConfig Host::control_config() {
     if (!leader.responsive()) return answer(fail(Errc::unavailable, "{} does not answer", leader.name));
     leader.control().place_here(request, answer);
   };
-  return {.self = {name, rack, "peers", "api", 64 * GiB, 1024 * GiB},
+  HostRecord self{name, rack, "peers", "api", 64 * GiB, 1024 * GiB};
+  self.site = site;
+  return {.self = self,
           .repair_after = world_.setup.repair_after,
           .stand_ins = world_.setup.stand_ins,
           .rebalance_after = world_.setup.rebalance_after,

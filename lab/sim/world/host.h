@@ -19,7 +19,7 @@ class Host final : public Network, public Observer {
  public:
   static constexpr Duration kStopsWithin = 30ms;
 
-  Host(World& world, size_t index, HostId name, std::string rack, bool is_clone = false);
+  Host(World& world, size_t index, HostId name, std::string site, std::string rack, bool is_clone = false);
   ~Host() override;
 
   void start();
@@ -61,6 +61,7 @@ class Host final : public Network, public Observer {
   const size_t index;
   const HostId name;
   const HostId machine;  // Its address, and its name in the audit. A clone has its own.
+  std::string site;      // What its configuration says at the next start.
   const std::string rack;
   FakeDisk disk;
   Place place;  // What its folder says at the next start.

@@ -17,7 +17,9 @@ World::World(Setup chosen)
       banks{{{sim, audit, kOutlets[0]}, {sim, audit, kOutlets[1]}}} {
   for (size_t i = 0; i < setup.hosts; ++i) {
     const HostId name{setup.hosts <= 26 ? std::string(1, static_cast<char>('A' + i)) : fmt::format("h{}", i)};
-    by_name_[name.value] = &hosts.emplace_back(*this, i, name, fmt::format("r{}", i % setup.racks));
+    const size_t rack = i % setup.racks;
+    const std::string site = setup.sites == 0 ? "" : fmt::format("s{}", rack % setup.sites);
+    by_name_[name.value] = &hosts.emplace_back(*this, i, name, site, fmt::format("r{}", rack));
     names_.push_back(name);
   }
   leases.hold_up = [this](const HostId& machine) {
@@ -37,9 +39,25 @@ Host& World::any_host() {
   return hosts[first];
 }
 
+void World::declare_lost(const std::string& site, const Callback<LossPlan>& done) {
+  sim.trace("operator: declare {} lost", site);
+  const auto asked =
+      std::ranges::find_if(hosts, [&](Host& each) { return each.site != site && each.responsive(); });
+  if (asked == hosts.end()) return;
+  asked->control().lost_hosts().plan_site(site, [&host = *asked, site, done](const Result<LossPlan>& plan) {
+    plan ? host.control().lost_hosts().declare_site(site, plan->as_of, done) : done(plan);
+  });
+}
+
+size_t World::sites_of(const VmRecord& record) {
+  std::set<std::string_view> sites;
+  for (const Member& member : record.members) sites.insert(host(member.host).site);
+  return sites.size();
+}
+
 Host& World::start_clone(const Host& of, const storage::FakeFileSystem::Copy& disk, std::set<size_t> side,
                          bool in_reach) {
-  clone_ = &clones_.emplace_back(*this, hosts.size() + clones_.size(), of.name, of.rack, true);
+  clone_ = &clones_.emplace_back(*this, hosts.size() + clones_.size(), of.name, of.site, of.rack, true);
   clone_side_ = std::move(side);
   clone_in_reach_ = in_reach;
   audit.new_clone(clone_->machine);

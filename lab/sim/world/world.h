@@ -11,6 +11,7 @@ struct Setup {
   uint64_t seed = 1;
   size_t hosts = 3;
   size_t racks = 3;  // Host i is on rack i % racks.
+  size_t sites = 0;  // Rack i is in site i % sites. With 0, none is named.
   bool through_wire = true;
   double drift = 0;  // The most that a clock's rate differs from true time.
   bool controller = false;
@@ -39,6 +40,10 @@ class World {
   const std::vector<HostId>& names() const { return names_; }
   // One of those that can answer now, or any if none can.
   Host& any_host();
+
+  // Declares a site lost through some other site's host, as an operator would. `done` may never be called.
+  void declare_lost(const std::string& site, const Callback<LossPlan>& done);
+  size_t sites_of(const VmRecord& record);  // How many its members are in.
 
   // Starts a copy of a host at another address. Those on its `side` find it under the name.
   Host& start_clone(const Host& of, const storage::FakeFileSystem::Copy& disk, std::set<size_t> side,

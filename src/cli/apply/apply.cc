@@ -88,6 +88,14 @@ Result<> set_concurrency(Crew& crew, const Plan& plan) {
   });
 }
 
+Result<> set_sites(Crew& crew, const Plan& plan) {
+  const auto steps = plan.those(&Step::sets_site);
+  return crew.run("setting sites", steps.size(), [&](ApiClient& api, size_t index) {
+    const Step& step = *steps[index];
+    return api.prefer_site(step.name, step.declared->spec.prefer_site).map([](const Json&) {});
+  });
+}
+
 // For those that a rollout will not restart.
 Result<> grow_and_declare(Crew& crew, const Plan& plan) {
   const auto steps =
@@ -312,6 +320,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
   };
   return relabel(crew, plan)
       .and_then([&] { return set_concurrency(crew, plan); })
+      .and_then([&] { return set_sites(crew, plan); })
       .and_then([&] { return grow_and_declare(crew, plan); })
       .and_then([&] {
         if (!record) return create_and_check();

@@ -119,6 +119,7 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   spec.memory_mib = read_size(in, "memory", kDefaultMemoryMib, kMinMemory, limits::kMemory);
   spec.disk_mib = read_size(in, "disk", spec.has_root ? kRootDiskMib : 0, 0, limits::kDisk);
   spec.concurrency = static_cast<uint32_t>(in.within<uint64_t>("concurrency", 1, limits::kOpenRequests, 0));
+  if (in.has("prefer_site")) spec.prefer_site = in.name("prefer_site");
   spec.arguments = in.get<std::vector<std::string>>("args", {});
   spec.environment = read_texts(in.table("env"));
   spec.secrets = read_secrets(in.table("secrets"));

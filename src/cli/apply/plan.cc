@@ -161,6 +161,8 @@ Result<> compare(ApiClient& api, Step& step) {
   step.labels = label_changes(step.now.at("labels"), spec.labels);
   step.sets_concurrency =
       step.now.value("concurrency", Json()) != (spec.concurrency == 0 ? Json() : Json(spec.concurrency));
+  step.sets_site =
+      step.now.value("prefer_site", Json()) != (spec.prefer_site.empty() ? Json() : Json(spec.prefer_site));
   step.grows = step.now.at("memory_mib") != spec.memory_mib || step.now.at("disk_mib") != spec.disk_mib;
   step.replaces.clear();
   step.has_run = step.declares = false;
@@ -229,6 +231,8 @@ std::vector<std::string> Step::changes() const {
   if (sets_concurrency)
     all.push_back("set concurrency to " +
                   (spec.concurrency == 0 ? "the default" : std::to_string(spec.concurrency)));
+  if (sets_site)
+    all.push_back(spec.prefer_site.empty() ? "prefer no site" : "prefer site " + spec.prefer_site);
   if (declares) {
     const Declarations wanted = in_full(spec.declarations);
     all.push_back(fmt::format("declare {}{}{}", wanted.kind->empty() ? "no kind" : "a " + *wanted.kind,

@@ -14,6 +14,7 @@ struct Step {
   Json now;                               // Null for one that is to be created.
   Json labels = Json::object();           // To set, or with null to remove.
   bool sets_concurrency = false;
+  bool sets_site = false;
   bool declares = false;  // Its kind or `reconciles` changes, with no restart.
   bool grows = false;
   std::vector<std::string> replaces;  // Why its program must start afresh.

@@ -87,12 +87,15 @@ void remove(const Services& services, const Exchange& exchange) {
 
 Callback<LossPlan> reply_with_loss(const Exchange& exchange) {
   return exchange.then([exchange](const LossPlan& plan) {
-    exchange.reply({{"hosts", names_json(plan.hosts)},
-                    {"declared", names_json(plan.declared)},
-                    {"as_of", plan.as_of},
-                    {"waiting", plan.waiting},
-                    {"no_quorum", plan.no_quorum},
-                    {"replicas", plan.replicas}});
+    Json answer{{"hosts", names_json(plan.hosts)},
+                {"declared", names_json(plan.declared)},
+                {"as_of", plan.as_of},
+                {"waiting", plan.waiting},
+                {"no_quorum", plan.no_quorum},
+                {"replicas", plan.replicas}};
+    if (!exchange.names().site.empty())
+      answer.update({{"site", exchange.names().site}, {"sites_left", plan.sites_left}});
+    exchange.reply(answer);
   });
 }
 
@@ -105,6 +108,17 @@ void declare_loss(const Services& services, const Exchange& exchange) {
   if (!as_of) return exchange.refuse(as_of.error());
   services.control.lost_hosts().declare(named_hosts(exchange), static_cast<Revision>(*as_of),
                                         reply_with_loss(exchange));
+}
+
+void plan_site_loss(const Services& services, const Exchange& exchange) {
+  services.control.lost_hosts().plan_site(exchange.names().site, reply_with_loss(exchange));
+}
+
+void declare_site_loss(const Services& services, const Exchange& exchange) {
+  const Result<uint64_t> as_of = exchange.number("as_of");
+  if (!as_of) return exchange.refuse(as_of.error());
+  services.control.lost_hosts().declare_site(exchange.names().site, static_cast<Revision>(*as_of),
+                                             reply_with_loss(exchange));
 }
 
 // The kernel of 0.2.0 can answer 200 for a swap that was not made, so no upgrade is over while a service has
@@ -152,10 +166,15 @@ void add_cluster_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/hosts/{host}/ok-to-stop", on_core(services, ok_to_stop), {"also"}});
   router.add({"GET", "/v1/hosts/{host}/lost", on_core(services, plan_loss), {"also"}});
   router.add({"POST", "/v1/hosts/{host}/lost", on_core(services, declare_loss), {"also", "as_of"}});
+  router.add({"GET", "/v1/sites/{site}/lost", on_core(services, plan_site_loss)});
+  router.add({"POST", "/v1/sites/{site}/lost", on_core(services, declare_site_loss), {"as_of"}});
   router.add({"POST", "/v1/level", on_core(services, end_upgrade)});
   router.add({"DELETE", "/v1/hosts/{host}", on_core(services, remove)});
-  router.add(
-      {"POST", kPlacementPattern, on_core(services, answer_as_controller), {"grows_on"}, Access::hosts});
+  router.add({"POST",
+              kPlacementPattern,
+              on_core(services, answer_as_controller),
+              {"grows_on", "prefer_site"},
+              Access::hosts});
 }
 
 }  // namespace keel::host

@@ -18,6 +18,7 @@ struct PathNames {
   std::string number;
   std::string file;
   HostId host;
+  std::string site;
 };
 
 template <class Next>

@@ -74,6 +74,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void ask_about_store() {
+    overview_.lease_member_sites = services_.config.lease_store_sites;
     services_.leases.members(part<std::vector<EtcdMember>>(
         [this](auto members) { overview_.lease_members = std::move(members); }));
     ask_for_gates(services_, kSurveyWait,

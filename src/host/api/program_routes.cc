@@ -1,9 +1,9 @@
 // Creating a VM, from a program, from a root or for an import.
 #include <algorithm>
-#include <set>
 
 #include "base/hash.h"
 #include "client/client.h"
+#include "host/api/chosen_places.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
 #include "host/api/program_json.h"
@@ -59,6 +59,7 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
                .program = std::move(loaded->program),
                .up_after = loaded->up_after,
                .labels = std::move(*labels),
+               .prefer_site = exchange.parameter("prefer_site").value_or(""),
                .start_within = loaded->start_within,
                .executable = std::move(loaded->executable),
                .concurrency = *concurrency};
@@ -71,7 +72,11 @@ class Creation : public std::enable_shared_from_this<Creation> {
       : services_(services), exchange_(std::move(exchange)), vm_(std::move(vm)) {}
 
   void start() {
-    unless_name_taken([this] { exchange_.parameter("hosts") ? check_chosen_hosts() : place(); });
+    unless_name_taken([this] {
+      check_preferred_site(services_, vm_.prefer_site, exchange_.then([this, self = shared_from_this()] {
+        exchange_.parameter("hosts") ? use_chosen_hosts() : place();
+      }));
+    });
   }
 
  private:
@@ -99,26 +104,18 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void place() {
-    services_.control.place(
-        {vm_.name, vm_.sizes}, exchange_.then([this, self = shared_from_this()](Placement hosts) {
-          vm_.hosts = std::move(hosts);
-          exchange_.request().query["hosts"] = fmt::format("{}", fmt::join(vm_.hosts, ","));
-          create_on_primary();
-        }));
+    services_.control.place({vm_.name, vm_.sizes, {}, vm_.prefer_site},
+                            exchange_.then([this, self = shared_from_this()](Placement hosts) {
+                              vm_.hosts = std::move(hosts);
+                              exchange_.request().query["hosts"] =
+                                  fmt::format("{}", fmt::join(vm_.hosts, ","));
+                              create_on_primary();
+                            }));
   }
 
-  void check_chosen_hosts(size_t checked = 0) {
-    const auto named = [](const HostId& host) { return limits::valid_name(host.value); };
-    if (vm_.hosts.size() != kReplicas || !std::ranges::all_of(vm_.hosts, named)) {
-      return exchange_.refuse(fail(Errc::invalid, "hosts must name three hosts, with commas between"));
-    }
-    if (checked == kReplicas) return create_on_primary();
-    const auto found = [this, self = shared_from_this(), checked](const HostRecord& host) {
-      if (racks_.insert(host.rack).second) return check_chosen_hosts(checked + 1);
-      exchange_.refuse(
-          fail(Errc::conflict, "the hosts must be on three racks, and two are on {}", host.rack));
-    };
-    services_.addresses.look_up(vm_.hosts[checked], exchange_.then(found));
+  void use_chosen_hosts() {
+    check_chosen_hosts(services_, vm_.hosts,
+                       exchange_.then([this, self = shared_from_this()] { create_on_primary(); }));
   }
 
   void create_on_primary() {
@@ -159,7 +156,6 @@ class Creation : public std::enable_shared_from_this<Creation> {
   const Services& services_;
   Exchange exchange_;
   NewVm vm_;
-  std::set<std::string> racks_;
   int tries_ = 3;
 };
 
@@ -209,6 +205,7 @@ void add_program_routes(Router& router, const Services& services) {
                                                   "up_after_ms",
                                                   "start_within_ms",
                                                   "hosts",
+                                                  "prefer_site",
                                                   "request",
                                                   "health",
                                                   "concurrency",

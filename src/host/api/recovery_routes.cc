@@ -1,5 +1,6 @@
 // The two recoveries that only an operator may start. docs/runbook.md says when.
 #include "control/rebuild_plan.h"
+#include "control/sites.h"
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
@@ -101,7 +102,7 @@ void rebuild(const Services& services, const Exchange& exchange) {
   // An emptied store knows of no host that is off.
   for (const HostId& host : services.addresses.hosts()) {
     options.expected.insert(host);
-    options.remembered_racks[host] = services.addresses.find(host)->rack;
+    options.remembered_racks[host] = full_rack_name(*services.addresses.find(host));
   }
   const auto later = [&services](Duration wait, std::function<void()> task) {
     const auto timer = std::make_shared<Timer>(services.core);

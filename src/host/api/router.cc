@@ -36,6 +36,7 @@ Result<PathNames> read_names(const std::vector<std::string>& segments, const std
       (segment == "{vm}"       ? names.vm
        : segment == "{client}" ? names.client
        : segment == "{file}"   ? names.file
+       : segment == "{site}"   ? names.site
                                : names.host.value) = path[i];
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "control/site_risks.h"
 #include "host/api/program_json.h"
 #include "host/api/vm_view.h"
 #include "protocol/devices/stream.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaxProblems = 20;
 
 Json name_or_null(const HostId& host) { return host ? Json(host.value) : Json(); }
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 uint64_t to_mib(uint64_t pages) { return pages * kPageSize / MiB; }
 
 Json follower_json(const FollowerStatus& follower) {
@@ -116,6 +118,7 @@ void add_record_fields(Json& out, const VmRecord& record) {
   out["memory_mib"] = to_mib(record.sizes.memory_pages);
   out["disk_mib"] = to_mib(record.sizes.disk_pages);
   out["labels"] = record.goal.labels;
+  out["prefer_site"] = text_or_null(record.goal.prefer_site);
   out["goal"] = {{"hosts", names_json(record.goal.hosts)},
                  {"primary", name_or_null(record.goal.primary.value_or(HostId{}))},
                  {"run", record.goal.run}};
@@ -134,7 +137,7 @@ Json vm_json(const VmView& view, const Overview& overview) {
   out["protected"] = view.is_protected();
   out["reason"] = view.reason();
   out["awaited"] = names_json(view.awaited());
-  out["memory_mib"] = out["disk_mib"] = out["goal"] = nullptr;
+  out["memory_mib"] = out["disk_mib"] = out["prefer_site"] = out["goal"] = nullptr;
   if (view.record != nullptr) add_record_fields(out, *view.record);
   out["labels"] = labels_of(view);
   for (Json& replica : out["replicas"]) {
@@ -143,6 +146,7 @@ Json vm_json(const VmView& view, const Overview& overview) {
     replica["suspect"] = view.is_suspect(name);
     replica["out"] = view.is_out(name);
     replica["rack"] = host == overview.hosts.end() ? "" : host->second.rack;
+    replica["site"] = text_or_null(host == overview.hosts.end() ? "" : host->second.site);
   }
   return out;
 }
@@ -230,6 +234,33 @@ Json versions_json(const Overview& overview) {
   std::set<Version> versions;
   for (const auto& [name, record] : overview.hosts) versions.insert(record.version);
   return {{"level", overview.level ? Json(*overview.level) : Json()}, {"hosts", versions}};
+}
+
+Json sites_json(const Overview& overview) {
+  std::set<HostId> down;
+  for (const auto& [name, record] : overview.hosts) {
+    const auto report = overview.reports.find(name);
+    if (report == overview.reports.end() || !report->second.complaint().empty()) down.insert(name);
+  }
+  std::vector<LeaseMemberPlace> members;
+  members.reserve(overview.lease_member_sites.size());
+  for (const std::string& site : overview.lease_member_sites)
+    members.push_back({site, overview.lease_members.at(members.size()).answers});
+  SiteRisks risks = assess_sites(overview.hosts, down, overview.records, members);
+  if (overview.lease_store_error) risks.warnings.emplace_back("the VMs' records cannot be read");
+  Json list = Json::array();
+  for (const SiteRisk& site : risks.sites) {
+    const std::optional<bool>& stops = site.would_stop_lease_store;
+    list.push_back({{"name", site.name},
+                    {"lost", site.lost},
+                    {"hosts", site.hosts},
+                    {"hosts_up", site.hosts_up},
+                    {"primaries", overview.lease_store_error ? Json() : Json(site.primaries)},
+                    {"lease_members", stops ? Json(site.lease_members) : Json()},
+                    {"would_pause", overview.lease_store_error ? Json() : Json(site.would_pause.size())},
+                    {"would_stop_lease_store", stops ? Json(*stops) : Json()}});
+  }
+  return {{"ok", risks.warnings.empty()}, {"warnings", risks.warnings}, {"list", std::move(list)}};
 }
 
 Json host_summary_json(const Overview& overview) {
@@ -350,6 +381,7 @@ Json status_json(const Overview& overview) {
           {"lease_store", lease_store_json(overview)},
           {"controller", name_or_null(overview.controller)},
           {"hosts", host_summary_json(overview)},
+          {"sites", sites_json(overview)},
           {"versions", versions_json(overview)},
           {"vms", std::move(vms)},
           {"unexplained", unexplained_json(overview)},
@@ -369,7 +401,8 @@ Json host_record_json(const HostRecord& record) {
   return {{"name", record.name.value},           {"rack", record.rack},
           {"api_address", record.api_address},   {"peer_address", record.peer_address},
           {"mode", to_string(record.mode)},      {"memory_mib", record.memory_bytes / MiB},
-          {"disk_mib", record.disk_bytes / MiB}, {"wire_version", record.version}};
+          {"disk_mib", record.disk_bytes / MiB}, {"wire_version", record.version},
+          {"site", text_or_null(record.site)}};
 }
 
 Json report_json(const HostId& host, const HostReport& report) {

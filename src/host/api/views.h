@@ -29,6 +29,7 @@ struct Overview {
   std::vector<ReplicaSet> unexplained;
   std::set<HostId> lost;  // As an operator has declared.
   std::vector<EtcdMember> lease_members;
+  std::vector<std::string> lease_member_sites;  // One for each of those, or none.
   HostId controller;
   std::optional<Version> level;
 };

@@ -1,4 +1,5 @@
 // Looking at VMs, and changing their goals.
+#include "host/api/chosen_places.h"
 #include "host/api/environment.h"
 #include "host/api/forward.h"
 #include "host/api/labels.h"
@@ -102,6 +103,14 @@ void cancel_move(const Services& services, const Exchange& exchange) {
   services.control.cancel_move(exchange.names().vm, reply_with_record(exchange), exchange.wanted());
 }
 
+void prefer_site(const Services& services, const Exchange& exchange) {
+  const std::optional<std::string> site = exchange.parameter("site");
+  if (!site) return exchange.refuse(fail(Errc::invalid, "the parameter site is missing"));
+  check_preferred_site(services, *site, exchange.then([&services, exchange, site = *site] {
+    services.control.prefer_site(exchange.names().vm, site, reply_with_record(exchange), exchange.wanted());
+  }));
+}
+
 void console(const Services& services, const Exchange& original) {
   on_holder(services, original, [&services](const Exchange& exchange) {
     const auto reply = exchange.then([exchange](std::string text) {
@@ -122,6 +131,7 @@ void add_vm_routes(Router& router, const Services& services) {
   router.add({"POST", "/v1/vms/{vm}/stop", on_core(services, set_running<false>)});
   router.add({"POST", "/v1/vms/{vm}/start", on_core(services, set_running<true>)});
   router.add({"POST", "/v1/vms/{vm}/labels", on_core(services, label), {"labels"}});
+  router.add({"POST", "/v1/vms/{vm}/prefer-site", on_core(services, prefer_site), {"site"}});
   router.add({"POST", "/v1/vms/{vm}/move", on_core(services, move), {"to"}});
   router.add({"DELETE", "/v1/vms/{vm}/move", on_core(services, cancel_move)});
   router.add({"GET", "/v1/vms/{vm}/console", on_core(services, console)});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/sites.h"
+
 namespace keel::host {
 
 std::optional<VmState> VmView::state() const {
@@ -60,10 +62,14 @@ bool has_debts_to_settle(const VmStatus& vm) {
 }
 
 std::string shared_rack(const VmRecord& vm, const std::map<HostId, HostRecord>& hosts) {
-  std::set<std::string_view> racks;
+  std::vector<const HostRecord*> earlier;
   for (const Member& member : vm.members) {
     const auto host = hosts.find(member.host);
-    if (host != hosts.end() && !racks.insert(host->second.rack).second) return host->second.rack;
+    if (host == hosts.end()) continue;
+    if (std::ranges::any_of(earlier,
+                            [&](const HostRecord* other) { return same_rack(*other, host->second); }))
+      return host->second.rack;
+    earlier.push_back(&host->second);
   }
   return {};
 }

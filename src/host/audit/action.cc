@@ -41,6 +41,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
       {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
+      {{"POST", "/v1/vms/{vm}/prefer-site"}, "vm set --prefer-site"},
       {{"POST", "/v1/vms/{vm}/rollout"}, "apply (marking a VM)"},
       {{"PUT", "/v1/rollouts"}, "apply (recording a rollout)"},
       {{"POST", "/v1/vms/{vm}/move"}, "vm move"},
@@ -63,6 +64,7 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/hosts/{host}/drain"}, "host drain"},
       {{"POST", "/v1/hosts/{host}/lost"}, "host lost"},
       {{"DELETE", "/v1/hosts/{host}"}, "host remove"},
+      {{"POST", "/v1/sites/{site}/lost"}, "site lost"},
       {{"POST", "/v1/level"}, "host raise-level"},
       {{"POST", "/v1/lease-store/rebuild"}, "lease-store rebuild"},
       {{"POST", "/v1/lease-store/trust-names"}, "lease-store trust-names"},
@@ -109,6 +111,7 @@ Json action_json(const ApiRoute& route, const Exchange& exchange) {
   Json parameters =
       request.refusal ? refused_json(request) : parameters_json(for_guest ? HttpFields() : request.query);
   if (!names.client.empty()) parameters["client"] = names.client;
+  if (!names.site.empty()) parameters["site"] = names.site;
   if (!names.number.empty()) parameters["number"] = shortened(names.number);
   if (!request.body.empty() && !for_guest) parameters["sha256"] = sha256(request.body);
   return {{"by", request.caller.holder()},

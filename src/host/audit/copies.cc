@@ -97,10 +97,11 @@ void AuditCopies::add_routes(Router& router) {
 }
 
 std::vector<HostRecord> AuditCopies::keepers(const std::string& file) const {
+  const Sites sites(services_.addresses.records());
+  std::set<std::string> domains;
   std::vector<HostRecord> chosen;
   for (const HostRecord* host : rank_for(file, services_.addresses.records())) {
-    if (chosen.size() < kReplicas && std::ranges::count(chosen, host->rack, &HostRecord::rack) == 0)
-      chosen.push_back(*host);
+    if (chosen.size() < kReplicas && domains.insert(sites.domain_of(*host)).second) chosen.push_back(*host);
   }
   return chosen;
 }

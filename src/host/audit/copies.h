@@ -4,6 +4,7 @@
 // therefore serves for writing and for repair: "here are the bytes from this offset; how many have you now?"
 #pragma once
 
+#include "control/sites.h"
 #include "host/api/router.h"
 #include "host/services.h"
 
@@ -25,7 +26,8 @@ class AuditCopies {
   AuditCopies(const Services& services, Executor disk);
 
   void add_routes(Router& router);
-  // One host on each of three racks. Every host that knows the same hosts chooses the same.
+  // One host in each of three domains (control/sites.h). Every host that knows the same hosts chooses the
+  // same.
   std::vector<HostRecord> keepers(const std::string& file) const;
   // Gives the length of the copy that the host has synced. It may be this host.
   void send(const HostRecord& host, const std::string& file, uint64_t offset, std::string bytes,

@@ -13,10 +13,10 @@ constexpr Duration kAnswerWithin = 8s;  // The copying goes on, so a repeat find
 
 class HandOver : public std::enable_shared_from_this<HandOver> {
  public:
-  HandOver(const Services& services, const std::vector<HostId>& leaving, size_t racks, Callback<> done)
+  HandOver(const Services& services, const std::vector<HostId>& leaving, size_t domains, Callback<> done)
       : services_(services),
         leaving_(leaving.begin(), leaving.end()),
-        racks_(racks),
+        domains_(domains),
         done_(std::move(done)) {}
 
   // A host that was removed a moment ago must not pass for one that stays.
@@ -74,17 +74,20 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
   }
 
   void go_on() {
+    const Sites sites(hosts_);
     for (; verdict_ && !due_.empty(); due_.erase(due_.begin())) {
       const auto& [file, source] = *due_.begin();
-      std::set<std::string> racks;
+      std::set<std::string> domains;
       for (auto& [host, files] : staying_) {
-        if (files.contains(file) && files.at(file) >= source.length) racks.insert(hosts_.at(host).rack);
+        if (files.contains(file) && files.at(file) >= source.length)
+          domains.insert(sites.domain_of(hosts_.at(host)));
       }
-      if (racks.size() >= racks_) continue;
+      if (domains.size() >= domains_) continue;
       for (const HostRecord* host : rank_for(file, hosts_)) {
-        if (staying_.contains(host->name) && !racks.contains(host->rack)) return copy(file, source, *host);
+        if (staying_.contains(host->name) && !domains.contains(sites.domain_of(*host)))
+          return copy(file, source, *host);
       }
-      if (racks.empty()) {
+      if (domains.empty()) {
         verdict_ = fail(Errc::conflict, "{} has lines of the audit trail that no other host can take: {}",
                         source.host, trouble_);
       }
@@ -121,7 +124,7 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
 
   const Services& services_;
   const std::set<HostId> leaving_;
-  const size_t racks_;
+  const size_t domains_;
   const Callback<> done_;
   std::map<HostId, HostRecord> hosts_;
   std::map<HostId, AuditLengths> staying_;
@@ -133,10 +136,10 @@ class HandOver : public std::enable_shared_from_this<HandOver> {
 
 }  // namespace
 
-void hand_over_trail(const Services& services, const std::vector<HostId>& leaving, size_t racks,
+void hand_over_trail(const Services& services, const std::vector<HostId>& leaving, size_t domains,
                      Callback<> done) {
   const Error late{Errc::conflict, "the audit trail is still being copied to other hosts; try again"};
-  std::make_shared<HandOver>(services, leaving, racks,
+  std::make_shared<HandOver>(services, leaving, domains,
                              with_deadline(services.core, kAnswerWithin, late, std::move(done)))
       ->start();
 }

@@ -5,9 +5,9 @@
 
 namespace keel::host {
 
-// Copies each file of those `leaving` that answer, until that many `racks` have it without them, or all that
-// can. Errc::conflict means that some lines may still be on those hosts alone. For the core thread.
-void hand_over_trail(const Services& services, const std::vector<HostId>& leaving, size_t racks,
+// Copies each file of those `leaving` that answer, until that many `domains` have it without them, or all
+// that can. Errc::conflict means that some lines may still be on those hosts alone. For the core thread.
+void hand_over_trail(const Services& services, const std::vector<HostId>& leaving, size_t domains,
                      Callback<> done);
 
 }  // namespace keel::host

@@ -38,7 +38,7 @@ class AuditTrail::File : public std::enable_shared_from_this<File> {
 
  private:
   struct Copy {
-    std::string rack;
+    std::string domain;
     uint64_t length = 0;
     bool sending = false;
     Time failed_at = kLongAgo;
@@ -59,7 +59,7 @@ class AuditTrail::File : public std::enable_shared_from_this<File> {
     Copy& copy = sent_[host.name];
     if (copy.sending || copy.length >= text_.size() || steady_now() < copy.failed_at + kLeaveAlone) return;
     copy.sending = true;
-    copy.rack = host.rack;
+    copy.domain = Sites(services_.addresses.records()).domain_of(host);
     copies_.send(host, name_, copy.length, text_.substr(copy.length),
                  [this, self = shared_from_this(), &copy](const Result<uint64_t>& length) {
                    copy.sending = false;
@@ -76,18 +76,18 @@ class AuditTrail::File : public std::enable_shared_from_this<File> {
 
   void release() {
     while (!waiters_.empty()) {
-      std::set<std::string> racks;
+      std::set<std::string> domains;
       bool more_may_come = false;
       for (const auto& [host, copy] : sent_) {
-        if (copy.length >= waiters_.front().end) racks.insert(copy.rack);
+        if (copy.length >= waiters_.front().end) domains.insert(copy.domain);
         more_may_come = more_may_come || (copy.length < waiters_.front().end && copy.sending);
       }
-      const Duration patience = racks.empty() ? kFirstCopyWait : kSecondCopyWait;
-      if (racks.size() < 2 && more_may_come && steady_now() < waiters_.front().since + patience) return;
+      const Duration patience = domains.empty() ? kFirstCopyWait : kSecondCopyWait;
+      if (domains.size() < 2 && more_may_come && steady_now() < waiters_.front().since + patience) return;
       const Callback<> done = std::move(waiters_.front().done);
       waiters_.pop_front();
-      done(racks.empty() ? fail(Errc::unavailable, "no host can write the audit trail: {}", trouble_)
-                         : Result<>());
+      done(domains.empty() ? fail(Errc::unavailable, "no host can write the audit trail: {}", trouble_)
+                           : Result<>());
     }
   }
 

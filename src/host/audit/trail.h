@@ -11,8 +11,8 @@ class AuditTrail {
   AuditTrail(const Services& services, const Executor& disk);
 
   void add_routes(Router& router) { copies_.add_routes(router); }
-  // From any thread. An action is served once two racks have synced its line. A broken cluster must still be
-  // repairable, so one will do if no other answers. With none, the action is refused.
+  // From any thread. An action is served once two domains have synced its line. A broken cluster must still
+  // be repairable, so one will do if no other answers. With none, the action is refused.
   void record(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve);
 
  private:

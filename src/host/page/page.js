@@ -99,7 +99,8 @@ const byName = new Intl.Collator('en', {numeric: true}).compare;
 
 function showRacks() {
   const held = Map.groupBy(overview.vms, vm => vm.primary);
-  const racks = Map.groupBy(overview.hosts.toSorted((a, b) => byName(a.name, b.name)), host => host.rack);
+  const racks = Map.groupBy(overview.hosts.toSorted((a, b) => byName(a.name, b.name)),
+                            host => host.site ? `${host.site}/${host.rack}` : host.rack);
   $('racks').replaceChildren(...[...racks.keys()].sort(byName).map(rack => element(
       'section', {}, element('h3', {}, rack), ...racks.get(rack).map(host => hostCard(host, held.get(host.name))))));
 }

@@ -29,6 +29,7 @@ Goal take_goal(json& in) {
   for (const json& spare : take_or(in, "spares", {})) goal.spares.push_back(take_spare(spare));
   if (in.contains("stand_in")) goal.stand_in = take_spare(take(in, "stand_in"));
   goal.labels = take_or(in, "labels", json::object()).get<Labels>();
+  goal.prefer_site = take_or(in, "prefer_site", "");
   return goal;
 }
 
@@ -174,6 +175,7 @@ std::string encode_record(const VmRecord& record) {
   for (const Spare& spare : record.goal.spares) goal["spares"].push_back(spare_json(spare));
   if (record.goal.stand_in) goal["stand_in"] = spare_json(*record.goal.stand_in);
   if (!record.goal.labels.empty()) goal["labels"] = record.goal.labels;
+  if (!record.goal.prefer_site.empty()) goal["prefer_site"] = record.goal.prefer_site;
   json known{{"format", kFormat},
              {"name", record.name},
              {"id", to_hex(record.id.value)},

@@ -25,8 +25,8 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
-// A host that could take the place of the goal's host `seat`: it has room, and is on neither other host's
-// rack.
+// A host that could take the place of the goal's host `seat`: it has room, and is far enough from the other
+// two (control/sites.h).
 struct Spare {
   HostId seat;
   HostId host;
@@ -55,6 +55,7 @@ struct Goal {
   std::vector<Spare> spares;      // Chosen ahead by the controller, so that the holder never waits for it.
   std::optional<Spare> stand_in;  // The one that the holder has called in.
   Labels labels;                  // Only for operators to choose VMs by.
+  std::string prefer_site;        // Where the controller keeps the primary while it can. Empty for anywhere.
 
   // Spares suit only the hosts that they were chosen for, so this drops them if the hosts differ.
   void set_hosts(std::vector<HostId> wanted);

@@ -28,6 +28,11 @@ inline constexpr Reason kNoReplyInTime{"no_reply_in_time"};  // The VM has neith
 inline constexpr Reason kHostnameTaken{"hostname_taken"};    // Another VM is exposed under it.
 inline constexpr Reason kKeysStillLive{"keys_still_live"};   // Those of the hostname's last VM.
 
+// Sites.
+inline constexpr Reason kNoSuchSite{"no_such_site"};
+inline constexpr Reason kSharedSite{"shared_site"};  // Two of the hosts that a create names are in one.
+inline constexpr Reason kSiteDown{"site_down"};      // Too few sites have a host that can take a replica.
+
 // Upgrades.
 inline constexpr Reason kOlderHost{"older_host"};  // It needs a host's upgrade, or a higher level.
 
