@@ -9,7 +9,6 @@
 
 #include "bank/segment_file.h"
 #include "base/codec.h"
-#include "net/event_loop.h"
 
 namespace keel::bank {
 namespace {
@@ -106,10 +105,9 @@ class Writer final : public LogWriter {
     if (!entries.empty() || jobs.empty()) write_frame(entries);
     std::unique_lock held(mutex_);
     backlog_ -= entries.size();
-    const bool at_leisure = queue_.empty() && jobs.size() == 1;
     held.unlock();
     for (Job& job : jobs) {
-      if (!job.publish) at_leisure ? help_after(job.done) : job.done();
+      if (!job.publish) job.done();
     }
     for (Job& job : jobs) {
       if (!job.publish) continue;

@@ -56,7 +56,7 @@ Result<> serve(const std::filesystem::path& data, const Address& address, const 
   }
 
   Result<> result;
-  EventLoop ledger(EventLoop::Works::in_team);
+  EventLoop ledger(EventLoop::Works::as_leader);
   boost::asio::signal_set signals(ledger.executor(), SIGINT, SIGTERM);
   signals.async_wait([&](auto...) { ledger.stop(); });
   const auto on_failure = [&](Error error) {

@@ -420,7 +420,7 @@ class Daemon : Observer {
   IoThread worker_{"keel-worker"};
   IoThread errands_{"keel-errands"};
   IoThread roots_{"keel-roots"};
-  EventLoop core_{EventLoop::Works::in_team};
+  EventLoop core_{EventLoop::Works::as_leader};
   SystemClock clock_{core_.executor()};
   const BootId boot_{clock_.random()};
   Timer ticker_{core_.executor()};

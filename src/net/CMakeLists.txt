@@ -1,7 +1,7 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url)
 
 keel_library(keel_net
-  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc names.cc socket.cc tcp.cc tcp_health.cc timer.cc
+  SOURCES address.cc descriptors.cc event_loop.cc io_thread.cc names.cc reactor.cc socket.cc tcp.cc tcp_health.cc timer.cc
           certificates.cc expiry.cc identity.cc revocations.cc tls.cc tls_dial.cc tls_stream.cc
           http_client.cc http_pool.cc http_server.cc http_session.cc http_wire.cc
           frames.cc greeter.cc peer_link.cc peer_network.cc pump.cc receiver.cc sender.cc

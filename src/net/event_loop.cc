@@ -1,56 +1,86 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <atomic>
-#include <boost/asio/any_completion_handler.hpp>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/container/small_vector.hpp>
+#include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "net/reactor.h"
 #include "net/timer.h"
 
 namespace keel {
 namespace {
 
 namespace asio = boost::asio;
-using Task = asio::any_completion_handler<void()>;
+// What any_io_executor has already made of a handler.
+using Task = asio::detail::executor_function;
 
-// Enough to take a checkpoint or its answer all the way. Then the helper's own sockets need a look.
-constexpr size_t kMostErrands = 12;
+// The leader sends a loop back after one short spell above the first share of a processor. A loop joins it
+// after a long spell in which the two together stayed under the second.
+constexpr Duration kLeadersSpell = 20ms;
+constexpr Duration kMembersSpell = 250ms;
+constexpr double kTooBusy = 0.75;
+constexpr double kHasTime = 0.6;
 
-// It polls while it is usually idle for less than this, and then for up to twice as long.
-constexpr Duration kShortIdle = 300us;
-// No idle spell counts for more, so that about fifty quick events outweigh any past.
-constexpr Duration kLongIdle = 10ms;
+// Enough to take a message through every loop and back. Then the sockets need a look.
+constexpr int kRounds = 4;
+
+// About what it costs to sleep and be woken, so polling for this long costs little more.
+constexpr Duration kUsualPoll = 100us;
+// No idle spell counts for more than this many polls, so that about fifty quick events outweigh any past.
+constexpr int kPollsInLongIdle = 16;
 // A yield this long means that others need the processor. A sleeper would have got it back sooner.
 constexpr Duration kContended = 1ms;
 
-enum class Polled : uint8_t { ran, nothing, contended };
-
-Polled poll_briefly(boost::asio::io_context& context, Time from) {
-  for (Time now = from; now - from < 2 * kShortIdle;) {
-    std::this_thread::yield();
-    if (const Time before = std::exchange(now, steady_now()); now - before > kContended)
-      return Polled::contended;
-    if (context.poll_one() > 0) return Polled::ran;
-  }
-  return Polled::nothing;
+// The loop whose handler this thread is running.
+const EventLoop::State*& inside() {
+  thread_local const EventLoop::State* loop = nullptr;
+  return loop;
 }
 
-using Errands = boost::container::small_vector<EventLoop::State*, 8>;
+// Measures the share of a processor that the calling thread uses for work. One that never ran out of work
+// counts as using all, however little it was given.
+class Spell {
+ public:
+  void rest() { rested_ = true; }
+  void discount(Duration polled) { used_ += polled; }
 
-struct ThisThread {
-  const EventLoop::State* inside = nullptr;  // The loop whose handler it is running.
-  Errands* errands = nullptr;                // While it helps: the loops that it has yet to visit.
+  // Once it has lasted for `length`: gives the share, and begins the next.
+  std::optional<double> end(Duration length) {
+    const Duration lasted = steady_now() - began_;
+    if (lasted < length) return std::nullopt;
+    const Spell ended = std::exchange(*this, {});
+    return ended.rested_ ? to_ms(used_ - ended.used_) / to_ms(lasted) : 1;
+  }
+
+ private:
+  static Duration used_so_far() {
+    timespec used{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    return used.tv_sec * 1s + used.tv_nsec * 1ns;
+  }
+
+  Time began_ = steady_now();
+  Duration used_ = used_so_far();
+  bool rested_ = false;
 };
 
-ThisThread& this_thread() {
-  thread_local ThisThread only;
+struct Team {
+  std::mutex mutex;
+  EventLoop::State* leader = nullptr;
+  double load = 0;  // The leader's, of late.
+};
+
+Team& team() {
+  static Team only;
   return only;
 }
 
@@ -58,141 +88,236 @@ ThisThread& this_thread() {
 
 class EventLoop::State {
  public:
-  explicit State(Works works) : in_team_(works == Works::in_team) {}
+  explicit State(Works works) : works_(works) {}
 
   // What a task or a handler owns may post as it is destroyed, and may need the context's services.
   ~State() {
-    while (helpers_ > 0) std::this_thread::yield();
-    woken_ = true;
     running_.clear();
-    context_.shutdown();
+    reactor_.shutdown();
     while (!tasks_.empty()) std::exchange(tasks_, std::vector<Task>()).clear();
   }
 
-  asio::io_context& context() { return context_; }
+  asio::io_context& context() { return reactor_; }
+  void poll_for(Duration longest) { poll_ = longest; }
 
   void run() {
-    const auto work = asio::make_work_guard(context_);
-    take_help(in_team_);
-    Duration usual_idle = kLongIdle;
-    while (!context_.stopped()) {
-      context_.poll();
-      const auto wait = [&] {
-        const Time idle_from = steady_now();
-        const Polled polled = usual_idle < kShortIdle ? poll_briefly(context_, idle_from) : Polled::nothing;
-        if (polled != Polled::ran) context_.run_one();
-        usual_idle += (std::min(steady_now() - idle_from, kLongIdle) - usual_idle) / 16;
-        if (polled == Polled::contended) usual_idle = kLongIdle;
-      };
-      in_team_ ? help_after(std::ref(wait)) : wait();
+    const bool leads = works_ == Works::as_leader && take_lead();
+    Spell spell;
+    while (!stopped_) {
+      work();
+      wait(spell);
+      if (leads) {
+        send_back([](const State* loop) { return loop->stopped_.load(); });
+        if (const auto load = spell.end(kLeadersSpell)) review(*load);
+      } else if (works_ == Works::in_team) {
+        if (const auto load = spell.end(kMembersSpell); load && stay_with_leader(*load)) spell = {};
+      }
     }
-    take_help(false);
+    if (leads) resign();
   }
 
   void stop() {
     stopped_ = true;
-    context_.stop();
+    wake();
   }
 
   void post(Task task) {
-    Errands* const errands = in_team_ ? this_thread().errands : nullptr;
-    if (errands != nullptr && std::ranges::count(*errands, this) == 0) {
-      ++helpers_;
-      errands->push_back(this);
-    }
     std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
+    if (tasks_.size() > 1) return;
+    has_tasks_ = true;
     lock.unlock();
-    if (errands == nullptr) wake();
-  }
-
-  // This is how a socket's or a timer's handler arrives.
-  template <class Function>
-  void dispatch(Function function) {
-    const State* const inside = this_thread().inside;
-    if (inside == this) return function();
-    if (inside != nullptr) return post(std::move(function));
-    if (context_.get_executor().running_in_this_thread()) return enter(await_turn(), function);
-    help_after([&] { post(std::move(function)); });
+    wake();
   }
 
   void call(const std::function<void()>& function) {
-    enter(await_turn(), [&] {
+    enter([&] {
       run_tasks();
       function();
     });
-  }
-
-  // Ends an errand, one way or the other.
-  void visit(bool willing) {
-    std::unique_lock turn(turn_, std::defer_lock);
-    if (willing && turn.try_lock() && takes_help_) {
-      enter(std::move(turn), [this] { run_tasks(); });
-    } else {
-      turn = {};
-      wake();
-    }
-    --helpers_;
+    post(Task([] {}, std::allocator<void>()));  // So that `work` looks for what they have ended.
   }
 
  private:
-  struct Context : asio::io_context {
-    using io_context::io_context;
-    using io_context::shutdown;
-  };
+  enum class Sleep : uint8_t { none, in_reactor, on_descriptor };
 
-  // Leaves the tasks to the loop's own thread.
-  void wake() {
-    if (woken_.exchange(true)) return;
-    asio::post(context_, [this] {
-      woken_ = false;
-      enter(await_turn(), [this] { run_tasks(); });
-    });
+  bool has_work() const {
+    return std::ranges::any_of(served_, [](const State* loop) { return loop->has_tasks_ || loop->stopped_; });
   }
 
-  // A busy thread would take a plain mutex again before one that waits for it had woken.
-  std::unique_lock<std::mutex> await_turn() {
-    const std::lock_guard next(next_turn_);
-    return std::unique_lock(turn_);
+  void work() {
+    for (int round = 0; round < kRounds && has_work(); ++round) {
+      // By index, since a task may add to it.
+      for (size_t index = 0; index < served_.size(); ++index)
+        served_[index]->take_turn();  // NOLINT(*-convert)
+    }
+    // An operation that ended at once, or was cancelled, does not show on the reactor's descriptor.
+    for (State* loop : served_) {
+      if (std::exchange(loop->has_run_, false)) loop->reactor_.poll();
+    }
+  }
+
+  void take_turn() {
+    if (!has_tasks_) return;
+    const Time began = steady_now();
+    enter([this] { run_tasks(); });
+    busy_ += steady_now() - began;
+    has_run_ = true;
   }
 
   template <class Function>
-  void enter(std::unique_lock<std::mutex> /*turn*/, Function&& function) {
-    const State* const outer = std::exchange(this_thread().inside, this);
+  void enter(const Function& function) {
+    // A busy thread would take a plain mutex again before one that waits for it had woken.
+    std::unique_lock next(next_turn_);
+    const std::lock_guard turn(turn_);
+    next.unlock();
+    const State* const outer = std::exchange(inside(), this);
     function();
-    this_thread().inside = outer;
+    inside() = outer;
   }
 
-  // Those that they post wait for another round, so that sockets get their turn.
+  // Those that they post wait for another round.
   void run_tasks() {
     std::unique_lock lock(mutex_);
+    if (stopped_) return;
     running_.swap(tasks_);
+    has_tasks_ = false;
     lock.unlock();
     for (Task& task : running_) {
       if (stopped_) return;
-      std::move(task)();
+      task();
     }
     running_.clear();
   }
 
-  void take_help(bool takes) {
-    const std::lock_guard turn(turn_);
-    takes_help_ = takes;
+  // Until there may be work.
+  void wait(Spell& spell) {
+    if (has_work()) {
+      if (served_.size() > 1) look(0);
+      return;
+    }
+    spell.rest();
+    const Time from = steady_now();
+    bool contended = false;
+    Time now = from;
+    while (2 * usual_idle_ < poll_ && now - from < poll_ && !contended && !has_work()) {
+      std::this_thread::yield();
+      look(0);
+      const Time before = std::exchange(now, steady_now());
+      contended = now - before > kContended;
+      if (now - before < kUsualPoll) spell.discount(now - before);
+    }
+    sleep();
+    const Duration long_idle = kPollsInLongIdle * poll_;
+    usual_idle_ += (std::min(steady_now() - from, long_idle) - usual_idle_) / 16;
+    if (contended) usual_idle_ = long_idle;
   }
 
-  const bool in_team_;
-  Context context_{1};
-  std::atomic<bool> stopped_ = false;
-  std::atomic<bool> woken_ = false;  // The context holds a call of `run_tasks` that has not begun.
-  std::atomic<int> helpers_ = 0;     // Threads that have an errand here.
+  void sleep() {
+    const Sleep how = served_.size() == 1 ? Sleep::in_reactor : Sleep::on_descriptor;
+    for (State* loop : served_) loop->sleep_ = how;
+    if (!has_work()) how == Sleep::in_reactor ? void(reactor_.run_one()) : look(-1);
+    for (State* loop : served_) loop->sleep_ = Sleep::none;
+  }
 
-  std::mutex next_turn_;
-  std::mutex turn_;  // Held by the thread that is running a handler.
-  bool takes_help_ = false;
-  std::vector<Task> running_;
+  // Makes tasks of what has happened to sockets and timers.
+  void look(int timeout_ms) {
+    boost::container::small_vector<pollfd, 8> watched;
+    for (const State* loop : served_)
+      watched.push_back({.fd = loop->reactor_.descriptor(), .events = POLLIN});
+    ::poll(watched.data(), watched.size(), timeout_ms);
+    for (size_t index = 0; index < watched.size(); ++index) {
+      if (watched[index].revents != 0) served_[index]->reactor_.poll();
+    }
+  }
+
+  void wake() {
+    if (sleep_ == Sleep::none || reactor_.get_executor().running_in_this_thread()) return;
+    const Sleep was = sleep_.exchange(Sleep::none);
+    if (was == Sleep::in_reactor) asio::post(reactor_.get_executor(), [] {});
+    if (was == Sleep::on_descriptor) reactor_.interrupt();
+  }
+
+  bool take_lead() {
+    const std::lock_guard lock(team().mutex);
+    if (team().leader != nullptr) return false;
+    team().leader = this;
+    team().load = 0;
+    return true;
+  }
+
+  // If the leader has time for this loop, returns true when it has no more.
+  bool stay_with_leader(double own_load) {
+    std::unique_lock lock(team().mutex);
+    State* const leader = team().leader;
+    if (leader == nullptr || team().load + own_load > kHasTime) return false;
+    team().load += own_load;
+    leader->members_.push_back(this);
+    with_leader_ = true;
+    busy_ = {};
+    leader->post(Task([leader, this] { leader->served_.push_back(this); }, std::allocator<void>()));
+    sent_back_.wait(lock, [this] { return !with_leader_; });
+    return true;
+  }
+
+  void review(double load) {
+    const auto busiest = std::max_element(served_.begin() + 1, served_.end(),
+                                          [](const State* a, const State* b) { return a->busy_ < b->busy_; });
+    const State* const leaves = load > kTooBusy && busiest != served_.end() ? *busiest : nullptr;
+    for (State* loop : served_) loop->busy_ = {};
+    send_back([leaves](const State* loop) { return loop == leaves; });
+    const std::lock_guard lock(team().mutex);
+    team().load += (load - team().load) / 8;
+  }
+
+  template <class Predicate>
+  void send_back(Predicate should_leave) {
+    const auto leaves = std::find_if(served_.begin() + 1, served_.end(), should_leave);
+    if (leaves == served_.end()) return;
+    const std::lock_guard lock(team().mutex);
+    release(*leaves);
+    served_.erase(leaves);
+  }
+
+  void resign() {
+    const std::lock_guard lock(team().mutex);
+    team().leader = nullptr;
+    while (!members_.empty()) release(members_.back());
+    served_ = {this};
+  }
+
+  void release(State* member) {
+    std::erase(members_, member);
+    member->with_leader_ = false;
+    member->sent_back_.notify_one();
+  }
+
+  const Works works_;
+  Reactor reactor_;
+  std::atomic<bool> stopped_ = false;
+  std::atomic<Sleep> sleep_ = Sleep::none;  // Of the thread that serves it.
 
   std::mutex mutex_;
   std::vector<Task> tasks_;
+  std::atomic<bool> has_tasks_ = false;
+
+  std::mutex next_turn_;
+  std::mutex turn_;  // Held by the thread that is running a handler.
+  std::vector<Task> running_;
+
+  // For the thread that serves it.
+  Duration busy_{};  // In the leader's present spell.
+  bool has_run_ = false;
+
+  // For its own thread.
+  std::vector<State*> served_{this};
+  Duration poll_ = kUsualPoll;
+  Duration usual_idle_ = kPollsInLongIdle * poll_;
+
+  // Under the team's mutex.
+  std::vector<State*> members_;  // Of a leader: those that it serves, or is about to.
+  bool with_leader_ = false;
+  std::condition_variable sent_back_;
 };
 
 namespace {
@@ -207,9 +332,10 @@ struct LoopExecutor {
   asio::execution_context& query(asio::execution::context_t) const noexcept { return loop->context(); }
   LoopExecutor require(asio::execution::blocking_t::never_t) const { return {loop, false}; }
 
+  void execute(Task task) const { may_run_now&& inside() == loop ? task() : loop->post(std::move(task)); }
   template <class Function>
   void execute(Function function) const {
-    may_run_now ? loop->dispatch(std::move(function)) : loop->post(std::move(function));
+    execute(Task(std::move(function), std::allocator<void>()));
   }
 };
 
@@ -221,24 +347,12 @@ EventLoop::~EventLoop() = default;
 
 Executor EventLoop::executor() const { return LoopExecutor{state_.get()}; }
 
+void EventLoop::poll_for(Duration longest) { state_->poll_for(longest); }
+
 void EventLoop::run() { state_->run(); }
 
 void EventLoop::call(const std::function<void()>& function) { state_->call(function); }
 
 void EventLoop::stop() { state_->stop(); }
-
-void help_after(const std::function<void()>& work) {
-  ThisThread& thread = this_thread();
-  if (thread.inside != nullptr || thread.errands != nullptr) return work();
-  Errands errands;
-  thread.errands = &errands;
-  work();
-  for (size_t done = 0; !errands.empty(); ++done) {
-    EventLoop::State* const loop = errands.front();
-    errands.erase(errands.begin());
-    loop->visit(done < kMostErrands);
-  }
-  thread.errands = nullptr;
-}
 
 }  // namespace keel

@@ -3,28 +3,34 @@
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
 #include "net/executor.h"
 
 namespace keel {
 
 // Runs handlers one at a time, and posted tasks in the order of their posting.
 //
-// Waking a thread costs more, in time and in processor, than most tasks do. So loops can work as a team: a
-// thread that had been idle runs the tasks that it has just posted to another loop itself, unless that loop
-// is running something. A quiet program then takes an event from one socket to the next on one thread, and
-// a busy one spreads its work over all of them.
+// Waking a thread, which then finds its caches cold, costs more than most tasks do. So a process's loops can
+// work as a team: the leader's thread runs the other loops too for as long as it has time to spare, and sends
+// them back to their own threads as it gets busy. See journal/one-thread-while-quiet.md.
 class EventLoop {
  public:
   enum class Works : uint8_t {
-    alone,    // Only the thread in `run` runs its handlers, and they may block.
-    in_team,  // Its handlers never block, and it is not destroyed by a handler of the team.
+    alone,  // Only the thread in `run` runs its handlers, and they may block.
+    // No handler of the team blocks, or waits for a loop of the team to end. Nor does one use Asio's
+    // resolver, whose thread cannot wake the leader: names.h has a look-up that can.
+    in_team,
+    as_leader,  // In the team. Of several that run at once, the first leads.
   };
 
   explicit EventLoop(Works works = Works::alone);
   ~EventLoop();
 
-  // A thread that runs no loop offers its help by giving this to asio::dispatch rather than asio::post.
   Executor executor() const;
+
+  // Before `run`. Its thread polls for up to this long before it sleeps, while it is usually idle for less
+  // than half of that and no other needs the processor.
+  void poll_for(Duration longest);
 
   // Until `stop`. No handler runs before the call, or after it returns.
   void run();
@@ -39,8 +45,5 @@ class EventLoop {
  private:
   std::unique_ptr<State> state_;
 };
-
-// For a thread that is about to sleep: calls `work`, and then helps the team with what that has posted.
-void help_after(const std::function<void()>& work);
 
 }  // namespace keel

@@ -1,13 +1,16 @@
 #include "net/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include <atomic>
 #include <boost/asio/dispatch.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <future>
 
 #include "net/io_thread.h"
+#include "net/socket.h"
 #include "net/timer.h"
 
 namespace keel {
@@ -15,26 +18,73 @@ namespace {
 
 using Works = EventLoop::Works;
 
-// The thread that runs a task which this one posts and offers to help with.
 std::thread::id runner_of_a_task(const IoThread& loop) {
   const auto ran = std::make_shared<std::promise<std::thread::id>>();
-  help_after([&] { run_soon(loop.executor(), [ran] { ran->set_value(std::this_thread::get_id()); }); });
+  run_soon(loop.executor(), [ran] { ran->set_value(std::this_thread::get_id()); });
   return ran->get_future().get();
 }
 
-TEST(EventLoop, AHelperRunsWhatItPostedToAnIdleTeam) {
-  const IoThread loop("test", Works::in_team);
-  // The loop takes help only once it has started, and between its own handlers.
-  const Time deadline = steady_now() + 30s;
-  while (runner_of_a_task(loop) != std::this_thread::get_id()) ASSERT_LT(steady_now(), deadline);
+void await_joining(const IoThread& member, const IoThread& leader) {
+  while (runner_of_a_task(member) != runner_of_a_task(leader)) std::this_thread::sleep_for(5ms);
 }
 
-TEST(EventLoop, ALoopThatWorksAloneTakesNoHelp) {
-  const IoThread loop("test");
-  for (int round = 0; round < 1000; ++round) ASSERT_NE(runner_of_a_task(loop), std::this_thread::get_id());
+TEST(EventLoop, AQuietLeaderRunsAMembersTasksTimersAndSockets) {
+  const IoThread leader("leader", Works::as_leader);
+  IoThread member("member", Works::in_team);
+  await_joining(member, leader);
+
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const Descriptor other_end(ends[1]);
+  Socket socket(member.executor(), ends[0]);
+  Timer timer(member.executor());
+  boost::asio::steady_timer cancelled(member.executor(), 24h);
+  std::promise<void> done;
+  run_soon(member.executor(), [&] {
+    timer.after(1ms, [&] { EXPECT_EQ(write(*other_end, "!", 1), 1); });
+    socket.when_readable([&] { cancelled.cancel(); });
+    cancelled.async_wait([&](auto /*error*/) { done.set_value(); });
+  });
+  done.get_future().wait();
+  member.stop();
 }
 
-TEST(EventLoop, AHelperDoesNotWaitForABusyLoop) {
+TEST(EventLoop, ALoopThatWorksAloneKeepsItsThread) {
+  const IoThread leader("leader", Works::as_leader);
+  const IoThread loner("loner");
+  const std::thread::id own = runner_of_a_task(loner);
+  const IoThread member("member", Works::in_team);
+  await_joining(member, leader);
+  for (int round = 0; round < 1000; ++round) ASSERT_EQ(runner_of_a_task(loner), own);
+}
+
+TEST(EventLoop, ABusyMemberIsSentBackAndJoinsAgainOnceItIsQuiet) {
+  std::promise<void> left;
+  std::function<void()> again;
+  const IoThread leader("leader", Works::as_leader);
+  const IoThread member("member", Works::in_team);
+  await_joining(member, leader);
+  again = [&, leaders = runner_of_a_task(leader)] {
+    std::this_thread::get_id() == leaders ? run_soon(member.executor(), again) : left.set_value();
+  };
+  run_soon(member.executor(), again);
+  left.get_future().wait();
+  await_joining(member, leader);
+}
+
+TEST(EventLoop, AMemberAndItsLeaderStopInEitherOrder) {
+  IoThread leader("leader", Works::as_leader);
+  IoThread first("first", Works::in_team);
+  const IoThread last("last", Works::in_team);
+  await_joining(first, leader);
+  await_joining(last, leader);
+  first.stop();
+  const std::thread::id leaders = runner_of_a_task(leader);
+  leader.stop();
+  EXPECT_NE(runner_of_a_task(last), leaders);
+}
+
+TEST(EventLoop, AnotherThreadDoesNotWaitForABusyLoop) {
   std::promise<void> entered;
   std::promise<void> released;
   std::promise<void> ran;
@@ -77,18 +127,6 @@ TEST(EventLoop, NothingRunsBeforeItRunsOrAfterItStops) {
   EXPECT_EQ(ran, 1);
 }
 
-TEST(EventLoop, AHelperLeavesAnEndlessChainOfTasksToTheLoop) {
-  std::promise<void> left;
-  std::function<void()> again;
-  const IoThread loop("test", Works::in_team);
-  again = [&, helper = std::this_thread::get_id()] {
-    std::this_thread::get_id() == helper ? run_soon(loop.executor(), again) : left.set_value();
-  };
-  runner_of_a_task(loop);
-  help_after([&] { run_soon(loop.executor(), again); });
-  left.get_future().wait();
-}
-
 TEST(EventLoop, TasksThatNeverRanMayPostAsTheyAreDestroyed) {
   int destroyed = 0;
   {
@@ -103,7 +141,8 @@ TEST(EventLoop, TasksThatNeverRanMayPostAsTheyAreDestroyed) {
   EXPECT_EQ(destroyed, 1);
 }
 
-// Helpers, threads that only post, and the loop's own timer all compete for it.
+// Calls, posts and the loop's own timer all compete for it, while it moves from the leader's thread to its
+// own.
 TEST(EventLoop, HandlersRunOneAtATimeAndEachThreadsTasksInOrder) {
   constexpr size_t kThreads = 4;
   constexpr size_t kTasks = 20'000;
@@ -111,8 +150,11 @@ TEST(EventLoop, HandlersRunOneAtATimeAndEachThreadsTasksInOrder) {
   std::array<size_t, kThreads> next{};
   size_t left = kThreads * kTasks;
   std::promise<void> done;
+  const IoThread leader("leader", Works::as_leader);
   IoThread first("first", Works::in_team);
   IoThread second("second", Works::in_team);
+  await_joining(first, leader);
+  await_joining(second, leader);
   const auto alone = [&](const auto& work) {
     EXPECT_EQ(++inside, 1);
     work();
@@ -130,10 +172,8 @@ TEST(EventLoop, HandlersRunOneAtATimeAndEachThreadsTasksInOrder) {
           alone([&] { EXPECT_EQ(next[thread]++, task); });
           if (--left == 0) done.set_value();
         };
-        const auto post = [&] {
-          run_soon(first.executor(), [&, count] { run_soon(second.executor(), count); });
-        };
-        task % 3 == 0 ? post() : help_after(post);
+        run_soon(first.executor(), [&, count] { run_soon(second.executor(), count); });
+        if (task % 3 == 0) second.call([&] { alone([] {}); });
       }
     });
   }
