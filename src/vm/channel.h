@@ -89,7 +89,8 @@ struct Control {
   std::atomic<uint32_t> hold_swaps;
   std::atomic<uint32_t> lists_wanted;  // Rises with each Machine::list_owed.
   std::atomic<int64_t> lease_ns;
-  std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes;  // The Pace.
+  std::atomic<uint64_t> epochs, bytes, epoch_bytes, applied, reply_bytes, output_epochs,
+      output_bytes;  // The Pace.
   std::atomic<uint32_t> large_replies;
   std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.
 

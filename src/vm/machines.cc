@@ -105,8 +105,8 @@ class RunnerMachine final : public Machine {
   }
 
   void pace(const Pace& pace) override {
-    allowed_epochs_ = std::max(allowed_epochs_, pace.epochs);
-    allowed_bytes_ = std::max(allowed_bytes_, pace.bytes);
+    allowed_epochs_ = std::max({allowed_epochs_, pace.epochs, pace.output_epochs});
+    allowed_bytes_ = std::max({allowed_bytes_, pace.bytes, pace.output_bytes});
     if (link_) link_->pace(pace);
   }
 

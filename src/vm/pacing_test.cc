@@ -147,7 +147,9 @@ TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   start({.memory = 128 * MiB});
   ask("nothing");
   size_t largest = 0;
-  vm->on_epoch = [&](const Epoch& epoch) { largest = std::max(largest, epoch.changes.size()); };
+  vm->on_epoch = [&](const Epoch& epoch) {
+    largest = std::max(largest, epoch.changes.size() / (epoch.inputs_taken > 0 ? Pace::kOverdraft : 1));
+  };
   vm->applying = false;
   vm->window = 3;
   vm->epoch_bytes = 256 * KiB;
@@ -162,6 +164,36 @@ TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   vm->apply_pending();
   EXPECT_EQ(vm->await_reply(ticket), "0");
   EXPECT_GE(vm->epochs, 100);
+}
+
+TEST_P(Pacing, AHeldGuestAnswersAnInputAndIsCutWithinThePaceForOutputs) {
+  start({.memory = 128 * MiB});
+  ask("nothing");
+  vm->applying = false;
+  vm->window = 3;
+  vm->epoch_bytes = 128 * KiB;
+  vm->send_pace();
+  tell("burst", 20'000, 4096, 1, 4);
+  ASSERT_TRUE(vm->run_until([&] { return vm->pending.size() == 3; }));
+  const auto await_hold = [&] {
+    while (!vm->run_until([&] { return state_of(vm->runner_pid()) == "S"; }, 1ms)) ASSERT_FALSE(vm->failure);
+  };
+  await_hold();
+
+  vm->machine->pace({.epoch_bytes = 128 * KiB, .output_epochs = vm->epochs + 1, .output_bytes = UINT64_MAX});
+  const uint64_t ticket = tell("nothing");
+  ASSERT_TRUE(vm->run_until([&] { return vm->pending.size() == 4; }));
+  ASSERT_EQ(vm->pending.back().replies.size(), 1);
+  EXPECT_EQ(vm->pending.back().replies[0].ticket, ticket);
+  EXPECT_LE(vm->pending.back().changes.size(), 256 * KiB);
+
+  const uint64_t beyond = tell("nothing");
+  await_hold();
+  vm->run_for(50ms);
+  EXPECT_EQ(vm->pending.size(), 4);
+  vm->applying = true;
+  vm->apply_pending();
+  EXPECT_EQ(vm->await_reply(beyond), "0");
 }
 
 // Each epoch costs a round trip, so a slow link would otherwise hold the guest for few bytes.

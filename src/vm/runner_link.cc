@@ -193,6 +193,8 @@ void RunnerLink::pace(const Pace& pace) {
   control_.applied = pace.applied;
   control_.reply_bytes = pace.reply_bytes;
   control_.epoch_bytes = pace.epoch_bytes;
+  control_.output_bytes = pace.output_bytes;
+  control_.output_epochs = pace.output_epochs;
   control_.bytes = pace.bytes;
   control_.epochs = pace.epochs;
   notify(kWakePace);

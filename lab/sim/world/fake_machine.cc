@@ -78,10 +78,15 @@ class FakeMachines::Runner final : public Machine {
  private:
   bool resumed() const { return run_.resumed_from.number > 0; }
   bool leased() const { return sim_.now() < run_.may_run_until; }
-  bool may_cut() const { return run_.epochs.size() < pace_.epochs && bytes_cut_ < pace_.bytes; }
+  bool may_cut() const {
+    return (run_.epochs.size() < pace_.epochs && bytes_cut_ < pace_.bytes) ||
+           (guest_.has_output() && run_.epochs.size() < pace_.output_epochs &&
+            bytes_cut_ < pace_.output_bytes);
+  }
   bool may_run() const {
     return resumed() && leased() && !guest_.exited() &&
-           (!guest_.has_run() || guest_.dirty_bytes() < pace_.epoch_bytes);
+           (!guest_.has_run() ||
+            guest_.dirty_bytes() < pace_.epoch_bytes * (inputs_.empty() ? 1 : Pace::kOverdraft));
   }
 
   bool has_work() {

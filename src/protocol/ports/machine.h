@@ -99,11 +99,17 @@ inline bool bring_forward(const Epoch& epoch, std::deque<GuestInput>& untaken) {
 // How far a guest may run ahead of its replicas. Epochs and bytes (of `changes`) count from the machine's
 // start. It may cut while it has cut fewer than `epochs` and fewer than `bytes`.
 struct Pace {
+  // A guest with inputs to answer may put this many times `epoch_bytes` in an epoch.
+  static constexpr uint64_t kOverdraft = 4;
+
   uint64_t epochs = 0;
   uint64_t bytes = 0;
   uint64_t epoch_bytes = 0;  // A guest with about this much uncut is held until it may cut.
   uint64_t applied = 0;      // Epochs that the local image files reflect. Later ones may be partly there.
   uint64_t reply_bytes = UINT64_MAX;  // It does not run while the bodies of its replies come to more.
+  // An epoch with an output may also be cut within these.
+  uint64_t output_epochs = 0;
+  uint64_t output_bytes = 0;
 
   bool operator==(const Pace&) const = default;
 };

@@ -27,7 +27,8 @@ class DaemonLink {
   };
 
   Pace pace() const {
-    return {control_.epochs, control_.bytes, control_.epoch_bytes, control_.applied, control_.reply_bytes};
+    return {control_.epochs,      control_.bytes,         control_.epoch_bytes, control_.applied,
+            control_.reply_bytes, control_.output_epochs, control_.output_bytes};
   }
   Time lease() const { return Time(Duration(control_.lease_ns)); }
   size_t largest_reply() const { return control_.large_replies != 0 ? KEEL_MAX_LARGE_REPLY : KEEL_MAX_REPLY; }
@@ -84,7 +85,10 @@ class DaemonLink {
   uint64_t epochs() const { return epochs_; }
   uint64_t bytes_cut() const { return bytes_at_cut_; }
   bool awaits_reply_room() const { return reply_bytes_ > control_.reply_bytes; }
-  bool may_cut(const Pace& pace) const { return epochs_ < pace.epochs && bytes_at_cut_ < pace.bytes; }
+  bool may_cut(const Pace& pace) const {
+    return (epochs_ < pace.epochs && bytes_at_cut_ < pace.bytes) ||
+           (uncut_.output_bytes > 0 && epochs_ < pace.output_epochs && bytes_at_cut_ < pace.output_bytes);
+  }
 
  private:
   std::span<char> wait_for_room(size_t least);

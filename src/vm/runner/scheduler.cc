@@ -11,17 +11,49 @@ constexpr Duration kLongestQuietEpoch = 5s;
 constexpr size_t kQuietEpochPages = 16;
 // Outputs come in groups, such as a reply and the next swap, which are cheaper in one epoch.
 constexpr Duration kLinger = 100us;
+// After a cut, a busy guest runs for as long as that took, or kServingTurn times as long.
 constexpr Duration kLongestTurn = 2ms;
+constexpr int kServingTurn = 6;
 constexpr Duration kTrimAfter = 1s;
-// Enough for any one instruction or device call.
-constexpr size_t kLeastEpochPages = 32;
+// Enough for any one instruction.
+constexpr size_t kLeastEpochPages = 8;
 // Pages that hardly change cost few bytes, so an epoch takes more of them: each epoch costs a round trip.
 // This bounds the one that finds them wholly rewritten instead.
 constexpr size_t kMostSparsePages = 256;
+constexpr size_t kLeastBytesAPage = kPageSize / 8;
 // While scanning, only the timer stops the guest. It cannot write new pages faster than this.
 constexpr Duration kFastestPage = 1500ns;
 
 }  // namespace
+
+// Says whether the guest has just given an output that may bring the cut forward.
+bool Scheduler::count_answers() {
+  const DaemonLink::Uncut before = std::exchange(counted_, guest_.link.uncut());
+  unanswered_ += counted_.inputs - before.inputs;
+  if (counted_.output_bytes == before.output_bytes) return false;
+  unanswered_ -= std::min<size_t>(unanswered_, 1);
+  return output_ == Output::none || !serving();
+}
+
+// An output does not wait for a single other input, which may be the start of a long job.
+bool Scheduler::serving() const {
+  const size_t least = guest_.link.uncut().output_bytes == 0 ? 1 : 2;
+  return unanswered_ >= least || (unanswered_ + 1 == least && guest_.inputs.has(kAnyEvent));
+}
+
+size_t Scheduler::epoch_limit() const {
+  return serving()
+             ? std::min(std::max(pages_before_input_, epoch_pages_) + (Pace::kOverdraft - 1) * epoch_pages_,
+                        kMaxEpochPages)
+             : epoch_pages_;
+}
+
+Time Scheduler::output_due() const {
+  if (output_ == Output::none) return Time::max();
+  const Duration cut = std::ranges::min(cuts_took_);
+  const Duration turn = serving() ? std::min(kServingTurn * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
+  return std::max(cut_ended_ + turn, output_ == Output::lingering ? output_at_ + kLinger : output_at_);
+}
 
 size_t Scheduler::epoch_size() const {
   return guest_.memory.new_pages() + guest_.disk.dirty_blocks() +
@@ -30,8 +62,8 @@ size_t Scheduler::epoch_size() const {
 
 bool Scheduler::epoch_full() const {
   const DaemonLink::Uncut& uncut = guest_.link.uncut();
-  return epoch_size() >= epoch_pages_ || uncut.replies >= kMaxEpochReplies ||
-         uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
+  return (epoch_size() >= epoch_pages_ && epoch_size() >= epoch_limit()) ||
+         uncut.replies >= kMaxEpochReplies || uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
 }
 
 bool Scheduler::epoch_quiet() const {
@@ -42,8 +74,7 @@ bool Scheduler::epoch_quiet() const {
 
 void Scheduler::yield() {
   guest_.memory.between_steps();
-  const bool first_output = output_ == Output::none && guest_.link.uncut().output_bytes > 0;
-  if (Cpu::interrupted() || first_output || epoch_full() || guest_.disk.full() ||
+  if (count_answers() || Cpu::interrupted() || epoch_full() || guest_.disk.full() ||
       guest_.link.awaits_reply_room())
     wait(0, kNoInput);
 }
@@ -51,7 +82,6 @@ void Scheduler::yield() {
 void Scheduler::hurry() {
   if (output_ != Output::lingering) return;
   output_ = Output::hurried;
-  cut_due_ = std::min(cut_due_, turn_ends_);
   Cpu::interrupt();
 }
 
@@ -68,14 +98,17 @@ void Scheduler::turn_begins() {
 
 Pace Scheduler::look_around(Time now) {
   const Pace pace = guest_.link.pace();
-  const size_t sparse_pages = std::min(pace.epoch_bytes / bytes_a_page_, kMostSparsePages);
+  const size_t sparse_pages =
+      std::min(pace.epoch_bytes / std::max(bytes_a_page_, kLeastBytesAPage), kMostSparsePages);
   epoch_pages_ =
       std::clamp(std::max(pace.epoch_bytes / kPageSize, sparse_pages), kLeastEpochPages, kMaxEpochPages);
   guest_.disk.forget_applied(pace.applied);
   if (has_run()) guest_.memory.recount();
-  if (output_ == Output::none && guest_.link.uncut().output_bytes > 0) {
+  count_answers();
+  if (counted_.inputs == 0 && epoch_size() > epoch_pages_ && !serving()) pages_before_input_ = epoch_size();
+  if (output_ == Output::none && counted_.output_bytes > 0) {
     output_ = Output::lingering;
-    cut_due_ = std::min(cut_due_, std::max(now + kLinger, turn_ends_));
+    output_at_ = now;
   }
   return pace;
 }
@@ -90,9 +123,10 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     const Time now = host_now();
     const Pace pace = look_around(now);
     const bool parked = now < until && !guest_.inputs.has(inputs);
+    if (parked && inputs != kNoInput) unanswered_ = 0;
     const bool full = epoch_full();
-    const bool cut_wanted =
-        full || now >= cut_due_ || link.wants_list() || (parked && output_ != Output::none);
+    const Time due = std::min(cut_due_, output_due());
+    const bool cut_wanted = full || now >= due || link.wants_list() || (parked && output_ != Output::none);
     if (cut_wanted && link.may_cut(pace)) {
       cut(now);
       continue;
@@ -104,14 +138,14 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
 
     uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : kWakeNothing);
     const bool dozing = parked && !cut_wanted && epoch_quiet();
-    Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : cut_due_;
+    Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : due;
     if (parked) {
       reasons |= inputs != kNoInput ? kWakeInput : kWakeNothing;
       wake = std::min({wake, until, chores_due()});
     } else if (now >= link.lease()) {
       reasons |= kWakeLease;
     } else if (full || guest_.disk.full() || link.awaits_reply_room()) {
-      reasons |= kWakePace;
+      reasons |= kWakePace | kWakeInput;
     } else {
       reasons |= guest_.state.kernel.limits.stop_for_input != 0 ? kWakeInput : kWakeNothing;
       if (link.interrupt_for(seen, reasons)) return let_run(now, wake);
@@ -136,7 +170,7 @@ void Scheduler::let_run(Time now, Time wake) {
     quiet_ends_ = now + kLongestQuietEpoch;
   }
   if (guest_.memory.scanning()) {
-    const auto room = static_cast<int64_t>(epoch_pages_ - epoch_size());
+    const auto room = static_cast<int64_t>(epoch_limit()) - static_cast<int64_t>(epoch_size());
     wake = std::min(wake, now + std::max(room * kFastestPage, kLinger));
   }
   guest_.cpu.interrupt_by(std::min({wake, turn_deadline(), guest_.link.lease()}), now);
@@ -146,11 +180,16 @@ void Scheduler::cut(Time now) {
   const bool large = guest_.uses_much_memory();
   const size_t pages = epoch_size();
   const uint64_t bytes_before = guest_.link.bytes_cut();
+  // Its inputs have had their overdraft, or a whole epoch, and have turned out to be long jobs.
+  if (output_ == Output::none && (counted_.inputs == 0 || pages >= epoch_limit())) unanswered_ = 0;
   guest_.cut(false);
+  counted_ = {};
+  pages_before_input_ = 0;
   bytes_a_page_ = pages >= epoch_pages_ ? (guest_.link.bytes_cut() - bytes_before) / pages + 1 : kPageSize;
   guest_.memory.after_cut(now, std::exchange(held_, {}), epoch_pages_, output_ != Output::none);
   const Time done = host_now();
-  turn_ends_ = done + std::min(done - now, kLongestTurn);
+  cut_ended_ = done;
+  cuts_took_ = {cuts_took_[1], done - now};
   cut_due_ = Time::max();
   output_ = Output::none;
   if (large || guest_.uses_much_memory()) trim_due_ = done + kTrimAfter;

@@ -7,6 +7,10 @@
 //   - when the daemon wants the list of what the program is owed;
 //   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
 //     not count, up to 5 s.
+//
+// A guest that is serving inputs runs on. Its epoch may be Pace::kOverdraft times as large, so an input wakes
+// a guest that its other work has had held. And an output waits for six times as long as a cut takes, up to
+// 25 ms, so that one epoch serves many requests.
 #pragma once
 
 #include "vm/runner/guest.h"
@@ -35,7 +39,11 @@ class Scheduler {
   enum class Output : uint8_t { none, lingering, hurried };
 
   bool has_run() const { return cut_due_ != Time::max(); }
+  bool count_answers();
+  bool serving() const;
   size_t epoch_size() const;
+  size_t epoch_limit() const;
+  Time output_due() const;
   bool epoch_full() const;
   bool epoch_quiet() const;
   Pace look_around(Time now);
@@ -47,13 +55,19 @@ class Scheduler {
   void let_run(Time now, Time wake);
 
   Guest& guest_;
-  size_t epoch_pages_ = 0;           // When an epoch is full.
+  size_t epoch_pages_ = 0;           // When an epoch is full, without an overdraft.
+  size_t pages_before_input_ = 0;    // More than that, if the pace has fallen. An overdraft comes on top.
   size_t bytes_a_page_ = kPageSize;  // What a dirty page came to in the last epoch, if that was full.
   Time cut_due_ = Time::max();       // Never, while the guest has not run.
   Time quiet_ends_;
   Duration held_{};  // In this epoch, because it was full.
   Output output_ = Output::none;
-  Time turn_ends_;  // A busy guest runs until then, so that cutting takes half its time at most.
+  Time output_at_;  // The first of this epoch.
+  // Each input is taken to call for one output. A wrong count costs only time.
+  size_t unanswered_ = 0;
+  DaemonLink::Uncut counted_;
+  Time cut_ended_;
+  std::array<Duration, 2> cuts_took_{};  // The shorter counts, since the runner may have been preempted.
   Time trim_due_ = Time::max();
 };
 
