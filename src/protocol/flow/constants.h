@@ -6,34 +6,46 @@
 
 namespace keel::flow {
 
-// No window or slack is smaller than this, which is the least that a runner puts in a full epoch.
-inline constexpr uint64_t kLeastBytes = 128 * KiB;
-// A window starts here, and returns here once it has learnt nothing for kRemembered.
-inline constexpr uint64_t kFirstWindow = 2 * MiB;
+// No window or full epoch is smaller than this. A sender with less under way never waits for a turn.
+inline constexpr uint64_t kLeastBytes = 32 * KiB;
+// A window starts here, or higher in step with the round trip, and starts again once it has learnt nothing
+// for kRemembered.
+inline constexpr uint64_t kFirstWindow = 256 * KiB;
+inline constexpr uint64_t kFirstDistantWindow = 2 * MiB;
 inline constexpr uint64_t kMostWindow = 12 * MiB;
 inline constexpr Duration kRemembered = 2s;
-// Several epochs fill a VM's window, so that copying, sending and syncing overlap.
-inline constexpr uint64_t kEpochsInFlight = 4;
-// A sender with less than this under way is quiet. It never waits for a turn.
-inline constexpr uint64_t kQuietBytes = 32 * KiB;
 
-// A window aims at a delay of kSyncsInWrite of the quickest recent answers plus kQueueing, up to kMostDelay.
+// A window aims at this much queue on the wire, which a request, its checkpoint, the answer and the swap all
+// wait behind. A busy processor makes single answers late, so only a queue that stands shrinks a window.
+inline constexpr Duration kWireQueue = 1500us;
+inline constexpr Duration kStandingQueue = 5ms;
+// What no smaller window has cured in this time is the path's own round trip.
+inline constexpr Duration kLongestQueue = 500ms;
+
+// At the store it aims at kSyncsInWrite of the quickest recent syncs plus kStoreQueue, up to kMostDelay.
 inline constexpr int kSyncsInWrite = 3;  // A large body, its record, and the write that they find under way.
-inline constexpr Duration kQueueing = 8ms;
+inline constexpr Duration kStoreQueue = 20ms;
 inline constexpr Duration kMostDelay = 150ms;
-// A busy processor or disk delays even small writes, and no smaller window cures that. So a window shrinks
-// below kModestWindow only as far as it must to keep within kBearable.
-inline constexpr uint64_t kModestWindow = 1 * MiB;
-inline constexpr Duration kBearable = 40ms;
-// The quickest answer is forgotten at this pace, so that the aim follows a disk that has become slower.
+// The quickest sync is forgotten at this pace, so that the aim follows a disk that has become slower.
 inline constexpr Duration kQuickestFades = 15s;
 
-// A round trip longer than kBearable is distance, which no smaller window shortens. It is believed only
+// A VM has this many epochs uncommitted, so that copying, sending and syncing overlap, and as many again with
+// outputs. An output waits for all before it, so each holds only what the path carries in kEpochTime.
+inline constexpr uint64_t kEpochsInFlight = 4;
+inline constexpr Duration kEpochTime = 1ms;
+// A smaller epoch costs more processor time than its pages do, so only a small window calls for one.
+inline constexpr uint64_t kCheapEpoch = 128 * KiB;
+
+// A round trip longer than kNear is distance, which no smaller window shortens. It is believed only
 // while no more than this is under way, or a queue at a slow link would pass for it and grow without end.
+inline constexpr Duration kNear = 40ms;
 inline constexpr uint64_t kBytesBesideDistance = 512 * KiB;
 
 // The guest is paced so that each follower applies a checkpoint within this time of its cut.
 inline constexpr Duration kLate = 350ms;
+// Epochs with no output stop short of that, and leave one part in kOutputShare to those with one.
+inline constexpr int kOutputShare = 4;
+inline constexpr Duration kLateForBulk = kLate - kLate / kOutputShare;
 // A follower that lags by less than this is reported as current.
 inline constexpr Duration kCurrentLag = 500ms;
 // The guest does not wait for a follower whose host misses heartbeats for kAbsent, or that takes nothing
@@ -53,9 +65,9 @@ inline constexpr Duration kDismissAfter = 2s;
 inline constexpr long kCopiesAtOnce = 4;
 inline constexpr Duration kSavedUp = 25ms;  // How much unused rate the token bucket keeps.
 
-static_assert(kQuietBytes < kLeastBytes && kLeastBytes * kEpochsInFlight <= kFirstWindow);
-static_assert(kLeastBytes < kModestWindow && kModestWindow < kFirstWindow && kFirstWindow <= kMostWindow);
-static_assert(kQueueing < kBearable && kBearable < kMostDelay);
+static_assert(kLeastBytes < kCheapEpoch && 2 * kCheapEpoch <= kFirstWindow);
+static_assert(kFirstWindow < kFirstDistantWindow && kFirstDistantWindow <= kMostWindow);
+static_assert(kWireQueue < kStoreQueue && kStoreQueue < kMostDelay);
 static_assert(2 * kMostDelay < kLate, "a follower behind a full window must not be late");
 static_assert(kLate < kCurrentLag, "a follower that keeps the pace must be current");
 static_assert(2 * timing::kHeartbeat < kAbsent && kAbsent < kLate, "a dead follower must hold no guest back");

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/lifetime.h"
+#include "protocol/flow/constants.h"
 #include "protocol/ports/ports.h"
 #include "protocol/timing.h"
 
@@ -17,7 +18,7 @@ class Convoy {
  public:
   static constexpr Duration kPatience = 3ms;
   // More than this would hold up the outputs behind it, and leave the link idle in a burst.
-  static constexpr uint64_t kMostHeld = 64 * KiB;
+  static constexpr uint64_t kMostHeld = flow::kLeastBytes;
 
   using Reminder = std::shared_ptr<std::function<void()>>;
 

@@ -9,47 +9,71 @@
 namespace keel::flow {
 namespace {
 
-// Keeps the window full for a second, on a path that takes `base` and carries this many bytes in each ms.
-void burst(Window& window, Time& now, uint64_t bytes_per_ms, Duration base = 1ms) {
-  window.observe(1 * KiB, base, now);
-  for (const Time end = now + 1s; now < end;) {
-    const uint64_t load = window.bytes(now);
-    const Duration took = base + Duration(1ms) * load / bytes_per_ms;
-    now += took;
-    window.observe(load, took, now);
+// A link and then a disk, each of which carries so many bytes in a millisecond.
+struct Way {
+  uint64_t link = 1 * GiB;
+  uint64_t disk = 1 * GiB;
+  Duration round_trip = 100us;
+  Duration sync = 300us;
+
+  Window::Answer answer(uint64_t load, Duration more_on_wire = {}) const {
+    const Duration stored = sync + Duration(1ms) * load / disk;
+    return {load, round_trip + Duration(1ms) * load / link + more_on_wire + stored, stored};
   }
-}
+};
 
-TEST(Window, FollowsThePathAndForgetsAFastOneBeforeTheNextBurst) {
-  Window window;
-  Time now{};
-  burst(window, now, 700 * KiB);
-  EXPECT_GE(window.bytes(now), 5 * MiB);
-  EXPECT_LE(window.bytes(now), 8 * MiB);
-  EXPECT_EQ(window.bytes(now += 3s), kFirstWindow);
-  burst(window, now, 60 * KiB);
-  EXPECT_EQ(window.bytes(now), kModestWindow);
-  burst(window, now, 6 * KiB);
-  EXPECT_LE(window.bytes(now), 240 * KiB);
-  EXPECT_GE(window.bytes(now), 200 * KiB);
-}
-
-TEST(Window, SlowSyncsDoNotCloseIt) {
-  Window window;
-  Time now{};
-  burst(window, now, 100 * KiB, 20ms);
-  EXPECT_GT(window.bytes(now), 2 * MiB);
-}
-
-TEST(Window, AQueueThatStandsForMinutesIsNotTakenForThePathsOwnDelay) {
-  Window window;
-  Time now{};
-  for (const Time end = now + 10min; now < end;) {
-    const Duration took = Duration(1ms) * window.bytes(now) / (10 * KiB);
-    window.observe(window.bytes(now), took, now + took);
-    now += took;
+class WindowTest : public testing::Test {
+ protected:
+  // Keeps the window full, and gives its size at the end.
+  uint64_t burst(const Way& way, Duration span = 1s) {
+    window.observe(way.answer(1 * KiB), now);
+    for (const Time end = now + span; now < end;) {
+      const Window::Answer answer = way.answer(window.bytes(now));
+      window.observe(answer, now += answer.took);
+    }
+    return window.bytes(now);
   }
-  EXPECT_LE(window.bytes(now), 1500 * KiB);
+
+  Window window;
+  Time now{};
+};
+
+TEST_F(WindowTest, KeepsALinksQueueShortAndForgetsAFastOneBeforeTheNextBurst) {
+  EXPECT_NEAR(burst({.link = 1000 * KiB}) / 1024.0, 1600, 100);
+  EXPECT_GE(window.epoch_bytes(now), 512 * KiB);
+  EXPECT_LT(window.bytes(now += 3s), 2 * kFirstWindow);
+  EXPECT_NEAR(burst({.link = 30 * KiB}) / 1024.0, 48, 5);
+  EXPECT_EQ(window.epoch_bytes(now), kLeastBytes);
+}
+
+TEST_F(WindowTest, AllowsADiskALongerQueueButNoLargerEpochs) {
+  EXPECT_NEAR(burst({.disk = 60 * KiB}) / 1024.0, 1250, 100);
+  EXPECT_EQ(window.epoch_bytes(now), kCheapEpoch);
+  EXPECT_NEAR(burst({.disk = 6 * KiB}) / 1024.0, 125, 10);
+}
+
+TEST_F(WindowTest, SlowSyncsDoNotCloseIt) { EXPECT_GT(burst({.disk = 100 * KiB, .sync = 20ms}), 2 * MiB); }
+
+TEST_F(WindowTest, AnswersThatABusyProcessorDelaysNowAndThenDoNotCloseIt) {
+  const Way way{.link = 1000 * KiB};
+  const uint64_t before = burst(way);
+  for (int stall = 0; stall < 100; ++stall) {
+    now += 10ms;
+    for (int bunched = 0; bunched < 4; ++bunched) window.observe(way.answer(128 * KiB, 10ms), now += 50us);
+    window.observe(way.answer(128 * KiB), now += 1ms);
+  }
+  EXPECT_EQ(window.bytes(now), before);
+}
+
+TEST_F(WindowTest, OpensAgainOnceALongerRoundTripHasLasted) {
+  burst({.link = 100 * KiB});
+  for (const Duration round_trip : {3ms, 10ms, 35ms})
+    EXPECT_GT(burst({.link = 100 * KiB, .round_trip = round_trip}, 3s), 100 * KiB * (round_trip / 1ms));
+}
+
+TEST_F(WindowTest, AQueueThatStandsForMinutesIsNotTakenForThePathsOwnDelay) {
+  EXPECT_LE(burst({.disk = 10 * KiB}, 10min), 1500 * KiB);
+  EXPECT_LE(burst({.link = 100 * KiB}, 10min), 200 * KiB);
 }
 
 TEST(Slack, ALateFollowerGainsWhileTheGuestKeepsHalfItsSpeed) {
@@ -58,11 +82,11 @@ TEST(Slack, ALateFollowerGainsWhileTheGuestKeepsHalfItsSpeed) {
   slack.taken(1 * MiB, 8 * MiB, 1s, now);
   EXPECT_EQ(slack.bytes(), 7 * MiB + 512 * KiB);
   for (int i = 0; i < 20; ++i) slack.taken(1 * MiB, slack.bytes(), 1s, now);
-  EXPECT_EQ(slack.bytes(), kLeastBytes);
+  EXPECT_EQ(slack.bytes(), Slack::kLeast);
   slack.taken(1 * MiB, 1 * MiB, 10ms, now + 1s);
-  EXPECT_EQ(slack.bytes(), kLeastBytes + 512 * KiB);
+  EXPECT_EQ(slack.bytes(), Slack::kLeast + 512 * KiB);
   slack.taken(1, 1, 10ms, now + 3s);
-  EXPECT_EQ(slack.bytes(), 16 * MiB);
+  EXPECT_EQ(slack.bytes(), 12 * MiB);  // The rest is for outputs.
 }
 
 TEST(Slack, WhatBuiltUpDuringAStallIsPaidBackGradually) {
@@ -80,7 +104,7 @@ class SharedPath : public testing::Test {
     Writer(SharedPath& test, uint64_t size) : test(test), size(size), sender(test.path, [this] { pump(); }) {}
 
     void pump() {
-      while (sender.may_send(size, test.now)) {
+      while ((has_outputs && sender.may_hurry(test.now)) || sender.may_send(size, test.now)) {
         sender.sent(++sent, size, test.now);
         test.busy_until = std::max(test.busy_until, test.now) + Duration(1ms) * size / (16 * KiB);
         test.queue.push_back({test.busy_until, this, sent});
@@ -91,6 +115,7 @@ class SharedPath : public testing::Test {
     uint64_t size;
     Path::Sender sender;
     uint64_t sent = 0;
+    bool has_outputs = false;
   };
   struct Write {
     Time done_at;
@@ -127,7 +152,7 @@ TEST_F(SharedPath, WritersGetEqualBytesAndKeepTheQueueShort) {
   run_for(2s);
   EXPECT_NEAR(static_cast<double>(large.sent - before), 62, 3);
   EXPECT_NEAR(static_cast<double>(small.sent), 250, 12);
-  EXPECT_LT(busy_until - now, kBearable + 20ms);
+  EXPECT_LT(busy_until - now, kStoreQueue + 25ms);
 }
 
 TEST_F(SharedPath, AQuietSenderPassesAFullWindowAndANewcomerGoesWithinOneRound) {
@@ -138,8 +163,22 @@ TEST_F(SharedPath, AQuietSenderPassesAFullWindowAndANewcomerGoesWithinOneRound) 
   EXPECT_TRUE(newcomer.sender.may_send(4 * KiB, now));
   newcomer.pump();
   EXPECT_EQ(newcomer.sent, 0);
-  run_for(170ms + kBearable);
+  run_for(170ms + kStoreQueue);
   EXPECT_GE(newcomer.sent, 1);
+}
+
+TEST_F(SharedPath, AnOutputPassesThoseThatWaitButGetsItsVmNoLargerShare) {
+  std::deque<Writer> writers;
+  for (int i = 0; i < 4; ++i) writers.emplace_back(*this, 128 * KiB).pump();
+  run_for(1s);
+  Writer hasty(*this, 128 * KiB);
+  hasty.has_outputs = true;
+  hasty.pump();
+  EXPECT_GE(hasty.sent, 1);
+  const uint64_t before = writers[1].sent;
+  run_for(4s);
+  EXPECT_NEAR(static_cast<double>(hasty.sent), 100, 6);
+  EXPECT_NEAR(static_cast<double>(writers[1].sent - before), 100, 3);
 }
 
 TEST_F(SharedPath, AnswersThatNeverComeKeepNobodyOutForLong) {
@@ -164,11 +203,11 @@ TEST(Path, NoDistanceShrinksTheWindowOfAFastLink) {
     Time now{};
     path.note_round_trip(round_trip);
     for (uint64_t number = 1; number < 50; ++number) {
-      const uint64_t load = path.window(now);
+      const uint64_t load = path.window().bytes(now);
       sender.sent(number, load, now);
       sender.confirmed(number, now += round_trip + 20ms + Duration(1ms) * load / (100 * KiB));
     }
-    EXPECT_GE(path.window(now), kFirstWindow) << to_ms(round_trip);
+    EXPECT_GE(path.window().bytes(now), kFirstDistantWindow) << to_ms(round_trip);
   }
 }
 

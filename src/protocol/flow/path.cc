@@ -10,12 +10,17 @@ bool Path::Sender::may_send(uint64_t ready, Time now) {
     return true;
   }
   if (waiting()) return false;
-  if (bytes_ + ready < kQuietBytes || (path_.line_.empty() && path_.has_room(now))) return true;
+  if (bytes_ + ready < kLeastBytes || (path_.line_.empty() && path_.has_room(now))) return true;
   place_ = path_.line_.emplace(std::max(served_, path_.level_), this);
   return false;
 }
 
+bool Path::Sender::may_hurry(Time now) const {
+  return served_ <= path_.level_ + kEpochsInFlight * path_.window_.epoch_bytes(now);
+}
+
 void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
+  leave_line();  // It may have gone out of turn.
   bytes_ += bytes;
   served_ = std::max(served_, path_.level_) + bytes;
   // What it sends while nobody waits is not held against it later.
@@ -25,16 +30,18 @@ void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
   path_.flights_.push_back({this, number, bytes, path_.bytes_, now});
 }
 
-void Path::Sender::confirmed(uint64_t number, Time now) {
+void Path::Sender::confirmed(uint64_t number, Time now, std::optional<Duration> stored) {
+  std::optional<Flight> last;
   for (auto flight = path_.flights_.begin(); bytes_ > 0 && flight != path_.flights_.end();) {
     if (flight->sender != this) {
       ++flight;
       continue;
     }
     if (flight->number > number) break;
-    path_.observe(*flight, now);
+    last = *flight;
     flight = path_.erase(flight);
   }
+  if (last) path_.observe(*last, now, stored);
   if (number > confirmed_) {
     confirmed_ = number;
     path_.owed_since_ = path_.flights_.empty() ? std::nullopt : std::optional(now);
@@ -66,11 +73,8 @@ void Path::note_round_trip(Duration least) {
   // A host that wakes answers a run of old heartbeats, which look like distance until it answers a new one.
   const Duration before = std::exchange(last_round_trip_, least);
   least = std::min(least, before);
-  if (least > distance_ && bytes_ > kBytesBesideDistance) return;
-  const Duration distance = least > kBearable ? std::min(least, timing::kSilence) : Duration{};
-  // The window has taken the distance for a queue.
-  if (distance - distance_ > kBearable) window_ = {};
-  distance_ = distance;
+  if (least > distance() && bytes_ > kBytesBesideDistance) return;
+  window_.set_distance(least > kNear ? std::min(least, timing::kSilence) : Duration{});
 }
 
 Duration Path::delay(Time now) const {
@@ -79,15 +83,15 @@ Duration Path::delay(Time now) const {
 
 // An overdue answer shows that the window is too large, long before it comes and says by how much.
 bool Path::has_room(Time now) const {
-  return bytes_ < kQuietBytes ||
-         (bytes_ < window(now) && now - flights_.front().sent_at <= distance_ + window_.patience(bytes_));
+  return bytes_ < kLeastBytes ||
+         (bytes_ < window_.bytes(now) && now - flights_.front().sent_at <= window_.patience());
 }
 
-void Path::observe(const Flight& flight, Time now) {
+void Path::observe(const Flight& flight, Time now, std::optional<Duration> stored) {
   latest_ = now - flight.sent_at;
-  if (flight.load >= kQuietBytes)
-    each_byte_ = std::chrono::duration<double>(std::max(latest_ - distance_, Duration{})) / flight.load;
-  window_.observe(flight.load, latest_, now, distance_);
+  if (flight.load >= kLeastBytes)
+    each_byte_ = std::chrono::duration<double>(std::max(latest_ - distance(), Duration{})) / flight.load;
+  window_.observe({flight.load, latest_, stored}, now);
 }
 
 Path::Flights::iterator Path::erase(Flights::iterator flight) {

@@ -25,9 +25,13 @@ class Path {
 
     // Whether it may send one message now. `ready` is all that it has to send.
     bool may_send(uint64_t ready, Time now);
+    // Whether it may send an output ahead of all that waits. It may until it is a few epochs ahead of the
+    // least served, so outputs get no VM more than its share.
+    bool may_hurry(Time now) const;
     void sent(uint64_t number, uint64_t bytes, Time now);  // Numbers rise until `forget`.
     // All up to this number is durable. Other senders may get their turns inside the call.
-    void confirmed(uint64_t number, Time now);
+    // `stored` is how long the receiver's store took over the last of it.
+    void confirmed(uint64_t number, Time now, std::optional<Duration> stored = {});
     // It expects no answer to what it has sent, and gives up its place.
     void forget();
 
@@ -51,8 +55,8 @@ class Path {
   void tick(Time now);
   void note_round_trip(Duration least);  // Of a message that waits for no disk.
 
-  uint64_t window(Time now) const { return window_.bytes(now); }
-  Duration distance() const { return distance_; }  // 0 for a host that is near.
+  const Window& window() const { return window_; }
+  Duration distance() const { return window_.distance(); }  // 0 for a host that is near.
   // How long the latest answer took, or the oldest message has waited for one if that is longer.
   Duration delay(Time now) const;
   // How long these bytes would take, at the speed of the latest answer that showed one.
@@ -71,7 +75,7 @@ class Path {
   using Flights = std::list<Flight>;
 
   bool has_room(Time now) const;
-  void observe(const Flight& flight, Time now);
+  void observe(const Flight& flight, Time now, std::optional<Duration> stored = {});
   Flights::iterator erase(Flights::iterator flight);
   void give_turns(Time now);
 
@@ -79,7 +83,6 @@ class Path {
   Flights flights_;  // Oldest first.
   uint64_t bytes_ = 0;
   Duration latest_{};
-  Duration distance_{};
   Duration last_round_trip_ = Duration::max();
   std::chrono::duration<double> each_byte_{};
   std::optional<Time> owed_since_;

@@ -11,14 +11,17 @@ namespace keel::flow {
 // while the guest's output still flows.
 class Slack {
  public:
-  explicit Slack(uint64_t most) : most_(std::max(most, 2 * kLeastBytes)), bytes_(most_) {}
+  static constexpr uint64_t kLeast = kCheapEpoch - kCheapEpoch / kOutputShare;
+
+  // `most` includes the outputs' share.
+  explicit Slack(uint64_t most) : most_(std::max(most - most / kOutputShare, 2 * kLeast)), bytes_(most_) {}
 
   // It has taken this much of `backlog`, which it needs `lag` to get through.
   void taken(uint64_t bytes, uint64_t backlog, Duration lag, Time now) {
-    if (lag > kLate || bytes_ > most_) {
+    if (lag > kLateForBulk || bytes_ > most_) {
       // What was only forgiven is paid back more gently.
-      const uint64_t lost = bytes / (lag > kLate ? 2 : 8);
-      bytes_ = std::max(std::min(bytes_, backlog), kLeastBytes + lost) - lost;
+      const uint64_t lost = bytes / (lag > kLateForBulk ? 2 : 8);
+      bytes_ = std::max(std::min(bytes_, backlog), kLeast + lost) - lost;
       late_at_ = now;
     } else {
       bytes_ = now - late_at_ > kRemembered ? most_ : std::min(bytes_ + bytes / 2, most_);
@@ -26,9 +29,10 @@ class Slack {
   }
 
   // The guest has not been waiting for it. To pay that back at once would stop the guest's output.
-  void forgive(uint64_t backlog) { bytes_ = std::max(bytes_, backlog + kLeastBytes); }
+  void forgive(uint64_t backlog) { bytes_ = std::max(bytes_, backlog + kLeast); }
 
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return bytes_; }  // For epochs with no output.
+  uint64_t most() const { return most_; }
   bool lately_late(Time now) const { return now - late_at_ < kStalled; }
 
  private:

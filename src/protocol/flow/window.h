@@ -1,53 +1,56 @@
 #pragma once
 
-#include <algorithm>
+#include <optional>
 
 #include "protocol/flow/constants.h"
 
 namespace keel::flow {
 
-// How many bytes may be under way: as many as were last seen to arrive within the delay that it aims at.
-// Whatever is sent next waits behind them, so that delay is what a full window costs others.
+// How many bytes may be under way to one host: as many as were last seen to arrive in time.
+//
+// An answer's time has two parts. Nothing can pass a queue on the wire, so that must stay very short. Outputs
+// do pass a queue at the store, which may be long enough to keep an uneven disk busy.
 class Window {
  public:
-  // For a sender that is likely to fill it at once, with an output somewhere behind.
-  void start_small(Time now) {
-    bytes_ = kLeastBytes;
-    sized_at_ = now;
-  }
+  struct Answer {
+    uint64_t load = 0;  // The message, with all that was under way before it.
+    Duration took{};
+    std::optional<Duration> stored;  // The store's part of `took`. If that is unknown, all is taken for it.
+  };
 
-  // Something was confirmed `took` after it was sent. With all that was ahead of it, it was `load` bytes.
-  // `distance` is the part of that time which even an empty message takes.
-  void observe(uint64_t load, Duration took, Time now, Duration distance = {}) {
-    took = std::max<Duration>(took - distance, 1us);
-    const double faded = std::min(to_ms(now - observed_at_) / to_ms(kQuickestFades), 1.0);
-    quickest_ = std::min(took, std::chrono::ceil<Duration>(quickest_ * (1 + faded)));
-    observed_at_ = now;
-    if (load < kQuietBytes) return;  // Its time says nothing about how many bytes fit.
-    const auto within = [&](Duration delay) {
-      return static_cast<uint64_t>(static_cast<double>(load) * to_ms(distance + delay) /
-                                   to_ms(distance + took));
-    };
-    const uint64_t fits = std::max(within(aim()), std::min(within(kBearable), kModestWindow));
-    const uint64_t before = bytes(now);
-    bytes_ = std::clamp(
-        took > patience(load) ? std::min(fits, before) : std::max(before, std::min(fits, 2 * load)),
-        kLeastBytes, kMostWindow);
-    sized_at_ = now;
-  }
+  // Every answer takes this long at least, as a heartbeat does.
+  void set_distance(Duration distance);
+  void observe(const Answer& answer, Time now);
 
-  // What the path could take in the last burst says nothing about the next.
-  uint64_t bytes(Time now) const { return now - sized_at_ > kRemembered ? kFirstWindow : bytes_; }
-  // How long this many bytes may take before they count as too many.
-  Duration patience(uint64_t load) const { return load < kModestWindow ? std::max(aim(), kBearable) : aim(); }
+  uint64_t bytes(Time now) const;
+  // The size of epoch that keeps the window full, with little for an output to wait behind.
+  uint64_t epoch_bytes(Time now) const;
+  uint64_t bytes_in(Duration span) const;  // At the speed of the latest answers.
+  Duration patience() const { return wire_aim() + store_aim(); }
+  Duration distance() const { return distance_; }
 
  private:
-  Duration aim() const { return std::min(kSyncsInWrite * quickest_ + kQueueing, kMostDelay); }
+  // Every answer since `since` has been late on the wire.
+  struct Queue {
+    Time since;
+    Duration least;
+  };
 
-  uint64_t bytes_ = kFirstWindow;
+  Duration wire_aim() const;
+  Duration store_aim() const;
+  void note_wire(Duration wire, Time now);
+  void note_store(Duration stored, Time now);
+
+  uint64_t bytes_ = 0;
   Time sized_at_ = kLongAgo;
-  Duration quickest_ = kMostDelay;
-  Time observed_at_ = kLongAgo;
+  Duration distance_{};
+  std::optional<Duration> round_trip_;  // With no queue.
+  std::optional<Queue> queue_;
+  Duration quickest_sync_ = kMostDelay;
+  Time synced_at_ = kLongAgo;
+  // Sums over the latest answers, whose ratio is the speed.
+  double loads_ = 0;
+  double took_ms_ = 0;
 };
 
 }  // namespace keel::flow

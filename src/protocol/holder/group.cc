@@ -155,7 +155,7 @@ void Group::start_feeding(const HostId& host, Follower& follower) {
 void Group::append(Bytes guest, Bytes devices, Haste haste) {
   const Position position{generation(), log_.last().number + 1};
   log_.push(Checkpoint::pack(position, std::move(guest), std::move(devices)), context_.now());
-  if (haste != Haste::none) last_output_ = position.number;
+  if (haste != Haste::none) feed_.last_output = position.number;
   if (!held_from_) held_from_ = position.number;
   if (!context_.convoy.has_company(record_.id) || log_.bytes_after(*held_from_ - 1) >= Convoy::kMostHeld)
     haste = Haste::all;
@@ -166,6 +166,10 @@ void Group::append(Bytes guest, Bytes devices, Haste haste) {
   const Feeder* spare = haste == Haste::majority ? spare_backup() : nullptr;
   if (spare != nullptr) awaited_.emplace_back(position.number, context_.convoy.remind([this] { release(); }));
   release(spare);
+}
+
+void Group::leave_convoy() {
+  if (unsent_from_) release();
 }
 
 void Group::release(const Feeder* spare) {
@@ -219,7 +223,7 @@ void Group::commit(const std::function<void(CheckpointNumber)>& each) {
 void Group::note_lone_commit() {
   if (!adopted_) return;
   const Time now = context_.now();
-  const CheckpointNumber confirmed = std::min(feed_.committed, last_output_);
+  const CheckpointNumber confirmed = std::min(feed_.committed, feed_.last_output);
   CheckpointNumber shared = confirmed;
   for (const Member& member : record_.members) {
     const Follower* promised = follower(member);

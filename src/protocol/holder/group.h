@@ -54,6 +54,7 @@ class Group {
   // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
   void commit(const std::function<void(CheckpointNumber)>& each);
   void tell_commit();
+  void leave_convoy();  // Sends now whatever no replica has been sent.
   // Frees the checkpoints that no replica worth waiting for still needs.
   void trim();
 
@@ -150,8 +151,7 @@ class Group {
   Time next_read_ = kLongAgo;
   // A commit that some member lacks, and since when.
   std::optional<std::pair<CheckpointNumber, Time>> unshared_;
-  CheckpointNumber last_output_ = 0;  // Nobody would miss a later checkpoint.
-  CheckpointNumber noted_ = 0;        // The latest lone commit.
+  CheckpointNumber noted_ = 0;  // The latest lone commit.
   std::optional<CheckpointNumber> damaged_;
   Lifetime life_;
 };

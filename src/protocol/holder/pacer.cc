@@ -2,12 +2,9 @@
 
 namespace keel {
 
-void Pacer::cut() { loads_.push_back(group_.log().bytes_after(group_.committed())); }
-
-void Pacer::committed(Duration took) {
-  KEEL_ASSERT(!loads_.empty());
-  window_.observe(loads_.front(), took, context_.now());
-  loads_.pop_front();
+void Pacer::committed() {
+  KEEL_ASSERT(!uncommitted_.empty());
+  uncommitted_.pop_front();
 }
 
 Room Pacer::room() const {
@@ -15,12 +12,16 @@ Room Pacer::room() const {
   const auto left = [&](uint64_t limit, CheckpointNumber after) {
     return static_cast<int64_t>(limit) - static_cast<int64_t>(log.bytes_after(after));
   };
-  const uint64_t window = window_.bytes(context_.now());
-  Room room{.epochs = flow::kEpochsInFlight - std::min<uint64_t>(loads_.size(), flow::kEpochsInFlight),
-            // The log is held until the local replica has applied it, however slow that is.
-            .bytes = std::min(left(window, group_.committed()),
-                              left(context_.config.retained_bytes / 2, local_.applied())),
-            .epoch_bytes = window / flow::kEpochsInFlight};
+  const auto free_places = [](uint64_t taken) {
+    return flow::kEpochsInFlight - std::min(taken, flow::kEpochsInFlight);
+  };
+  // The log is held until the local replica has applied it, however slow that is.
+  const int64_t in_memory = left(context_.config.retained_bytes / 2, local_.applied());
+  Room room{.epochs = free_places(uncommitted_.size()),
+            .bytes = in_memory,
+            .epoch_bytes = flow::kMostWindow / flow::kEpochsInFlight,
+            .output_epochs = free_places(uncommitted_.size() - std::ranges::count(uncommitted_, Haste::none)),
+            .output_bytes = in_memory};
   // Of a stand-in and the backup that it stands in for, only the one with the seat is needed, if that is
   // well.
   const VmRecord& record = group_.record();
@@ -36,19 +37,21 @@ Room Pacer::room() const {
     return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
                                               : members_well < record.members.size();
   };
-  size_t waiting = 0;
-  size_t flowing = 0;
+  // Of the replicas that can be sent a checkpoint now. One that had to wait for its turn to commit would only
+  // stand ahead of the next output.
+  boost::container::small_vector<uint64_t, 2 * kReplicas> windows(kReplicas / 2 + 1, 0);
   for (const auto& [host, follower] : group_.followers()) {
     const Feeder* feeder = follower.feeder.get();
-    if (feeder == nullptr || !needed(host)) continue;
-    if (feeder->state() == Feeder::State::following) ++(feeder->waits_for_turn() ? waiting : flowing);
-    const auto credit = feeder->credit();
+    const auto credit = feeder != nullptr && needed(host) ? feeder->credit() : std::nullopt;
     if (!credit) continue;
+    if (!feeder->waits_for_turn()) windows.push_back(feeder->window().bytes(context_.now()));
     room.bytes = std::min(room.bytes, credit->bytes);
+    room.output_bytes = std::min(room.output_bytes, credit->output_bytes);
     room.epoch_bytes = std::min(room.epoch_bytes, credit->epoch_bytes);
   }
-  // While a commit waits for its turn, a further checkpoint would only stand ahead of the next output.
-  if (!loads_.empty() && waiting > 0 && 2 * flowing < kReplicas) room.epochs = 0;
+  std::ranges::sort(windows, std::greater());
+  if (!uncommitted_.empty())
+    room.bytes = std::min(room.bytes, left(windows[kReplicas / 2], group_.committed()));
   room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
   return room;
 }

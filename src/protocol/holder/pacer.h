@@ -1,7 +1,6 @@
 // Decides how far a guest may run ahead of its replicas.
 #pragma once
 
-#include "protocol/flow/window.h"
 #include "protocol/holder/group.h"
 
 namespace keel {
@@ -11,26 +10,25 @@ struct Room {
   uint64_t epochs = 0;
   int64_t bytes = 0;
   uint64_t epoch_bytes = 0;
+  // For epochs with outputs.
+  uint64_t output_epochs = 0;
+  int64_t output_bytes = 0;
 };
 
 class Pacer {
  public:
   Pacer(const Context& context, const Replica& local, const Group& group)
-      : context_(context), local_(local), group_(group) {
-    // A resumed guest has work to catch up on, and may have only a slow backup left.
-    window_.start_small(context.now());
-  }
+      : context_(context), local_(local), group_(group) {}
 
-  void cut();  // The log has a new checkpoint.
-  void committed(Duration took);
+  void cut(Haste haste) { uncommitted_.push_back(haste); }  // The log has a new checkpoint.
+  void committed();
   Room room() const;
 
  private:
   const Context& context_;
   const Replica& local_;
   const Group& group_;
-  flow::Window window_;         // Of uncommitted bytes, which a new output waits behind.
-  std::deque<uint64_t> loads_;  // For each uncommitted checkpoint, how many there were once it was cut.
+  std::deque<Haste> uncommitted_;
 };
 
 }  // namespace keel

@@ -104,7 +104,7 @@ void Primary::count_leased_time() {
 void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
   group_.append(std::move(changes), journal_.take_changes(), haste);
-  pacer_.cut();
+  pacer_.cut(haste);
   after_commit(streams_.release());
 }
 
@@ -120,7 +120,7 @@ void Primary::release_committed() {
   group_.commit([&](CheckpointNumber number) {
     const Log& log = group_.log();
     const Duration took = context_.now() - log.pushed_at(number);
-    pacer_.committed(took);
+    pacer_.committed();
     activity_.committed(number, log.at(number).size(), context_.now(), [this, number](Time arrived) {
       context_.ports.observer.waited(group_.stages_of(number, arrived));
     });

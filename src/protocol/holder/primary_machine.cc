@@ -59,6 +59,9 @@ void Primary::drive_machine(bool handing_over) {
   const Room room = pacer_.room();
   Pace pace{epochs_ + room.epochs, epoch_bytes_ + std::max<int64_t>(room.bytes, 0), room.epoch_bytes,
             epochs_ - unapplied_epochs_.size()};
+  pace.output_epochs = epochs_ + room.output_epochs;
+  pace.output_bytes = epoch_bytes_ + std::max<int64_t>(room.output_bytes, 0);
+  if (room.epochs == 0) group_.leave_convoy();
   if (restart_) pace = restart_->pace().value_or(pace);
   pace.reply_bytes = inbox_.waiting_clients().allowance(reply_bytes_);
   if (std::exchange(pace_, pace) != pace) machine_->pace(pace);

@@ -52,8 +52,8 @@ void Router::on(const HostId& from, Submit submit) {
     if (restarts_here(submit.submission.vm)) context_.send(from, Restarting{submit.submission.vm});
     return;
   }
-  const auto answer = [this, from, call = submit.call](Result<Answer> result) {
-    Submitted submitted{call};
+  const auto answer = [this, from, call = submit.call, name = submit.submission.vm](Result<Answer> result) {
+    Submitted submitted{.call = call, .name = name};
     if (result) {
       submitted.answer = std::move(result->reply);
     } else {
@@ -76,7 +76,8 @@ void Router::on(const HostId& from, Submitted submitted) {
 }
 
 void Router::on(const HostId& from, const Remind& remind) {
-  if (!origins_.contains({from, remind.call})) return context_.send(from, Missing{remind.call, remind.tries});
+  if (!origins_.contains({from, remind.call}))
+    return context_.send(from, Missing{remind.call, remind.tries, remind.name});
   if (restarts_here(remind.name)) context_.send(from, Restarting{remind.name});
 }
 

@@ -15,7 +15,8 @@ struct Feed {
   CheckpointNumber adopted = 0;
   CheckpointNumber committed = 0;
   CheckpointNumber keep_after = 0;
-  bool urgent = false;  // Commits wait for a copy, so the host's copy budget does not apply.
+  CheckpointNumber last_output = 0;  // Nobody waits for a later checkpoint, or would miss one.
+  bool urgent = false;               // Commits wait for a copy, so the host's copy budget does not apply.
 };
 
 }  // namespace keel

@@ -81,21 +81,31 @@ void Feeder::pump() {
     return sent_ < last && (unapplied_bytes_ < most_unapplied || needed);
   };
   // While no majority can commit, as in a takeover, it does not wait for a turn.
-  while (has_more() && (feed_.urgent || sender_.may_send(log.bytes_after(sent_), now))) {
+  while (has_more()) {
+    const bool hurry = hurries(now);
+    if (!feed_.urgent && !hurry && !sender_.may_send(log.bytes_after(sent_), now)) break;
     std::vector<Checkpoint> batch;
     size_t bytes = 0;
-    for (; bytes < flow::kLeastBytes && has_more(); bytes += batch.back().size()) {
+    for (const uint64_t most = std::min(window().epoch_bytes(now), flow::kCheapEpoch);
+         bytes < most && has_more(); bytes += batch.back().size()) {
       batch.push_back(log.at(++sent_));
       unapplied_.push_back({sent_, batch.back().size(), log.pushed_at(sent_), now});
       unapplied_bytes_ += batch.back().size();
     }
     sender_.sent(sent_, bytes, now);
-    send(std::move(batch));
+    send(std::move(batch), hurry);
   }
-  // What it applies at once must not overfill a slow disk, nor keep a guest with little slack waiting.
-  const uint64_t most_untold =
-      std::min({kUntoldCommitBytes, sender_.path().window(now) / 2, slack_.bytes() / 4});
-  if (log.bytes_after(told_commit_) - log.bytes_after(may_apply()) >= most_untold) tell_commit();
+  // A guest with little slack must not wait for the next checkpoint to carry the news.
+  if (untold_bytes() >= slack_.bytes() / 4) tell_commit();
+}
+
+// A replica that has not kept up with the commits will be no part of the next.
+bool Feeder::hurries(Time now) const {
+  return sent_ >= feed_.committed && sent_ < feed_.last_output && sender_.may_hurry(now);
+}
+
+uint64_t Feeder::untold_bytes() const {
+  return feed_.log.bytes_after(told_commit_) - feed_.log.bytes_after(std::max(may_apply(), told_commit_));
 }
 
 void Feeder::hold_last() {
@@ -115,17 +125,21 @@ void Feeder::tell_commit() {
   if (takes_log() && told_commit_ < may_apply()) send({});
 }
 
-void Feeder::send(std::vector<Checkpoint> checkpoints) {
+void Feeder::send(std::vector<Checkpoint> checkpoints, bool hurry) {
   // If it has fallen off the end of the log, naming the base draws the rejection that starts a copy.
   const CheckpointNumber previous = std::max(sent_ - checkpoints.size(), feed_.log.base().number);
   sent_at_ = feed_.context.now();
-  if (checkpoints.empty() || sent_at_ - told_at_ >= kUntoldCommit) {
+  // What it applies at once must not overfill a slow disk.
+  const uint64_t most_untold =
+      std::clamp(window().bytes_in(flow::kStoreQueue), flow::kCheapEpoch, kUntoldCommitBytes);
+  if (checkpoints.empty() || sent_at_ - told_at_ >= kUntoldCommit || untold_bytes() >= most_untold) {
     told_commit_ = may_apply();
     told_at_ = sent_at_;
   }
   if (!unanswered_since_) unanswered_since_ = sent_at_;
-  feed_.context.send(to_, Append{route_, round_, whole_at_, feed_.log.position(previous),
-                                 std::move(checkpoints), told_commit_, feed_.keep_after});
+  feed_.context.send(to_,
+                     Append{route_, round_, whole_at_, feed_.log.position(previous), std::move(checkpoints),
+                            told_commit_, feed_.keep_after, hurry ? feed_.last_output : 0});
 }
 
 void Feeder::tick() {
@@ -170,7 +184,9 @@ void Feeder::on(const Appended& appended) {
   durable_ = std::max(durable_, appended.durable);
   applied_ = std::max(applied_, appended.applied);
   sent_ = std::max(sent_, appended.durable);
-  sender_.confirmed(durable_, feed_.context.now());
+  // No wire leads to this host's own replica.
+  sender_.confirmed(durable_, feed_.context.now(),
+                    to_ == feed_.context.self() ? std::nullopt : appended.stored);
   note_taken();
   pump();
 }
@@ -211,10 +227,14 @@ bool Feeder::slow() const {
 std::optional<Feeder::Credit> Feeder::credit() const {
   if (state() != State::following) return std::nullopt;
   // One that is too distant ever to be in time need only stay on the log.
-  const uint64_t least = sender_.path().distance() > flow::kLate ? most_ahead(feed_) : 0;
-  const uint64_t ahead = std::max(slack_.bytes(), least);
-  return Credit{static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken())),
-                std::min(ahead / flow::kEpochsInFlight, sender_.path().window(feed_.context.now()))};
+  const uint64_t ahead =
+      sender_.path().distance() > flow::kLate ? std::max(slack_.bytes(), slack_.most()) : slack_.bytes();
+  // What was only forgiven earns outputs no larger share.
+  const uint64_t for_outputs = std::min(ahead, slack_.most()) / (flow::kOutputShare - 1);
+  const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
+  // The last epoch that fits may overshoot, even with an overdraft, by less than the outputs' share.
+  return Credit{left, left + static_cast<int64_t>(for_outputs),
+                std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(feed_.context.now()))};
 }
 
 void Feeder::on(const Rejected& rejected) {

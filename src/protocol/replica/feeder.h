@@ -17,6 +17,7 @@ class Feeder {
   // What the guest may cut before this replica has taken more.
   struct Credit {
     int64_t bytes = 0;
+    int64_t output_bytes = 0;  // For an epoch with an output.
     uint64_t epoch_bytes = 0;
   };
 
@@ -47,6 +48,7 @@ class Feeder {
   bool slow() const;  // It lags, or has lately held the guest back.
   bool held_guest_lately() const { return feed_.context.now() - held_guest_at_ < flow::kStalled; }
   bool waits_for_turn() const { return sender_.waiting(); }
+  const flow::Window& window() const { return sender_.path().window(); }
   std::optional<Credit> credit() const;  // Nothing if the guest does not wait for it.
   // It will need the checkpoints after this one.
   std::optional<CheckpointNumber> needs_after() const;
@@ -72,7 +74,9 @@ class Feeder {
   bool takes_log() const { return !copier_ || copier_->stage() >= Copier::Stage::filling; }
   CheckpointNumber may_apply() const;
   void go_back(CheckpointNumber last_held);
-  void send(std::vector<Checkpoint> checkpoints);
+  bool hurries(Time now) const;
+  uint64_t untold_bytes() const;
+  void send(std::vector<Checkpoint> checkpoints, bool hurry = false);
   void heard();
   CheckpointNumber taken() const;
   void note_taken();

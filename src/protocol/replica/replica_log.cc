@@ -35,8 +35,10 @@ void Replica::on(const HostId& from, const Append& append) {
   const bool answered = last_answer_ && last_answer_->first == from && last_answer_->second.stamped &&
                         last_answer_->second.durable == matched_;
   if (answered && was_applying < applying_ && applying_ == log_.last().number) return;
-  when_durable([this, from, answer = Appended{append.route, matched_, 0, stamped}]() mutable {
+  when_durable([this, from, arrived = context_.now(),
+                answer = Appended{append.route, matched_, 0, stamped}]() mutable {
     answer.applied = std::min(applied_, answer.durable);
+    answer.stored = context_.now() - arrived;
     context_.send(from, answer);
     unreported_bytes_ = 0;
     if (answer.route == route()) last_answer_ = {from, answer};

@@ -191,13 +191,15 @@ struct Append {
   std::vector<Checkpoint> checkpoints;
   CheckpointNumber committed = 0;
   CheckpointNumber keep_after = 0;  // Another replica may yet need the later ones from this one.
+  CheckpointNumber hurry = 0;       // Not 0: an output waits for this checkpoint, and so for all of these.
 };
 
 struct Appended {
   Route route;
   CheckpointNumber durable = 0;  // It holds the sender's log up to here.
   CheckpointNumber applied = 0;
-  bool stamped = false;  // Without the stamp, or while it is suspect, it counts towards no commit.
+  bool stamped = false;            // Without the stamp, or while it is suspect, it counts towards no commit.
+  std::optional<Duration> stored;  // From the arrival of the append that this answers until it was durable.
 };
 
 inline constexpr uint64_t kAnyRound = UINT64_MAX;
@@ -303,6 +305,7 @@ struct Submit {
 struct Submitted {
   uint64_t call = 0;
   std::variant<std::string, Error> answer;
+  std::string name;  // The VM's, which chooses the flow.
 };
 
 // In place of a repeated Submit, from the sixth level on.
@@ -316,6 +319,7 @@ struct Remind {
 struct Missing {
   uint64_t call = 0;
   uint32_t tries = 0;
+  std::string name;  // As in Submitted.
 };
 
 // This host has dropped a Submit that it never gave to a primary.

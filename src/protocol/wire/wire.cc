@@ -1,5 +1,6 @@
 #include "protocol/wire/wire.h"
 
+#include "base/hash.h"
 #include "base/overloaded.h"
 #include "protocol/wire/wire_schema.h"
 
@@ -7,8 +8,9 @@ namespace keel {
 
 Flow flow_of(const Message& message) {
   // VM ids are random, so these small numbers name no VM's flow.
-  enum : uint64_t { kProbes = 1, kInbox, kReports };
+  enum : uint64_t { kProbes = 1, kReports };
   const auto copy = [](const Route& route) { return Flow{Lane::data, ~route.vm.value, true}; };
+  const auto inbox = [](const std::string& vm) { return Flow{Lane::data, hash64(vm)}; };
   return std::visit(Overloaded{
                         [](const Append& append) {
                           return Flow{Lane::data, append.route.vm.value};
@@ -19,19 +21,11 @@ Flow flow_of(const Message& message) {
                         [](const Sounding&) {
                           return Flow{Lane::data, kProbes};
                         },
-                        [](const Submit&) {
-                          return Flow{Lane::data, kInbox};
-                        },
-                        [](const Submitted&) {
-                          return Flow{Lane::data, kInbox};
-                        },
+                        [&](const Submit& submit) { return inbox(submit.submission.vm); },
+                        [&](const Submitted& submitted) { return inbox(submitted.name); },
                         // Neither may pass the Submit or the Submitted that it is about.
-                        [](const Remind&) {
-                          return Flow{Lane::data, kInbox};
-                        },
-                        [](const Missing&) {
-                          return Flow{Lane::data, kInbox};
-                        },
+                        [&](const Remind& remind) { return inbox(remind.name); },
+                        [&](const Missing& missing) { return inbox(missing.name); },
                         [](const Surveyed&) {
                           return Flow{Lane::data, kReports};
                         },

@@ -106,8 +106,8 @@ KEEL_FIELDS(Prepare, (1, route), (70, claim));
 KEEL_FIELDS(Prepared, (1, route));
 KEEL_FIELDS(Handover, (1, record), (2, released), (3, committed), (4, lives));
 KEEL_FIELDS(Append, (1, route), (2, round), (3, adopted), (4, previous), (5, checkpoints), (6, committed),
-            (7, keep_after));
-KEEL_FIELDS(Appended, (1, route), (2, durable), (3, applied), (4, stamped));
+            (7, keep_after), (250, hurry));
+KEEL_FIELDS(Appended, (1, route), (2, durable), (3, applied), (4, stamped), (250, stored));
 KEEL_FIELDS(Rejected, (1, route), (2, round), (3, log), (4, damaged));
 KEEL_FIELDS(CopyBegin, (1, route), (2, pass), (3, last), (4, adopted), (5, start));
 KEEL_FIELDS(CopyCompare, (1, route), (2, pass), (3, range), (4, digest), (5, step));
@@ -120,10 +120,10 @@ KEEL_FIELDS(PagesFound, (1, vm), (2, changes), (115, dated), (116, first), (117,
 KEEL_FIELDS(Where, (1, name), (2, known));
 KEEL_FIELDS(Announce, (1, record));
 KEEL_FIELDS(Submit, (1, call), (2, submission), (3, generation));  // 150 was a count of forgets.
-KEEL_FIELDS(Submitted, (1, call), (2, answer));
+KEEL_FIELDS(Submitted, (1, call), (2, answer), (250, name));
 KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
-KEEL_FIELDS(Missing, (1, call), (2, tries));
+KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
 KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
