@@ -101,7 +101,7 @@ struct Heap {
 // fill `size` bytes in all. If the next event needs more, it takes nothing and returns the size that it
 // needs. The other calls cut a request off at KEEL_MAX_REQUEST. A runner older than wire version 7 gives
 // -ENOSYS.
-inline constexpr uint32_t kTakeAnyEventCall = 0x1e0;
+inline constexpr uint32_t kTakeAnyEventCall = 0x1d0;
 
 // A bit of mprotect's protection, for a change that the kernel is about to undo, and for the undoing. Those
 // may use the page table's spare room. A runner older than wire version 6 gives -EINVAL.
