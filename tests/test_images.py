@@ -72,8 +72,10 @@ def small(workshop):
     workshop.script("for-arm", "")
     (workshop.context / "for-arm").write_bytes(REPORTER.read_bytes()[:18] + b"\xb7\0" + bytes(100))
     (workshop.context / "passwd").write_text("daemon:x:1:1::/usr/sbin:\nroot:x:0:0::/root:/bin/sh\n")
+    (workshop.context / "group").write_text("staff:x:50:\nadm:x:4:nobody,daemon\n")
     workshop.build("base", "FROM scratch\nCOPY report by-* for-arm /opt/bin/\n")
-    return workshop.build("small", 'FROM base\nCOPY passwd /etc/\nENV PATH=/bin:/opt/bin A="a b" B=b\n'
+    return workshop.build("small", 'FROM base\nCOPY passwd group /etc/\nENV PATH=/bin:/opt/bin'
+                                   ' A="a b" B=b\n'
                                    'WORKDIR /srv/new\nENTRYPOINT ["report", "first"]\nCMD ["second"]\n')
 
 
@@ -187,15 +189,29 @@ def test_a_script_gets_its_interpreter_as_on_linux(small):
         "/opt/bin/report", "/opt/bin/by-env"]
 
 
+def test_a_command_that_the_image_lacks_is_refused(layout):
+    for entrypoint, missing in ("by-shell", "/bin/sh"), ("/bin/sh", "/bin/sh"), ("tini", "named tini"):
+        configure(layout, f"--config.entrypoint={entrypoint}")
+        reason, message = refusal("--image", layout)
+        assert reason == "bad_image" and f"no executable file {missing}" in message
+        assert report("--image", layout, "--program", "report")["argument"] == ["/opt/bin/report"]
+
+
+@pytest.mark.parametrize("user, ids, home", [
+    ("daemon", "1:1 and 1 groups", "/usr/sbin"), ("1:staff", "1:50 and 0 groups", "/usr/sbin"),
+    ("1000", "1000:0 and 0 groups", "/"), ("0:7", "0:7 and 0 groups", "/root")])
+def test_the_program_runs_as_the_images_user(layout, user, ids, home):
+    configure(layout, f"--config.user={user}")
+    seen = report("--image", layout)
+    assert seen["user"] == [ids] and f"HOME={home}" in seen["variable"]
+    assert report("--image", layout, "--user", "root")["user"] == ["0:0 and 0 groups"]
+    assert refusal("--image", layout, "--user", f"{user}x")[0] == "bad_image"
+
+
 @pytest.mark.parametrize("settings, reason, words, way_out", [
-    (["--config.entrypoint=by-shell"], "feature", "/bin/sh, which needs `exec`", ["--program", "report"]),
-    (["--config.entrypoint=/bin/sh", "--config.entrypoint=-c"], "feature", "`exec` or `fork`", []),
-    (["--config.entrypoint=tini"], "feature", "`exec` or `fork`", []),
     (["--config.entrypoint=for-arm"], "feature", "another architecture", []),
     (["--architecture=arm64"], "feature", "linux/arm64", []),
     (["--os=windows"], "feature", "windows/amd64", []),
-    (["--config.user=1000"], "feature", "other than root", ["--user", "root"]),
-    (["--config.user=0:staff"], "feature", "other than root", ["--user", "0:0"]),
     (["--config.exposedports=80", "--config.exposedports=443/tcp"], "choice", "443", ["--http", 0]),
     (["--clear=config.entrypoint", "--clear=config.cmd"], "choice", "no entrypoint", ["--", "report"]),
 ])
@@ -379,6 +395,6 @@ def test_apply_rolls_out_an_image_and_then_finds_no_change(cluster, service, tmp
     assert apply(service[1], workdir="/elsewhere") == {"COLOUR": "blue", "SIZE": "mine"}
     assert pay(cluster, "shop", "a 1") == 2
     assert cluster.vm("shop")["program"]["env"]["KEEL_WORKDIR"] == "/elsewhere"
-    for keys, words in (({"user": "nobody"}, "other than root"), ({"root": "."}, "root")):
+    for keys, words in (({"user": "nobody"}, "no entry for nobody"), ({"root": "."}, "root")):
         with pytest.raises(CommandFailed, match=words):
             apply(service[0], **keys)

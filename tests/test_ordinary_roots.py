@@ -22,8 +22,9 @@ DAEMON = """
 import os, shutil, socket
 os.setgroups([]), os.setgid(0), os.setuid(0)
 shutil.copy2("/daemon.py", "/tmp/copy")
+os.setuid(1000)
 try:
-    os.setuid(1000)
+    os.setuid(0)
 except PermissionError:
     print("at", socket.gethostbyname("localhost"))
 """
@@ -35,13 +36,13 @@ def test_localhost_resolves_without_a_root(tmp_path):
     assert "resolved: 1" in keel_run("--program", tmp_path / "resolver").stderr
 
 
-def test_a_daemon_stays_root_copies_a_file_and_finds_localhost(tmp_path):
+def test_a_daemon_copies_a_file_gives_up_root_and_finds_localhost(tmp_path):
     root = python_root(tmp_path / "root")
     (root / "etc").mkdir(exist_ok=True)
     (root / "etc/hosts").write_text("")
     (root / "daemon.py").write_text(DAEMON)
     shown = keel_run("--root", root, "--program", PYTHON, "--memory", 128, "--", "/daemon.py").stderr
-    assert "at 127.0.0.1" in shown and "refused a user or group other than root" in shown
+    assert "at 127.0.0.1" in shown
 
 
 def test_a_host_answers_while_it_unpacks_a_large_folder(cluster, tmp_path):

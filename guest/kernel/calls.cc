@@ -3,11 +3,21 @@
 #include <new>
 #include <set>
 
+#include "kernel/processes.h"
+
 namespace keel::kernel {
 namespace {
 
 // Zeros from the start, so the order in which files add to it does not matter.
 constinit std::array<Handler, 512> table{};
+
+// Any argument may point to a path that the runner is to show, or to a result.
+int64_t pass_to_runner(const vm::SystemCall& call) {
+  for (const uint64_t argument : call.arguments) {
+    if (current_process().memory) current_process().memory->bring_in(argument, kPageSize);
+  }
+  return call_runner(vm::KernelCall::forward, &call);
+}
 
 }  // namespace
 
@@ -24,7 +34,7 @@ void replace_calls(std::initializer_list<std::pair<size_t, Handler>> handlers) {
 int64_t dispatch(const vm::SystemCall& call) {
   const Handler handler = call.number < table.size() ? table[call.number] : nullptr;
   try {
-    return handler != nullptr ? handler(call) : call_runner(vm::KernelCall::forward, &call);
+    return handler != nullptr ? handler(call) : pass_to_runner(call);
   } catch (const Failure& failure) {
     return -failure.error;
   } catch (const std::bad_alloc&) {

@@ -41,15 +41,16 @@ int64_t sys_nanosleep(User<timespec> time, User<timespec> left) {
 
 int64_t sys_getrusage(int who, User<rusage> usage) {
   if (who < RUSAGE_CHILDREN || who > RUSAGE_THREAD) return -EINVAL;
-  const int64_t time = who == RUSAGE_SELF     ? process_cpu_time()
+  const int64_t time = who == RUSAGE_SELF     ? current_process().cpu_time
                        : who == RUSAGE_THREAD ? current_thread().cpu_time
-                                              : 0;
+                                              : current_process().childrens_cpu_time;
   usage.write({.ru_utime = to_timeval(time)});
   return 0;
 }
 
 int64_t sys_times(User<tms> times) {
-  times.write_if_given({.tms_utime = process_cpu_time() / kTick});
+  times.write_if_given({.tms_utime = current_process().cpu_time / kTick,
+                        .tms_cutime = current_process().childrens_cpu_time / kTick});
   return now() / kTick;
 }
 
@@ -83,11 +84,11 @@ int64_t read_clock(clockid_t clock) {
     if (forward(SYS_clock_gettime, clock, &time) < 0) throw Failure{EINVAL};
     return nanoseconds_in(time);
   }
-  if (clock < 0 ? (clock & kOfThread) == 0 : clock == CLOCK_PROCESS_CPUTIME_ID) return process_cpu_time();
   const int id = clock < 0 ? ~(clock >> kIdShift) : 0;
   const Thread* thread = id == 0 ? &current_thread() : find_thread(id);
   if (thread == nullptr) throw Failure{EINVAL};
-  return thread->cpu_time;
+  const bool of_thread = clock < 0 ? (clock & kOfThread) != 0 : clock == CLOCK_THREAD_CPUTIME_ID;
+  return of_thread ? thread->cpu_time : thread->process->cpu_time;
 }
 
 int64_t deadline_in(User<timespec> duration) {

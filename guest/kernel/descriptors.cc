@@ -10,26 +10,22 @@
 namespace keel::kernel {
 namespace {
 
-constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
+constexpr int kChangeableFlags = O_APPEND | O_ASYNC | O_NONBLOCK | O_DIRECT | O_NOATIME;
 
-struct Descriptor {
-  FilePointer file;
-  bool close_on_exec = false;
-};
-
-std::vector<Descriptor> table;
-size_t all_used_below = 0;
 uint64_t files_made = 0;
+
+std::vector<Descriptor>& table() { return current_process().descriptors.entries; }
 
 Descriptor& descriptor_at(int number) {
   if (!find_file(number)) throw Failure{EBADF};
-  return table[number];
+  return table()[number];
 }
 
 void put(size_t number, FilePointer file, int flags) {
-  if (number >= table.size()) table.resize(number + 1);
+  if (number >= table().size()) table().resize(number + 1);
+  size_t& all_used_below = current_process().descriptors.all_used_below;
   if (!file) all_used_below = std::min(all_used_below, number);
-  const Descriptor old = std::exchange(table[number], {std::move(file), (flags & O_CLOEXEC) != 0});
+  const Descriptor old = std::exchange(table()[number], {std::move(file), (flags & O_CLOEXEC) != 0});
   if (old.file) old.file->descriptor_closed();
 }
 
@@ -43,8 +39,8 @@ int64_t sys_close(int number) {
 
 int64_t sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || (flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) != 0) return -EINVAL;
-  for (size_t number = first; number <= last && number < table.size(); ++number) {
-    table[number].close_on_exec = true;
+  for (size_t number = first; number <= last && number < table().size(); ++number) {
+    table()[number].close_on_exec = true;
     if ((flags & CLOSE_RANGE_CLOEXEC) == 0) put(number, nullptr, 0);
   }
   return 0;
@@ -64,6 +60,24 @@ int64_t sys_dup2(int from, int to) {
   return from == to ? to : sys_dup3(from, to, 0);
 }
 
+void signal_owner(const File& file) try {
+  Process* owner = find_process(file.owner->process);
+  if (owner != nullptr && (file.flags & O_ASYNC) != 0) send_signal(signal_info(SIGIO, SI_KERNEL), *owner);
+} catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): a file's destructor may be the caller.
+}
+
+int64_t set_owner(File& file, int process) {
+  if (process < 0) return refuse("fcntl F_SETOWN of a group", EINVAL);
+  if (process != 0 && find_process(process) == nullptr) return -ESRCH;
+  file.owner = std::make_unique<File::Owner>();
+  file.owner->process = process;
+  file.owner->changes.on_change = [&file](uint32_t events) {
+    if (events != 0) signal_owner(file);
+  };
+  file.changed.add(file.owner->changes);
+  return 0;
+}
+
 int64_t sys_fcntl(int number, int command, uint64_t argument) {
   File& file = file_at(number);
   const auto value = static_cast<int>(argument);
@@ -80,9 +94,18 @@ int64_t sys_fcntl(int number, int command, uint64_t argument) {
     case F_GETFL:
       return file.flags;
     case F_SETFL:
-      if ((value & O_ASYNC) != 0) return refuse("fcntl O_ASYNC", EINVAL);
       file.flags = (file.flags & ~kChangeableFlags) | (value & kChangeableFlags);
       return 0;
+    case F_GETOWN:
+      return file.owner ? file.owner->process : 0;
+    case F_GETOWN_EX:
+      User<f_owner_ex>{argument}.write({F_OWNER_PID, file.owner ? file.owner->process : 0});
+      return 0;
+    case F_SETOWN:
+      return set_owner(file, value);
+    case F_SETOWN_EX:
+    case F_SETSIG:
+      return refuse("fcntl F_SETOWN_EX or F_SETSIG", EINVAL);
     default:
       return file.fcntl(command, argument);
   }
@@ -95,9 +118,12 @@ int64_t sys_ioctl(int number, uint32_t request, User<int> argument) {
     case FIONCLEX:
       descriptor_at(number).close_on_exec = request == FIOCLEX;
       return 0;
-    case FIONBIO:
-      file.flags = argument.read() != 0 ? file.flags | O_NONBLOCK : file.flags & ~O_NONBLOCK;
+    case FIOASYNC:
+    case FIONBIO: {
+      const int flag = request == FIONBIO ? O_NONBLOCK : O_ASYNC;
+      file.flags = argument.read() != 0 ? file.flags | flag : file.flags & ~flag;
       return 0;
+    }
     default:
       return file.ioctl(request, argument.address);
   }
@@ -126,17 +152,29 @@ struct stat File::status() const {
   return {.st_ino = number_, .st_nlink = 1, .st_mode = S_IRUSR | S_IWUSR, .st_blksize = kPageSize};
 }
 
+void close_all_descriptors() {
+  sys_close_range(0, UINT32_MAX, 0);
+  current_process().descriptors = {};
+}
+
+void close_descriptors_for_exec() {
+  for (size_t number = 0; number < table().size(); ++number) {
+    if (table()[number].close_on_exec) put(number, nullptr, 0);
+  }
+}
+
 bool has_free_descriptor() {
-  while (all_used_below < table.size() && table[all_used_below].file) ++all_used_below;
+  size_t& all_used_below = current_process().descriptors.all_used_below;
+  while (all_used_below < table().size() && table()[all_used_below].file) ++all_used_below;
   if (all_used_below >= most_descriptors()) return false;
-  if (all_used_below == table.size()) table.emplace_back();
+  if (all_used_below == table().size()) table().emplace_back();
   return true;
 }
 
 int64_t add_descriptor(FilePointer file, int flags, int least) {
   if (!has_free_descriptor()) return -EMFILE;
-  size_t number = std::max<size_t>(least, all_used_below);
-  while (number < table.size() && table[number].file) ++number;
+  size_t number = std::max<size_t>(least, current_process().descriptors.all_used_below);
+  while (number < table().size() && table()[number].file) ++number;
   if (number >= most_descriptors()) return -EMFILE;
   put(number, std::move(file), flags);
   return static_cast<int64_t>(number);
@@ -155,7 +193,7 @@ int64_t add_descriptors(User<std::array<int, 2>> out, FilePointer first, FilePoi
 }
 
 FilePointer find_file(int descriptor) {
-  return static_cast<size_t>(descriptor) < table.size() ? table[descriptor].file : nullptr;
+  return static_cast<size_t>(descriptor) < table().size() ? table()[descriptor].file : nullptr;
 }
 
 File& file_at(int descriptor) {

@@ -1,4 +1,4 @@
-// An open file of any kind, and the program's table of descriptors.
+// An open file of any kind, and the current process's table of descriptors.
 #pragma once
 
 #include <fcntl.h>
@@ -18,6 +18,12 @@ namespace keel::kernel {
 // what its system call would, or -errno. None blocks: -EAGAIN makes the caller wait for `changed`.
 class File {
  public:
+  // Who gets SIGIO while the file has O_ASYNC.
+  struct Owner {
+    int process = 0;
+    Watch changes;
+  };
+
   explicit File(int flags);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
@@ -55,12 +61,23 @@ class File {
   int flags;          // As F_GETFL gives them.
   WaitQueue changed;  // Wake it whenever one of `events` may have become true.
   WaitQueue closing;
+  std::unique_ptr<Owner> owner;
 
  private:
   uint64_t number_;
 };
 
 using FilePointer = std::shared_ptr<File>;
+
+struct Descriptor {
+  FilePointer file;
+  bool close_on_exec = false;
+};
+
+struct DescriptorTable {
+  std::vector<Descriptor> entries;
+  size_t all_used_below = 0;
+};
 
 // The events that poll reports of a file when it is asked for these.
 uint32_t events_among(const File& file, uint32_t asked);
@@ -73,6 +90,8 @@ int64_t add_descriptor(FilePointer file, int flags, int least = 0);
 bool has_free_descriptor();  // If so, adding the next one needs no memory.
 // For pipe and socketpair. It adds both or neither.
 int64_t add_descriptors(User<std::array<int, 2>> out, FilePointer first, FilePointer second, int flags);
+void close_all_descriptors();
+void close_descriptors_for_exec();
 FilePointer find_file(int descriptor);  // Null if it is not open.
 // Throws EBADF. The file stays the same, and open, until the current system call ends.
 File& file_at(int descriptor);

@@ -23,10 +23,17 @@ std::map<const Thread*, Waiters::iterator> places;
 
 void add_waiter(uint64_t address, Waiter waiter) { places[waiter.thread] = waiters.emplace(address, waiter); }
 
+// Processes have different words at one address, unless they share the page.
+bool waits_for_same_word(const Waiters::value_type& entry) {
+  const std::shared_ptr<Memory>& memory = current_process().memory;
+  return entry.second.thread->process->memory == memory ||
+         (memory->region_at(vm::page_of(entry.first)).kind & vm::kShared) != 0;
+}
+
 int64_t wait(User<uint32_t> word, uint32_t expected, int64_t deadline, uint32_t bits) {
   Thread& thread = current_thread();
   if (thread.call.done == kWoken) return 0;
-  if (const auto place = places.extract(&thread)) waiters.erase(place.mapped());
+  stop_futex_wait(thread);
   if (deadline != kNever && thread.call.done == kWaiting && now() >= deadline) return -ETIMEDOUT;
   if (word.read() != expected) return -EAGAIN;
   const int64_t result = block(deadline == kNever ? Restart::if_asked : Restart::never, deadline);
@@ -40,8 +47,14 @@ int64_t wait(User<uint32_t> word, uint32_t expected, int64_t deadline, uint32_t 
 int64_t requeue(uint64_t from, int to_wake, int to_move, uint64_t to) {
   if (to_wake < 0 || to_move < 0) return -EINVAL;
   const int woken = to_wake > 0 ? wake_futex(from, to_wake) : 0;
-  const int moved = std::min(to_move, static_cast<int>(waiters.count(from)));
-  for (int i = 0; i < moved; ++i) add_waiter(to, waiters.extract(waiters.lower_bound(from)).mapped());
+  int moved = 0;
+  auto next = waiters.lower_bound(from);
+  for (size_t left = waiters.count(from); left > 0 && moved < to_move; --left) {
+    const auto waiter = next++;
+    if (!waits_for_same_word(*waiter)) continue;
+    add_waiter(to, waiters.extract(waiter).mapped());
+    ++moved;
+  }
   return woken + moved;
 }
 
@@ -111,7 +124,23 @@ void abandon_robust_futexes(const Thread& thread) try {
 }
 
 void abandon_all_robust_futexes() {
-  for (const auto& [id, thread] : all_threads()) abandon_robust_futexes(*thread);
+  Process& caller = current_process();
+  for (const auto& [id, thread] : all_threads()) {
+    enter_process(*thread->process);
+    abandon_robust_futexes(*thread);
+  }
+  enter_process(caller);
+}
+
+void clear_thread_id(const Thread& thread) try {
+  if (thread.clear_tid == 0) return;
+  User<int>{thread.clear_tid}.write(0);
+  wake_futex(thread.clear_tid);
+} catch (const Failure&) {  // NOLINT(bugprone-empty-catch)
+}
+
+void stop_futex_wait(const Thread& thread) {
+  if (const auto place = places.extract(&thread)) waiters.erase(place.mapped());
 }
 
 // Like Linux, this wakes one even if asked for none.
@@ -119,7 +148,7 @@ int wake_futex(uint64_t address, int count, uint32_t bits) {
   int woken = 0;
   for (auto next = waiters.lower_bound(address); next != waiters.end() && next->first == address;) {
     const auto [thread, wanted] = next->second;
-    if ((wanted & bits) == 0) {
+    if ((wanted & bits) == 0 || !waits_for_same_word(*next)) {
       ++next;
       continue;
     }

@@ -19,15 +19,15 @@ int main() {
   open_console();
   for (const auto start : AtStart::all()) start();
 
-  Thread& first = add_thread();
+  Thread& first = add_thread(all_processes().at(kFirstProcessId));
   first.turn.registers = handover.registers;
-  if (handover.registers.rip == 0) load_program(first.turn.registers);
+  if (handover.registers.rip == 0) load_first_program();
   first.clear_tid = handover.clear_tid;
   size_t list_size = 0;
   forward(SYS_get_robust_list, 0, &first.robust_list, &list_size);
   first.signals.blocked = handover.blocked_signals;
   for (int signal = 1; signal < NSIG; ++signal) {
-    if ((handover.pending_signals & set_of(signal)) != 0) send_signal(signal_info(signal, SI_TKILL), &first);
+    if ((handover.pending_signals & set_of(signal)) != 0) send_signal(signal_info(signal, SI_TKILL), first);
   }
   run_threads();
 }

@@ -17,24 +17,17 @@ const Calls kCalls{{SYS_mmap, handler<sys_mmap>}};
 
 }  // namespace
 
-int64_t map_copy(uint64_t address, size_t size, int protection, int flags, File& file, uint64_t offset,
-                 size_t file_bytes) {
-  const int64_t start = map_blank(address, size, flags);
-  return start < 0 ? start : fill_copy(start, size, protection, file, offset, file_bytes);
-}
-
 int64_t map_blank(uint64_t address, size_t size, int flags) {
   return forward(SYS_mmap, address, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS);
 }
 
-int64_t fill_copy(uint64_t start, size_t size, int protection, File& file, uint64_t offset,
-                  size_t file_bytes) {
+int64_t fill_copy(uint64_t start, size_t size, int protection, File& file, uint64_t offset) {
   const auto give_up = [&](int64_t error) {
     forward(SYS_munmap, start, size);
     return error;
   };
   // A mapping ends with the whole of its last page.
-  const size_t bytes = file_bytes == size ? vm::address_of(vm::pages_for(size)) : file_bytes;
+  const size_t bytes = vm::address_of(vm::pages_for(size));
   for (std::span<char> rest = writable(start, bytes); !rest.empty();) {
     const int64_t count = file.read_at(rest, offset + bytes - rest.size());
     if (count == 0) break;

@@ -1,6 +1,4 @@
 // Calls that name a file. In a VM with no file system, the runner refuses all but the special ones by name.
-#include "kernel/paths.h"
-
 #include "kernel/calls.h"
 #include "kernel/special_files.h"
 
@@ -38,9 +36,4 @@ const Calls kCalls{
 };
 
 }  // namespace
-
-FilePointer (*open_program)(std::string_view) = [](std::string_view) -> FilePointer {
-  throw Failure{ENOENT};
-};
-
 }  // namespace keel::kernel

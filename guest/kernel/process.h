@@ -1,4 +1,4 @@
-// The one process: how it was started, and its limits.
+// How the guest's program was started, and how it ends.
 #pragma once
 
 #include <sys/resource.h>
@@ -40,6 +40,6 @@ inline void (*at_end)(Ending ending) = nullptr;  // Part of that, if it is set.
 inline constexpr int kCannotRun = 126;
 inline constexpr int kNotFound = 127;
 
-const rlimit& limit_of(int resource);
+const rlimit& limit_of(int resource);  // For the current process.
 
 }  // namespace keel::kernel

@@ -2,6 +2,8 @@
 
 #include <sys/signalfd.h>
 
+#include <cstdio>
+
 #include "kernel/calls.h"
 #include "kernel/clocks.h"
 #include "kernel/file.h"
@@ -19,19 +21,19 @@ constexpr uint64_t kIgnore = 1;
 constexpr int kFirstRealTime = 32;
 constexpr size_t kMostQueued = 1024;
 
-std::array<SignalAction, NSIG> actions;
-Pending process_pending;
 WaitQueue signal_sent;
 bool took_term = false;
 
+SignalAction& action_for(int signal) { return current_process().actions[signal]; }
+
 bool ignored(int signal) {
-  const uint64_t handler = actions[signal].handler;
+  const uint64_t handler = action_for(signal).handler;
   return handler == kIgnore || (handler == kDefault && (set_of(signal) & vm::kHarmlessSignals) != 0);
 }
 
 // From now on, an exit may be the program's answer to a SIGTERM among these.
-void tell_of(SignalSet signals) {
-  if ((signals & set_of(SIGTERM)) != 0 && !std::exchange(took_term, true))
+void tell_of(SignalSet signals, const Process& process = current_process()) {
+  if (process.is_first() && (signals & set_of(SIGTERM)) != 0 && !std::exchange(took_term, true))
     call_runner(vm::KernelCall::takes_term);
 }
 
@@ -50,7 +52,7 @@ struct Found {
 
 // The thread's own come first, and then the lowest number.
 Found find_pending(Thread& thread, SignalSet wanted) {
-  for (Pending* list : {&thread.signals.pending, &process_pending}) {
+  for (Pending* list : {&thread.signals.pending, &thread.process->pending}) {
     Found found;
     for (auto info = list->begin(); info != list->end(); ++info) {
       if ((set_of(info->si_signo) & wanted) != 0 && (!found || info->si_signo < found.info->si_signo)) {
@@ -76,30 +78,53 @@ bool would_take(const Thread& thread, int signal) {
 }
 
 // Like Linux, this prefers the first thread.
-void wake_a_taker(int signal) {
+void wake_a_taker(const Process& process, int signal) {
   for (const auto& [id, thread] : all_threads()) {
-    if (would_take(*thread, signal)) return wake(*thread);
+    if (thread->process.get() == &process && would_take(*thread, signal)) return wake(*thread);
   }
 }
 
-[[noreturn]] void end_with(Thread& thread, int signal, bool fault) {
+// A real-time signal is queued each time, unless it is from a timer whose last one is still waiting.
+bool add_pending(Pending& list, const siginfo_t& info) {
+  const int signal = info.si_signo;
+  const auto same = [&](const siginfo_t& other) {
+    return other.si_signo == signal &&
+           (signal < kFirstRealTime ||
+            (info.si_code == SI_TIMER && other.si_code == SI_TIMER && other.si_timerid == info.si_timerid));
+  };
+  if (std::ranges::any_of(list, same)) return true;
+  if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
+  list.push_back(info);
+  signal_sent.wake();
+  return true;
+}
+
+// Its parent may pass over that in silence.
+void note_crash(const Thread& thread, int signal) {
+  std::array<char, 120> line{};
+  std::snprintf(line.data(), line.size(), "process %d crashed: SIG%s at instruction %#lx, address %#lx",
+                thread.process->id, sigabbrev_np(signal), thread.turn.registers.rip, thread.turn.address);
+  note(line.data());
+}
+
+void end_with(Thread& thread, int signal, bool fault) {
   if (!fault) thread.turn.address = 0;
-  prepare_to_end(Ending::signal);
-  call_runner(vm::KernelCall::crash, &thread.turn, signal);
-  std::abort();
+  if (thread.process->is_first()) end_guest(signal);
+  if (fault) note_crash(thread, signal);
+  end_process(signal);
 }
 
 void run_handler(Thread& thread, const siginfo_t& info, bool fault) {
   const int signal = info.si_signo;
-  const SignalAction action = actions[signal];
-  if (action.handler == kDefault) end_with(thread, signal, fault);
+  const SignalAction action = action_for(signal);
+  if (action.handler == kDefault) return end_with(thread, signal, fault);
   ThreadSignals& signals = thread.signals;
   if (!push_frame(thread, info, action, signals.blocked_before_call.value_or(signals.blocked))) {
-    end_with(thread, SIGSEGV, fault);
+    return end_with(thread, SIGSEGV, fault);
   }
   signals.blocked_before_call.reset();
   signals.blocked |= action.mask | ((action.flags & SA_NODEFER) != 0 ? 0 : set_of(signal));
-  if ((action.flags & SA_RESETHAND) != 0) actions[signal].handler = kDefault;
+  if ((action.flags & SA_RESETHAND) != 0) action_for(signal).handler = kDefault;
   pass_on_signals();
 }
 
@@ -110,15 +135,17 @@ void check_set_size(size_t size) {
 int64_t sys_rt_sigaction(int signal, User<SignalAction> action, User<SignalAction> old, size_t size) {
   check_set_size(size);
   if (!is_signal(signal) || (action && (set_of(signal) & kUnblockable) != 0)) return -EINVAL;
-  const SignalAction before = actions[signal];
+  const SignalAction before = action_for(signal);
   if (action) {
-    actions[signal] = action.read();
-    actions[signal].mask &= ~kUnblockable;
+    action_for(signal) = action.read();
+    action_for(signal).mask &= ~kUnblockable;
     const auto dropped = [signal](const siginfo_t& info) {
       return info.si_signo == signal && ignored(signal);
     };
-    std::erase_if(process_pending, dropped);
-    for (const auto& [id, thread] : all_threads()) std::erase_if(thread->signals.pending, dropped);
+    std::erase_if(current_process().pending, dropped);
+    for (const auto& [id, thread] : all_threads()) {
+      if (thread->process.get() == &current_process()) std::erase_if(thread->signals.pending, dropped);
+    }
   }
   old.write_if_given(before);
   return 0;
@@ -141,7 +168,7 @@ int64_t sys_rt_sigprocmask(int how, User<SignalSet> set, User<SignalSet> old, si
 int64_t sys_rt_sigpending(User<SignalSet> set) {
   const ThreadSignals& signals = current_thread().signals;
   SignalSet pending = 0;
-  for (const Pending* list : {&signals.pending, &std::as_const(process_pending)}) {
+  for (const Pending* list : {&signals.pending, &std::as_const(current_process().pending)}) {
     for (const siginfo_t& info : *list) pending |= set_of(info.si_signo);
   }
   set.write(pending & signals.blocked);
@@ -174,17 +201,40 @@ int64_t sys_rt_sigtimedwait(User<SignalSet> set, User<siginfo_t> info, User<time
   return result;
 }
 
-// A thread's id of 0 means the process.
-int64_t send_to(int process, int thread_id, int signal, siginfo_t info) {
-  if (signal != 0 && !is_signal(signal)) return -EINVAL;
-  Thread* thread = find_thread(thread_id);
-  if (process != kProcessId || (thread_id != 0 && thread == nullptr)) return -ESRCH;
-  info.si_signo = signal;
-  return signal == 0 || send_signal(info, thread) ? 0 : -EAGAIN;
+bool may_signal(const Process& target) {
+  const Identity& own = current_process().identity;
+  const auto is_targets = [&](uint32_t id) {
+    return id == target.identity.user.real || id == target.identity.user.saved;
+  };
+  return own.is_root() || is_targets(own.user.real) || is_targets(own.user.effective);
 }
 
-int64_t sys_kill(int process, int signal) {
-  return send_to(process == 0 ? kProcessId : process, 0, signal, signal_info(signal));
+// A thread's id of 0 means the process.
+int64_t send_to(int process_id, int thread_id, int signal, siginfo_t info) {
+  if (signal != 0 && !is_signal(signal)) return -EINVAL;
+  Process* process = find_process(process_id);
+  Thread* thread = find_thread(thread_id);
+  if (process == nullptr || (thread_id != 0 && (thread == nullptr || thread->process.get() != process)))
+    return -ESRCH;
+  if (!may_signal(*process)) return -EPERM;
+  if (signal == SIGSTOP) return refuse("SIGSTOP", EINVAL);
+  info.si_signo = signal;
+  if (signal == 0 || process->status) return 0;
+  return (thread != nullptr ? send_signal(info, *thread) : send_signal(info, *process)) ? 0 : -EAGAIN;
+}
+
+int64_t sys_kill(int named, int signal) {
+  if (named > 0) return send_to(named, 0, signal, signal_info(signal));
+  const Process& sender = current_process();
+  int64_t result = -ESRCH;
+  for (const auto& [id, process] : all_processes()) {
+    const bool is_meant = named == -1 ? !process->is_first() && id != sender.id
+                                      : -process->group == (named == 0 ? -sender.group : named);
+    if (!is_meant) continue;
+    const int64_t sent = send_to(id, 0, signal, signal_info(signal));
+    if (result != 0) result = sent;
+  }
+  return result;
 }
 
 int64_t sys_tgkill(int process, int thread, int signal) {
@@ -192,7 +242,10 @@ int64_t sys_tgkill(int process, int thread, int signal) {
                                    : -EINVAL;
 }
 
-int64_t sys_tkill(int thread, int signal) { return sys_tgkill(kProcessId, thread, signal); }
+int64_t sys_tkill(int id, int signal) {
+  const Thread* thread = find_thread(id);
+  return sys_tgkill((thread != nullptr ? *thread->process : current_process()).id, id, signal);
+}
 
 int64_t sys_rt_tgsigqueueinfo(int process, int thread, int signal, User<siginfo_t> info) {
   return send_to(process, thread, signal, info.read());
@@ -234,11 +287,15 @@ class SignalFile final : public File {
     return done > 0 ? static_cast<int64_t>(done) : -EAGAIN;
   }
 
-  // epoll may ask when no thread is running, so any thread's signal counts.
+  // epoll may ask when no thread is running, so the signal of any thread that has this file counts.
   std::optional<uint32_t> events() const override {
     const auto has_one = [this](const auto& entry) {
-      if (find_pending(*entry.second, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM));
-      return static_cast<bool>(find_pending(*entry.second, wanted));
+      Thread& thread = *entry.second;
+      const auto is_this = [this](const Descriptor& one) { return one.file.get() == this; };
+      if (!find_pending(thread, wanted) || std::ranges::none_of(thread.process->descriptors.entries, is_this))
+        return false;
+      if (find_pending(thread, wanted & set_of(SIGTERM))) tell_of(set_of(SIGTERM), *thread.process);
+      return true;
     };
     return std::ranges::any_of(all_threads(), has_one) ? POLLIN : 0;
   }
@@ -277,8 +334,9 @@ const Calls kCalls{
 
 // An exit may come in the middle of a call that never goes on. So the end must not use the volume.
 int64_t on_runners_call(const vm::SystemCall& call) {
-  if (call.number == SYS_exit_group) end_with(current_thread(), SIGKILL, false);
-  return handler<sys_kill>(call);
+  if (call.number == SYS_exit_group) end_guest(SIGKILL);
+  send_signal({.si_signo = static_cast<int>(call.arguments[1]), .si_code = SI_USER}, first_process());
+  return 0;
 }
 
 const AtStart kAtStart([] { call_runner(vm::KernelCall::set_signaller, &on_runners_call); });
@@ -287,35 +345,42 @@ const AtStart kAtStart([] { call_runner(vm::KernelCall::set_signaller, &on_runne
 
 siginfo_t signal_info(int signal, int code) {
   siginfo_t info{.si_signo = signal, .si_code = code};
-  if (code == SI_USER || code == SI_TKILL) info.si_pid = kProcessId;
+  if (code != SI_USER && code != SI_TKILL) return info;
+  info.si_pid = current_process().id;
+  info.si_uid = current_process().identity.user.real;
   return info;
 }
 
-bool send_signal(const siginfo_t& info, Thread* thread) {
-  const int signal = info.si_signo;
-  Pending& list = thread != nullptr ? thread->signals.pending : process_pending;
-  // A real-time signal is queued each time, unless it is from a timer whose last one is still waiting.
-  const auto same = [&](const siginfo_t& other) {
-    return other.si_signo == signal &&
-           (signal < kFirstRealTime ||
-            (info.si_code == SI_TIMER && other.si_code == SI_TIMER && other.si_timerid == info.si_timerid));
-  };
-  if (std::ranges::any_of(list, same)) return true;
-  if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
-  list.push_back(info);
-  signal_sent.wake();
-  if (thread == nullptr) {
-    wake_a_taker(signal);
-  } else if (would_take(*thread, signal)) {
-    wake(*thread);
-  }
+bool send_signal(const siginfo_t& info, Thread& thread) {
+  if (!add_pending(thread.signals.pending, info)) return false;
+  if (would_take(thread, info.si_signo)) wake(thread);
   return true;
+}
+
+bool send_signal(const siginfo_t& info, Process& process) {
+  if (!add_pending(process.pending, info)) return false;
+  wake_a_taker(process, info.si_signo);
+  return true;
+}
+
+void end_guest(int signal) {
+  static bool is_ending = false;  // What this does can itself run out of memory.
+  if (!std::exchange(is_ending, true)) prepare_to_end(Ending::signal);
+  call_runner(vm::KernelCall::crash, &current_thread().turn, signal);
+  std::abort();
+}
+
+void reset_signals_for_exec() {
+  for (SignalAction& action : current_process().actions)
+    action = {action.handler == kIgnore ? kIgnore : kDefault};
+  current_thread().signals.stack = ThreadSignals().stack;
 }
 
 void raise_fault(Thread& thread) {
   const vm::Turn& turn = thread.turn;
+  if (turn.signal == SIGKILL) end_guest(SIGKILL);  // The runner has run out of memory.
   if (ignored(turn.signal) || (thread.signals.blocked & set_of(turn.signal)) != 0) {
-    end_with(thread, turn.signal, true);
+    return end_with(thread, turn.signal, true);
   }
   siginfo_t info = signal_info(turn.signal, turn.code);
   info.si_addr = reinterpret_cast<void*>(turn.address);  // NOLINT(performance-no-int-to-ptr)
@@ -339,20 +404,29 @@ void restore_mask(Thread& thread) {
 
 bool has_signal_to_take(Thread& thread) { return static_cast<bool>(next_to_take(thread)); }
 
+bool has_fatal_signal(Thread& thread) {
+  const Found next = next_to_take(thread);
+  return find_pending(thread, set_of(SIGKILL)) ||
+         (next && action_for(next.info->si_signo).handler == kDefault);
+}
+
 bool next_handler_restarts(Thread& thread) {
   const Found next = next_to_take(thread);
-  return !next || (actions[next.info->si_signo].flags & SA_RESTART) != 0;
+  return !next || (action_for(next.info->si_signo).flags & SA_RESTART) != 0;
 }
 
 void deliver_signals(Thread& thread) {
-  while (const Found next = next_to_take(thread)) run_handler(thread, next.take(), false);
+  while (const Found next = next_to_take(thread)) {
+    run_handler(thread, next.take(), false);
+    if (thread.state == Thread::State::exited) return;
+  }
   restore_mask(thread);
 }
 
 bool has_taken_term() { return took_term; }
 
 void pass_on_signals() {
-  for (const siginfo_t& info : process_pending) wake_a_taker(info.si_signo);
+  for (const siginfo_t& info : current_process().pending) wake_a_taker(current_process(), info.si_signo);
 }
 
 }  // namespace keel::kernel

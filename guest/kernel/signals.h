@@ -8,6 +8,7 @@
 
 namespace keel::kernel {
 
+struct Process;
 struct Thread;
 
 using SignalSet = uint64_t;
@@ -33,8 +34,12 @@ struct ThreadSignals {
 };
 
 siginfo_t signal_info(int signal, int code = SI_USER);
-// To one thread, or if that is null to the process. False if too many are queued.
-bool send_signal(const siginfo_t& info, Thread* thread = nullptr);
+// False if too many are queued.
+bool send_signal(const siginfo_t& info, Thread& thread);
+bool send_signal(const siginfo_t& info, Process& process);
+// Ends the guest as a crash of the current thread.
+[[noreturn]] void end_guest(int signal);
+void reset_signals_for_exec();
 // Makes the fault that stopped the thread its next signal.
 void raise_fault(Thread& thread);
 
@@ -44,11 +49,12 @@ void restore_mask(Thread& thread);
 
 // These are for the scheduler.
 bool has_signal_to_take(Thread& thread);
+bool has_fatal_signal(Thread& thread);
 bool next_handler_restarts(Thread& thread);
-// Sets the thread up to run the handlers of its pending signals. A fatal one ends the guest.
+// Sets the thread up to run the handlers of its pending signals. A fatal one ends its process.
 void deliver_signals(Thread& thread);
 // Finds another thread for the process's signals, when the current one may no longer take them.
 void pass_on_signals();
-bool has_taken_term();  // Whether the program has ever been told of a SIGTERM.
+bool has_taken_term();  // Whether the first process has ever been told of a SIGTERM.
 
 }  // namespace keel::kernel

@@ -4,8 +4,11 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include <charconv>
 #include <cstdio>
 #include <map>
+
+#include "kernel/processes.h"
 
 namespace keel::kernel {
 namespace {
@@ -66,11 +69,24 @@ class Text final : public File {
   size_t position_ = 0;
 };
 
+// The program knows nothing of absent pages.
+vm::Region mapping_from(uint32_t page) {
+  const auto present_at = [memory = current_process().memory](uint32_t first) {
+    const vm::Region region = memory ? memory->region_at(first) : live_region_at(first);
+    return vm::Region{{first, region.pages.end}, region.kind & ~vm::kAbsent};
+  };
+  vm::Region mapping = present_at(page);
+  while (mapping.pages.end < vm::kEndOfPages && present_at(mapping.pages.end).kind == mapping.kind)
+    mapping.pages.end = present_at(mapping.pages.end).pages.end;
+  return mapping;
+}
+
 // libc finds the first thread's stack here.
 std::string memory_map() {
+  const uint32_t stack_end = current_process().memory ? current_process().memory->stack_end : vm::kEndOfPages;
   std::string text;
   for (vm::Region region; region.pages.end < vm::kEndOfPages;) {
-    call_runner(vm::KernelCall::region_at, region.pages.end, &region);
+    region = mapping_from(region.pages.end);
     if ((region.kind & vm::kMapped) == 0) continue;
     const auto letter = [&](uint32_t bit, char yes, char no = '-') {
       return (region.kind & bit) != 0 ? yes : no;
@@ -79,7 +95,7 @@ std::string memory_map() {
     std::snprintf(line.data(), line.size(), "%08lx-%08lx %c%c%c%c 00000000 00:00 0%s\n",
                   vm::address_of(region.pages.first), vm::address_of(region.pages.end),
                   letter(PROT_READ, 'r'), letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'),
-                  letter(vm::kShared, 's', 'p'), region.pages.end == vm::kEndOfPages ? " [stack]" : "");
+                  letter(vm::kShared, 's', 'p'), region.pages.end == stack_end ? " [stack]" : "");
     text += line.data();
   }
   return text;
@@ -89,10 +105,25 @@ std::string memory_map() {
 std::string process_status() {
   const auto size = static_cast<uint64_t>(keel_memory_size());
   const uint64_t used = size - keel_memory_free();
-  std::string text = "1 (guest) R 0 1 1 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 " + std::to_string(size) + ' ' +
-                     std::to_string(used / kPageSize);
+  const Process& process = current_process();
+  std::string text = std::to_string(process.id) + " (guest) R";
+  for (const int id : {process.is_first() ? 0 : process.parent->id, process.group, process.session})
+    text += ' ' + std::to_string(id);
+  text +=
+      " 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 " + std::to_string(size) + ' ' + std::to_string(used / kPageSize);
   for (int field = 25; field <= 52; ++field) text += " 0";
   return text + '\n';
+}
+
+// Shells name a pipe so for `<(command)`. It is -1 for any other path.
+int descriptor_named(std::string_view path) {
+  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
+    int number = -1;
+    if (path.starts_with(folder) &&
+        std::from_chars(path.begin() + folder.size(), path.end(), number).ptr == path.end())
+      return number;
+  }
+  return -1;
 }
 
 }  // namespace
@@ -104,9 +135,7 @@ FilePointer open_special(std::string_view path, int flags) {
                                                           {"/dev/random", kRandom},
                                                           {"/dev/urandom", kUrandom}};
   static const std::map<std::string_view, int> kStandard{
-      {"/dev/stdin", 0},      {"/dev/stdout", 1},     {"/dev/stderr", 2},
-      {"/dev/fd/0", 0},       {"/dev/fd/1", 1},       {"/dev/fd/2", 2},
-      {"/proc/self/fd/0", 0}, {"/proc/self/fd/1", 1}, {"/proc/self/fd/2", 2}};
+      {"/dev/stdin", 0}, {"/dev/stdout", 1}, {"/dev/stderr", 2}};
   static const std::map<std::string_view, std::string_view> kTexts{
       {"/proc/sys/net/core/somaxconn", "4096\n"},
       {"/sys/devices/system/cpu/online", "0\n"},
@@ -117,7 +146,8 @@ FilePointer open_special(std::string_view path, int flags) {
   }
   if (path == "/proc/self/maps") return std::make_shared<Text>(memory_map());
   if (path == "/proc/self/stat") return std::make_shared<Text>(process_status());
-  if (kStandard.contains(path)) return find_file(kStandard.at(path));
+  if (FilePointer file = find_file(kStandard.contains(path) ? kStandard.at(path) : descriptor_named(path)))
+    return file;
   return kTexts.contains(path) ? std::make_shared<Text>(kTexts.at(path)) : nullptr;
 }
 

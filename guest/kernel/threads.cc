@@ -1,6 +1,7 @@
 #include "kernel/threads.h"
 
 #include "kernel/calls.h"
+#include "kernel/futex.h"
 
 namespace keel::kernel {
 namespace {
@@ -10,6 +11,9 @@ using vm::Stop;
 
 // An interrupt costs about 10 us under a hypervisor, so this loses 1% while several threads compute.
 constexpr int64_t kTurn = 1'000'000;
+// Processes that need the same pages would otherwise spend their turns on taking them from each other.
+constexpr int64_t kTimeForPage = 100'000;
+constexpr int64_t kLongestTurn = 10 * kTurn;
 // As in Linux, timers may be this late, so that near ones share an interrupt.
 constexpr int64_t kTimerSlack = 50'000;
 
@@ -18,7 +22,6 @@ boost::intrusive::list<Thread, SizeNotKept> ready;
 Thread* current = nullptr;
 int last_id = 0;
 int64_t turn_ends = 0;
-int64_t cpu_time = 0;
 
 uint8_t kernel_wants = vm::kNoInput;
 void (*input_watcher)() = nullptr;
@@ -66,7 +69,15 @@ bool try_call(Thread& thread) {
   return thread.state == Thread::State::ready;
 }
 
-// False if the thread is blocked.
+void on_fault(Thread& thread) {
+  Memory* memory = thread.process->memory.get();
+  if (thread.turn.signal != SIGSEGV || memory == nullptr || !memory->bring_in(thread.turn.address, 1))
+    return raise_fault(thread);
+  const int64_t time = now();
+  turn_ends = std::clamp(turn_ends, time, time + kLongestTurn) + kTimeForPage;
+}
+
+// False if the thread is blocked, or has exited.
 bool run_once(Thread& thread) {
   thread.turn.limits = {.deadline = std::min(next_timer(), ready.empty() ? kNever : turn_ends),
                         .stop_for_input = wants_input(),
@@ -89,13 +100,14 @@ bool run_once(Thread& thread) {
       thread.state = Thread::State::blocked;
       return false;
     case Stop::fault:
-      raise_fault(thread);
+      on_fault(thread);
   }
-  return true;
+  return thread.state == Thread::State::ready;
 }
 
 void give_turn(Thread& thread) {
   current = &thread;
+  enter_process(*thread.process);
   if (std::exchange(thread.parked, false)) thread_watcher.unparked();
   thread.watches.clear();
   thread.timer.set(kNever);
@@ -104,22 +116,23 @@ void give_turn(Thread& thread) {
   for (bool goes_on = !thread.in_call || try_call(thread); goes_on;) {
     if (!ready.empty() && time >= turn_ends) return ready.push_back(thread);
     deliver_signals(thread);
-    goes_on = run_once(thread);
+    goes_on = thread.state == Thread::State::ready && run_once(thread);
     const int64_t before = std::exchange(time, now());
     thread.cpu_time += time - before;
-    cpu_time += time - before;
+    thread.process->cpu_time += time - before;
     goes_on = goes_on && (!thread.in_call || try_call(thread));
     if (goes_on) Timer::run_due(time);
   }
   thread.parked =
       thread.in_call && thread.turn.registers.rax == SYS_futex && thread.timer.deadline() == kNever;
   thread_watcher.stopped(thread);
-  if (thread.state == Thread::State::exited) threads.erase(thread.id);
+  if (thread.state == Thread::State::exited) remove_thread(thread);
 }
 
 }  // namespace
 
-Thread::Thread(int id) : id(id), timer([this] { wake(*this); }) {}
+Thread::Thread(int id, ProcessPointer process)
+    : id(id), process(std::move(process)), timer([this] { wake(*this); }) {}
 
 Thread& current_thread() { return *current; }
 
@@ -130,17 +143,31 @@ Thread* find_thread(int id) {
   return found == threads.end() ? nullptr : found->second.get();
 }
 
-int64_t process_cpu_time() { return cpu_time; }
-
-Thread& add_thread() {
+Thread& add_thread(ProcessPointer process) {
   constexpr int kMostId = 4'000'000;  // A futex has 30 bits for one, and Linux stops near here.
   do {
-    last_id = last_id == kMostId ? kProcessId + 1 : last_id + 1;
-  } while (threads.contains(last_id));
-  Thread& thread = *threads.emplace(last_id, std::make_unique<Thread>(last_id)).first->second;
+    last_id = last_id == kMostId ? kFirstProcessId + 1 : last_id + 1;
+  } while (threads.contains(last_id) || (current != nullptr && find_process(last_id) != nullptr));
+  Thread& thread =
+      *threads.emplace(last_id, std::make_unique<Thread>(last_id, std::move(process))).first->second;
+  ++thread.process->thread_count;
   ready.push_back(thread);
   if (current == nullptr) current = &thread;
   return thread;
+}
+
+void remove_thread(Thread& thread) {
+  stop_futex_wait(thread);
+  --thread.process->thread_count;
+  thread.state = Thread::State::exited;  // The files that it closes must not wake it.
+  const auto removed = threads.extract(thread.id);
+  if (current == &thread) current = threads.begin()->second.get();
+}
+
+void become_first_thread() {
+  auto entry = threads.extract(current->id);
+  entry.key() = current->id = current->process->id;
+  threads.insert(std::move(entry));
 }
 
 void wake(Thread& thread) {

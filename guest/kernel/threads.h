@@ -6,14 +6,9 @@
 #include <memory>
 #include <vector>
 
-#include "kernel/signals.h"
-#include "kernel/waiting.h"
+#include "kernel/processes.h"
 
 namespace keel::kernel {
-
-class File;
-
-inline constexpr int kProcessId = 1;
 
 // What a system call remembers from one try to the next.
 struct CallProgress {
@@ -27,10 +22,11 @@ struct CallProgress {
 struct Thread : boost::intrusive::list_base_hook<AutoUnlink> {
   enum class State : uint8_t { ready, blocked, exited };
 
-  explicit Thread(int id);
+  Thread(int id, ProcessPointer process);
 
   vm::Turn turn{};
-  const int id;
+  int id;
+  const ProcessPointer process;
   State state = State::ready;
   bool in_call = false;
   bool parked = false;  // It waits for a futex, with no timeout.
@@ -48,10 +44,12 @@ Thread& current_thread();
 inline CallProgress& current_call() { return current_thread().call; }
 const std::map<int, std::unique_ptr<Thread>>& all_threads();
 Thread* find_thread(int id);
-int64_t process_cpu_time();
 
 // The new thread is ready to run.
-Thread& add_thread();
+Thread& add_thread(ProcessPointer process);
+void remove_thread(Thread& thread);
+// For exec, after which a process's one thread has the process's id.
+void become_first_thread();
 // Makes a blocked thread try its call again.
 void wake(Thread& thread);
 // Ends the current thread's turn when its call returns.
@@ -68,6 +66,9 @@ struct ThreadWatcher {
   void (*stopped)(const Thread&) = [](const Thread&) {};  // It has blocked or exited.
   void (*unparked)() = [] {};                             // A thread that was parked is about to run.
   void (*all_blocked)(bool) = [](bool) {};                // As that begins, and as it ends.
+  // For each process but the first, while it has its threads. Those that outlive the first end as by a
+  // signal.
+  void (*process_ends)(const Process&, Ending) = [](const Process&, Ending) {};
 };
 inline constinit ThreadWatcher thread_watcher;
 

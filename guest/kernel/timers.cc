@@ -1,4 +1,5 @@
-// The program's own timers: alarm, setitimer, timer_create and timerfd.
+#include "kernel/timers.h"
+
 #include <sys/timerfd.h>
 
 #include "kernel/calls.h"
@@ -52,11 +53,53 @@ void check_clock(clockid_t clock) {
   read_clock(clock);
 }
 
+class SignalTimer {
+ public:
+  SignalTimer(int id, clockid_t clock, const sigevent& event)
+      : timer(clock, [this](int64_t count) { expire(count); }), id_(id), event_(event) {}
+
+  IntervalTimer timer;
+  int overruns = 0;
+
+ private:
+  void expire(int64_t count) {
+    siginfo_t info = signal_info(event_.sigev_signo, SI_TIMER);
+    info.si_timerid = id_;
+    info.si_overrun = overruns = static_cast<int>(std::min<int64_t>(count - 1, INT32_MAX));
+    info.si_value = event_.sigev_value;
+    if (event_.sigev_notify == SIGEV_THREAD_ID) {
+      if (Thread* thread = find_thread(event_._sigev_un._tid)) send_signal(info, *thread);
+    } else if (event_.sigev_notify != SIGEV_NONE) {
+      send_signal(info, process_);
+    }
+  }
+
+  int id_;
+  sigevent event_;
+  Process& process_ = current_process();
+};
+
+}  // namespace
+
+struct ProcessTimers {
+  IntervalTimer alarm{CLOCK_MONOTONIC, [&process = current_process()](int64_t) {
+                        send_signal(signal_info(SIGALRM, SI_KERNEL), process);
+                      }};
+  std::map<int, SignalTimer> created;
+};
+
+namespace {
+
+ProcessTimers& timers() {
+  std::shared_ptr<ProcessTimers>& own = current_process().timers;
+  if (!own) own = std::make_shared<ProcessTimers>();
+  return *own;
+}
+
 IntervalTimer& interval_timer(int which) {
-  static IntervalTimer real(CLOCK_MONOTONIC, [](int64_t) { send_signal(signal_info(SIGALRM, SI_KERNEL)); });
   if (which == ITIMER_VIRTUAL || which == ITIMER_PROF) check_clock(CLOCK_PROCESS_CPUTIME_ID);
   if (which != ITIMER_REAL) throw Failure{EINVAL};
-  return real;
+  return timers().alarm;
 }
 
 itimerval to_itimerval(const itimerspec& setting) {
@@ -80,49 +123,22 @@ int64_t sys_alarm(unsigned seconds) {
   return left == 0 ? 0 : std::max<int64_t>((left + kSecond / 2) / kSecond, 1);
 }
 
-class SignalTimer {
- public:
-  SignalTimer(int id, clockid_t clock, const sigevent& event)
-      : timer(clock, [this](int64_t count) { expire(count); }), id_(id), event_(event) {}
-
-  IntervalTimer timer;
-  int overruns = 0;
-
- private:
-  void expire(int64_t count) {
-    siginfo_t info = signal_info(event_.sigev_signo, SI_TIMER);
-    info.si_timerid = id_;
-    info.si_overrun = overruns = static_cast<int>(std::min<int64_t>(count - 1, INT32_MAX));
-    info.si_value = event_.sigev_value;
-    if (event_.sigev_notify == SIGEV_THREAD_ID) {
-      if (Thread* thread = find_thread(event_._sigev_un._tid)) send_signal(info, thread);
-    } else if (event_.sigev_notify != SIGEV_NONE) {
-      send_signal(info);
-    }
-  }
-
-  int id_;
-  sigevent event_;
-};
-
-std::map<int, SignalTimer> signal_timers;
-
 SignalTimer& signal_timer(int id) {
-  const auto found = signal_timers.find(id);
-  if (found == signal_timers.end()) throw Failure{EINVAL};
+  const auto found = timers().created.find(id);
+  if (found == timers().created.end()) throw Failure{EINVAL};
   return found->second;
 }
 
 int64_t sys_timer_create(clockid_t clock, User<sigevent> given, User<int> out) {
   check_clock(clock);
-  const int id = signal_timers.empty() ? 0 : signal_timers.rbegin()->first + 1;
+  const int id = timers().created.empty() ? 0 : timers().created.rbegin()->first + 1;
   const sigevent event = given.read_if_given().value_or(sigevent{{id}, SIGALRM, SIGEV_SIGNAL});
   if ((event.sigev_notify != SIGEV_NONE && !is_signal(event.sigev_signo)) ||
       (event.sigev_notify == SIGEV_THREAD_ID && find_thread(event._sigev_un._tid) == nullptr)) {
     return -EINVAL;
   }
   out.write(id);
-  signal_timers.try_emplace(id, id, clock, event);
+  timers().created.try_emplace(id, id, clock, event);
   return 0;
 }
 
@@ -138,7 +154,7 @@ int64_t sys_timer_gettime(int id, User<itimerspec> setting) {
 
 int64_t sys_timer_getoverrun(int id) { return signal_timer(id).overruns; }
 
-int64_t sys_timer_delete(int id) { return signal_timers.erase(id) > 0 ? 0 : -EINVAL; }
+int64_t sys_timer_delete(int id) { return timers().created.erase(id) > 0 ? 0 : -EINVAL; }
 
 class TimerFile final : public File {
  public:
@@ -196,4 +212,9 @@ const Calls kCalls{
 };
 
 }  // namespace
+
+void delete_created_timers() {
+  if (current_process().timers) timers().created.clear();
+}
+
 }  // namespace keel::kernel

@@ -67,7 +67,7 @@ int64_t sys_sendfile(int to, int from, User<int64_t> given, size_t count) try {
     int64_t result = in.read_at(std::span(bytes).first(std::min(count - done, bytes.size())), offset);
     const std::string_view piece(bytes.data(), std::max<int64_t>(result, 0));
     if (result > 0) result = done == 0 ? out.write(piece) : out.write_more(piece);
-    if (result == -EPIPE) send_signal(signal_info(SIGPIPE), &current_thread());
+    if (result == -EPIPE) send_signal(signal_info(SIGPIPE), current_thread());
     if (result == -EAGAIN && (done == 0 || !S_ISFIFO(out.status().st_mode))) result = wait_for(out, true, {});
     if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);
     done += result;
@@ -179,7 +179,7 @@ int64_t write_call(File& file, std::span<const iovec> buffers, TransferOptions o
       int64_t result = options.offset ? file.write_at(rest, *options.offset + done)
                        : done == 0    ? file.write(rest)
                                       : file.write_more(rest);
-      if (result == -EPIPE && !options.no_signal) send_signal(signal_info(SIGPIPE), &current_thread());
+      if (result == -EPIPE && !options.no_signal) send_signal(signal_info(SIGPIPE), current_thread());
       if (result == -EAGAIN) result = wait_for(file, true, options);
       if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);
       done += result;

@@ -1,10 +1,15 @@
 #include "kernel/user.h"
 
+#include "kernel/processes.h"
+
 namespace keel::kernel {
 namespace {
 
 char* checked(uint64_t address, size_t size, int access) {
-  if (call_runner(vm::KernelCall::allows, address, size, access) == 0) throw Failure{EFAULT};
+  while (call_runner(vm::KernelCall::allows, address, size, access) == 0) {
+    Memory* memory = current_process().memory.get();
+    if (memory == nullptr || !memory->bring_in(address, size)) throw Failure{EFAULT};
+  }
   return reinterpret_cast<char*>(address);  // NOLINT(performance-no-int-to-ptr)
 }
 

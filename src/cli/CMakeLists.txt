@@ -35,6 +35,7 @@ keel_program(keel
     image/defaults.cc
     image/image.cc
     image/package.cc
+    image/user.cc
     init.cc
     local_http.cc
     local_vm.cc

@@ -323,7 +323,7 @@ void add_program_options(CLI::App& command, Options& options) {
   command.add_option("--image-name", options.image.name, "Which image, if the file has several")
       ->type_name("NAME")
       ->needs("--image");
-  command.add_option("--user", options.image.user, "In place of the image's user; only root can run")
+  command.add_option("--user", options.image.user, "USER or USER:GROUP, in place of the image's")
       ->type_name("USER")
       ->needs("--image");
   command.add_option("--workdir", options.workdir, "The folder in which a program with a root starts")

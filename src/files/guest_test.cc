@@ -1,5 +1,6 @@
 // Files in a VM behave as they do on Linux, however the VM is moved.
 #include "files/test_support.h"
+#include "protocol/limits.h"
 #include "vm/testing/native_test.h"
 
 namespace keel::vm {
@@ -191,6 +192,75 @@ TEST_P(Files, EveryCheckpointHoldsASoundFileSystem) {
   ASSERT_TRUE(ends());
   EXPECT_GT(checked, 20);
   EXPECT_EQ(vm->exit, GuestExit{});
+}
+
+TEST_P(Files, AMappingThatIsFilledLateKeepsTheBytesThatItsFileHad) {
+  const std::string program = read_guest("native");
+  for (int how = 0; how < 6; ++how) {
+    blocks = 32 * MiB / kPageSize;
+    EXPECT_EQ(run_in_vm("changed-program", how, 128 * MiB).console, "move me\ndone\n") << how;
+    EXPECT_TRUE(vm->replies[7] == program.substr(program.size() / 2, limits::kReply));
+  }
+}
+
+class Processes : public Files {};
+INSTANTIATE_TEST_SUITE_P(, Processes, kBothTrackers, tracker_name);
+
+TEST_P(Processes, TheyStartEndAndAreWaitedForAsOnLinux) {
+  for (const char* scenario : {"endings", "groups", "heritage", "exec-in-place", "scripts"})
+    EXPECT_EQ(expect_as_on_linux(scenario), 0);
+}
+
+TEST_P(Processes, TheyShareWhatTheyWouldOnLinux) {
+  for (const char* scenario : {"process-locks", "shared-memory", "passed-descriptors"})
+    EXPECT_EQ(expect_as_on_linux(scenario), 0);
+}
+
+TEST_P(Processes, AUserMayDoWhatItCouldOnLinux) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can run this on Linux";
+  EXPECT_EQ(expect_as_on_linux("users"), 0);
+}
+
+TEST_P(Processes, EachKeepsItsOwnMemory) {
+  for (int seed = 1; seed <= 6 && !HasFailure(); ++seed)
+    EXPECT_EQ(expect_as_on_linux("random-forks", seed, 128 * MiB), 0);
+  EXPECT_EQ(expect_as_on_linux("busy-forks"), 0);
+}
+
+// Small epochs end in the middle of forks and of exchanges of pages.
+TEST_P(Processes, TheyGoOnFromAnyCheckpoint) {
+  prepare({.guest = "native", .arguments = {"random-forks", "7"}, .memory = 128 * MiB}, true);
+  vm->epoch_bytes = 64 * KiB;
+  for (int rests = 0; rests < 5; ++rests) vm->send("");
+  for (uint64_t crashes = 0; !vm->exit && !vm->failure; ++crashes) {
+    vm->resume();
+    ASSERT_TRUE(vm->run_until([&] { return vm->epochs > crashes % 8 || vm->stopped || vm->failure; }));
+  }
+  EXPECT_EQ(vm->console, run_natively("native", {"random-forks", "7"}).console);
+}
+
+TEST_P(Processes, TheyGiveBackTheirMemory) {
+  EXPECT_EQ(expect_as_on_linux("many-processes", 300, 16 * MiB), 0);
+}
+
+TEST_P(Processes, WhatTheyCannotDoIsNamed) {
+  const std::string console = run_in_vm("refused-processes", 0).console;
+  EXPECT_THAT(console, testing::HasSubstr("keel: refused clone with a namespace"));
+  EXPECT_THAT(console, testing::HasSubstr("keel: refused SIGSTOP"));
+}
+
+TEST_P(Processes, BesideOlderHostsThereIsExecButNoFork) {
+  for (const bool forks : {false, true}) {
+    prepare({.guest = "native", .arguments = {forks ? "refused-processes" : "exec-in-place"}}, true);
+    vm->allows_paging = false;
+    vm->resume();
+    vm->send("");
+    ASSERT_TRUE(ends());
+    EXPECT_THAT(vm->console,
+                testing::HasSubstr(forks ? "keel: refused a new process, until `keel host raise-level`"
+                                         : run_natively("native", {"exec-in-place"}).console));
+    EXPECT_TRUE(vm->memory.read(0).starts_with("keelmem\2"));
+  }
 }
 
 TEST_P(Files, AVmWithoutARootNeverHasItsDiskTakenForOne) {

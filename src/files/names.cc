@@ -87,6 +87,7 @@ Place Volume::locate(Inode from, std::string_view path, bool follow, bool (*is_e
     const std::string name = rest.substr(0, rest.find('/'));
     const std::string after = rest.substr(name.size());
     place = {place.inode, name, find(place.inode, name), !after.empty()};
+    if (check_search != nullptr) check_search(place.folder);
     rest = after.substr(std::min(after.find_first_not_of('/'), after.size()));
     if (place.inode == 0 || (rest.empty() && !follow) || !S_ISLNK(load(place.inode).i_mode)) continue;
     if (++links > kMostLinks) throw Refusal{ELOOP};

@@ -25,7 +25,7 @@ void check_program(Volume& volume, const std::string& path) {
   if (inode == 0) throw Refusal{ENOENT};
   std::string start(4, '\0');
   if (S_ISREG(volume.status(inode).st_mode)) volume.read(inode, 0, start);
-  if (start != "\177ELF") throw Refusal{ENOEXEC};
+  if (start != "\177ELF" && !start.starts_with("#!")) throw Refusal{ENOEXEC};
 }
 
 // The bytes of a file that are not in holes.

@@ -64,7 +64,7 @@ TEST(Root, BadArchivesAreRefused) {
   EXPECT_THAT(refusal(make_tar({{"big", std::string(16 * MiB, 'b')}})),
               HasSubstr("does not fit a disk of 16 MiB"));
   EXPECT_THAT(refusal(make_tar({{"other", ""}})), HasSubstr("/app in the root: No such file"));
-  EXPECT_THAT(refusal(make_tar({{"app", "#!/bin/sh"}})), HasSubstr("Exec format error"));
+  EXPECT_THAT(refusal(make_tar({{"app", "echo"}})), HasSubstr("Exec format error"));
   EXPECT_THAT(refusal(make_tar({{"loop", "loop", S_IFLNK}, {"loop/x", ""}})), HasSubstr("Too many levels"));
 }
 

@@ -85,6 +85,8 @@ class Volume {
   // name.
   Place locate(Inode from, std::string_view path, bool follow,
                bool (*is_elsewhere)(std::string_view) = nullptr);
+  void (*check_search)(Inode folder) =
+      nullptr;  // `locate` calls it for each folder on the way. It may throw.
   Inode find(Inode folder, std::string_view name);
   std::string path_of(Inode folder);
   struct stat status(Inode inode);

@@ -34,7 +34,22 @@ Result<Elf64_Ehdr> read_header(std::string_view file) {
   return header;
 }
 
+std::string_view trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
+}
+
 }  // namespace
+
+std::vector<std::string> interpreter_of(std::string_view script) {
+  constexpr size_t kLongest = kScriptHeadBytes - 1;
+  script = script.substr(0, script.find_first_of(std::string_view("\n\0", 2)));
+  const std::string_view line = trimmed(script.substr(0, kLongest).substr(2));
+  const std::string_view name = line.substr(0, line.find_first_of(" \t"));
+  if (name.empty() || (script.size() > kLongest && name.end() == &script[kLongest])) return {};
+  if (name == line) return {std::string(name)};
+  return {std::string(name), std::string(trimmed(line.substr(name.size())))};
+}
 
 Result<Executable> read_executable(std::string_view start, uint64_t file_size, uint64_t pie_base) {
   const auto header = read_header(start);

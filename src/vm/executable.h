@@ -33,6 +33,12 @@ Result<Executable> read_executable(std::string_view start, uint64_t file_size, u
 
 uint32_t protection_of(const Elf64_Phdr& segment);
 
+inline constexpr size_t kScriptHeadBytes = 256;  // Linux reads a `#!` line from so many.
+inline constexpr int kMostScripts = 5;           // An interpreter may be a script itself.
+// The program that a `#!` line names, and the rest of the line as one argument. Empty if there is no whole
+// name.
+std::vector<std::string> interpreter_of(std::string_view script);
+
 struct StackContent {
   std::vector<std::string> arguments;  // From argv[0].
   std::vector<std::string> environment;

@@ -23,6 +23,7 @@ static int print_file(const char* path, const struct stat* status, int type, str
 int main(int count, char** arguments) {
   char folder[PATH_MAX];
   printf("folder %s\n", getcwd(folder, sizeof folder));
+  printf("user %u:%u and %d groups\n", getuid(), getgid(), getgroups(0, NULL));
   for (int i = 0; i < count; ++i) printf("argument %s\n", arguments[i]);
   for (char** variable = environ; *variable != NULL; ++variable) printf("variable %s\n", *variable);
   const char* tree = getenv("TREE");

@@ -51,6 +51,7 @@ int64_t DatagramSocket::read(std::span<char> out) {
   if (queue_.empty()) return read_shut_ && (flags & O_NONBLOCK) == 0 ? 0 : -EAGAIN;
   const Datagram& next = queue_.front();
   last_from = next.from;
+  if (receiving != nullptr) *receiving = next.files;
   last_size = next.bytes.size();
   const size_t count = next.bytes.copy(out.data(), out.size());
   if (!peeking) {
@@ -88,7 +89,8 @@ int64_t DatagramSocket::write(std::string_view bytes) {
     from.family = to->local.family;
     from.any = false;
     from.ipv4 = given ? given->ipv4 : remote->ipv4;
-    to->queue_.push_back({std::move(from), std::string(bytes)});
+    to->queue_.push_back(
+        {std::move(from), std::string(bytes), sending != nullptr ? *sending : PassedFiles()});
     to->queued_bytes_ += bytes.size();
     if (!udp && to->is_full()) to->wake_when_emptier(*this);
     to->changed.wake(POLLIN);

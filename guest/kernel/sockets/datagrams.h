@@ -10,6 +10,7 @@ class DatagramSocket final : public Socket {
   struct Datagram {
     Address from;
     std::string bytes;
+    PassedFiles files;
   };
 
   using Socket::Socket;

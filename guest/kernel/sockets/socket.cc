@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 
 #include "kernel/clocks.h"
+#include "kernel/processes.h"
 
 namespace keel::kernel {
 namespace {
@@ -51,7 +52,11 @@ bool is_listening(const Address& address) {
 }
 
 Socket::Socket(int family, int flags)
-    : File(O_RDWR | (flags & O_NONBLOCK)), local{.family = family, .ipv4 = family == AF_INET} {}
+    : File(O_RDWR | (flags & O_NONBLOCK)),
+      local{.family = family, .ipv4 = family == AF_INET},
+      maker{current_process().id, current_process().identity.user.effective,
+            current_process().identity.group.effective},
+      peers_maker(maker) {}
 
 Socket::~Socket() {
   for (const std::string& name : names_) bound.erase(name);
@@ -176,6 +181,7 @@ int64_t Socket::connect(const Address& address) {
   const auto other = std::make_shared<Socket>(listener.local.family, 0);
   other->local = listener.local;
   other->options = listener.options;
+  other->maker = listener.maker;
   for (Address* end : {&local, &other->local}) {
     end->any = false;
     end->ipv4 = address.ipv4;
@@ -192,6 +198,7 @@ int64_t Socket::connect(const Address& address) {
 void Socket::join(Socket& other) {
   for (const auto& [one, two] : {std::pair{this, &other}, std::pair{&other, this}}) {
     one->peer_ = two;
+    one->peers_maker = two->maker;
     one->remote = two->local;
     one->remote->family = one->local.family;
   }
@@ -251,9 +258,14 @@ int64_t Socket::probe() {
 
 int64_t Socket::take(std::span<char> out, size_t skipped) {
   const bool shortened = !peeking && std::exchange(reads_one_, false);
+  if (!parcels_.empty()) out = out.first(std::min(out.size(), parcels_.front().end - bytes_read_ - skipped));
   const size_t count = received_.view().substr(skipped).copy(out.data(), shortened ? 1 : out.size());
   peeked_ = peeking ? skipped + count : 0;
+  met_parcel_ = !parcels_.empty() && bytes_read_ + skipped + count > parcels_.front().first;
+  if (met_parcel_ && receiving != nullptr) *receiving = parcels_.front().files;
   if (peeking) return static_cast<int64_t>(count);
+  if (met_parcel_) parcels_.pop_front();
+  bytes_read_ += count;
   const bool was_full = received_.size() == kCapacity;
   received_.drop(count);
   if (peer_ != nullptr && peer_->server != nullptr) peer_->server->note_read(count);
@@ -268,6 +280,7 @@ int64_t Socket::read(std::span<char> out) {
 }
 
 int64_t Socket::read_more(std::span<char> out) {
+  if (met_parcel_) return 0;
   if (received_.size() > peeked_) return take(out, peeked_);
   return read_shut_ ? 0 : -EAGAIN;
 }
@@ -294,7 +307,12 @@ int64_t Socket::write_more(std::string_view bytes) {
   bytes = bytes.substr(0, room());
   if (peer_->server != nullptr) return peer_->server->take(bytes);
   peer_waits_ = false;
+  std::list<Parcel> parcel;
+  const uint64_t first = peer_->bytes_read_ + peer_->received_.size();
+  if (sending != nullptr && !sending->empty())
+    parcel.push_back({first, first + bytes.size(), std::exchange(*sending, {})});
   peer_->received_.push(bytes);
+  peer_->parcels_.splice(peer_->parcels_.end(), parcel);
   peer_->changed.wake(POLLIN);
   return std::ssize(bytes);
 }

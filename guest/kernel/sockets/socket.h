@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 
 #include <deque>
+#include <list>
 #include <map>
 
 #include "kernel/byte_queue.h"
@@ -22,6 +23,8 @@ struct Address {
 
 class Socket;
 using SocketPointer = std::shared_ptr<Socket>;
+
+using PassedFiles = std::vector<FilePointer>;  // With SCM_RIGHTS.
 
 // Where an AF_UNIX path leads: a key that no other path has while `hold` is kept. With files it is a socket
 // file, which `create` makes. Throws Failure.
@@ -98,6 +101,8 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
 
   Address local;
   std::optional<Address> remote;
+  ucred maker;  // The process that made it, and then that of the other end.
+  ucred peers_maker;
   std::map<std::pair<int, int>, std::string> options;  // By level and name.
   // Called as the other end is accepted. If it gives false, that end is closed and nobody sees it, unless
   // poll has shown it on a listener that blocks. As on Linux, `accept` must not wait after that.
@@ -107,6 +112,9 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   SocketServer* server = nullptr;
   bool said_in_progress = false;
   bool peeking = false;  // Reads leave the bytes where they are.
+  // For the current call alone. A write empties the first, and a read fills the second.
+  PassedFiles* sending = nullptr;
+  PassedFiles* receiving = nullptr;
 
  protected:
   // The socket of this one's type that has the address, or null.
@@ -117,6 +125,13 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   bool write_shut_ = false;
 
  private:
+  // Files that came with some of the received bytes.
+  struct Parcel {
+    uint64_t first;
+    uint64_t end;
+    PassedFiles files;
+  };
+
   bool is_tcp() const { return local.family != AF_UNIX && !carries_messages(); }
   bool aborts_at_close() const;
   void stop_listening();
@@ -132,8 +147,11 @@ class Socket : public File, public std::enable_shared_from_this<Socket> {
   std::deque<SocketPointer> waiting_;
   Socket* peer_ = nullptr;  // Null once it is closed.
   ByteQueue received_;
-  size_t peeked_ = 0;     // By the current call.
-  bool got_end_ = false;  // TCP's FIN has come. It hides any later error from reads.
+  uint64_t bytes_read_ = 0;
+  std::list<Parcel> parcels_;
+  bool met_parcel_ = false;  // That ends the current call.
+  size_t peeked_ = 0;        // By the current call.
+  bool got_end_ = false;     // TCP's FIN has come. It hides any later error from reads.
   bool sent_end_ = false;
   bool finished_ = false;
   bool discarding_ = false;  // The latest write met a reset, of which only the next one learns.

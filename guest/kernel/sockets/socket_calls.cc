@@ -4,6 +4,7 @@
 
 #include "kernel/calls.h"
 #include "kernel/sockets/datagrams.h"
+#include "kernel/sockets/passed_files.h"
 #include "kernel/threads.h"
 
 namespace keel::kernel {
@@ -178,7 +179,7 @@ std::string option_of(Socket& socket, int level, int name) {
     case SO_SNDBUF: case SO_RCVBUF: return bytes_of(int{256 * KiB});
     case SO_SNDTIMEO: case SO_RCVTIMEO: return bytes_of(timeval{});
     case SO_LINGER: return bytes_of(linger{});
-    case SO_PEERCRED: return bytes_of(ucred{kProcessId, 0, 0});
+    case SO_PEERCRED: return bytes_of(socket.peers_maker);
     default: return bytes_of(0);
       // clang-format on
   }
@@ -230,6 +231,7 @@ int64_t receive(int descriptor, const std::vector<iovec>& buffers, int flags) {
       if (result == -EAGAIN) result = wait_for(socket, false, options);
       if (result <= 0) return done == 0 || result == kBlocked ? result : static_cast<int64_t>(done);
       done += result;
+      if (socket.receiving != nullptr && !socket.receiving->empty()) return static_cast<int64_t>(done);
     }
   }
   return static_cast<int64_t>(done);
@@ -258,21 +260,26 @@ int64_t sys_recvfrom(int descriptor, uint64_t bytes, size_t size, int flags, uin
 
 int64_t sys_sendmsg(int descriptor, User<msghdr> given, int flags) {
   const msghdr message = given.read();
-  if (message.msg_controllen != 0) return refuse("sendmsg with control messages", EOPNOTSUPP);
+  Socket& socket = socket_at(descriptor);
+  // A call that has waited in the middle of its bytes has passed them already.
+  PassedFiles files = current_call().done == 0 ? files_to_pass(socket, message) : PassedFiles();
+  const Lent lent(socket.sending, files);
   return send(descriptor, read_vectors({as_word(message.msg_iov)}, message.msg_iovlen), flags,
               as_word(message.msg_name), message.msg_namelen);
 }
 
 int64_t sys_recvmsg(int descriptor, User<msghdr> given, int flags) {
   msghdr message = given.read();
+  PassedFiles files;
+  const Lent lent(socket_at(descriptor).receiving, files);
   const int64_t result =
       receive(descriptor, read_vectors({as_word(message.msg_iov)}, message.msg_iovlen), flags);
   if (result < 0) return result;
   const User<socklen_t> name_size{given.address + offsetof(msghdr, msg_namelen)};
   const int64_t whole = describe_received(descriptor, result, as_word(message.msg_name), name_size);
   message.msg_namelen = name_size.read();
-  message.msg_controllen = 0;
   message.msg_flags = whole > result ? MSG_TRUNC : 0;
+  take_passed_files(files, message, flags);
   given.write(message);
   return (flags & MSG_TRUNC) != 0 ? whole : result;
 }

@@ -14,6 +14,7 @@
 #include <map>
 
 bool in_vm = false;
+char** given_arguments = nullptr;
 
 namespace {
 
@@ -68,6 +69,7 @@ void write_some_blocks() {
 
 int main(int count, char** arguments) {
   in_vm = std::string_view(arguments[0]).ends_with("guest");
+  given_arguments = arguments;
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   scenarios().at(arguments[1])(count > 2 ? std::stoull(arguments[2]) : 0);
   std::puts("done");

@@ -20,6 +20,7 @@ inline int error_of(void* result) { return error_of(reinterpret_cast<int64_t>(re
 void show(const char* expression, int64_t value);
 
 extern bool in_vm;
+extern char** given_arguments;
 
 // Tells the test to move the VM, and then to send it a request.
 void ask_for_move();

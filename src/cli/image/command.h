@@ -1,5 +1,5 @@
-// From an image's command to an executable in its root. The guest's kernel has no `exec`, so what a
-// container's runtime and Linux would do on the way there is done here. It throws Error.
+// From an image's command to an executable in its root, so that one which cannot start is refused before
+// anything is sent. It throws Error.
 #pragma once
 
 #include "files/layers.h"
@@ -14,8 +14,7 @@ struct Surroundings {
   std::string workdir;
 };
 
-// The first word becomes an absolute path, and a script gets its interpreter before it. A shell or another
-// program whose work is to start programs is refused, unless the operator has named it.
-Command resolve(Command command, bool is_operators, const Surroundings& in);
+// The first word becomes an absolute path, and a script gets its interpreter before it.
+Command resolve(Command command, const Surroundings& in);
 
 }  // namespace keel::cli::image

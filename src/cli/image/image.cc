@@ -2,11 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include <sstream>
-
 #include "cli/image/catalog.h"
 #include "cli/image/command.h"
 #include "cli/image/defaults.h"
+#include "cli/image/user.h"
 #include "cli/terminal.h"
 #include "client/number.h"
 #include "client/sha256.h"
@@ -22,19 +21,7 @@ namespace {
 constexpr size_t kLargestArchive = 4 * limits::kRoot;
 // Of a layer, and of all so far. A later layer may remove some of the files.
 constexpr size_t kLargestLayer = 2 * limits::kRoot;
-constexpr size_t kLargestPasswd = 1 * MiB;
 constexpr const char* kDockersPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
-
-void check_user(const std::string& user) {
-  const size_t colon = std::min(user.find(':'), user.size());
-  for (const std::string& part : {user.substr(0, colon), user.substr(std::min(colon + 1, user.size()))}) {
-    if (part.empty() || part == "0" || part == "root") continue;
-    refuse(reason::kImageNeedsFeature,
-           "it would run as {}, and a VM has no user or group other than root yet. Give --user root to run "
-           "it so",
-           user);
-  }
-}
 
 uint16_t exposed_port(const Json& settings) {
   std::set<uint64_t> ports;
@@ -79,19 +66,9 @@ void lay(const Package& package, const Image& image, files::Layers& root) {
   }
 }
 
-std::string home_of_root(files::Layers& root) {
-  std::istringstream lines(root.read("/etc/passwd", kLargestPasswd).value_or(files::Layers::File{}).start);
-  for (std::string line; std::getline(lines, line);) {
-    std::array<std::string, 6> fields;  // The third is the id, and the last the home.
-    std::istringstream parts(line);
-    for (std::string& part : fields) std::getline(parts, part, ':');
-    if (fields[2] == "0" && !fields[5].empty()) return fields[5];
-  }
-  return "/";
-}
-
-Json variables_of(const Json& settings, files::Layers& root) {
-  Json variables{{"PATH", kDockersPath}, {"HOME", home_of_root(root)}};
+Json variables_of(const Json& settings, const User& user) {
+  Json variables{{"PATH", kDockersPath}, {"HOME", user.home}};
+  if (user.ids != kRootsIds) variables[kUserVariable] = user.ids;
   for (const std::string& text : field<std::vector<std::string>>(settings, "Env")) {
     if (const size_t equals = text.find('='); equals != std::string::npos)
       variables[text.substr(0, equals)] = text.substr(equals + 1);
@@ -109,7 +86,6 @@ void take(const Package& package, const ImageOptions& options, VmSpec& spec, con
   const Image image = choose(std::move(images), options.name);
   const auto settings = field<Json>(image.configuration, "config");
   // These refusals need no layer, so they come at once.
-  check_user(options.user.value_or(field<std::string>(settings, "User")));
   Defaults defaults(running, spec);
   defaults.take_port([&] { return exposed_port(settings); });
   const bool is_images_command = !options.program && spec.arguments.empty();
@@ -117,12 +93,14 @@ void take(const Package& package, const ImageOptions& options, VmSpec& spec, con
 
   files::Layers root(kLargestLayer);
   lay(package, image, root);
-  const Json variables = defaults.take_variables(variables_of(settings, root));
+  const User user = find_user(options.user.value_or(field<std::string>(settings, "User")), root);
+  if (options.user) spec.environment[kUserVariable] = user.ids;
+  const Json variables = defaults.take_variables(variables_of(settings, user));
   const Surroundings in{root, variables.value("PATH", kDockersPath), variables.value(kWorkdirVariable, "/")};
   or_throw(root.make_folder(in.workdir), "the working folder ");
   for (const auto& [volume, unused] : field<std::map<std::string, Json>>(settings, "Volumes"))
     or_throw(root.make_folder(volume), "the volume ");
-  command = resolve(std::move(command), options.program.has_value(), in);
+  command = resolve(std::move(command), in);
   spec.program_name = command.front();
   spec.arguments.assign(command.begin() + 1, command.end());
   if (is_images_command && !options.confirms_command && defaults.displaces_command()) {

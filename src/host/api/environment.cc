@@ -19,7 +19,8 @@ using Variables = std::map<std::string, std::string>;
 
 // The loader uses GLIBC_TUNABLES to keep the program to instructions that every host has.
 bool is_reserved(std::string_view name) {
-  return (name.starts_with("KEEL_") && name != kWorkdirVariable && name != kImageDefaultsVariable) ||
+  return (name.starts_with("KEEL_") && name != kWorkdirVariable && name != kUserVariable &&
+          name != kImageDefaultsVariable) ||
          name == "GLIBC_TUNABLES";
 }
 
@@ -48,6 +49,8 @@ Result<> change_variables(Variables& variables, const std::string& text, bool se
     if (name == kWorkdirVariable && value.is_string() &&
         (secret || !value.get<std::string>().starts_with('/')))
       return fail(Errc::invalid, "the working folder is an absolute path, and no secret");
+    if (name == kUserVariable && value.is_string() && (secret || ids_in(value.get<std::string>()).empty()))
+      return fail(Errc::invalid, "{} has numbers, such as 1000:1000, and is no secret", kUserVariable);
     if (secret && name.find(',') != std::string::npos)
       return fail(Errc::invalid, "a secret's name must not contain a comma");
     if (secrets.erase(name) > 0 || !secret) variables.erase(name);

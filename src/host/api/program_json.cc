@@ -42,6 +42,8 @@ Result<NewProgram> load_given(const Exchange& exchange, Arguments arguments, uin
   }
   if (!has_files(*environment) && variable_in(*environment, kWorkdirVariable))
     return fail(Errc::invalid, "only a VM with a root has a working folder");
+  if (!has_files(*environment) && variable_in(*environment, kUserVariable))
+    return fail(Errc::invalid, "only a VM with a root has a user");
   const std::string& file = exchange.request().body;
   Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
   if (has_files(program.environment) && !new_disk_pages) {

@@ -23,11 +23,12 @@ Result<> check_hosts(const std::vector<HostId>& hosts) {
   return fail(Errc::invalid, "a VM needs {} different hosts", kReplicas);
 }
 
-// A host of 0.4.0 that started the program again would start it in the top folder.
+// A host of 0.4.0 that started the program again would start it in the top folder, and as root.
 Result<> check_workdir(const Program& program, Version level) {
-  if (level >= kSeventhLevel || !variable_in(program.environment, kWorkdirVariable)) return {};
+  const bool is_root = variable_in(program.environment, kUserVariable).value_or(kRootsIds) == kRootsIds;
+  if (level >= kSeventhLevel || (is_root && !variable_in(program.environment, kWorkdirVariable))) return {};
   return fail(Errc::conflict, reason::kOlderHost,
-              "a program can have a working folder only after `keel host raise-level`");
+              "a program can have a user or a working folder only after `keel host raise-level`");
 }
 
 Result<Goal> checked(const Goal& goal) {

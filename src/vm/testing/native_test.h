@@ -38,8 +38,9 @@ class NativeTest : public MachineTest {
     SCOPED_TRACE(fmt::format("native {} {}", scenario, number));
     const Ending native = run_natively("native", {scenario, std::to_string(number)});
     const Ending guest = run_in_vm(scenario, number, memory);
-    EXPECT_EQ(std::regex_replace(guest.console, std::regex("keel: the guest crashed.*\n"), ""),
-              native.console);
+    EXPECT_EQ(
+        std::regex_replace(guest.console, std::regex("keel: (the guest|process [0-9]+) crashed.*\n"), ""),
+        native.console);
     EXPECT_EQ(guest.exit.signal, native.exit.signal);
     EXPECT_EQ(guest.exit.code, native.exit.code);
     return guest.exit.signal;

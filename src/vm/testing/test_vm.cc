@@ -119,7 +119,10 @@ void TestVm::resume(Duration lease) {
                               report_up,
                               trial,
                               nullptr,
-                              terminate});
+                              terminate,
+                              false,
+                              {},
+                              allows_paging});
   machine->hold_swaps(holds_swaps);
   machine->show_inherited(inherited);
   send_pace();

@@ -76,6 +76,7 @@ class TestVm {
   // For the next `resume`.
   std::optional<uint64_t> terminate;
   bool holds_swaps = false;
+  bool allows_paging = true;
   std::vector<InheritedSwap> inherited;
   ReadPages read_of_other_vms;
 

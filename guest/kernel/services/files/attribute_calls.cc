@@ -1,4 +1,4 @@
-// Calls that read and set a file's attributes. The program is root, so no permission stops it.
+// Calls that read and set a file's attributes.
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -8,6 +8,7 @@
 
 #include "kernel/clocks.h"
 #include "kernel/services/files/paths.h"
+#include "kernel/services/files/permissions.h"
 
 namespace keel::kernel {
 namespace {
@@ -52,15 +53,31 @@ int64_t sys_statx(int folder, uint64_t path, int flags, unsigned, User<struct st
 
 int64_t sys_faccessat2(int folder, uint64_t path, int wanted, int flags) {
   if ((wanted & ~(R_OK | W_OK | X_OK)) != 0) return -EINVAL;
-  const mode_t mode = status_of(folder, path, flags).st_mode;
-  return (wanted & X_OK) == 0 || S_ISDIR(mode) || (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0 ? 0 : -EACCES;
+  Identity who = current_process().identity;
+  if ((flags & AT_EACCESS) == 0)
+    std::tie(who.user.effective, who.group.effective) = std::pair(who.user.real, who.group.real);
+  struct stat status = status_of(folder, path, flags);
+  if (status.st_dev == 0) status.st_uid = who.user.effective;  // The console and pipes are everybody's own.
+  return permits(status, wanted, who) ? 0 : -EACCES;
 }
 
 int64_t sys_faccessat(int folder, uint64_t path, int wanted) {
   return sys_faccessat2(folder, path, wanted, 0);
 }
 
+// Only root gives a file away.
+bool may_set(files::Inode inode, const files::Attributes& attributes) {
+  const Identity& who = current_process().identity;
+  if (who.is_root()) return true;
+  const struct stat status = volume().status(inode);
+  const gid_t group = attributes.group.value_or(status.st_gid);
+  const bool only_times = !attributes.permissions && !attributes.user && !attributes.group;
+  return only_times || (is_owner_or_root(inode) && attributes.user.value_or(status.st_uid) == status.st_uid &&
+                        (group == status.st_gid || who.is_in(group)));
+}
+
 int64_t set(files::Inode inode, const files::Attributes& attributes) {
+  if (!may_set(inode, attributes)) return -EPERM;
   change([&] { volume().set(inode, attributes); });
   return 0;
 }
@@ -97,6 +114,11 @@ int64_t sys_utimensat(int folder, uint64_t path, User<timespec> times, int flags
     return time;
   };
   const files::Inode inode = path == 0 ? inode_at(folder) : find_inode(folder, path, flags);
+  if (!is_owner_or_root(inode)) {
+    if (times && (times[0].read().tv_nsec != UTIME_NOW || times[1].read().tv_nsec != UTIME_NOW))
+      return -EPERM;
+    check_access(inode, W_OK);
+  }
   return set(inode, {.accessed = given(0), .modified = given(1)});
 }
 
@@ -104,6 +126,7 @@ int64_t sys_truncate(uint64_t path, int64_t size) {
   if (size < 0) return -EINVAL;
   const files::Inode file = find_inode(AT_FDCWD, path);
   if (volume().is_folder(file)) return -EISDIR;
+  check_access(file, W_OK);
   resize_file(file, size);
   return 0;
 }

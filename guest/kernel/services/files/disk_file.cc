@@ -6,6 +6,7 @@
 
 #include "kernel/services/files/locks.h"
 #include "kernel/services/files/shared_mappings.h"
+#include "kernel/services/processes/process_memory.h"
 
 namespace keel::kernel {
 namespace {
@@ -107,10 +108,10 @@ const FileCalls kCalls{
 
 }  // namespace
 
-DiskFile::~DiskFile() { release_locks(inode, this); }
+DiskFile::~DiskFile() { release_locks(inode, {this}); }
 
 void DiskFile::descriptor_closed() {
-  if ((flags & O_PATH) == 0) release_locks(inode, nullptr);
+  if ((flags & O_PATH) == 0) release_locks(inode, {.process = current_process().id});
 }
 
 int64_t DiskFile::read(std::span<char> out) {
@@ -167,6 +168,7 @@ int64_t DiskFile::fcntl(int command, uint64_t argument) {
 
 void resize_file(files::Inode file, uint64_t size) {
   if (S_ISSOCK(volume().status(file).st_mode)) throw Failure{EINVAL};
+  ProcessMemory::stop_using(file);
   const uint64_t before = volume().status(file).st_size;
   change_file(file, size, files::kLargestFile, [&] { volume().resize(file, size); });
   clear_mapped(file, std::min(before, size), std::max(before, size));

@@ -1,10 +1,8 @@
 #include "kernel/services/files/mount.h"
 
-#include <memory>
 #include <vector>
 
 #include "kernel/clocks.h"
-#include "kernel/services/files/block_cache.h"
 #include "kernel/services/files/spare_memory.h"
 #include "kernel/services/files/trim.h"
 
@@ -15,10 +13,7 @@ class VmDisk final : public files::Blocks {
  public:
   uint32_t count() const override { return keel_disk_blocks(); }
 
-  void read(uint32_t block, files::Block& out) const override {
-    if (cache != nullptr) return cache->read(block, out);
-    keel_disk_read(block, out.data(), 1);
-  }
+  void read(uint32_t block, files::Block& out) const override { keel_disk_read(block, out.data(), 1); }
 
   void write_together(const files::BlockMap& blocks) override {
     if (blocks.size() > vm::kMostBlockWrites) throw Failure{EFBIG};
@@ -26,13 +21,9 @@ class VmDisk final : public files::Blocks {
     for (const auto& [number, content] : blocks) writes.push_back({number, as_word(content.data())});
     const int64_t result = call_runner(vm::KernelCall::write_blocks, writes.data(), writes.size());
     if (result < 0) throw Failure{static_cast<int>(-result)};
-    if (cache == nullptr) return;
-    for (const auto& [number, content] : blocks) cache->note_written(number, content);
   }
 
   void note_freed(uint32_t block) override { trim_later(block); }
-
-  BlockCache* cache = nullptr;
 };
 
 VmDisk disk;
@@ -52,13 +43,6 @@ void mount_root() {
   mounted = new files::Volume(disk, files::Volume::Start::open, [] { return to_timespec(wall_clock()); });
   free_orphans();  // Those that an earlier program had open.
   for (const auto& [number, handler] : file_calls()) replace_calls({{number, handler}});
-}
-
-void with_cache(const std::function<void()>& steps) {
-  BlockCache cache;
-  const std::unique_ptr<VmDisk, void (*)(VmDisk*)> lent(&disk, [](VmDisk* done) { done->cache = nullptr; });
-  disk.cache = &cache;
-  steps();
 }
 
 FileCalls::FileCalls(std::initializer_list<std::pair<size_t, Handler>> handlers) {

@@ -14,9 +14,6 @@ files::Volume& volume();
 // a restart keeps, is always a sound file system. Throws Failure.
 void change(const std::function<void()>& steps);
 
-// Runs the steps with a BlockCache, so only before the program is loaded.
-void with_cache(const std::function<void()>& steps);
-
 // Keeps an inode, although it may lose its names.
 class Held {
  public:

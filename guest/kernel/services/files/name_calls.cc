@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "kernel/services/files/paths.h"
+#include "kernel/services/files/permissions.h"
 
 namespace keel::kernel {
 namespace {
@@ -16,20 +17,22 @@ int64_t changed(const std::function<void()>& steps) {
 
 int64_t sys_mkdirat(int folder, uint64_t path, mode_t mode) {
   const mode_t permissions = without_umask(mode) & ~(S_ISUID | S_ISGID);
-  return changed([&] { volume().make(locate(folder, path, false), S_IFDIR | permissions); });
+  return changed([&] { make_own(locate(folder, path, false), S_IFDIR | permissions); });
 }
 
 int64_t sys_symlinkat(uint64_t target, int folder, uint64_t path) {
   const std::string text(user_string(target));
   if (text.empty()) return -ENOENT;
-  return changed([&] { volume().make(locate(folder, path, false), S_IFLNK | ACCESSPERMS, text); });
+  return changed([&] { make_own(locate(folder, path, false), S_IFLNK | ACCESSPERMS, text); });
 }
 
 int64_t sys_linkat(int from_folder, uint64_t from, int to_folder, uint64_t to, int flags) {
   if ((flags & ~(AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)) != 0) return -EINVAL;
   const files::Inode file =
       find_inode(from_folder, from, (flags & AT_SYMLINK_FOLLOW) != 0 ? flags : flags | AT_SYMLINK_NOFOLLOW);
-  return changed([&] { volume().link(locate(to_folder, to, false), file); });
+  const Place place = locate(to_folder, to, false);
+  check_new_name(place);
+  return changed([&] { volume().link(place, file); });
 }
 
 int64_t sys_unlinkat(int folder, uint64_t path, int flags) {
@@ -40,6 +43,7 @@ int64_t sys_unlinkat(int folder, uint64_t path, int flags) {
     return place.name.empty() ? -EBUSY : place.name == "." ? -EINVAL : -ENOTEMPTY;
   }
   if (place.inode == 0) return -ENOENT;
+  check_removal(place);
   const bool is_folder = volume().is_folder(place.inode);
   if (is_folder && flags == 0) return -EISDIR;
   if (!is_folder && (flags != 0 || place.slash)) return -ENOTDIR;
@@ -55,6 +59,8 @@ int64_t sys_renameat2(int from_folder, uint64_t from_path, int to_folder, uint64
   if (!to.has_own_name()) return flags != 0 ? -EEXIST : -EBUSY;
   if (from.inode == 0) return -ENOENT;
   if (flags != 0 && to.inode != 0) return -EEXIST;
+  check_removal(from);
+  to.inode != 0 ? check_removal(to) : check_new_name(to);
   return changed([&] { volume().rename(from, to); });
 }
 

@@ -1,12 +1,14 @@
 // Opening files, and the working directory.
 #include "kernel/services/files/paths.h"
 
+#include <unistd.h>
+
 #include <climits>
 #include <cstring>
 
-#include "kernel/paths.h"
-#include "kernel/process.h"
+#include "kernel/services/files/permissions.h"
 #include "kernel/services/files/release.h"
+#include "kernel/services/processes/process_memory.h"
 #include "kernel/sockets/socket.h"
 #include "kernel/special_files.h"
 #include "protocol/program/image_variables.h"
@@ -19,13 +21,16 @@ using files::Place;
 
 constexpr int kLargeFile = 0100000;  // Linux shows it for every file, and libc calls it 0.
 constexpr int kOnlyForOpening = O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC;
+constexpr std::string_view kOwnProgram = "/proc/self/exe";
 
-std::unique_ptr<Held> working_folder;
-std::string program_path;
-mode_t mask = S_IWGRP | S_IWOTH;
+class Link final : public File {
+ public:
+  Link() : File(O_PATH) {}
+  struct stat status() const override { return {.st_nlink = 1, .st_mode = S_IFLNK | ACCESSPERMS}; }
+};
 
 Inode start_at(int folder) {
-  if (folder == AT_FDCWD) return *working_folder;
+  if (folder == AT_FDCWD) return *current_process().working_folder;
   return file_at<DiskFile>(folder, ENOTDIR).inode;
 }
 
@@ -58,8 +63,6 @@ bool lacks_hosts_file(uint64_t path) try {
 }
 
 Target find_to_open(int folder, uint64_t path, int flags, Place& place) {
-  if (user_string(path) == "/proc/self/exe")
-    return {.inode = existing(volume().locate(files::kRoot, program_path, true))};
   if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY && lacks_hosts_file(path)) return {open_hosts()};
   if ((flags & O_CREAT) == 0)
     return find_target(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0, flags);
@@ -86,7 +89,7 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
     file = std::make_shared<DiskFile>(opened, flags & ~kOnlyForOpening);
   };
   if (inode == 0) {
-    change([&] { open(volume().make(place, S_IFREG | without_umask(mode))); });
+    change([&] { open(make_own(place, S_IFREG | without_umask(mode))); });
     return add_descriptor(std::move(file), flags);
   }
   const mode_t found = volume().status(inode).st_mode;
@@ -94,6 +97,10 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   if (S_ISSOCK(found) && (flags & O_PATH) == 0) return -ENXIO;
   if (S_ISLNK(found) && (flags & O_PATH) == 0) return -ELOOP;
   if (S_ISDIR(found) && (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0) return -EISDIR;
+  const bool writes = (flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY;
+  if ((flags & O_PATH) == 0)
+    check_access(inode, ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | (writes ? W_OK : 0));
+  if (writes) ProcessMemory::stop_using(inode);
   open(inode);
   if ((flags & O_TRUNC) != 0) resize_file(inode, 0);
   // Its data may be in a journal or in memory long before the file itself is written.
@@ -108,8 +115,8 @@ int64_t sys_creat(uint64_t path, mode_t mode) {
 
 int64_t sys_readlinkat(int folder, uint64_t path, uint64_t out, int size) {
   if (size <= 0) return -EINVAL;
-  const std::string target = user_string(path) == "/proc/self/exe"
-                                 ? program_path
+  const std::string target = user_string(path) == kOwnProgram
+                                 ? current_process().program_path
                                  : volume().read_link(find_inode(folder, path, AT_SYMLINK_NOFOLLOW));
   const size_t count = std::min<size_t>(size, target.size());
   return static_cast<int64_t>(target.copy(writable(out, count).data(), count));
@@ -117,7 +124,8 @@ int64_t sys_readlinkat(int folder, uint64_t path, uint64_t out, int size) {
 
 int64_t enter(Inode folder) {
   if (!volume().is_folder(folder)) return -ENOTDIR;
-  working_folder = std::make_unique<Held>(folder);
+  check_access(folder, X_OK);
+  current_process().working_folder = std::make_shared<Held>(folder);
   return 0;
 }
 
@@ -132,13 +140,13 @@ int64_t sys_getcwd(uint64_t out, size_t size) {
   return static_cast<int64_t>(path.copy(writable(out, path.size()).data(), path.size()));
 }
 
-int64_t sys_umask(mode_t given) { return std::exchange(mask, given & ACCESSPERMS); }
+int64_t sys_umask(mode_t given) { return std::exchange(current_process().umask, given & ACCESSPERMS); }
 
 UnixName find_socket_file(const std::string& path, bool create) {
   Place place = volume().locate(start_at(AT_FDCWD), path, !create);
   if (create && place.inode != 0) throw Failure{EADDRINUSE};
   const auto hold = std::make_shared<Held>(files::kRoot);
-  if (create) change([&] { place.inode = volume().make(place, S_IFSOCK | without_umask(ACCESSPERMS)); });
+  if (create) change([&] { place.inode = make_own(place, S_IFSOCK | without_umask(ACCESSPERMS)); });
   hold->become(existing(place));
   return {'#' + std::to_string(place.inode), hold};  // So short a string allocates nothing.
 }
@@ -152,22 +160,6 @@ void enter_first_folder() {
     exit_guest(kCannotRun);
   }
 }
-
-FilePointer open_from_root(std::string_view path) {
-  if (!working_folder) {
-    mount_root();
-    take_release();
-    enter_first_folder();
-    find_unix_name = find_socket_file;
-  }
-  const Place place = volume().locate(files::kRoot, path, true);
-  if (volume().is_folder(existing(place))) throw Failure{EISDIR};
-  if (program_path.empty())
-    program_path = (place.folder == files::kRoot ? "" : volume().path_of(place.folder)) + '/' + place.name;
-  return std::make_shared<DiskFile>(place.inode, O_RDONLY);
-}
-
-const AtStart kAtStart([] { open_program = open_from_root; });
 
 const FileCalls kCalls{
     {SYS_open, handler<from_here<sys_openat, int, mode_t>>},
@@ -183,6 +175,21 @@ const FileCalls kCalls{
 
 }  // namespace
 
+void open_root() {
+  mount_root();
+  take_release();
+  enter_first_folder();
+  find_unix_name = find_socket_file;
+  volume().check_search = [](Inode folder) { check_access(folder, X_OK); };
+}
+
+Place locate_program(std::string_view path) {
+  Place place =
+      volume().locate(start_at(AT_FDCWD), path == kOwnProgram ? current_process().program_path : path, true);
+  existing(place);
+  return place;
+}
+
 Place locate(int folder, uint64_t path, bool follow) {
   const std::string_view text = user_string(path);
   return volume().locate(text.starts_with('/') ? files::kRoot : start_at(folder), text, follow);
@@ -195,11 +202,14 @@ Inode find_inode(int folder, uint64_t path, int flags) {
 
 Target find_target(int folder, uint64_t path, int flags, int open_flags) {
   if ((flags & AT_EMPTY_PATH) != 0 && user_string(path).empty()) return {.inode = start_at(folder)};
+  if (user_string(path) == kOwnProgram)
+    return follows(path, flags) ? Target{.inode = locate_program(kOwnProgram).inode}
+                                : Target{std::make_shared<Link>()};
   const Place place = locate_any(folder, path, follows(path, flags));
   if (FilePointer special = special_at(place, open_flags)) return {std::move(special)};
   return {.inode = existing(place)};
 }
 
-mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~mask; }
+mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~current_process().umask; }
 
 }  // namespace keel::kernel

@@ -5,6 +5,10 @@
 
 namespace keel::kernel {
 
+// Mounts the file system with the files of the program's release, and enters the first folder.
+void open_root();
+files::Place locate_program(std::string_view path);  // Throws ENOENT.
+
 // `folder` is a descriptor or AT_FDCWD.
 files::Place locate(int folder, uint64_t path, bool follow);
 // What a call with these AT_ flags names. Throws ENOENT.

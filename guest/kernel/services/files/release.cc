@@ -28,7 +28,7 @@ void answer(std::string_view bytes) {
 
 void run_errand(size_t size, const std::string& release) {
   const auto errand = Decoder({nullptr, readable(vm::kPieBase, size)}).next<files::Errand>();
-  with_cache([&] { answer(files::run_errand(volume(), errand, release, note_kept, note_switching)); });
+  answer(files::run_errand(volume(), errand, release, note_kept, note_switching));
   if (errand.ask != files::Ask::lay) exit_guest(0);
 }
 
@@ -40,7 +40,7 @@ void take_release() try {
   call_runner(vm::KernelCall::region_at, vm::page_of(vm::kPieBase), &region);
   if ((region.kind & vm::kMapped) == 0) {
     files::ReleaseStore store(volume(), note_switching);
-    if (!store.is_at_rest_in(release)) with_cache([&] { files::show_release(store, release, note_kept); });
+    if (!store.is_at_rest_in(release)) files::show_release(store, release, note_kept);
   } else {
     run_errand(region.pages.bytes(), release);
     forward(SYS_munmap, vm::kPieBase, region.pages.bytes());

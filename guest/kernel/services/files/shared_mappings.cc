@@ -219,7 +219,7 @@ int64_t map_private(uint64_t address, size_t size, int protection, int flags, Di
   if ((flags & MAP_FIXED) == 0 || !is_backed(address))
     check_memory_for(std::min(size, file_size - std::min(offset, file_size)));
   const int64_t start = replace(within, [&] { return map_blank(address, size, flags); });
-  return start < 0 ? start : fill_copy(start, size, protection, file, offset, size);
+  return start < 0 ? start : fill_copy(start, size, protection, file, offset);
 }
 
 int64_t map_shared(uint64_t address, size_t size, int protection, int flags, DiskFile& file, uint64_t offset,
@@ -247,25 +247,21 @@ int64_t map_shared(uint64_t address, size_t size, int protection, int flags, Dis
   return start;
 }
 
-int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int descriptor, uint64_t offset) {
-  if (offset % kPageSize != 0) return -EINVAL;
-  DiskFile* file = (flags & MAP_ANONYMOUS) != 0 ? nullptr : &file_at<DiskFile>(descriptor, ENODEV);
+}  // namespace
+
+int64_t map_live(uint64_t address, size_t size, int protection, int flags, DiskFile* file, uint64_t offset) {
   const bool shared = (flags & MAP_SHARED) != 0;
-  if (file != nullptr) {
-    if (!file->can_read() || (shared && (protection & PROT_WRITE) != 0 && !file->can_write())) return -EACCES;
-    if (!S_ISREG(file->status().st_mode)) return -ENODEV;
-  }
   const auto within = (flags & MAP_FIXED) != 0 ? mappings_within(address, size) : std::vector<Mapping*>();
   if (file == nullptr)
     return replace(within, [&] { return forward(SYS_mmap, address, size, protection, flags); });
   return (shared ? map_shared : map_private)(address, size, protection, flags, *file, offset, within);
 }
 
-int64_t sys_munmap(uint64_t address, size_t size) {
+int64_t unmap_live(uint64_t address, size_t size) {
   return replace(mappings_within(address, size), [&] { return forward(SYS_munmap, address, size); });
 }
 
-int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
+int64_t protect_live(uint64_t address, size_t size, int protection) {
   const std::vector<Mapping*> within = mappings_within(address, size);
   std::vector<Mapping*> writers;
   for (Mapping* mapping : within) {
@@ -291,20 +287,26 @@ int64_t sys_mprotect(uint64_t address, size_t size, int protection) {
   return result;
 }
 
-int64_t sys_mremap(uint64_t address, size_t size, size_t new_size, int flags, uint64_t target) {
+int64_t remap_live(uint64_t address, size_t size, size_t new_size, int flags, uint64_t target) {
   if (!mappings_within(address, size).empty()) return refuse("mremap of a shared mapping of a file", ENOMEM);
   return replace((flags & MREMAP_FIXED) != 0 ? mappings_within(target, new_size) : std::vector<Mapping*>(),
                  [&] { return forward(SYS_mremap, address, size, new_size, flags, target); });
 }
 
-const FileCalls kCalls{
-    {SYS_mmap, handler<sys_mmap>},
-    {SYS_munmap, handler<sys_munmap>},
-    {SYS_mprotect, handler<sys_mprotect>},
-    {SYS_mremap, handler<sys_mremap>},
-};
+void for_each_shared_file(vm::PageRun run, const std::function<void(vm::PageRun)>& visit) {
+  for (const Mapping& mapping : mappings) {
+    if (const vm::PageRun part = run.within(vm::pages_of(mapping.address, mapping.size)); !part.empty())
+      visit(part);
+  }
+}
 
-}  // namespace
+std::optional<uint64_t> find_shared_file(files::Inode file, uint64_t offset, size_t size, int protection) {
+  std::optional<uint64_t> found;
+  each_part(file, offset, size, [&](const Mapping& mapping, uint64_t address, size_t count, size_t) {
+    if (count == size && mapping.protection == protection) found = address;
+  });
+  return found;
+}
 
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes) {
   each_part(file, offset, bytes.size(),

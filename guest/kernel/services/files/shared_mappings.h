@@ -6,6 +6,16 @@
 
 namespace keel::kernel {
 
+// mmap and its kin, for the address space as it is now. A mapping of a file is filled at once.
+int64_t map_live(uint64_t address, size_t size, int protection, int flags, DiskFile* file, uint64_t offset);
+int64_t unmap_live(uint64_t address, size_t size);
+int64_t protect_live(uint64_t address, size_t size, int protection);
+int64_t remap_live(uint64_t address, size_t size, size_t new_size, int flags, uint64_t target);
+
+void for_each_shared_file(vm::PageRun run, const std::function<void(vm::PageRun)>& visit);
+// The address of these bytes, if one shared mapping has them all.
+std::optional<uint64_t> find_shared_file(files::Inode file, uint64_t offset, size_t size, int protection);
+
 // Lays what writable mappings hold over bytes that were read from the disk.
 void read_mapped(files::Inode file, uint64_t offset, std::span<char> bytes);
 // Throws Failure unless there is memory for `write_mapped` to do its part.
