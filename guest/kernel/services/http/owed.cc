@@ -33,6 +33,7 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   Stage stage = Stage::open;
   bool reader_went_on = false;
   int reader = 0;
+  uint64_t readers_process = 0;  // Its serial.
   int64_t doubted_until = 0;
 
   Name name() const { return {shown.swap.outlet, shown.swap.number}; }
@@ -140,9 +141,11 @@ void consume(bool whatever_the_reader_did) {
   tell_older_host();
 }
 
-void owe_those_set_aside() {
-  while (!set_aside.empty()) {
-    Entry& entry = entries.insert(set_aside.extract(set_aside.begin())).position->second;
+void owe_those_set_aside(const Process& reader) {
+  for (auto next = set_aside.begin(); next != set_aside.end();) {
+    const auto one = next++;
+    if (one->second.readers_process != reader.serial) continue;
+    Entry& entry = entries.insert(set_aside.extract(one)).position->second;
     entry.stage = Stage::open;
     link(entry);
     table.last_serial = serials;
@@ -164,6 +167,21 @@ void on_thread_stopped(const Thread& thread) {
   if (has_taken_term() && !thread.parked) note_gone_on(thread);
 }
 
+// As `note_end`, for what one process has read.
+void on_process_end(const Process& process, Ending ending) {
+  const bool answers_term = ending == Ending::failure && has_taken_term();
+  if (ending == Ending::failure && !answers_term) owe_those_set_aside(process);
+  if (answers_term) note_gone_on(current_thread());
+  for (Entries* list : {&read, &doubted}) {
+    for (auto next = list->begin(); next != list->end();) {
+      Entry& entry = *next++;
+      if (entry.readers_process != process.serial) continue;
+      entry.reader_went_on = ending == Ending::success || (answers_term && entry.reader_went_on);
+      if (!entry.reader_went_on) move_to(Stage::unread, entry);
+    }
+  }
+}
+
 void on_all_blocked(bool blocked) {
   if (blocked) consume(!has_taken_term());
   publish(table.blocked, blocked ? 1 : 0);
@@ -173,8 +191,10 @@ void on_all_blocked(bool blocked) {
 
 void start() {
   show_table();
-  thread_watcher = {
-      .stopped = on_thread_stopped, .unparked = [] { set_aside.clear(); }, .all_blocked = on_all_blocked};
+  thread_watcher = {.stopped = on_thread_stopped,
+                    .unparked = [] { set_aside.clear(); },
+                    .all_blocked = on_all_blocked,
+                    .process_ends = on_process_end};
 }
 
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number) {
@@ -224,6 +244,7 @@ void note_read(Name name) {
   Entry* entry = find(name);
   if (entry == nullptr || entry->stage != Stage::unread) return;
   entry->reader = current_thread().id;
+  entry->readers_process = current_process().serial;
   entry->reader_went_on = false;
   move_to(Stage::read, *entry);
 }
@@ -240,7 +261,7 @@ void note_closed_after(Name name) {
 void note_end(Ending ending) {
   if (ending == Ending::success) end_doubts(kNever);
   const bool answers_term = ending == Ending::failure && has_taken_term();
-  if (ending == Ending::failure && !answers_term) owe_those_set_aside();
+  if (ending == Ending::failure && !answers_term) owe_those_set_aside(first_process());
   if (answers_term) note_gone_on(current_thread());
   if (answers_term || ending == Ending::success) consume(ending == Ending::success);
   // An older host keeps no list, so this line is all that tells of it.

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "kernel/processes.h"
 #include "kernel/services/http/owed.h"
 #include "protocol/program/outlets.h"
 
@@ -61,7 +62,8 @@ SwapBook::SwapBook(unsigned outlet)
 }
 
 SwapPointer SwapBook::ask(const SwapForm& form) {
-  const uint64_t hash = form.hash(seed_);
+  // Forked workers inherit one counter, and two of them may mean two payments by the same fields.
+  const uint64_t hash = form.hash(seed_ + current_process().serial);
   const bool is_new = !recent_.contains(form.number) && old_numbers_.has(form.number) == NumberSet::Has::no;
   if (is_new) return send(form, hash);
   SwapPointer swap = ask_again(form, hash);
