@@ -81,6 +81,7 @@ int64_t sys_clone(uint64_t flags, uint64_t stack, User<int> parent_tid, User<int
   if (sets_parent) parent_tid.write(child.id);
   if (sets_child && is_thread) child_tid.write(child.id);
   child.signals.blocked = parent.signals.blocked;
+  if ((flags & (CLONE_VM | CLONE_VFORK)) != CLONE_VM) child.signals.stack = parent.signals.stack;
   child.name = parent.name;
   return is_thread ? child.id : wait_after_vfork(child.id);
 }

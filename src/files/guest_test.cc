@@ -203,6 +203,11 @@ TEST_P(Files, AMappingThatIsFilledLateKeepsTheBytesThatItsFileHad) {
   }
 }
 
+TEST_P(Files, ASharedMappingThatIsFilledLateFollowsItsFile) {
+  for (const int forks : {0, 1})
+    EXPECT_EQ(run_in_vm("shared-program", forks, 128 * MiB).console, "move me\ndone\n");
+}
+
 class Processes : public Files {};
 INSTANTIATE_TEST_SUITE_P(, Processes, kBothTrackers, tracker_name);
 

@@ -130,6 +130,7 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
 Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
                                 const std::vector<std::filesystem::path>& left_out) try {
   std::string tar;
+  tar.reserve(most_bytes);   // Only what is used takes memory, and to grow would copy all of that again.
   std::string sparse_files;  // Those that fit only without their holes.
   const Archive source(archive_read_disk_new(), archive_free);
   const Archive sink = write_gnu_tar(tar);

@@ -235,7 +235,22 @@ void changed_program(uint64_t how) {
   check();
 }
 
-const Scenarios kScenarios{{"random-forks", random_forks},
+// Only in a VM, since Linux lets nobody write a program that runs. It changes bytes that are never loaded.
+void shared_program(uint64_t forks) {
+  const int file = open("/guest", O_RDONLY);
+  const off_t size = lseek(file, 0, SEEK_END);
+  const auto* mapped = static_cast<char*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0));
+  std::string bytes(size, '\0');
+  pread(file, bytes.data(), size, 0);
+  bytes.replace(size - 3, 3, "new");
+  const auto change = [&] { pwrite(open("/guest", O_WRONLY), "new", 3, size - 3); };
+  forks != 0 ? static_cast<void>(status_of(start_child(change))) : change();
+  rest();
+  if (bytes != std::string_view(mapped, size)) std::puts("the mapping differs from the file");
+}
+
+const Scenarios kScenarios{{"shared-program", shared_program},
+                           {"random-forks", random_forks},
                            {"player", player},
                            {"busy-forks", busy_forks},
                            {"changed-program", changed_program}};

@@ -293,6 +293,10 @@ int64_t remap_live(uint64_t address, size_t size, size_t new_size, int flags, ui
                  [&] { return forward(SYS_mremap, address, size, new_size, flags, target); });
 }
 
+void add_shared_file(const DiskFile& file, uint64_t address, size_t size, uint64_t offset, int protection) {
+  mappings.push_back({file.inode, address, whole_pages(size), offset, protection, false});
+}
+
 void for_each_shared_file(vm::PageRun run, const std::function<void(vm::PageRun)>& visit) {
   for (const Mapping& mapping : mappings) {
     if (const vm::PageRun part = run.within(vm::pages_of(mapping.address, mapping.size)); !part.empty())

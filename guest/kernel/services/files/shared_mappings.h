@@ -12,6 +12,8 @@ int64_t unmap_live(uint64_t address, size_t size);
 int64_t protect_live(uint64_t address, size_t size, int protection);
 int64_t remap_live(uint64_t address, size_t size, size_t new_size, int flags, uint64_t target);
 
+// For pages that are mapped already, of a file that is not open for writing.
+void add_shared_file(const DiskFile& file, uint64_t address, size_t size, uint64_t offset, int protection);
 void for_each_shared_file(vm::PageRun run, const std::function<void(vm::PageRun)>& visit);
 // The address of these bytes, if one shared mapping has them all.
 std::optional<uint64_t> find_shared_file(files::Inode file, uint64_t offset, size_t size, int protection);

@@ -122,7 +122,7 @@ int64_t sys_mmap(uint64_t address, size_t size, int protection, int flags, int d
   return map_pages(address, size, protection, flags, file, offset);
 }
 
-// A page has one address, so processes that map the same part of a file must use the same mapping.
+// A page has one address, so processes that write to the same part of a file must use the same mapping.
 std::optional<uint64_t> join_shared_file(const DiskFile& file, uint64_t offset, size_t size, int protection) {
   const auto address = find_shared_file(file.inode, offset, size, protection);
   if (!address || size == 0 || kinds_in(run_of(*address, size), own_at) != kUnmapped) return std::nullopt;
@@ -227,23 +227,31 @@ int64_t map_pages(uint64_t address, size_t size, int protection, int flags, Disk
   // The runner's own rule for a program that has no heap.
   if (ProcessMemory::keeps_heaps && memory.heap.end == memory.heap.start) flags |= MAP_NORESERVE;
   const bool fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
-  const bool is_private = (flags & MAP_TYPE) == MAP_PRIVATE;
-  if (file != nullptr && (flags & MAP_SHARED) != 0 && !fixed) {
+  const bool shared = (flags & MAP_SHARED) != 0;
+  if (file != nullptr && shared && (protection & PROT_WRITE) != 0 && !fixed) {
     if (const auto joined = join_shared_file(*file, offset, size, protection))
       return static_cast<int64_t>(*joined);
   }
   const bool contested = fixed && is_contested(run_of(address, size));
   // A file with a stamp is open for writing nowhere, so it cannot change before ProcessMemory::stop_using.
-  const bool lazy = file != nullptr && is_private && volume().stamp(file->inode) && has_paging();
+  const bool lazy = file != nullptr && volume().stamp(file->inode) && has_paging();
   if (!contested && !lazy) return map_uncontested(address, size, protection, flags, file, offset);
 
   ProcessMemory::Sources source;
   if (file != nullptr) source.push_back({{}, file->inode, offset});
-  const uint32_t kind = vm::kMapped | (protection & vm::kAnyAccess) | (file != nullptr ? kFromFile : 0);
+  const uint32_t kind = vm::kMapped | (protection & vm::kAnyAccess) | (file != nullptr ? kFromFile : 0) |
+                        (shared ? kShared : 0);
+  if (shared) flags = (flags & ~MAP_TYPE) | MAP_SHARED;  // MAP_SHARED_VALIDATE is only for files.
   const int64_t start = (contested ? map_contested : map_unfilled)(address, size, kind, flags);
   if (start < 0 || file == nullptr) return start;
   const PageRun run = source.front().pages = run_of(start, size);
   memory.add(std::move(source));
+  try {
+    if (shared) add_shared_file(*file, start, size, offset, protection);
+  } catch (const std::bad_alloc&) {
+    sys_munmap(start, size);
+    throw;
+  }
   if (!lazy) {
     memory.bring_in(start, size);
     memory.forget(run);

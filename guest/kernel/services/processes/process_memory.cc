@@ -239,7 +239,9 @@ void ProcessMemory::stop_using(files::Inode file) {
       const uint64_t address = address_of(region.pages.first);
       const bool has_place = memory.is_alone() && address < as_word(keel_memory_size());
       if (!has_place && call_runner(KernelCall::can_back, region.pages.bytes()) == 0) throw Failure{ENOMEM};
-      if (memory.is_alone()) return static_cast<void>(memory.bring_in(address, region.pages.bytes()));
+      // No memory has other bytes at a shared page, so it can be filled whichever is in use.
+      if (memory.is_alone() || (region.kind & vm::kShared) != 0)
+        return static_cast<void>(memory.bring_in(address, region.pages.bytes()));
       for (uint32_t page = region.pages.first; page < region.pages.end; ++page) {
         if (memory.saved_.contains(page)) continue;
         const auto content = std::make_shared<files::Block>();
