@@ -198,6 +198,7 @@ paths:
       parameters: &create
         - {name: memory_mib, in: query, required: true, schema: {type: integer, minimum: 8, maximum: 65536}}
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144, default: 0}}
+        - {name: key_room_mib, in: query, schema: {type: integer, minimum: 8, maximum: 16384}}
         - $ref: "#/components/parameters/args"
         - $ref: "#/components/parameters/argv"
         - $ref: "#/components/parameters/env"
@@ -370,6 +371,7 @@ paths:
       parameters:
         - {name: memory_mib, in: query, required: true, schema: {type: integer, minimum: 8, maximum: 65536}}
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144, default: 0}}
+        - {name: key_room_mib, in: query, schema: {type: integer, minimum: 8, maximum: 16384}}
         - {name: generation, in: query, required: true, description: The export's, schema: {type: integer, minimum: 0}}
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
         - {name: request, in: query, description: Tells a repeat from a second import, schema: {type: string}}
@@ -557,6 +559,7 @@ paths:
       parameters:
         - {name: memory_mib, in: query, schema: {type: integer, minimum: 8, maximum: 65536}}
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144}}
+        - {name: key_room_mib, in: query, schema: {type: integer, minimum: 8, maximum: 16384}}
       responses:
         "200": {$ref: "#/components/responses/Recorded"}
         default: {$ref: "#/components/responses/Error"}
@@ -1052,6 +1055,7 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         memory_mib: {type: [integer, "null"]}
         disk_mib: {type: [integer, "null"]}
+        key_room_mib: {type: [integer, "null"]}
         state: {$ref: "#/components/schemas/VmState"}
         reason: {type: string}
         awaited: {$ref: "#/components/schemas/Names"}

@@ -69,3 +69,23 @@ def test_a_vm_does_not_grow_beyond_its_hosts(cluster):
     with pytest.raises(CommandFailed, match="no room"):
         cluster.keel("vm", "grow", "vm", memory=512)
     assert cluster.keel("vm", "grow", "vm", memory=128)["memory_mib"] == 128
+
+
+def test_the_room_for_keys_counts_in_placement_and_goes_with_an_export(cluster, tmp_path):
+    def disk_used():
+        return sum(host["disk_used_mib"] for host in c.keel("host", "list")["hosts"])
+
+    c = cluster
+    c.create_vm("vm", guest="counter")
+    assert c.keel("vm", "send", "vm", "count", client="east", number=1)["reply"] == "1"
+    before = disk_used()
+    assert c.keel("vm", "grow", "vm", key_room="16M")["key_room_mib"] == 16
+    assert disk_used() == before + 3 * 16
+    for size, refusal in [("8M", "shrink"), ("1M", "must be from"), ("17G", "must be from")]:
+        with pytest.raises(CommandFailed, match=refusal):
+            c.keel("vm", "grow", "vm", key_room=size)
+    assert not c.vm("vm")["program"]["outgrown"]
+
+    c.keel("vm", "export", "vm", tmp_path / "export")
+    assert c.keel("vm", "import", "copy", tmp_path / "export")["key_room_mib"] == 16
+    assert c.keel("vm", "send", "copy", "count", client="east", number=1)["reply"] == "1"

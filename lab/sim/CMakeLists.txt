@@ -7,9 +7,12 @@ keel_library(keel_sim
 
 keel_program(keel-sim SOURCES main.cc DEPS keel_sim)
 
+keel_program(inbox-bench SOURCES inbox_bench.cc DEPS keel_protocol GTest::gtest)
+set_target_properties(inbox-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+
 keel_test(sim_test
   SOURCES trial_test.cc scenarios/scenario.cc scenarios/burst_test.cc scenarios/catch_up_test.cc
-          scenarios/damage_test.cc
+          scenarios/damage_test.cc scenarios/keys_test.cc
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
           scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/sickness_test.cc scenarios/sites_test.cc

@@ -17,11 +17,24 @@ Request& Clients::add(const std::string& vm, Order order) {
   // As a plain client does, it gives the VM's id only if it must.
   const VmAudit* present = world_.audit.find(vm);
   const VmId vm_id = present != nullptr && present->record().name_reused ? present->record().id : VmId{};
-  return requests_.emplace_back(
+  Request& request = requests_.emplace_back(
       Request{.submission = {vm, fmt::format("c{}", order.id % kClients), order.id / kClients + 1,
                              encode(order), fmt::format("client:c{}", order.id % kClients), vm_id},
               .order = order.id,
               .sent_at = world_.sim.now()});
+  if (present != nullptr && present->record().sizes.key_pages > 0 && order.id % 2 == 1) {
+    request.submission.idempotency = {fmt::format("order {}", order.id), request.submission.body, 24h};
+    request.submission.owner = "host:any";
+  }
+  return request;
+}
+
+Submission Clients::next_try(const Request& request, const Host& host) {
+  Submission submission = request.submission;
+  if (!submission.idempotency) return submission;
+  submission.client = fmt::format("gateway-{}", host.name);
+  submission.number = ++keyed_tries_;
+  return submission;
 }
 
 const Request& Clients::send(const std::string& vm, Order order, std::vector<Host*> through) {
@@ -36,7 +49,7 @@ void Clients::send_once(const std::string& vm, Order order) {
   request.refusal = Error{Errc::unknown, "it is sent only once"};
   Host& host = world_.any_host();
   host.run([this, &host, &request] {
-    host.node().submit(request.submission, [this, &request](const Result<Answer>& answer) {
+    host.node().submit(next_try(request, host), [this, &request](const Result<Answer>& answer) {
       hear(request, answer);
       if (!answer && did_nothing(answer.error().code)) disowned_.push_back(&request);
     });
@@ -53,7 +66,8 @@ void Clients::ask(Request& request, Host& host) {
   if (request.refusal) return;
   host.run([this, &host, &request] {
     world_.sim.trace("{} is given order {} for {}", host.name, request.order, request.submission.vm);
-    host.node().submit(request.submission, [this, &request](const auto& answer) { hear(request, answer); });
+    host.node().submit(next_try(request, host),
+                       [this, &request](const auto& answer) { hear(request, answer); });
   });
 }
 
@@ -64,6 +78,8 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   if (request.refusal) return;
   if (!answer) {
     if (answer.error().code == Errc::unknown || did_nothing(answer.error().code)) return;
+    // Only this try's number is too old.
+    if (request.submission.idempotency && answer.error().code == Errc::too_old) return;
     if (!excused_.contains(request.submission.vm)) {
       sim.fail("order {} was refused: {}", request.order, answer.error().message);
     }
@@ -75,6 +91,7 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   }
   if (request.answered_at) {
     ++sim.counters[Sight::answers_repeated];
+    if (request.submission.idempotency) ++sim.counters[Sight::answers_found_by_key];
     if (request.reply == answer->reply) return;
     return sim.fail("a client got two replies: '{:.30}', then '{:.30}'", request.reply, answer->reply);
   }

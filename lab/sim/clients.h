@@ -1,4 +1,5 @@
-// Clients, which repeat each request until it is answered, and check that they never get two answers.
+// Clients, which repeat each request until it is answered, and check that they never get two answers. Every
+// second request to a VM with room for keys has a key, and a new number for each try, as through a gateway.
 #pragma once
 
 #include <deque>
@@ -45,6 +46,7 @@ class Clients {
 
  private:
   Request& add(const std::string& vm, Order order);
+  Submission next_try(const Request& request, const Host& host);
   void persist(Request& request);
   void ask(Request& request, Host& host);
   void hear(Request& request, const Result<Answer>& answer);
@@ -53,6 +55,7 @@ class Clients {
   std::deque<Request> requests_;
   std::vector<const Request*> disowned_;
   std::set<std::string> excused_;
+  uint64_t keyed_tries_ = 0;
 };
 
 }  // namespace keel::sim

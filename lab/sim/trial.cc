@@ -1,6 +1,7 @@
 #include "sim/trial.h"
 
 #include "control/goals.h"
+#include "protocol/limits.h"
 #include "sim/ailment.h"
 #include "sim/describe.h"
 #include "sim/nemesis.h"
@@ -13,6 +14,7 @@ constexpr Duration kPromisedOutage = 3s;
 constexpr Duration kUnstalled = 500ms;  // For a VM whose primary and one backup are well.
 constexpr Duration kRecoveryLimit = 40s;
 constexpr uint64_t kAilingEvery = 8;
+constexpr uint64_t kKeyedEvery = 3;
 constexpr Duration kAilsFor = 10s;
 
 // Each of these takes its victim's guests away, if it lasts.
@@ -129,10 +131,11 @@ class Trial {
   void open_for_business() {
     world_.network.weather = {.delay = random_.spread(30us, 4ms), .jitter = random_.spread(10us, 2ms)};
     clients_.patience = random_.spread(300ms, 3s);
+    const uint32_t key_pages = world_.setup.seed % kKeyedEvery == 0 ? limits::kLeastKeyRoom / kPageSize : 0;
     for (const std::string& vm : vms_) {
       const uint32_t memory_pages =
           random_.chance(0.05) ? random_.between(100U, 5000U) : random_.between(2U, 12U);
-      operator_.create(vm, {memory_pages, random_.between(2U, 8U)});
+      operator_.create(vm, {memory_pages, random_.between(2U, 8U), key_pages});
       keep_asking(vm, random_.one_of<Duration>({60ms, 200ms, 500ms, 2s}));
       if (!world_.setup.controller && random_.chance(0.6)) keep_spares(vm);
     }

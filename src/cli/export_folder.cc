@@ -37,6 +37,7 @@ Result<Manifest> parse_manifest(const Json& in) {
                       in.at("checkpoint"), in.at("memory_mib"), in.at("disk_mib")};
     for (size_t i = 0; i < kSpaces.size(); ++i) manifest.digests[i] = in.at("digests").at(kSpaceNames[i]);
     manifest.needs_seventh_level = in.at("format") == kFormatOfSeventhLevel;
+    manifest.key_room_mib = in.value("key_room_mib", uint64_t{0});
     if (manifest.json().at("checksum") != in.at("checksum"))
       return fail(Errc::invalid, "it fails its checksum");
     return manifest;
@@ -49,7 +50,8 @@ Result<Manifest> parse_manifest(const Json& in) {
 
 ImageSizes Manifest::sizes() const {
   return {static_cast<uint32_t>(memory_mib * MiB / kPageSize),
-          static_cast<uint32_t>(disk_mib * MiB / kPageSize)};
+          static_cast<uint32_t>(disk_mib * MiB / kPageSize),
+          static_cast<uint32_t>(key_room_mib * MiB / kPageSize)};
 }
 
 Json Manifest::json() const {
@@ -61,6 +63,7 @@ Json Manifest::json() const {
            {"checkpoint", checkpoint},
            {"memory_mib", memory_mib},
            {"disk_mib", disk_mib}};
+  if (key_room_mib != 0) out["key_room_mib"] = key_room_mib;
   for (size_t i = 0; i < kSpaces.size(); ++i) out["digests"][kSpaceNames[i]] = digests[i];
   const std::string checksum = to_hex(hash64(to_text(out)));
   out["checksum"] = checksum;

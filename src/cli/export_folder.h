@@ -19,6 +19,7 @@ struct Manifest {
   uint64_t disk_mib = 0;
   std::array<std::string, kSpaces.size()> digests;  // As `keel replica show` gives them.
   bool needs_seventh_level = false;                 // It then has a format that the command of 0.4.0 refuses.
+  uint64_t key_room_mib = 0;
 
   ImageSizes sizes() const;
   Json json() const;  // With a checksum of the rest.

@@ -137,7 +137,8 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
                     .id = vm.at("id"),
                     .host = host.value,
                     .memory_mib = vm.at("memory_mib"),
-                    .disk_mib = vm.at("disk_mib")};
+                    .disk_mib = vm.at("disk_mib"),
+                    .key_room_mib = vm.value("key_room_mib", uint64_t{0})};
   ExportFolder folder(options.folder);
   PatchStream patches(folder, manifest.sizes());
   Result<> written = await_commits(api, vm, host).and_then([&] { return folder.create(manifest.sizes()); });

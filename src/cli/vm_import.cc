@@ -113,6 +113,7 @@ class Import {
     std::string target =
         fmt::format("{}/import?memory_mib={}&disk_mib={}&generation={}&request={}", vm_target(options_.vm),
                     manifest_.memory_mib, manifest_.disk_mib, manifest_.generation, to_hex(request));
+    if (manifest_.key_room_mib != 0) target += fmt::format("&key_room_mib={}", manifest_.key_room_mib);
     if (!options_.hosts.empty())
       target += "&hosts=" + url_escape(fmt::to_string(fmt::join(options_.hosts, ",")));
     return api_.call({.method = "PUT", .target = target, .timeout = 60s})

@@ -253,16 +253,23 @@ Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Option
 }
 
 Result<> grow(const Cli& cli, ApiClient& api, const CLI::App& command, const VmSpec& spec) {
-  const auto given = [&](const char* option, uint64_t mib) {
-    return command.count(option) > 0 ? std::optional(mib) : std::nullopt;
-  };
-  if (command.count("--memory") + command.count("--disk") == 0)
-    return fail(Errc::invalid, "give --memory or --disk");
-  return api.grow_vm(spec.name, given("--memory", spec.memory_mib), given("--disk", spec.disk_mib))
+  std::vector<std::string> sizes;
+  if (command.count("--memory") > 0) sizes.push_back(fmt::format("memory_mib={}", spec.memory_mib));
+  if (command.count("--disk") > 0) sizes.push_back(fmt::format("disk_mib={}", spec.disk_mib));
+  const bool for_program = !sizes.empty();
+  const CLI::Option& key_room = *command.get_option("--key-room");
+  if (!key_room.empty()) sizes.push_back("key_room_mib=" + url_escape(key_room.as<std::string>()));
+  if (sizes.empty()) return fail(Errc::invalid, "give --memory, --disk or --key-room");
+  return api.json("POST", fmt::format("{}/grow?{}", vm_target(spec.name), fmt::join(sizes, "&")))
       .map([&](const Json& vm) {
-        cli.print(vm,
-                  fmt::format("{} has {} MiB of memory and {} MiB of disk, for its program's next restart\n",
-                              spec.name, word(vm.at("memory_mib")), word(vm.at("disk_mib"))));
+        std::string text;
+        if (for_program) {
+          text = fmt::format("{} has {} MiB of memory and {} MiB of disk, for its program's next restart\n",
+                             spec.name, word(vm.at("memory_mib")), word(vm.at("disk_mib")));
+        }
+        if (!key_room.empty())
+          text += fmt::format("{} has {} MiB of room for keys\n", spec.name, word(vm.at("key_room_mib")));
+        cli.print(vm, text);
       });
 }
 
@@ -481,6 +488,10 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   add_size_options(growing, spec);
   for (const char* size : {"--memory", "--disk"})
     growing.get_option(size)->description("The new size, in MiB or such as 2G");
+  growing.add_option("--key-room")
+      ->description("The new room for idempotency keys and their replies, which needs no restart")
+      ->transform(mebibytes())
+      ->type_name("SIZE");
 
   CLI::App& deleting = *cli.api_command(
       vm, "delete", "Delete a VM and its replicas",

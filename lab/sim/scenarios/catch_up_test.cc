@@ -217,9 +217,9 @@ TEST_F(CatchUp, AReplicaThatMissedAFewPagesCopiesOnlyThose) {
   wait(10s);
   EXPECT_EQ(recover(), "");
   EXPECT_EQ(count(EventKind::copy_finished), 1);
-  // The page itself, and those of the guest's registers, its list of orders and the inbox.
+  // The page itself, and those of the guest's registers, its list of orders, the journal and the reply.
   const std::vector<FollowerStatus> replicas = status().replicas;
-  EXPECT_LE(std::ranges::find(replicas, C.name, &FollowerStatus::host)->copied_bytes, 4 * kMaxPatchSize);
+  EXPECT_LE(std::ranges::find(replicas, C.name, &FollowerStatus::host)->copied_bytes, 5 * kMaxPatchSize);
 }
 
 TEST_F(CatchUp, ACorruptPageIsNeverGivenToAGuest) {

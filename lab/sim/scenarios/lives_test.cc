@@ -457,7 +457,11 @@ TEST_F(Lives, OneReplicaDoesNotGoOnAloneThoughBothOthersAreGone) {
 class NotAdopted : public Lives, public testing::WithParamInterface<bool> {};
 
 TEST_P(NotAdopted, IsRebuiltByCopy) {
-  world.leases.cut_off.insert(A.name);  // Or the lease store would know of the commits.
+  // The lease store must not know of the commits, and a cut alone lets a few writes land late.
+  world.leases.cut_off.insert(A.name);
+  world.leases.rule = [this](const HostId& from, const Entry&) {
+    return from == A.name ? Fate::drop : Fate::pass;
+  };
   const auto cut = drop(touching(C));
   const auto a_moment_ago = B.disk.files->copy();
   for (int left = GetParam() ? 5 : 1; left > 0; --left) {

@@ -989,8 +989,9 @@ TEST_F(Imported, PartsCountOnceThroughAFailoverAndNothingRunsBeforeTheEnd) {
         [&](Node& node, auto done) { node.import_part(created.id, number, Bytes(patch), done); });
   };
   const auto end = [&](uint64_t parts) {
-    return on_holder(
-        [&](Node& node, auto done) { node.end_import(created.id, parts, *imported_events({parts}), done); });
+    return on_holder([&](Node& node, auto done) {
+      node.end_import(created.id, parts, *imported_events({parts}, {}), done);
+    });
   };
 
   operate.set_running("copy", true);

@@ -67,7 +67,8 @@ void take_part(const Services& services, const Exchange& exchange) {
 void finish(const Services& services, const Exchange& exchange) {
   on_importer(services, exchange, [&services, exchange](const VmRecord& record) -> Result<Step> {
     const Result<ImportEnd> end = bank::parse(exchange.request().body, read_import_end);
-    Result<std::vector<DeviceEvent>> events = end.and_then(imported_events);
+    Result<std::vector<DeviceEvent>> events =
+        end.and_then([&](const ImportEnd& given) { return imported_events(given, record.sizes); });
     if (!events) return pass_on(events);
     return [&services, parts = end->parts, events = std::move(*events),
             review = ReviewRequest{.copy = record, .decisions = end->decisions}](const Callback<Json>& done) {

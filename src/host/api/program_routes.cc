@@ -50,6 +50,7 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
   for (const std::string& variable : loaded->program.environment) asked.push_back(variable);
   if (source == Source::root) asked.push_back(url_escape(loaded->program.name));
   if (*concurrency != 0) asked.push_back(*concurrency);
+  if (key_room != 0) asked.push_back({"key_room", key_room});
   return NewVm{.name = exchange.names().vm,
                .sizes = *sizes,
                .hosts = exchange.hosts("hosts"),
@@ -191,27 +192,11 @@ void create(const Services& services, const Exchange& exchange) {
 }  // namespace
 
 void add_program_routes(Router& router, const Services& services) {
-  const decltype(ApiRoute::parameters) parameters{"memory_mib",
-                                                  "disk_mib",
-                                                  "args",
-                                                  "argv",
-                                                  "env",
-                                                  "http",
-                                                  "outlets",
-                                                  "restart",
-                                                  "program",
-                                                  "secrets",
-                                                  "labels",
-                                                  "up_after_ms",
-                                                  "start_within_ms",
-                                                  "hosts",
-                                                  "prefer_site",
-                                                  "request",
-                                                  "health",
-                                                  "concurrency",
-                                                  "kind",
-                                                  "run",
-                                                  "reconciles"};
+  const decltype(ApiRoute::parameters) parameters{
+      "memory_mib", "disk_mib",    "key_room_mib", "args",    "argv",        "env",         "http",
+      "outlets",    "restart",     "program",      "secrets", "labels",      "up_after_ms", "start_within_ms",
+      "hosts",      "prefer_site", "request",      "health",  "concurrency", "kind",        "run",
+      "reconciles"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),
@@ -225,7 +210,7 @@ void add_program_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/import",
               .handler = on_core(services, create<Source::import>),
-              .parameters = {"memory_mib", "disk_mib", "generation", "hosts", "request"}});
+              .parameters = {"memory_mib", "disk_mib", "key_room_mib", "generation", "hosts", "request"}});
 }
 
 }  // namespace keel::host

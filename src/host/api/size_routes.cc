@@ -1,4 +1,4 @@
-// A VM's memory, disk and concurrency: reading them from a request, and changing them.
+// A VM's sizes and concurrency: reading them from a request, and changing them.
 #include "host/api/size_routes.h"
 
 #include "base/growth.h"
@@ -28,6 +28,10 @@ Result<uint32_t> read_pages(const Exchange& exchange, std::string_view name, siz
 
 // On the holder.
 Result<> check_growth(const Services& services, const VmRecord& record, ImageSizes sizes) {
+  if (sizes.key_pages < record.sizes.key_pages) {
+    return fail(Errc::conflict, "{} has {} MiB of room for keys, which cannot shrink", record.name,
+                record.sizes.key_pages / kPagesInMib);
+  }
   if (!holds(sizes, record.sizes)) {
     return fail(Errc::conflict, "{} has {} MiB of memory and {} MiB of disk, and neither can shrink",
                 record.name, record.sizes.memory_pages / kPagesInMib, record.sizes.disk_pages / kPagesInMib);
@@ -43,7 +47,8 @@ PlacementRequest growth_of(const VmRecord& record, ImageSizes sizes) {
   std::vector<HostId> hosts = record.hosts();
   std::iter_swap(hosts.begin(), std::ranges::find(hosts, record.holder));
   return {record.name,
-          {sizes.memory_pages - record.sizes.memory_pages, sizes.disk_pages - record.sizes.disk_pages},
+          {sizes.memory_pages - record.sizes.memory_pages, sizes.disk_pages - record.sizes.disk_pages,
+           sizes.key_pages - record.sizes.key_pages},
           std::move(hosts)};
 }
 
@@ -91,14 +96,18 @@ Result<ImageSizes> read_sizes(const Exchange& exchange, std::optional<ImageSizes
   const Result<uint32_t> memory = read_pages(exchange, "memory_mib", kMinMemory, limits::kMemory,
                                              present ? std::optional(present->memory_pages) : std::nullopt);
   if (!memory) return pass_on(memory);
+  const Result<uint32_t> keys = read_pages(exchange, "key_room_mib", limits::kLeastKeyRoom, limits::kKeyRoom,
+                                           present ? present->key_pages : 0);
+  if (!keys) return pass_on(keys);
   return read_pages(exchange, "disk_mib", 0, limits::kDisk, present ? present->disk_pages : 0)
       .map([&](uint32_t disk) {
-        return ImageSizes{*memory, disk};
+        return ImageSizes{*memory, disk, *keys};
       });
 }
 
 void add_size_routes(Router& router, const Services& services) {
-  router.add({"POST", "/v1/vms/{vm}/grow", on_core(services, grow), {"memory_mib", "disk_mib"}});
+  router.add(
+      {"POST", "/v1/vms/{vm}/grow", on_core(services, grow), {"memory_mib", "disk_mib", "key_room_mib"}});
   router.add({"POST", "/v1/vms/{vm}/concurrency", on_core(services, set_concurrency), {"concurrency"}});
 }
 

@@ -117,6 +117,7 @@ Json unheld_vm_json(const VmView& view) {
 void add_record_fields(Json& out, const VmRecord& record) {
   out["memory_mib"] = to_mib(record.sizes.memory_pages);
   out["disk_mib"] = to_mib(record.sizes.disk_pages);
+  out["key_room_mib"] = to_mib(record.sizes.key_pages);
   out["labels"] = record.goal.labels;
   out["prefer_site"] = text_or_null(record.goal.prefer_site);
   out["goal"] = {{"hosts", names_json(record.goal.hosts)},
@@ -137,7 +138,7 @@ Json vm_json(const VmView& view, const Overview& overview) {
   out["protected"] = view.is_protected();
   out["reason"] = view.reason();
   out["awaited"] = names_json(view.awaited());
-  out["memory_mib"] = out["disk_mib"] = out["prefer_site"] = out["goal"] = nullptr;
+  out["memory_mib"] = out["disk_mib"] = out["key_room_mib"] = out["prefer_site"] = out["goal"] = nullptr;
   if (view.record != nullptr) add_record_fields(out, *view.record);
   out["labels"] = labels_of(view);
   for (Json& replica : out["replicas"]) {
@@ -347,7 +348,7 @@ Json hosts_json(const Overview& overview) {
     loads[view.primary].memory_pages += sizes.memory_pages;
     for (const HostId& host : view.record->hosts()) {
       ++loads[host].replicas;
-      loads[host].disk_pages += uint64_t{sizes.memory_pages} + sizes.disk_pages;
+      loads[host].disk_pages += uint64_t{sizes.memory_pages} + sizes.disk_pages + sizes.key_pages;
     }
   }
   Json all = Json::array();

@@ -28,7 +28,7 @@ std::pair<std::string, std::string> Awaited::encode(const Session& session, cons
           list.numbers.empty() ? "" : protobuf::encode(list)};
 }
 
-void Awaited::apply(const std::string& key, const std::string& value, Replies& latest) {
+void Awaited::apply(const std::string& key, const std::string& value, Replies* latest) {
   Session session{key.substr(key.find('/') + 1)};
   std::from_chars(key.data(), key.data() + key.size(), session.id);
   List list = protobuf::decode<List>(Bytes(std::string(value))).value_or(List{});
@@ -44,12 +44,21 @@ void Awaited::apply(const std::string& key, const std::string& value, Replies& l
   if (known.numbers.empty()) sessions_.erase(session);
 }
 
-void Awaited::unlist(const RequestKey& key, Replies& latest) {
+void Awaited::each_released(const Session& session, const List& list, const Visit& visit) const {
+  const auto known = sessions_.find(session);
+  if (known == sessions_.end()) return;
+  for (const uint64_t number : only_in_first(known->second.numbers, list.numbers)) {
+    const auto& [key, entry] = *entries_.find({session.client, number});
+    if (entry.sessions == 1 && entry.reply) visit(key, *entry.reply);
+  }
+}
+
+void Awaited::unlist(const RequestKey& key, Replies* latest) {
   const auto entry = entries_.find(key);
   if (--entry->second.sessions > 0) return;
   if (std::optional<Replies::Reply>& reply = entry->second.reply) {
     bytes_ -= charge_for(*reply);
-    latest.add(key, std::move(*reply));
+    if (latest != nullptr) latest->add(key, std::move(*reply));
   }
   entries_.erase(entry);
 }
@@ -91,7 +100,7 @@ size_t Awaited::bytes_of(const Session& session) const {
   return bytes;
 }
 
-void Awaited::each_reply(const std::function<void(const RequestKey&, const Replies::Reply&)>& visit) const {
+void Awaited::each_reply(const Visit& visit) const {
   for (const auto& [key, entry] : entries_) {
     if (entry.reply) visit(key, *entry.reply);
   }

@@ -24,10 +24,14 @@ class Awaited {
     std::vector<uint64_t> numbers;  // In rising order.
   };
 
+  using Visit = std::function<void(const RequestKey&, const Replies::Reply&)>;
+
   // The key and value of an Extension that gives a session this list. With no numbers, it ends the session.
   static std::pair<std::string, std::string> encode(const Session& session, const List& list);
-  // Takes those. Replies that are then in no list go to `latest`.
-  void apply(const std::string& key, const std::string& value, Replies& latest);
+  // Takes those. Replies that are then in no list go to `latest`, which is null if that is in pages.
+  void apply(const std::string& key, const std::string& value, Replies* latest);
+  // The replies that will be in no list once the session has this one.
+  void each_released(const Session& session, const List& list, const Visit& visit) const;
 
   bool lists(const RequestKey& key) const { return entries_.contains(key); }
   void keep(const RequestKey& key, Replies::Reply reply);  // For a listed number.
@@ -39,7 +43,7 @@ class Awaited {
   // Of replies, with a charge for each, so that this also bounds their count.
   size_t bytes() const { return bytes_; }
   size_t bytes_of(const Session& session) const;
-  void each_reply(const std::function<void(const RequestKey&, const Replies::Reply&)>& visit) const;
+  void each_reply(const Visit& visit) const;
 
  private:
   struct Entry {
@@ -47,7 +51,7 @@ class Awaited {
     std::optional<Replies::Reply> reply;
   };
 
-  void unlist(const RequestKey& key, Replies& latest);
+  void unlist(const RequestKey& key, Replies* latest);
 
   std::map<Session, List> sessions_;
   std::map<RequestKey, Entry> entries_;

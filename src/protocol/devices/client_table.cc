@@ -40,11 +40,6 @@ Floor ClientTable::inherited_by(const std::string& owner) const {
   return std::max(of(owner), of(""));
 }
 
-Floor ClientTable::floor(const std::string& name, const std::string& owner) const {
-  const Client* client = find(name);
-  return client != nullptr ? client->floor : inherited_by(owner);
-}
-
 ClientTable::Slot ClientTable::find_or_add(const std::string& name) {
   if (const auto known = slot_of(name)) return *known;
   if (free_.empty()) {

@@ -49,7 +49,8 @@ class ClientTable {
   size_t size() const { return slots_.size(); }
   std::optional<Slot> slot_of(const std::string& name) const;
   const Client* find(const std::string& name) const;
-  Floor floor(const std::string& name, const std::string& owner) const;
+  Floor inherited_by(const std::string& owner) const;
+  const std::map<std::string, Floor>& inherited() const { return floors_; }
 
   Slot find_or_add(const std::string& name);
   Client& at(Slot slot) { return clients_[slot]; }
@@ -64,8 +65,6 @@ class ClientTable {
   void load_owners(const Owners& saved);
 
  private:
-  Floor inherited_by(const std::string& owner) const;
-
   // One array, because the whole table is walked on the thread that commits, for each snapshot.
   std::vector<Client> clients_;
   std::vector<Slot> free_;

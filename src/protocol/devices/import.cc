@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
 
 namespace keel {
@@ -32,9 +33,10 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
     state.origin = end.original;
   }
   // They were the original's senders. And the copy's cluster may be below the level that keeps their lists.
-  while (!state.awaited.sessions().empty()) {
+  // Where the replies go to pages, the copy's inbox does this.
+  while (!state.has_paged_clients() && !state.awaited.sessions().empty()) {
     const auto [key, no_list] = Awaited::encode(state.awaited.sessions().begin()->first, {});
-    state.awaited.apply(key, no_list, state.replies);
+    state.awaited.apply(key, no_list, &state.replies);
   }
   lineage::await_start(state);
   state.import = {end.parts, false};
@@ -43,8 +45,11 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
   return state;
 }
 
-Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end) {
-  return imported_state(end).map([](const DeviceState& state) {
+Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end, ImageSizes sizes) {
+  return imported_state(end).and_then([&](const DeviceState& state) -> Result<std::vector<DeviceEvent>> {
+    if (!has_sound_tables(state, sizes))
+      return fail(Errc::invalid,
+                  "the export's tables are malformed, or its keys need more room than the VM has");
     std::vector<DeviceEvent> events;
     state.snapshot([&](const DeviceEvent& event) { events.push_back(event); });
     return events;
@@ -52,11 +57,13 @@ Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end) {
 }
 
 bool needs_seventh_level(const DeviceEvent& event) {
+  if (std::holds_alternative<device::TableMarks>(event)) return true;
   const auto* found = std::get_if<device::Extension>(&event);
   return found != nullptr && is_of_seventh_level(found->kind);
 }
 
 bool needs_seventh_level(const DeviceState& state) {
+  if (!state.tables.empty()) return true;
   // A host of 0.4.0 that ends the import would keep the senders' lists, which `imported_state` drops.
   return !state.awaited.sessions().empty() || std::ranges::any_of(state.extensions, [](const auto& each) {
     return is_of_seventh_level(each.first.first);

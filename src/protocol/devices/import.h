@@ -17,8 +17,8 @@ struct ImportEnd {
 
 // The export's inbox, console and swaps, as the copy has them.
 Result<DeviceState> imported_state(const ImportEnd& end);
-// The events that give an empty journal that state.
-Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end);
+// The events that give the empty journal of a VM of these sizes that state.
+Result<std::vector<DeviceEvent>> imported_events(const ImportEnd& end, ImageSizes sizes);
 // A holder of 0.4.0 would ignore it, and so could run a job or a request again, or a held program.
 bool needs_seventh_level(const DeviceEvent& event);
 bool needs_seventh_level(const DeviceState& state);

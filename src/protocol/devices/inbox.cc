@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "protocol/devices/inbox_notes.h"
+#include "protocol/devices/inbox_tables.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
@@ -35,17 +36,55 @@ tl::unexpected<Error> reused(const RequestKey& key) {
               name_in(key.client), key.number);
 }
 
+Result<std::string> as_answer(std::optional<std::string> reply) {
+  if (reply) return std::move(*reply);
+  return fail(Errc::abandoned,
+              "the guest ended or was replaced without replying to this request, or an operator ended it");
+}
+
 }  // namespace
 
 // No ticket is ever used twice, so a guest's second reply to a request cannot answer a later one.
-Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now)
+Inbox::Inbox(Journal& journal, Generation generation, AfterCommit after_commit,
+             const std::function<Time()>& now, std::function<uint64_t()> random)
     : journal_(journal),
       after_commit_(std::move(after_commit)),
-      waiting_clients_(
-          journal, [this](const ClientTable::Client& client) { return floor_of(client.name, client.owner); }),
+      tables_(std::make_unique<InboxTables>(
+          journal,
+          InboxTables::Sources{now, std::move(random), std::bind_front(&Inbox::names_in_use, this)})),
+      waiting_clients_(journal, {std::bind_front(&Inbox::is_past, this),
+                                 [this](const RequestKey& key, const Replies::Reply& reply) {
+                                   file(key, reply.digest, reply.text);
+                                 }}),
       last_ticket_(generation.value << kTicketBits),
-      now_(now) {
+      now_(now()) {
   recall_open();
+}
+
+Inbox::~Inbox() = default;
+
+Clients& Inbox::clients() const { return tables_->clients(); }
+
+bool Inbox::attempt(const std::function<void()>& reads) const { return tables_->pages().attempt(reads); }
+
+// It makes every lookup that `submit`, `hear`, `numbering` or `fate` will.
+Inbox::Wait Inbox::wait_of(const Submission& submission) const {
+  if (tables_->paged_clients() == nullptr && !submission.idempotency) return Wait::nothing;
+  bool awaits_key = false;
+  const bool has_pages = tables_->pages().attempt([&] {
+    if (submission.awaits) waiting_clients_.late_numbers(entry_of(submission), *submission.awaits);
+    const RequestKey key = key_of(submission);
+    clients().reply_to(key);
+    if (!submission.idempotency || knows(key)) return;
+    KeyTable& keys = tables_->keys();
+    if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {
+      awaits_key = open->fingerprint == submission.idempotency->fingerprint;
+    } else if (!keys.find(submission.idempotency->key) && keys.room() != KeyTable::Room::free) {
+      keys.drop_expired();
+      awaits_key = keys.room() == KeyTable::Room::held_by_open_keys;
+    }
+  });
+  return !has_pages ? Wait::pages : awaits_key ? Wait::keys : Wait::nothing;
 }
 
 std::pair<std::string, std::string> Inbox::name_and_owner(const std::string& entry) {
@@ -57,17 +96,76 @@ std::pair<std::string, std::string> Inbox::name_and_owner(const std::string& ent
 void Inbox::tick(Time now) {
   now_ = now;
   waiting_clients_.tick(now);
+  if (!ownerless_.empty()) attempt([this] { recall_owners(); });
 }
 
 void Inbox::recall_open() {
   waiting_clients_.recall(now_);
   for (const auto& [ticket, taken] : journal_.state().open) {
-    const ClientTable::Client* client = clients().find(taken.key.client);
-    const Open& open =
-        open_[taken.key] = {taken.digest, client != nullptr ? client->owner : "", true, {}, ticket, {}, now_};
-    ++loads_[open.owner].open;
-    ++loads_[open.owner].unsized;
+    open_[taken.key] = {taken.digest, "", true, {}, ticket, {}, now_};
+    ownerless_.push_back(taken.key);
+    ++loads_[""].open;
+    ++loads_[""].unsized;
   }
+  attempt([this] { recall_owners(); });
+}
+
+void Inbox::recall_owners() {
+  std::erase_if(ownerless_, [this](const RequestKey& key) {
+    const auto request = open_.find(key);
+    const Clients::Client* client = nullptr;
+    if (request != open_.end() && !attempt([&] { client = clients().find(key.client); })) return false;
+    if (client == nullptr) return true;
+    unload(request->second);
+    Load& load = loads_[request->second.owner = client->owner];
+    ++load.open;
+    ++load.unsized;
+    return true;
+  });
+}
+
+void Inbox::imported() {
+  tables_->reopen();
+  recall_open();
+  // They were the original's senders.
+  for (const std::string& client : waiting_clients_.clients()) waiting_clients_.end_sessions_of(client);
+}
+
+std::optional<Clients::Likeness> Inbox::find_answered(const RequestKey& key) const {
+  const Replies::Reply* awaited = journal_.state().awaited.find(key);
+  if (awaited == nullptr) return clients().find_request(key);
+  return Clients::Likeness{awaited->digest, inbox_notes::tag_of(journal_.state(), key)};
+}
+
+std::optional<std::string> Inbox::reply_to(const RequestKey& key) const {
+  const Replies::Reply* awaited = journal_.state().awaited.find(key);
+  return awaited != nullptr ? awaited->text : clients().reply_to(key);
+}
+
+bool Inbox::knows(const Submission& submission) const {
+  if (knows(key_of(submission))) return true;
+  const std::optional<Idempotency>& keyed = submission.idempotency;
+  return keyed && (tables_->keys().find_open(keyed->key) != nullptr || tables_->keys().find(keyed->key));
+}
+
+bool Inbox::is_past(const RequestKey& key) const {
+  const Clients::Client* client = clients().find(key.client);
+  return client != nullptr &&
+         (floor_of(key.client, client->owner) >= key.number || clients().find_request(key));
+}
+
+// Below the seventh level, the journal's own events put a reply among the latest.
+void Inbox::file(const RequestKey& key, uint64_t digest, const std::optional<std::string>& reply) {
+  if (PagedClients* paged = tables_->paged_clients())
+    paged->file(key, {digest, inbox_notes::tag_of(journal_.state(), key)}, reply);
+}
+
+uint64_t Inbox::allowance(uint64_t replied) const {
+  const uint64_t for_awaited = waiting_clients_.allowance(replied);
+  const PagedClients* paged = tables_->paged_clients();
+  if (paged == nullptr) return for_awaited;
+  return std::min<uint64_t>(for_awaited,
+                            std::max<int64_t>(static_cast<int64_t>(replied) + paged->spare_bytes(), 0));
 }
 
 // An older release kept all owners' numbers for the common name in one entry, which stays theirs together.
@@ -75,19 +173,22 @@ RequestKey Inbox::key_of(const Submission& submission) const {
   RequestKey plain{submission.client, submission.number};
   if (plain.client != kCommonClient) return plain;
   RequestKey own{common_entry(submission.owner), submission.number};
-  const ClientTable::Client* old = clients().find(plain.client);
+  clients().find(own.client);  // Its callers go on to this, whichever key it gives.
+  const Clients::Client* old = clients().find(plain.client);
   const bool is_old = knows(plain) || (old != nullptr && old->floor >= plain.number);
   return is_old && !knows(own) ? plain : own;
 }
 
 Floor Inbox::floor_of(const std::string& entry, const std::string& owner) const {
+  const Clients::Client* client = clients().find(entry);
   // The last differs only for the common name, whose entry of an older release was every owner's.
-  return std::max({clients().floor(entry, owner), inbox_notes::forgotten_floor(journal_.state(), entry),
+  return std::max({client != nullptr ? client->floor : clients().inherited_by(owner),
+                   inbox_notes::forgotten_floor(journal_.state(), entry),
                    inbox_notes::forgotten_floor(journal_.state(), name_in(entry))});
 }
 
 Result<> Inbox::check_owner(const std::string& entry, const std::string& owner) const {
-  const ClientTable::Client* client = clients().find(entry);
+  const Clients::Client* client = clients().find(entry);
   if (client == nullptr || client->owner.empty() || client->owner == owner) return {};
   return fail(Errc::forbidden, "the client name {} belongs to another certificate's holder", name_in(entry));
 }
@@ -99,7 +200,7 @@ Result<Numbering> Inbox::numbering(const Submission& question) const {
   Floor last = journal_.state().awaited.last_listed(entry);
   // The two differ for the common name, whose entry of an older release binds every owner.
   for (const std::string& name : {entry, question.client}) {
-    if (const ClientTable::Client* client = clients().find(name)) {
+    if (const Clients::Client* client = clients().find(name)) {
       numbering.floor = std::max(numbering.floor, client->floor);
       last = std::max(last, client->last_number);
     }
@@ -118,16 +219,17 @@ bool Inbox::is_too_old(const RequestKey& key, Floor floor) const {
 void Inbox::hear(const Submission& submission) {
   if (!submission.awaits) return;
   const std::string entry = entry_of(submission);
-  const ClientTable::Client* client = clients().find(entry);
+  const Clients::Client* client = clients().find(entry);
   if (client == nullptr || client->owner != submission.owner) return;
-  if (knows(submission) || waiting_clients_.knows(entry, *submission.awaits))
+  if (waiting_clients_.knows(entry, *submission.awaits) || knows(key_of(submission)))
     waiting_clients_.hear(entry, *submission.awaits, now_);
 }
 
 bool Inbox::has_other_tag(const RequestKey& key, const std::string& tag) const {
-  if (tag.empty() || !knows(key)) return false;
-  const std::string first = inbox_notes::tag_of(journal_.state(), key);
-  return !first.empty() && first != tag;
+  if (tag.empty()) return false;
+  const uint64_t first = open_.contains(key) ? inbox_notes::tag_of(journal_.state(), key)
+                                             : find_answered(key).value_or(Clients::Likeness{}).tag;
+  return first != 0 && first != inbox_notes::hash_of_tag(tag);
 }
 
 std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::string> done,
@@ -138,7 +240,12 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
     answer(std::move(done), pass_on(own));
     return std::nullopt;
   }
-  hear(submission);
+  if (submission.idempotency && !knows(key)) {
+    if (auto known = verdict(*submission.idempotency)) {
+      answer(std::move(done), std::move(*known));
+      return std::nullopt;
+    }
+  }
   if (has_other_tag(key, submission.tag)) {
     answer(std::move(done), reused(key));
     return std::nullopt;
@@ -146,13 +253,15 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   const uint64_t digest = hash64(submission.body);
   const auto request = open_.find(key);
   // Repeating an older release's request is a use of its name. Guessing wrong at one is not.
-  if (const Replies::Reply* reply = reply_to(key); request != open_.end()
-                                                       ? request->second.digest == digest
-                                                       : reply != nullptr && reply->digest == digest) {
+  if (const auto answered = find_answered(key);
+      request != open_.end() ? request->second.digest == digest : answered && answered->digest == digest) {
     claim(key.client, owner);
   }
   if (auto known = verdict(key, digest, owner)) {
-    if (!*known && known->error().code == Errc::too_old) known->error().reason = reason::kOnlyTry.name;
+    if (!*known && known->error().code == Errc::too_old) {
+      known->error().reason = reason::kOnlyTry.name;
+      waiting_clients_.note_past(key);
+    }
     answer(std::move(done), std::move(*known));
     return std::nullopt;
   }
@@ -173,8 +282,14 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   }
   claim(key.client, owner);
   if (submission.awaits) waiting_clients_.hear(entry_of(submission), *submission.awaits, now_);
-  if (!submission.tag.empty())
-    inbox_notes::sweep_tags(journal_, swept_tag_, [this](const RequestKey& each) { return knows(each); });
+  if (!submission.tag.empty()) {
+    // A reply that is in pages has its tag with it.
+    inbox_notes::sweep_tags(journal_, swept_tag_, [this](const RequestKey& each) {
+      const DeviceState& state = journal_.state();
+      return open_.contains(each) || state.awaited.find(each) != nullptr ||
+             state.replies.find(each) != nullptr;
+    });
+  }
   inbox_notes::set_tag(journal_, key, submission.tag);
   Load& load = loads_[owner];
   ++load.open;
@@ -182,6 +297,7 @@ std::optional<GuestRequest> Inbox::submit(Submission submission, Callback<std::s
   load.given_bytes += submission.body.size();
   queued_bytes_ += submission.body.size();
   queued_[++last_ticket_] = key;
+  if (submission.idempotency) tables_->keys().admit(last_ticket_, std::move(*submission.idempotency));
   wait(open_[key] = {digest, owner, false, {}, last_ticket_, submission.body.size(), now_},
        {digest, std::move(done)});
   return GuestRequest{last_ticket_, std::move(submission.client), submission.number,
@@ -250,11 +366,9 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
     if (request->second.taken && request->second.digest != digest) return reused(key);
     return std::nullopt;
   }
-  if (const Replies::Reply* reply = reply_to(key)) {
-    if (reply->digest != digest) return reused(key);
-    if (reply->text) return *reply->text;
-    return fail(Errc::abandoned,
-                "the guest ended or was replaced without replying to this request, or an operator ended it");
+  if (const auto answered = find_answered(key)) {
+    if (answered->digest != digest) return reused(key);
+    return as_answer(reply_to(key));
   }
   if (!is_too_old(key, floor_of(key.client, owner))) return std::nullopt;
   return fail(Errc::too_old,
@@ -263,7 +377,23 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
               key.number, name_in(key.client));
 }
 
+std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency) const {
+  if (const Result<> valid = KeyTable::check(idempotency); !valid) return pass_on(valid);
+  if (const Idempotency* open = tables_->keys().find_open(idempotency.key)) {
+    KEEL_ASSERT(open->fingerprint != idempotency.fingerprint);  // A repeat waits outside.
+  } else if (std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency.key); !kept) {
+    return std::nullopt;
+  } else if (kept->fingerprint == idempotency.fingerprint) {
+    return as_answer(std::move(kept->reply));
+  }
+  return fail(Errc::conflict, reason::kKeyMismatch, "this idempotency key has been used for another request");
+}
+
 Result<> Inbox::check_room(const Submission& submission) const {
+  if (submission.idempotency && tables_->keys().room() != KeyTable::Room::free) {
+    return fail(Errc::busy, reason::kKeysFull,
+                "the VM's room for idempotency keys is full; see `keel vm grow --key-room`");
+  }
   const auto found = loads_.find(submission.owner);
   const Load own = found == loads_.end() ? Load{} : found->second;
   const auto fits = [&](size_t all, size_t Load::*part, size_t more, size_t limit) {
@@ -284,23 +414,17 @@ Result<> Inbox::check_room(const Submission& submission) const {
 }
 
 void Inbox::claim(const std::string& client, const std::string& owner) {
-  const ClientTable::Client* known = clients().find(client);
+  const Clients::Client* known = clients().find(client);
   if (client == kCommonClient || (known != nullptr && known->owner == owner)) return;
-  if (known == nullptr && clients().size() >= limits::kClients) {
-    std::set<ClientTable::Slot> in_use;
-    for (const auto& [key, request] : open_) {
-      if (const auto slot = clients().slot_of(key.client)) in_use.insert(*slot);
-    }
-    // A retired name leaves its floor with its last owner alone, so an earlier one's numbers would run again.
-    for (const std::string& name : inbox_notes::reassigned_names(journal_.state())) {
-      if (const auto slot = clients().slot_of(name)) in_use.insert(*slot);
-    }
-    for (const std::string& name : waiting_clients_.clients()) {
-      if (const auto slot = clients().slot_of(name)) in_use.insert(*slot);
-    }
-    journal_.record(clients().choose_to_retire(in_use));
-  }
-  journal_.record(device::Claimed{client, owner});
+  clients().claim(client, owner);
+}
+
+std::vector<std::string> Inbox::names_in_use() const {
+  // A retired name leaves its floor with its last owner alone, so an earlier one's numbers would run again.
+  std::vector<std::string> names = inbox_notes::reassigned_names(journal_.state());
+  for (const auto& [key, request] : open_) names.push_back(key.client);
+  std::ranges::copy(waiting_clients_.clients(), std::back_inserter(names));
+  return names;
 }
 
 void Inbox::wait(Open& request, Waiter waiter) {
@@ -314,14 +438,6 @@ void Inbox::wait(Open& request, Waiter waiter) {
 
 void Inbox::answer(Callback<std::string> done, Result<std::string> result) {
   after_commit_([done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
-}
-
-void Inbox::answer_waiters(const RequestKey& key, Open& request) {
-  std::erase_if(request.waiters, [&](Waiter& waiter) {
-    auto known = verdict(key, waiter.digest, request.owner);
-    if (known) answer(std::move(waiter.done), std::move(*known));
-    return known.has_value();
-  });
 }
 
 bool Inbox::suits_program(std::string_view body) const {
@@ -353,6 +469,7 @@ void Inbox::withdraw_unsuited() {
   }
   for (const uint64_t ticket : unsuited) {
     auto closed = open_.extract(unqueue(ticket));
+    tables_->keys().withdraw(ticket);
     unload(closed.mapped());
     for (Waiter& waiter : closed.mapped().waiters)
       answer(std::move(waiter.done), fail(Errc::unavailable, "the VM's new program has no HTTP port"));
@@ -367,15 +484,30 @@ void Inbox::take(uint64_t ticket) {
   Open& open = open_.at(key);
   open.taken = true;
   journal_.record(device::Taken{ticket, key, open.digest});
-  answer_waiters(key, open);
+  tables_->keys().taken(ticket);
+  std::erase_if(open.waiters, [&](Waiter& waiter) {
+    if (waiter.digest != open.digest) answer(std::move(waiter.done), reused(key));
+    return waiter.digest != open.digest;
+  });
 }
 
 void Inbox::replied(uint64_t ticket, std::optional<std::string> reply) {
   auto closed = open_.extract(journal_.state().open.at(ticket).key);
   unload(closed.mapped());
   waiting_clients_.record_lists();
-  journal_.record(device::Replied{ticket, std::move(reply)});
-  answer_waiters(closed.key(), closed.mapped());
+  const RequestKey& key = closed.key();
+  const uint64_t digest = closed.mapped().digest;
+  tables_->keys().replied(ticket, reply);
+  if (tables_->paged_clients() == nullptr || journal_.state().awaited.lists(key)) {
+    journal_.record(device::Replied{ticket, reply});
+  } else {
+    file(key, digest, reply);
+    journal_.record(device::Filed{ticket});
+  }
+  // Those with another body were refused when it was taken.
+  std::vector<Waiter>& waiters = closed.mapped().waiters;
+  for (Waiter& waiter : waiters)
+    answer(std::move(waiter.done), as_answer(&waiter == &waiters.back() ? std::exchange(reply, {}) : reply));
 }
 
 void Inbox::abandon_open() {
@@ -422,17 +554,17 @@ size_t Inbox::older_than(Duration age) const {
 Fate Inbox::fate(const Submission& submission) const {
   using State = Fate::State;
   const RequestKey key = key_of(submission);
-  const ClientTable::Client* client = clients().find(key.client);
+  const Clients::Client* client = clients().find(key.client);
   const std::string owner = client != nullptr ? client->owner : "";
   if (const auto request = open_.find(key); request != open_.end())
     return {request->second.taken ? State::taken : State::queued, owner};
-  if (const Replies::Reply* reply = reply_to(key))
-    return {reply->text ? State::replied : State::abandoned, owner, reply->text};
-  Floor floor = floor_of(key.client, owner);
+  if (find_answered(key)) {
+    std::optional<std::string> reply = reply_to(key);
+    return {reply ? State::replied : State::abandoned, owner, std::move(reply)};
+  }
   // A name that is not there may have been retired, and nothing says whose it was.
-  for (const auto& each :
-       client == nullptr ? clients().save_owners().owners : std::vector<ClientTable::Owner>{})
-    floor = std::max(floor, each.floor);
+  const Floor floor =
+      std::max(floor_of(key.client, owner), client == nullptr ? clients().highest_inherited() : Floor());
   return {is_too_old(key, floor) ? State::too_old : State::not_run, owner};
 }
 
@@ -440,20 +572,15 @@ size_t Inbox::open_requests_of(const std::string& client) const {
   return std::distance(open_.lower_bound({client, 0}), open_.upper_bound({client, UINT64_MAX}));
 }
 
-// The cursor is a slot, which a name keeps through snapshots and failovers.
 Result<ClientPage> Inbox::list_clients(const std::string& after) const {
-  uint64_t from = 0;
-  if (std::from_chars(after.data(), after.data() + after.size(), from).ptr != after.data() + after.size())
+  uint32_t from = 0;
+  const auto [end, error] = std::from_chars(after.data(), after.data() + after.size(), from);
+  if (end != after.data() + after.size() || error == std::errc::result_out_of_range)
     return fail(Errc::invalid, "after must be the next of an earlier page");
+  const Clients::Listing listing = clients().list(from, kClientsPerPage);
   ClientPage page;
-  const auto& slots = clients().slots();
-  for (uint64_t slot = from; slot < slots.size(); ++slot) {
-    if (page.clients.size() == kClientsPerPage) {
-      page.next = std::to_string(slot);
-      break;
-    }
-    const ClientTable::Client& client = slots[slot];
-    if (client.name.empty()) continue;
+  if (listing.next) page.next = std::to_string(*listing.next);
+  for (const Clients::Client& client : listing.clients) {
     const Floor floor = floor_of(client.name, client.owner);
     const std::vector<uint64_t> awaited = journal_.state().awaited.replied_numbers(client.name);
     const Floor last = std::max({floor, client.last_number, awaited.empty() ? Floor() : awaited.back()});
@@ -468,9 +595,22 @@ Result<> Inbox::check_at_rest(const std::string& client) const {
   return fail(Errc::conflict, "client {} still has requests open", name_in(client));
 }
 
+std::vector<std::string> Inbox::entries_of(const std::string& client) const {
+  std::vector<std::string> entries;
+  if (client == kCommonClient) entries = clients().names_beginning(common_entry(""));
+  if (clients().find(client) != nullptr) entries.push_back(client);
+  return entries;
+}
+
+void Inbox::prepare_change(const std::string& client) const {
+  PagedClients* paged = tables_->paged_clients();
+  if (paged == nullptr) return;
+  for (const std::string& entry : entries_of(client)) paged->prepare_to_file(entry);
+}
+
 Result<> Inbox::assign_client(const std::string& client, const std::string& owner) {
   if (client == kCommonClient) return fail(Errc::invalid, "every owner has the name {} already", client);
-  const ClientTable::Client* known = clients().find(client);
+  const Clients::Client* known = clients().find(client);
   if (known != nullptr && known->owner == owner) return {};
   return check_at_rest(client).map([&] {
     waiting_clients_.end_sessions_of(client);
@@ -481,15 +621,9 @@ Result<> Inbox::assign_client(const std::string& client, const std::string& owne
 
 Result<> Inbox::remove_client(const std::string& client) {
   if (auto at_rest = check_at_rest(client); !at_rest) return at_rest;
-  std::vector<std::string> entries;
-  if (clients().find(client) != nullptr) entries.push_back(client);
-  if (client == kCommonClient) {
-    const std::string prefix = common_entry("");
-    for (const ClientTable::Client& entry : clients().slots()) {
-      if (!entry.name.starts_with(prefix)) continue;
-      if (auto at_rest = check_at_rest(entry.name); !at_rest) return at_rest;
-      entries.push_back(entry.name);
-    }
+  const std::vector<std::string> entries = entries_of(client);
+  for (const std::string& entry : entries) {
+    if (auto at_rest = check_at_rest(entry); !at_rest) return at_rest;
   }
   if (entries.empty()) return fail(Errc::not_found, "the VM has no client named {}", client);
   if (inbox_notes::count_forgotten(journal_.state()) + entries.size() > limits::kForgottenClients) {
@@ -497,11 +631,11 @@ Result<> Inbox::remove_client(const std::string& client) {
                 limits::kForgottenClients);
   }
   inbox_notes::set_reassigned(journal_, client, false);
-  for (std::string& entry : entries) {
+  for (const std::string& entry : entries) {
     waiting_clients_.end_sessions_of(entry);
-    const ClientTable::Client& known = *clients().find(entry);
+    const Clients::Client& known = *clients().find(entry);
     inbox_notes::raise_forgotten_floor(journal_, entry, std::max(known.floor, known.last_number));
-    journal_.record(device::ClientRemoved{std::move(entry)});
+    clients().remove(entry);
   }
   return {};
 }

@@ -2,11 +2,13 @@
 // A client's name belongs to whoever sent the request that was first admitted under it.
 #pragma once
 
-#include "protocol/devices/journal.h"
+#include "protocol/devices/clients.h"
 #include "protocol/devices/waiting_clients.h"
 #include "protocol/wire/submission.h"
 
 namespace keel {
+
+class InboxTables;
 
 // What a guest would have open if it were given one more request.
 struct Demand {
@@ -25,12 +27,26 @@ struct Demand {
 // answered. Until it is taken, it can wait again for another machine or program.
 //
 // Any call may record events in the journal, which the caller must soon put in a checkpoint.
+//
+// What it remembers may be in pages that have yet to be read (page_cache.h). So a call with a submission must
+// follow a `wait_of` that gave nothing, a change of a client its `prepare_change`, and any other question
+// about clients belongs in a PageCache::attempt.
 class Inbox {
  public:
   // Runs an action once the journal as it now stands is committed.
   using AfterCommit = std::function<void(std::function<void()>)>;
 
-  Inbox(Journal& journal, Generation generation, AfterCommit after_commit, Time now = {});
+  enum class Wait : uint8_t { nothing, pages, keys };  // The last is for an open idempotency key to close.
+
+  Inbox(Journal& journal, Generation generation, AfterCommit after_commit, const std::function<Time()>& now,
+        std::function<uint64_t()> random);
+  ~Inbox();
+  InboxTables& tables() const { return *tables_; }
+  bool attempt(const std::function<void()>& reads) const;
+  Wait wait_of(const Submission& submission) const;
+  void prepare_change(const std::string& client) const;  // In an attempt.
+  // In an attempt. Until one succeeds, requests that an earlier holder admitted have no owner.
+  void recall_owners();
   void tick(Time now);
 
   // Gives the request for the guest, if it is new. `closed` says why the VM takes none now.
@@ -41,7 +57,7 @@ class Inbox {
   // The oldest waiting request of the owner that has been given the fewest. Nothing if `fits` refuses it.
   std::optional<GuestRequest> give(const std::function<bool(const Demand&)>& fits = nullptr);
   std::optional<Demand> next_demand() const;  // Nothing if no request is waiting.
-  void recall_open();                         // The requests that the journal shows as taken.
+  void imported();                            // An import has given the journal its whole state.
   void taken(const GuestRequest& request);
   // Whether the present program can be given this body. One with a method or path needs an HTTP port.
   bool suits_program(std::string_view body) const;
@@ -57,11 +73,13 @@ class Inbox {
   size_t abandon(const std::vector<uint64_t>& tickets);
   std::vector<OpenRequest> list_open() const;  // The oldest first.
 
-  bool knows(const Submission& submission) const { return knows(key_of(submission)); }
-  // Takes its list of awaited numbers, if it has one and its sender has sent a request. `submit` does this
-  // too.
+  bool knows(const Submission& submission) const;
+  // Takes its list of awaited numbers, if it has one and its sender has sent a request. It comes before
+  // `submit`, and `wait_of` must be asked again between the two.
   void hear(const Submission& submission);
   const WaitingClients& waiting_clients() const { return waiting_clients_; }
+  // For Pace::reply_bytes, of a machine whose epochs so far have had `replied` bytes of replies.
+  uint64_t allowance(uint64_t replied) const;
   Result<Numbering> numbering(const Submission& question) const;  // Without the VM's id.
   Fate fate(const Submission& submission) const;                  // Its body does not matter.
   Result<ClientPage> list_clients(const std::string& after) const;
@@ -103,10 +121,16 @@ class Inbox {
     size_t given() const { return open - waiting; }
   };
 
-  const Replies::Reply* reply_to(const RequestKey& key) const { return journal_.state().reply_to(key); }
-  const ClientTable& clients() const { return journal_.state().replies.clients(); }
+  Clients& clients() const;
+  void recall_open();  // The requests that the journal shows as taken.
+  std::optional<Clients::Likeness> find_answered(const RequestKey& key) const;
+  std::optional<std::string> reply_to(const RequestKey& key) const;  // For one that is answered.
+  void file(const RequestKey& key, uint64_t digest, const std::optional<std::string>& reply);
+  bool is_past(const RequestKey& key) const;
+  std::vector<std::string> names_in_use() const;
+  std::vector<std::string> entries_of(const std::string& client) const;
   RequestKey key_of(const Submission& submission) const;
-  bool knows(const RequestKey& key) const { return open_.contains(key) || reply_to(key) != nullptr; }
+  bool knows(const RequestKey& key) const { return open_.contains(key) || find_answered(key); }
   Floor floor_of(const std::string& entry, const std::string& owner) const;
   Result<> check_owner(const std::string& entry, const std::string& owner) const;
   bool is_too_old(const RequestKey& key, Floor floor) const;  // For one that it does not know.
@@ -114,6 +138,7 @@ class Inbox {
   // The final answer, once the journal holds one.
   std::optional<Result<std::string>> verdict(const RequestKey& key, uint64_t digest,
                                              const std::string& owner) const;
+  std::optional<Result<std::string>> verdict(const Idempotency& idempotency) const;
   Result<> check_room(const Submission& submission) const;
   Demand demand_with(const GuestRequest& request) const;
   const GuestRequest& next_in_line() const;
@@ -126,10 +151,10 @@ class Inbox {
   Result<> check_at_rest(const std::string& client) const;
   static void wait(Open& request, Waiter waiter);
   void answer(Callback<std::string> done, Result<std::string> result);
-  void answer_waiters(const RequestKey& key, Open& request);
 
   Journal& journal_;
   AfterCommit after_commit_;
+  std::unique_ptr<InboxTables> tables_;
   WaitingClients waiting_clients_;
   uint64_t last_ticket_;
   std::map<RequestKey, Open> open_;
@@ -138,6 +163,7 @@ class Inbox {
   std::map<std::string, std::map<uint64_t, GuestRequest>> waiting_;  // By owner and ticket.
   size_t waiting_count_ = 0;
   std::map<std::string, Load> loads_;  // By owner.
+  std::vector<RequestKey> ownerless_;  // Recalled, and perhaps still open.
   Time now_;
   std::string last_owner_;
   std::string swept_tag_;

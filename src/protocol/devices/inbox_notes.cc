@@ -1,6 +1,6 @@
 #include "protocol/devices/inbox_notes.h"
 
-#include "base/protobuf.h"
+#include "protocol/devices/notes.h"
 #include "protocol/limits.h"
 
 namespace keel {
@@ -20,14 +20,14 @@ struct ReassignedNote {
 struct ReusedNote {
   bool reused = false;
 };
-struct ForgottenNote {
+struct FloorNote {
   Floor floor;
 };
 
 }  // namespace
 
 KEEL_FIELDS(ReusedNote, (1, reused));
-KEEL_FIELDS(ForgottenNote, (1, floor));
+KEEL_FIELDS(FloorNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
 KEEL_FIELDS(EndedNote, (1, tickets));
 KEEL_FIELDS(ReassignedNote, (1, reassigned));
@@ -38,26 +38,27 @@ namespace {
 constexpr int kTagsPerSweep = 3;  // More than each request adds, so that the sweep keeps up.
 constexpr size_t kMostEnded = 2 * limits::kOpenRequests;  // More than a guest can have open.
 
-template <class Note>
-Note read(const DeviceState& state, uint32_t kind, const std::string& key) {
-  const auto found = state.extensions.find({kind, key});
-  if (found == state.extensions.end()) return {};
-  return protobuf::decode<Note>(Bytes(std::string(found->second))).value_or(Note{});
-}
-
 void erase(Journal& journal, uint32_t kind, const std::string& key) {
   if (journal.state().extensions.contains({kind, key})) journal.record(device::Extension{kind, key});
+}
+
+bool has_tags(const DeviceState& state) {
+  const auto first = state.extensions.lower_bound({extension::kTag, ""});
+  return first != state.extensions.end() && first->first.first == extension::kTag;
 }
 
 std::string text_of(const RequestKey& key) { return fmt::format("{}/{}", key.client, key.number); }
 
 }  // namespace
 
-std::string tag_of(const DeviceState& state, const RequestKey& key) {
-  return read<TagNote>(state, extension::kTag, text_of(key)).tag;
+uint64_t hash_of_tag(std::string_view tag) { return tag.empty() ? 0 : hash64(tag) | 1; }
+
+uint64_t tag_of(const DeviceState& state, const RequestKey& key) {
+  return has_tags(state) ? hash_of_tag(read_note<TagNote>(state, extension::kTag, text_of(key)).tag) : 0;
 }
 
 void set_tag(Journal& journal, const RequestKey& key, const std::string& tag) {
+  if (tag.empty() && !has_tags(journal.state())) return;
   if (tag.empty()) return erase(journal, extension::kTag, text_of(key));
   journal.record(device::Extension{extension::kTag, text_of(key),
                                    protobuf::encode(TagNote{key.client, key.number, tag})});
@@ -69,13 +70,13 @@ void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(
     const auto next = all.upper_bound({extension::kTag, cursor});
     if (next == all.end() || next->first.first != extension::kTag) return cursor.clear();
     cursor = next->first.second;
-    const auto note = read<TagNote>(journal.state(), extension::kTag, cursor);
+    const auto note = read_note<TagNote>(journal.state(), extension::kTag, cursor);
     if (!needed({note.client, note.number})) erase(journal, extension::kTag, cursor);
   }
 }
 
 std::vector<uint64_t> ended_tickets(const DeviceState& state) {
-  return read<EndedNote>(state, extension::kEnded, "").tickets;
+  return read_note<EndedNote>(state, extension::kEnded, "").tickets;
 }
 
 void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
@@ -87,11 +88,7 @@ void add_ended_tickets(Journal& journal, const std::vector<uint64_t>& tickets) {
 }
 
 std::vector<std::string> reassigned_names(const DeviceState& state) {
-  std::vector<std::string> names;
-  for (auto next = state.extensions.lower_bound({extension::kReassigned, ""});
-       next != state.extensions.end() && next->first.first == extension::kReassigned; ++next)
-    names.push_back(next->first.second);
-  return names;
+  return note_keys(state, extension::kReassigned);
 }
 
 void set_reassigned(Journal& journal, const std::string& name, bool reassigned) {
@@ -100,17 +97,26 @@ void set_reassigned(Journal& journal, const std::string& name, bool reassigned) 
 }
 
 Floor forgotten_floor(const DeviceState& state, const std::string& name) {
-  return read<ForgottenNote>(state, extension::kForgotten, name).floor;
+  return read_note<FloorNote>(state, extension::kForgotten, name).floor;
 }
 
 void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floor) {
   if (floor > forgotten_floor(journal.state(), name))
-    journal.record(device::Extension{extension::kForgotten, name, protobuf::encode(ForgottenNote{floor})});
+    journal.record(device::Extension{extension::kForgotten, name, protobuf::encode(FloorNote{floor})});
 }
 
 size_t count_forgotten(const DeviceState& state) {
   return std::distance(state.extensions.lower_bound({extension::kForgotten, ""}),
                        state.extensions.lower_bound({extension::kForgotten + 1, ""}));
+}
+
+Floor inherited_floor(const DeviceState& state, const std::string& owner) {
+  return read_note<FloorNote>(state, extension::kInheritedFloor, owner).floor;
+}
+
+void raise_inherited_floor(Journal& journal, const std::string& owner, Floor floor) {
+  if (floor > inherited_floor(journal.state(), owner))
+    journal.record(as_note(extension::kInheritedFloor, owner, FloorNote{floor}));
 }
 
 bool is_name_reused(const DeviceState& state, VmId vm) {

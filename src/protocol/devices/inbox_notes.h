@@ -5,8 +5,9 @@
 
 namespace keel::inbox_notes {
 
-// The tag with which the request under a key was admitted. Empty if it had none.
-std::string tag_of(const DeviceState& state, const RequestKey& key);
+uint64_t hash_of_tag(std::string_view tag);  // 0 for none.
+// That of the tag with which the request under a key was admitted.
+uint64_t tag_of(const DeviceState& state, const RequestKey& key);
 void set_tag(Journal& journal, const RequestKey& key, const std::string& tag);
 // Looks at the few tags after `cursor`, and drops those that are not `needed`.
 void sweep_tags(Journal& journal, std::string& cursor, const std::function<bool(const RequestKey&)>& needed);
@@ -24,6 +25,10 @@ void set_reassigned(Journal& journal, const std::string& name, bool reassigned);
 Floor forgotten_floor(const DeviceState& state, const std::string& name);
 void raise_forgotten_floor(Journal& journal, const std::string& name, Floor floor);
 size_t count_forgotten(const DeviceState& state);
+
+// What retired names have left to an owner's new ones, once names are in pages. The empty owner's binds all.
+Floor inherited_floor(const DeviceState& state, const std::string& owner);
+void raise_inherited_floor(Journal& journal, const std::string& owner, Floor floor);
 
 // As in the VM's record, which a rebuild of the lease store may have to make from the replicas alone.
 bool is_name_reused(const DeviceState& state, VmId vm);

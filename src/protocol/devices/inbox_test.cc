@@ -5,89 +5,31 @@
 #include <numeric>
 
 #include "protocol/devices/import.h"
+#include "protocol/devices/test_inbox.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 
 namespace keel {
 namespace {
 
-constexpr const char* kEast = "client:east";
-constexpr const char* kWest = "client:west";
-
-class InboxTest : public testing::Test {
+// The parameter is whether names and replies go to pages.
+class InboxTest : public testing::TestWithParam<bool>, protected TestInbox {
  protected:
-  using Slot = std::shared_ptr<std::optional<Result<std::string>>>;
-
-  Slot send(uint64_t number, std::string body = "pay") {
-    return send_as(kEast, "client", number, std::move(body));
-  }
-
-  Slot send_as(const std::string& owner, const std::string& client, uint64_t number,
-               std::string body = "pay") {
-    auto slot = std::make_shared<Slot::element_type>();
-    const auto done = [slot](Result<std::string> answer) { *slot = std::move(answer); };
-    if (auto request = inbox->submit({"vm", client, number, std::move(body), owner}, done, ""))
-      queue.push_back(*request);
-    return slot;
-  }
-
-  // The guest takes and answers everything.
-  void run() {
-    for (const GuestRequest& request : std::exchange(queue, {})) {
-      inbox->taken(request);
-      inbox->replied(request.ticket, fmt::format("run {}", ++runs));
-    }
-  }
-
-  void commit() {
-    for (const auto& action : std::exchange(held, {})) action();
-  }
-
-  // The reply, or the name of the error.
-  std::string ask(const std::string& owner, const std::string& client, uint64_t number,
-                  std::string body = "pay") {
-    const Slot slot = send_as(owner, client, number, std::move(body));
-    run();
-    commit();
-    const std::map<Errc, std::string> names{
-        {Errc::forbidden, "forbidden"}, {Errc::conflict, "conflict"}, {Errc::too_old, "too_old"}};
-    const Result<std::string>& answer = slot->value();
-    return answer ? *answer : names.at(answer.error().code);
-  }
-
-  // As after a failover: only what a snapshot of the journal holds goes on.
-  void reload() {
-    Journal next;
-    journal.state().snapshot(
-        [&](const DeviceEvent& event) { next.record(decode<DeviceEvent>(Bytes(encode(event))).value()); });
-    journal = std::move(next);
-    queue.clear();
-    held.clear();
-    start();
-  }
-
-  void start() {
-    inbox.emplace(journal, Generation{++generation},
-                  [this](std::function<void()> action) { held.push_back(std::move(action)); });
-  }
-
-  void SetUp() override { start(); }
+  InboxTest() : TestInbox(GetParam()) {}
 
   // Leaves the journal as a release without owners would have.
   void answer_without_owner(const std::string& client, uint64_t number) {
     journal.record(device::Taken{number, {client, number}, hash64("pay")});
     journal.record(device::Replied{number, "old"});
   }
-
-  Journal journal = Journal::load({}).value();
-  std::vector<std::function<void()>> held;
-  uint64_t generation = 0;
-  std::optional<Inbox> inbox;
-  std::vector<GuestRequest> queue;
-  int runs = 0;
 };
 
-TEST_F(InboxTest, RunsARequestOnceAndAnswersEveryTryOnlyAfterTheCommit) {
+class InboxInJournal : public testing::Test, protected TestInbox {
+ protected:
+  InboxInJournal() : TestInbox(false) {}
+};
+
+TEST_P(InboxTest, RunsARequestOnceAndAnswersEveryTryOnlyAfterTheCommit) {
   const Slot first = send(1);
   const Slot before_run = send(1);
   run();
@@ -98,7 +40,7 @@ TEST_F(InboxTest, RunsARequestOnceAndAnswersEveryTryOnlyAfterTheCommit) {
   EXPECT_TRUE(queue.empty());
 }
 
-TEST_F(InboxTest, RefusesANumberReusedForAnotherBody) {
+TEST_P(InboxTest, RefusesANumberReusedForAnotherBody) {
   send(1);
   const Slot while_queued = send(1, "other");
   run();
@@ -109,7 +51,7 @@ TEST_F(InboxTest, RefusesANumberReusedForAnotherBody) {
   EXPECT_EQ(runs, 1);
 }
 
-TEST_F(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
+TEST_F(InboxInJournal, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   for (uint64_t number = 0; number <= limits::kRememberedReplies; ++number) {
     send(number);
     run();
@@ -119,8 +61,8 @@ TEST_F(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   commit();
   EXPECT_EQ(forgotten->value().error().code, Errc::too_old);
   EXPECT_EQ(remembered->value(), "run 2");
-  ASSERT_TRUE(inbox->remove_client("client"));
-  EXPECT_EQ(inbox->remove_client("client").error().code, Errc::not_found);
+  ASSERT_TRUE(remove("client"));
+  EXPECT_EQ(remove("client").error().code, Errc::not_found);
   reload();
   for (const char* owner : {kEast, kWest}) {
     for (const uint64_t number : {uint64_t{0}, limits::kRememberedReplies})
@@ -128,17 +70,13 @@ TEST_F(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   }
   send_as(kWest, "client", limits::kRememberedReplies + 1);
   EXPECT_EQ(queue.size(), 1);
-  EXPECT_EQ(inbox->remove_client("client").error().code, Errc::conflict);
+  EXPECT_EQ(remove("client").error().code, Errc::conflict);
 }
 
 class AwaitedReplies : public InboxTest {
  protected:
   Slot send_awaiting(uint64_t number, std::vector<uint64_t> awaited, const std::string& client = "client") {
-    auto slot = std::make_shared<Slot::element_type>();
-    const auto done = [slot](Result<std::string> answer) { *slot = std::move(answer); };
-    if (auto request = inbox->submit(listing(number, std::move(awaited), client), done, ""))
-      queue.push_back(*request);
-    return slot;
+    return submit(listing(number, std::move(awaited), client));
   }
 
   Submission listing(uint64_t number, std::vector<uint64_t> awaited, const std::string& client = "client") {
@@ -147,9 +85,10 @@ class AwaitedReplies : public InboxTest {
     return submission;
   }
 
-  // The client's floor then passes all lower numbers.
+  // The client's floor then passes all lower numbers. Pages drop their replies in batches.
   void push_out_replies() {
-    for (size_t count = 0; count <= limits::kRememberedReplies; ++count) ask(kEast, "client", ++filler);
+    for (size_t count = 0; count <= limits::kRememberedReplies + (GetParam() ? 1024 : 0); ++count)
+      ask(kEast, "client", ++filler);
   }
 
   void run_with_large_replies() {
@@ -166,20 +105,20 @@ class AwaitedReplies : public InboxTest {
   uint64_t filler = 1000;
 };
 
-TEST_F(AwaitedReplies, OutliveAnyOthersUntilTheirClientHasThem) {
+TEST_P(AwaitedReplies, OutliveAnyOthersUntilTheirClientHasThem) {
   send_awaiting(1, {1});
   run();
   reload();
   push_out_replies();
   EXPECT_EQ(ask(kEast, "client", 1), "run 1");
-  inbox->hear(listing(0, {}));
+  hear(listing(0, {}));
   push_out_replies();
   push_out_replies();
   EXPECT_EQ(ask(kEast, "client", 1), "too_old");
   EXPECT_EQ(journal.state().awaited.bytes(), 0);
 }
 
-TEST_F(AwaitedReplies, ANumberThatIsStillOnItsWayRunsOnceBelowTheFloor) {
+TEST_P(AwaitedReplies, ANumberThatIsStillOnItsWayRunsOnceBelowTheFloor) {
   send_awaiting(3, {2, 3});
   push_out_replies();
   reload();
@@ -190,7 +129,7 @@ TEST_F(AwaitedReplies, ANumberThatIsStillOnItsWayRunsOnceBelowTheFloor) {
   EXPECT_EQ(ask(kEast, "client", 2), reply);
 }
 
-TEST_F(AwaitedReplies, ListingANumberLateDoesNotLetItRunAgain) {
+TEST_P(AwaitedReplies, ListingANumberLateDoesNotLetItRunAgain) {
   ask(kEast, "client", 1);
   push_out_replies();
   const uint64_t remembered = filler;
@@ -200,43 +139,43 @@ TEST_F(AwaitedReplies, ListingANumberLateDoesNotLetItRunAgain) {
   for (const uint64_t number : {uint64_t{1}, remembered}) EXPECT_EQ(ask(kEast, "client", number), "too_old");
 }
 
-TEST_F(AwaitedReplies, NeitherAnOlderListNorAnotherOwnersReleasesOne) {
+TEST_P(AwaitedReplies, NeitherAnOlderListNorAnotherOwnersReleasesOne) {
   const Submission older = listing(1, {1});
   send_awaiting(1, {1, 2});
   send_awaiting(2, {1, 2});
   run();
   reload();
-  inbox->hear(older);
+  hear(older);
   Submission stranger = listing(0, {});
   stranger.owner = kWest;
-  inbox->hear(stranger);
+  hear(stranger);
   push_out_replies();
   push_out_replies();
   EXPECT_EQ(ask(kEast, "client", 2), "run 2");
 }
 
-TEST_F(AwaitedReplies, AForgottenClientsAwaitedNumbersDoNotRunAgain) {
+TEST_P(AwaitedReplies, AForgottenClientsAwaitedNumbersDoNotRunAgain) {
   send_awaiting(1, {1});
   run();
-  ASSERT_TRUE(inbox->remove_client("client"));
+  ASSERT_TRUE(remove("client"));
   send_awaiting(2, {1, 2});
   run();
   EXPECT_EQ(ask(kEast, "client", 1), "too_old");
 }
 
-TEST_F(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
-  send_awaiting(1, {1});
-  run();
-  std::string image(kPageSize, '\0');
-  const Bytes changes = journal.take_changes();
-  for (std::string_view rest = changes.view(); const auto patch = take_patch(rest);)
-    apply_patch(*patch, &image[patch->header.page * kPageSize]);
-  const DeviceState copy = imported_state({.state = Bytes(std::move(image))}).value();
-  EXPECT_TRUE(copy.awaited.sessions().empty());
-  EXPECT_TRUE(copy.replies.find({"client", 1}));
+TEST_P(AwaitedReplies, ACopyKeepsThemLikeAnyOthers) {
+  outcome(send_awaiting(1, {1}));
+  const std::vector<DeviceEvent> events = imported_events({.state = image.read_journal()}, {}).value();
+  TestInbox copy(GetParam());
+  copy.image = image;
+  for (const DeviceEvent& event : events) copy.journal.record(event);
+  copy.inbox->imported();
+  EXPECT_TRUE(copy.journal.state().awaited.sessions().empty());
+  EXPECT_EQ(copy.ask(kEast, "client", 1), "run 1");
+  EXPECT_EQ(copy.runs, 0);
 }
 
-TEST_F(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
+TEST_P(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) {
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   send_awaiting(1, {1}, "quiet");
@@ -250,8 +189,8 @@ TEST_F(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) 
 
   Time now;
   for (int second = 0; second < 30; ++second) {
-    inbox->hear(listing(0, all));
-    inbox->hear(listing(0, {1}, "quiet"));
+    hear(listing(0, all));
+    hear(listing(0, {1}, "quiet"));
     inbox->tick(now += 1s);
     ASSERT_TRUE(guest_waits());
   }
@@ -260,23 +199,23 @@ TEST_F(AwaitedReplies, AFullRoomHoldsTheGuestForALiveClientButNotForASilentOne) 
   EXPECT_TRUE(journal.state().awaited.find({"quiet", 1}));
 }
 
-TEST_F(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
+TEST_P(AwaitedReplies, AClientThatFetchesNothingCannotHoldTheGuestForEver) {
   std::vector<uint64_t> all(limits::kAwaitedReplyBytes / MiB);
   std::iota(all.begin(), all.end(), 1);
   for (const uint64_t number : all) send_awaiting(number, all);
   run_with_large_replies();
   ASSERT_TRUE(guest_waits());
-  for (Time now; now < Time(62s); inbox->tick(now += 1s)) inbox->hear(listing(0, all));
+  for (Time now; now < Time(62s); inbox->tick(now += 1s)) hear(listing(0, all));
   EXPECT_FALSE(guest_waits());
 }
 
-TEST_F(InboxTest, RefusesAtOnceWhenFullButStillTakesRetries) {
+TEST_P(InboxTest, RefusesAtOnceWhenFullButStillTakesRetries) {
   for (uint64_t number = 0; number < limits::kOpenRequests; ++number) send(number);
   EXPECT_EQ(send(limits::kOpenRequests)->value().error().code, Errc::busy);
   EXPECT_FALSE(*send(0));
 }
 
-TEST_F(InboxTest, TellsAClientThatTheGuestEndedWithoutReplying) {
+TEST_P(InboxTest, TellsAClientThatTheGuestEndedWithoutReplying) {
   const Slot slot = send(1);
   inbox->taken(queue.front());
   inbox->abandon_open();
@@ -285,7 +224,7 @@ TEST_F(InboxTest, TellsAClientThatTheGuestEndedWithoutReplying) {
   EXPECT_EQ(inbox->open_requests(), 0);
 }
 
-TEST_F(InboxTest, ANameBelongsToItsFirstOwner) {
+TEST_P(InboxTest, ANameBelongsToItsFirstOwner) {
   EXPECT_EQ(ask(kEast, "east", 1), "run 1");
   for (int lives = 0; lives < 2; ++lives, reload()) {
     for (const char* other : {kWest, "operator:east", "host:east"}) {
@@ -299,7 +238,7 @@ TEST_F(InboxTest, ANameBelongsToItsFirstOwner) {
   EXPECT_EQ(ask(kEast, "east", 2), "run 2");
 }
 
-TEST_F(InboxTest, TheLoserOfARaceForANameIsRefusedOnlyOnceTheClaimIsCommitted) {
+TEST_P(InboxTest, TheLoserOfARaceForANameIsRefusedOnlyOnceTheClaimIsCommitted) {
   const Slot first = send_as(kEast, "new", 1);
   const Slot same_number = send_as(kWest, "new", 1);
   const Slot next_number = send_as(kWest, "new", 2);
@@ -313,13 +252,12 @@ TEST_F(InboxTest, TheLoserOfARaceForANameIsRefusedOnlyOnceTheClaimIsCommitted) {
   EXPECT_EQ(ask(kEast, "new", 1), "run 1");
 }
 
-TEST_F(InboxTest, ARequestThatIsTurnedAwayClaimsNoName) {
-  inbox->submit(
-      {"vm", "new", 1, "pay", kWest}, [](const Result<std::string>&) {}, "the VM is stopped");
+TEST_P(InboxTest, ARequestThatIsTurnedAwayClaimsNoName) {
+  submit({"vm", "new", 1, "pay", kWest}, "the VM is stopped");
   EXPECT_EQ(ask(kEast, "new", 1), "run 1");
 }
 
-TEST_F(InboxTest, AnOlderReleasesNameGoesToTheFirstWhoRepeatsOrAddsARequest) {
+TEST_P(InboxTest, AnOlderReleasesNameGoesToTheFirstWhoRepeatsOrAddsARequest) {
   answer_without_owner("repeats", 1);
   answer_without_owner("adds", 1);
   journal.record(device::Taken{9, {"open", 1}, hash64("pay")});
@@ -337,20 +275,20 @@ TEST_F(InboxTest, AnOlderReleasesNameGoesToTheFirstWhoRepeatsOrAddsARequest) {
   EXPECT_EQ(ask(kEast, "adds", 1), "old");
 }
 
-TEST_F(InboxTest, EachOwnerHasItsOwnNumbersUnderTheCommonName) {
+TEST_P(InboxTest, EachOwnerHasItsOwnNumbersUnderTheCommonName) {
   send_as(kEast, "keel", 1);
   EXPECT_EQ(queue.at(0).client, "keel");
   EXPECT_EQ(ask(kWest, "keel", 1), "run 2");
   reload();
   EXPECT_EQ(ask(kEast, "keel", 1), "run 1");
   EXPECT_EQ(ask(kWest, "keel", 1), "run 2");
-  EXPECT_EQ(inbox->assign_client("keel", kWest).error().code, Errc::invalid);
-  ASSERT_TRUE(inbox->remove_client("keel"));
-  EXPECT_TRUE(inbox->list_clients("")->clients.empty());
+  EXPECT_EQ(assign("keel", kWest).error().code, Errc::invalid);
+  ASSERT_TRUE(remove("keel"));
+  EXPECT_TRUE(list_clients().empty());
   for (const char* owner : {kEast, kWest}) EXPECT_EQ(ask(owner, "keel", 1), "too_old");
 }
 
-TEST_F(InboxTest, NoOwnerRunsAgainWhatAnOlderReleaseRanUnderTheCommonName) {
+TEST_P(InboxTest, NoOwnerRunsAgainWhatAnOlderReleaseRanUnderTheCommonName) {
   const uint64_t last = limits::kRememberedReplies + 1;
   for (uint64_t number = 1; number <= last; ++number) answer_without_owner("keel", number);
   reload();
@@ -363,19 +301,19 @@ TEST_F(InboxTest, NoOwnerRunsAgainWhatAnOlderReleaseRanUnderTheCommonName) {
   EXPECT_EQ(runs, 2);
 }
 
-TEST_F(InboxTest, AnAssignedNameKeepsItsNumbersAndReplies) {
+TEST_P(InboxTest, AnAssignedNameKeepsItsNumbersAndReplies) {
   send_as(kWest, "east", 1);
-  EXPECT_EQ(inbox->assign_client("east", kEast).error().code, Errc::conflict);
+  EXPECT_EQ(assign("east", kEast).error().code, Errc::conflict);
   run();
-  ASSERT_TRUE(inbox->assign_client("east", kEast));
-  ASSERT_TRUE(inbox->assign_client("unused", kEast));
+  ASSERT_TRUE(assign("east", kEast));
+  ASSERT_TRUE(assign("unused", kEast));
   reload();
   EXPECT_EQ(ask(kWest, "east", 1), "forbidden");
   EXPECT_EQ(ask(kWest, "unused", 1), "forbidden");
   EXPECT_EQ(ask(kEast, "east", 1), "run 1");
 }
 
-TEST_F(InboxTest, OneOwnerCannotKeepAnotherOutByFillingIt) {
+TEST_P(InboxTest, OneOwnerCannotKeepAnotherOutByFillingIt) {
   for (const size_t size : {size_t{1}, limits::kRequest}) {
     const auto fill = [&] {
       static uint64_t number = 0;
@@ -392,7 +330,7 @@ TEST_F(InboxTest, OneOwnerCannotKeepAnotherOutByFillingIt) {
   }
 }
 
-TEST_F(InboxTest, GivesFirstToTheOwnerThatHasBeenGivenLeast) {
+TEST_P(InboxTest, GivesFirstToTheOwnerThatHasBeenGivenLeast) {
   for (uint64_t number = 1; number <= 3; ++number) send_as(kWest, "west", number);
   for (uint64_t number = 4; number <= 5; ++number) send_as(kEast, "east", number);
   for (GuestRequest& request : queue) inbox->hold(std::move(request));
@@ -402,7 +340,7 @@ TEST_F(InboxTest, GivesFirstToTheOwnerThatHasBeenGivenLeast) {
   EXPECT_EQ(order, (std::vector<uint64_t>{1, 4, 2, 5, 3}));
 }
 
-TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
+TEST_P(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
   const std::array slots{send(1), send(2), send(3)};
   inbox->taken(queue[0]);
   inbox->hold(queue[2]);
@@ -419,50 +357,45 @@ TEST_F(InboxTest, ARequestThatAnOperatorEndedNeverRunsAgain) {
   EXPECT_EQ(again->value().error().code, Errc::abandoned);
 }
 
-TEST_F(InboxTest, ATagTellsARepeatFromAnotherRequestThatDrewTheSameNumber) {
+TEST_P(InboxTest, ATagTellsARepeatFromAnotherRequestThatDrewTheSameNumber) {
   const auto tagged = [&](uint64_t number, const std::string& tag) {
-    std::string told;
-    const auto done = [&](const Result<std::string>& answer) { told = answer.value_or("refused"); };
-    if (auto request = inbox->submit({"vm", "keel", number, "pay", kEast, {}, tag}, done, ""))
-      queue.push_back(*request);
-    run();
-    commit();
-    return told;
+    return outcome(submit({"vm", "keel", number, "pay", kEast, {}, tag}));
   };
   EXPECT_EQ(tagged(1, "first"), "run 1");
   reload();
-  EXPECT_EQ(tagged(1, "second"), "refused");
+  EXPECT_EQ(tagged(1, "second"), "conflict");
   EXPECT_EQ(tagged(1, "first"), "run 1");
   EXPECT_EQ(tagged(1, ""), "run 1");
 
   const uint64_t last = 5 * limits::kRememberedReplies;
   for (uint64_t number = 2; number <= last; ++number) tagged(number, "first");
-  EXPECT_EQ(tagged(last - limits::kRememberedReplies + 1, "second"), "refused");
+  EXPECT_EQ(tagged(last - limits::kRememberedReplies + 1, "second"), "conflict");
   EXPECT_LT(journal.state().extensions.size(), 2 * limits::kRememberedReplies);
 }
 
 class ShortLivedNames : public InboxTest {
  protected:
   static constexpr uint64_t kStart = 1'800'000'000'000'000'000;
-  static constexpr uint64_t kJobs = 3 * limits::kClients / 2;
+  const uint64_t most_names = GetParam() ? 3 * limits::kClients / 2 : limits::kClients;
+  const uint64_t jobs = 3 * most_names / 2;
 
   static std::string job(uint64_t index) { return fmt::format("job-{}", index); }
 
   // Each job sends one request, numbered from the clock.
   void run_jobs(const std::function<std::string(uint64_t)>& owner_of) {
-    for (uint64_t index = 0; index < kJobs; ++index) {
+    for (uint64_t index = 0; index < jobs; ++index) {
       ASSERT_TRUE(ask(owner_of(index), job(index), kStart + index).starts_with("run")) << index;
     }
     reload();
-    EXPECT_LE(journal.state().replies.clients().size(), limits::kClients);
+    EXPECT_LE(list_clients().size(), most_names);
     const int before = runs;
-    for (uint64_t index = 0; index < kJobs; ++index) ask(owner_of(index), job(index), kStart + index);
+    for (uint64_t index = 0; index < jobs; ++index) ask(owner_of(index), job(index), kStart + index);
     EXPECT_EQ(runs, before);
-    EXPECT_TRUE(ask(owner_of(kJobs), job(kJobs), kStart + kJobs).starts_with("run"));
+    EXPECT_TRUE(ask(owner_of(jobs), job(jobs), kStart + jobs).starts_with("run"));
   }
 };
 
-TEST_F(ShortLivedNames, GoOnWorkingAndShutOutNobody) {
+TEST_P(ShortLivedNames, GoOnWorkingAndShutOutNobody) {
   ask(kEast, "idle", 1);
   ask(kWest, "counter", 1);
   ask(kWest, "mistake", UINT64_MAX);
@@ -473,28 +406,31 @@ TEST_F(ShortLivedNames, GoOnWorkingAndShutOutNobody) {
   EXPECT_TRUE(ask(kWest, "counter", 2).starts_with("run"));
 }
 
-TEST_F(ShortLivedNames, DoNotRetireOneThatHasHadAnotherOwner) {
-  const uint64_t number = kStart + kJobs / 5;  // Among those that are retired.
+TEST_P(ShortLivedNames, DoNotRetireOneThatHasHadAnotherOwner) {
+  const uint64_t number = kStart + jobs / 5;  // Among those that are retired.
   ask(kEast, "passed-on", number);
-  ASSERT_TRUE(inbox->assign_client("passed-on", kWest));
+  ASSERT_TRUE(assign("passed-on", kWest));
   run_jobs([](uint64_t) { return kWest; });
   EXPECT_EQ(ask(kEast, "passed-on", number), "forbidden");
 }
 
-TEST_F(ShortLivedNames, GoOnWorkingWithACertificateEach) {
+TEST_P(ShortLivedNames, GoOnWorkingWithACertificateEach) {
   run_jobs([](uint64_t index) { return "client:" + job(index); });
 }
 
-TEST_F(ShortLivedNames, AreNotRetiredWithARequestOpen) {
-  for (uint64_t index = 0; index < limits::kClients; ++index)
-    ASSERT_TRUE(inbox->assign_client(job(index), kEast));
+TEST_P(ShortLivedNames, AreNotRetiredWithARequestOpen) {
+  for (uint64_t index = 0; index < most_names; ++index) ASSERT_TRUE(assign(job(index), kEast));
   std::vector<std::string> busy;
-  for (uint64_t index = 0; index < limits::kClients; index += 100)
-    send_as(kEast, busy.emplace_back(job(index)), 1);
+  for (uint64_t index = 0; index < most_names; index += 100) send_as(kEast, busy.emplace_back(job(index)), 1);
   send_as(kEast, "one-more", 1);
-  EXPECT_LT(journal.state().replies.clients().size(), limits::kClients);
+  finish_upkeep();
+  EXPECT_LT(list_clients().size(), most_names);
   for (const std::string& name : busy) ASSERT_EQ(ask(kWest, name, 1), "forbidden");
 }
+
+INSTANTIATE_TEST_SUITE_P(, InboxTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, AwaitedReplies, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, ShortLivedNames, testing::Bool());
 
 }  // namespace
 }  // namespace keel

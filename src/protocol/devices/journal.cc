@@ -105,7 +105,8 @@ Bytes Journal::take_changes() {
   reach_ = std::max(reach_, std::exchange(length_, 0));
   last_page_.clear();
   Bytes written = write(snapshot);
-  if (!forgets) return written;
+  // A takeover reads up to the last page that is not zeros, however long ago the run was that long.
+  if (!forgets && reach_ <= 2 * (3 * snapshot_length_ + kShortRun)) return written;
   std::string changes(written.view());
   const std::array<char, kPageSize> zeros{};
   std::array<char, kMaxPatchSize> patch{};

@@ -21,6 +21,7 @@ class Journal {
   void record(DeviceEvent event);
   // The next changes leave nothing in the image but the present state.
   void forget_history() { changed_ = forgets_ = true; }
+  void touch() { changed_ = true; }  // A table has changed, which needs a checkpoint as an event does.
   bool changed() const { return changed_; }
   // Changes to the state image for all that was recorded since the last call.
   Bytes take_changes();

@@ -157,6 +157,11 @@ void Replies::remove_client(const std::string& name) {
   clients_.remove(*slot);
 }
 
+void Replies::each(const std::function<void(const RequestKey&, const Reply&)>& visit) const {
+  for (const auto& [serial, record] : records_)
+    visit({clients_.slots()[record.slot].name, record.number}, record.reply);
+}
+
 const Replies::Reply* Replies::find(const RequestKey& key) const {
   const auto slot = clients_.slot_of(key.client);
   const auto found = slot ? index_.find({*slot, key.number}) : index_.end();

@@ -1,8 +1,10 @@
 // The latest replies that an inbox remembers, and the clients that they went to. Each owner has room for its
-// own, so that its traffic does not make the VM forget another's.
+// own, so that its traffic does not make the VM forget another's. This is how the journal holds them below
+// the seventh level; paged_clients.h keeps to the same rules.
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <set>
 
 #include "base/bytes.h"
@@ -47,6 +49,7 @@ class Replies {
   void remove_client(const std::string& name);
 
   const Reply* find(const RequestKey& key) const;
+  void each(const std::function<void(const RequestKey&, const Reply&)>& visit) const;  // The oldest first.
   const ClientTable& clients() const { return clients_; }
 
  private:

@@ -11,11 +11,6 @@ void StreamState::apply(device::Learned event) {
   learned = event.number;
 }
 
-const Replies::Reply* DeviceState::reply_to(const RequestKey& key) const {
-  const Replies::Reply* reply = awaited.find(key);
-  return reply != nullptr ? reply : replies.find(key);
-}
-
 const StreamState& DeviceState::stream(const std::string& outlet) const {
   static const StreamState kUnused;
   const auto found = streams.find(outlet);
@@ -78,7 +73,8 @@ void DeviceState::apply(DeviceEvent event) {
           [&](device::Import& now) { import = now; },
           [&](device::Held& now) { origin = std::move(now.origin); },
           [&](device::Extension& now) {
-            if (now.kind == extension::kAwaited) return awaited.apply(now.key, now.value, replies);
+            if (now.kind == extension::kAwaited)
+              return awaited.apply(now.key, now.value, has_paged_clients() ? nullptr : &replies);
             const std::pair name(now.kind, now.key);
             now.value.empty() ? void(extensions.erase(name)) : void(extensions[name] = std::move(now.value));
           },

@@ -169,7 +169,6 @@ struct DeviceState {
   void snapshot(const std::function<void(const DeviceEvent&)>& emit) const;
 
   bool has_paged_clients() const { return extensions.contains({extension::kPagedClients, ""}); }
-  const Replies::Reply* reply_to(const RequestKey& key) const;
   const StreamState& stream(const std::string& outlet) const;
   // The program's outlets, and then any at which an earlier program has left swaps open.
   OutletNames outlets_in_use() const;

@@ -42,31 +42,52 @@ void WaitingClients::hear(const std::string& client, const Awaits& awaits, Time 
   }
   // `check_room` refuses new requests before this, so only a repeat's list can be left out.
   if (after > before && list_bytes_ > kRoomForLists) return;
+  std::vector<uint64_t> late = late_numbers(client, awaits);
   if (found == senders_.end()) found = senders_.emplace(session, Sender{{}, now, now}).first;
   Sender& sender = found->second;
   if (!std::ranges::includes(awaits.numbers, sender.list.numbers)) sender.fetched_at = now;
   sender.list = {awaits.serial, awaits.numbers};
+  sender.late = std::move(late);
   list_bytes_ += after - before;
   unrecorded_.insert(session);
   if (crowded()) record_lists();
 }
 
-bool WaitingClients::may_list(const ClientTable::Client& client, uint64_t number) const {
-  const RequestKey key{client.name, number};
-  return awaited().lists(key) ||
-         (floor_of_(client) < number && journal_.state().replies.find(key) == nullptr);
+// A number is judged when it joins its sender's list. One that is in time is recorded before any reply.
+std::vector<uint64_t> WaitingClients::late_numbers(const std::string& client, const Awaits& awaits) const {
+  static const Sender kNew;
+  const auto found = senders_.find({client, awaits.session});
+  const Sender& sender = found == senders_.end() ? kNew : found->second;
+  if (found != senders_.end() && awaits.serial <= sender.list.serial) return {};
+  std::vector<uint64_t> late;
+  std::ranges::set_difference(awaits.numbers, sender.list.numbers, std::back_inserter(late));
+  std::erase_if(late, [&](uint64_t number) {
+    const RequestKey key{client, number};
+    return awaited().lists(key) || !hooks_.is_past(key);
+  });
+  std::ranges::set_intersection(awaits.numbers, sender.late, std::back_inserter(late));
+  std::ranges::sort(late);
+  return late;
+}
+
+void WaitingClients::note_past(const RequestKey& key) {
+  for (auto next = unrecorded_.lower_bound({key.client, 0});
+       next != unrecorded_.end() && next->client == key.client; ++next) {
+    Sender& sender = senders_.at(*next);
+    if (std::ranges::binary_search(sender.list.numbers, key.number) &&
+        !std::ranges::binary_search(sender.late, key.number))
+      sender.late.insert(std::ranges::lower_bound(sender.late, key.number), key.number);
+  }
 }
 
 void WaitingClients::record_lists() {
-  for (const Session& session : std::exchange(unrecorded_, {})) {
-    Awaited::List list = senders_.at(session).list;
-    const ClientTable::Client* client = journal_.state().replies.clients().find(session.client);
-    if (list.numbers.empty() || client == nullptr) {
-      end(session);
-      continue;
-    }
-    std::erase_if(list.numbers, [&](uint64_t number) { return !may_list(*client, number); });
-    record(session, list);
+  while (!unrecorded_.empty()) {
+    const Session session = std::move(unrecorded_.extract(unrecorded_.begin()).value());
+    const Sender& sender = senders_.at(session);
+    Awaited::List list{sender.list.serial};
+    list.numbers.reserve(sender.list.numbers.size());
+    std::ranges::set_difference(sender.list.numbers, sender.late, std::back_inserter(list.numbers));
+    sender.list.numbers.empty() ? end(session) : record(session, list);
   }
 }
 
@@ -74,6 +95,10 @@ void WaitingClients::record(const Session& session, const Awaited::List& list) {
   const auto known = awaited().sessions().find(session);
   if (known == awaited().sessions().end() ? list.numbers.empty() : known->second.numbers == list.numbers)
     return;
+  awaited().each_released(session, list, [this](const RequestKey& request, const Replies::Reply& reply) {
+    hooks_.released(request, reply);
+    note_past(request);
+  });
   auto [key, value] = Awaited::encode(session, list);
   journal_.record(device::Extension{extension::kAwaited, std::move(key), std::move(value)});
 }

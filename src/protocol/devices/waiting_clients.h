@@ -11,9 +11,13 @@ namespace keel {
 class WaitingClients {
  public:
   using Session = Awaited::Session;
-  using FloorOf = std::function<Floor(const ClientTable::Client&)>;
+  struct Hooks {
+    std::function<bool(const RequestKey&)>
+        is_past;              // It is not above its floor, or is among the latest replies.
+    Awaited::Visit released;  // Nobody will await this reply any more.
+  };
 
-  WaitingClients(Journal& journal, FloorOf floor_of) : journal_(journal), floor_of_(std::move(floor_of)) {}
+  WaitingClients(Journal& journal, Hooks hooks) : journal_(journal), hooks_(std::move(hooks)) {}
 
   void recall(Time now);  // The sessions that the journal has. Each counts as just heard.
   void tick(Time now);
@@ -23,6 +27,9 @@ class WaitingClients {
   bool knows(const std::string& client, const Awaits& awaits) const {
     return senders_.contains({client, awaits.session});
   }
+  // Those that have come too late to be listed. Only this uses `is_past`, and `hear` calls it.
+  std::vector<uint64_t> late_numbers(const std::string& client, const Awaits& awaits) const;
+  void note_past(const RequestKey& key);  // It has become so since lists that are not recorded were heard.
   // Lists are recorded only when they matter, so that one event stands for many. They do before each reply.
   void record_lists();
   void end_sessions_of(const std::string& client);
@@ -36,19 +43,19 @@ class WaitingClients {
 
  private:
   struct Sender {
-    Awaited::List list;  // The latest. The journal's may be older, and may lack numbers that came too late.
+    Awaited::List list;  // The latest. The journal's may be older, and lacks the late numbers.
     Time heard_at;
-    Time fetched_at;  // When a number last left its list.
+    Time fetched_at;             // When a number last left its list.
+    std::vector<uint64_t> late;  // Of the list's numbers, in rising order.
   };
 
   const Awaited& awaited() const { return journal_.state().awaited; }
   size_t used() const { return awaited().bytes() + list_bytes_; }
-  bool may_list(const ClientTable::Client& client, uint64_t number) const;
   void record(const Session& session, const Awaited::List& list);
   void end(const Session& session);
 
   Journal& journal_;
-  FloorOf floor_of_;
+  Hooks hooks_;
   std::map<Session, Sender> senders_;
   std::set<Session> unrecorded_;
   size_t list_bytes_ = 0;  // The charge for all the senders' lists.

@@ -6,6 +6,7 @@
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/inbox_notes.h"
+#include "protocol/devices/inbox_tables.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -55,7 +56,8 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
       journal_(std::move(journal)),
       inbox_(
           journal_, group.generation(),
-          [this](std::function<void()> action) { after_commit(std::move(action)); }, context.now()),
+          [this](std::function<void()> action) { after_commit(std::move(action)); },
+          [&context] { return context.now(); }, [&context] { return context.ports.clock.random(); }),
       streams_(context, local, group.generation(), journal_,
                {.deliver =
                     [this](Outcome outcome) {
@@ -81,6 +83,7 @@ void Primary::tick() {
   inbox_.tick(context_.now());
   activity_.tick(context_.now(), [this] { return machine_ ? machine_->cpu_time() : Duration{}; });
   if (group_.record().name_reused && replicated()) inbox_notes::note_name_reused(journal_, local_.meta().vm);
+  move_clients_to_pages();
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
 }
@@ -88,6 +91,7 @@ void Primary::tick() {
 void Primary::advance(bool handing_over) {
   count_leased_time();
   release_committed();
+  drive_tables();
   settle_abandonments();
   drive_machine(handing_over);
   give_requests();
@@ -103,7 +107,7 @@ void Primary::count_leased_time() {
 
 void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
-  group_.append(std::move(changes), journal_.take_changes(), haste);
+  group_.append(std::move(changes), inbox_.tables().take_changes(group_.log().last().number + 1), haste);
   pacer_.cut(haste);
   after_commit(streams_.release());
 }
@@ -163,9 +167,43 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
   if (context_.level() < kSeventhLevel) submission.awaits.reset();
-  const bool crowded = inbox_.waiting_clients().crowded();
-  inbox_.hear(submission);
-  if (crowded && journal_.changed()) cut({});  // The guest may be waiting for the room that this has freed.
+  const Inbox::Wait wait = try_submit(submission, done);
+  if (wait == Inbox::Wait::nothing) return;
+  const size_t bytes = submission.body.size();
+  const auto refuse = [done](const Error& error) { done(tl::unexpected(error)); };
+  lobby_.add(
+      {[this, submission = std::move(submission), done]() mutable { return try_submit(submission, done); },
+       refuse, bytes, wait});
+  read_tables();
+}
+
+Inbox::Wait Primary::try_submit(Submission& submission, Callback<std::string>& done) {
+  if (submission.awaits) {
+    if (inbox_.wait_of(submission) == Inbox::Wait::pages) return Inbox::Wait::pages;
+    const bool crowded = inbox_.waiting_clients().crowded();
+    inbox_.hear(submission);
+    if (crowded && journal_.changed()) cut({});  // The guest may be waiting for the room that this has freed.
+  }
+  const Inbox::Wait wait = inbox_.wait_of(submission);
+  if (wait == Inbox::Wait::nothing) admit(std::move(submission), std::move(done));
+  return wait;
+}
+
+template <class T>
+void Primary::after_reading(std::function<void()> reads, Callback<T> done,
+                            std::type_identity_t<std::function<void(Callback<T>)>> action) {
+  auto attempt = [this, reads = std::move(reads), done, action = std::move(action)] {
+    if (!inbox_.attempt(reads)) return Inbox::Wait::pages;
+    action(done);
+    return Inbox::Wait::nothing;
+  };
+  if (attempt() == Inbox::Wait::nothing) return;
+  lobby_.add(
+      {std::move(attempt), [done = std::move(done)](const Error& error) { done(tl::unexpected(error)); }});
+  read_tables();
+}
+
+void Primary::admit(Submission submission, Callback<std::string> done) {
   if (submission.is_question) {
     auto answer = inbox_.numbering(submission).map([&](Numbering numbering) {
       numbering.vm = local_.meta().vm;
@@ -194,16 +232,19 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
 }
 
 void Primary::trace(const Submission& submission, Callback<Fate> done) {
-  Fate fate = inbox_.fate(submission);
-  if (fate.reply) fate.reply = without_secrets(*fate.reply, journal_.state());
-  fate.swaps = ties::swaps_of(journal_.state(), submission.client, submission.number,
-                              Activity::owner_key(submission.client, submission.owner));
-  for (TiedSwap& swap : fate.swaps) swap.key = without_secrets(swap.key, journal_.state());
-  after_commit([done = std::move(done), fate = std::move(fate)] { done(fate); });
+  const auto reads = [this, submission] { inbox_.fate(submission); };
+  after_reading(reads, std::move(done), [this, submission](Callback<Fate> answer) {
+    Fate fate = inbox_.fate(submission);
+    if (fate.reply) fate.reply = without_secrets(*fate.reply, journal_.state());
+    fate.swaps = ties::swaps_of(journal_.state(), submission.client, submission.number,
+                                Activity::owner_key(submission.client, submission.owner));
+    for (TiedSwap& swap : fate.swaps) swap.key = without_secrets(swap.key, journal_.state());
+    after_commit([answer = std::move(answer), fate = std::move(fate)] { answer(fate); });
+  });
 }
 
 ImageSizes Primary::guest_sizes() const {
-  return pinned_sizes(journal_.state()).value_or(local_.meta().sizes);
+  return pinned_sizes(journal_.state()).value_or(local_.meta().sizes).of_guest();
 }
 
 void Primary::pin_sizes(Callback<> done) {
@@ -221,30 +262,46 @@ void Primary::read_console(Callback<std::string> done) {
 }
 
 void Primary::list_clients(const std::string& after, Callback<ClientPage> done) {
-  after_commit([done = std::move(done), page = inbox_.list_clients(after)] { done(page); });
+  const auto reads = [this, after] { std::ignore = inbox_.list_clients(after); };
+  after_reading(reads, std::move(done), [this, after](Callback<ClientPage> answer) {
+    const Result<ClientPage> page = inbox_.list_clients(after);
+    commit_change({}, [answer = std::move(answer), page](const Result<>&) { answer(page); });
+  });
 }
 
 void Primary::assign_client(const std::string& client, const std::string& owner, Callback<> done) {
   // The import's end replaces the table of clients.
   if (journal_.state().import.open) return done(fail(Errc::conflict, "{}", why_closed()));
-  commit_change(inbox_.assign_client(client, owner), std::move(done));
+  const auto reads = [this, client] { inbox_.prepare_change(client); };
+  after_reading(reads, std::move(done), [this, client, owner](Callback<> answer) {
+    commit_change(inbox_.assign_client(client, owner), std::move(answer));
+  });
 }
 
 void Primary::forget_client(const std::string& client, Callback<> done) {
-  Result<> removed = inbox_.remove_client(client);
-  if (removed) ties::forget(journal_, client);
-  commit_change(std::move(removed), std::move(done));
+  const auto reads = [this, client] { inbox_.prepare_change(client); };
+  after_reading(reads, std::move(done), [this, client](Callback<> answer) {
+    Result<> removed = inbox_.remove_client(client);
+    if (removed) ties::forget(journal_, client);
+    commit_change(std::move(removed), std::move(answer));
+  });
 }
 
 void Primary::list_requests(Callback<std::vector<OpenRequest>> done) {
-  after_commit([done = std::move(done), list = inbox_.list_open()] { done(list); });
+  const auto reads = [this] { inbox_.recall_owners(); };
+  after_reading(reads, std::move(done), [this](Callback<std::vector<OpenRequest>> answer) {
+    after_commit([answer = std::move(answer), list = inbox_.list_open()] { answer(list); });
+  });
 }
 
 // A running guest could take a request, and pay it, just after its client was told that it had ended.
 void Primary::abandon_requests(const RequestFilter& filter, Callback<size_t> done) {
-  std::vector<uint64_t> tickets = inbox_.tickets_of(filter);
-  if (tickets.empty()) return after_commit([done = std::move(done)] { done(0); });
-  abandonments_.push_back({std::move(tickets), std::move(done)});
+  const auto reads = [this] { inbox_.recall_owners(); };
+  after_reading(reads, std::move(done), [this, filter](Callback<size_t> answer) {
+    std::vector<uint64_t> tickets = inbox_.tickets_of(filter);
+    if (tickets.empty()) return after_commit([answer = std::move(answer)] { answer(0); });
+    abandonments_.push_back({std::move(tickets), std::move(answer)});
+  });
   wake();
 }
 
@@ -292,7 +349,7 @@ void Primary::describe(VmStatus& status) const {
                       program->arguments,
                       !state.up_after,
                       program->environment,
-                      guest_sizes() != local_.meta().sizes,
+                      guest_sizes() != local_.meta().sizes.of_guest(),
                       restart_policy::count_in(program->environment)};
   if (status.program) {
     const Releases all = releases();

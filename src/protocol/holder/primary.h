@@ -6,6 +6,7 @@
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
 #include "protocol/devices/streams.h"
+#include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/restart.h"
 #include "protocol/program/places.h"
@@ -104,6 +105,13 @@ class Primary {
   void after_commit(std::function<void()> action);
   void cut(Bytes changes, Haste haste = Haste::all);
   void commit_change(Result<> result, Callback<> done);
+  Inbox::Wait try_submit(Submission& submission,
+                         Callback<std::string>& done);  // Takes both, unless it waits.
+  void admit(Submission submission, Callback<std::string> done);
+  // Runs `action` once the inbox has the pages for `reads`.
+  template <class T>
+  void after_reading(std::function<void()> reads, Callback<T> done,
+                     std::type_identity_t<std::function<void(Callback<T>)>> action);
   void release_committed();
   void settle_abandonments();
   bool has_started();  // False for a copy until its first start, which it records.
@@ -131,6 +139,11 @@ class Primary {
   void drive_debts();
   void note_owing(Owing owing, bool last);
   void answer_inquiries(const Owing& owing);
+
+  // primary_tables.cc
+  void move_clients_to_pages();
+  void drive_tables();
+  void read_tables();
 
   // primary_admission.cc
   Places places() const;
@@ -167,6 +180,11 @@ class Primary {
   Activity& activity_;
   Journal journal_;
   Inbox inbox_;
+  Lobby lobby_;
+  uint64_t lobby_news_ = 0;           // A sum of all that can end a wait there.
+  CheckpointNumber tables_from_ = 0;  // The images have the tables' pages once they hold this.
+  std::optional<Lifetime> tables_reading_;
+  Duration tables_asked_at_{};  // By `leased_`.
   Debts debts_{journal_};
   Streams streams_;
   Pacer pacer_;

@@ -54,7 +54,8 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     const auto is_too_new = [](const DeviceEvent& event) { return needs_seventh_level(event); };
     if (context_.level() < kSeventhLevel && std::ranges::any_of(events, is_too_new)) return done(too_new());
     for (DeviceEvent& event : events) journal_.record(std::move(event));
-    inbox_.recall_open();
+    tables_from_ = group_.log().last().number;
+    inbox_.imported();
     debts_.recall();
     resume_restart();
     streams_.start_from_state();

@@ -63,7 +63,7 @@ void Primary::drive_machine(bool handing_over) {
   pace.output_bytes = epoch_bytes_ + std::max<int64_t>(room.output_bytes, 0);
   if (room.epochs == 0) group_.leave_convoy();
   if (restart_) pace = restart_->pace().value_or(pace);
-  pace.reply_bytes = inbox_.waiting_clients().allowance(reply_bytes_);
+  pace.reply_bytes = inbox_.allowance(reply_bytes_);
   if (std::exchange(pace_, pace) != pace) machine_->pace(pace);
 }
 
@@ -91,6 +91,7 @@ bool Primary::images_ready() {
 
 bool Primary::cannot_run() const {
   if (!should_run()) return false;
+  if (tables_reading_ && leased_ - tables_asked_at_ > kLongestRead) return true;
   if (machine_ && started_) return machine_->read_wait() > kLongestRead;
   return failures_ >= kRunnerTries || (machine_ && leased_ - launched_at_ > kRunnerStart);
 }
@@ -241,6 +242,7 @@ void Primary::record_epoch(Epoch& epoch) {
   }
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
   for (GuestReply& reply : epoch.replies) {
+    secrets_.note_quoted(journal_, reply.body);
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
   }
   if (!epoch.console.empty()) journal_.record(device::Printed{secrets_.hide(epoch.console)});

@@ -73,7 +73,8 @@ void Restart::add_waiter(Callback<> done) {
 
 void Restart::take_program(RestartRequest repeat) {
   if (!with_ && !repeat.back && repeat.with.program == progress_.next.program &&
-      *repeat.sizes == progress_.sizes && repeat.with.files.has_value() == progress_.brings_files)
+      repeat.sizes->of_guest() == progress_.sizes.of_guest() &&
+      repeat.with.files.has_value() == progress_.brings_files)
     with_ = std::move(repeat.with);
 }
 

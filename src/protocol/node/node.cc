@@ -23,6 +23,12 @@ Result<> check_hosts(const std::vector<HostId>& hosts) {
   return fail(Errc::invalid, "a VM needs {} different hosts", kReplicas);
 }
 
+Result<> check_key_room(ImageSizes sizes, Version level) {
+  if (level >= kSeventhLevel || sizes.key_pages == 0) return {};
+  return fail(Errc::conflict, reason::kOlderHost,
+              "a VM can have room for keys only after `keel host raise-level`");
+}
+
 // A host of 0.4.0 that started the program again would start it in the top folder, and as root.
 Result<> check_workdir(const Program& program, Version level) {
   const bool is_root = variable_in(program.environment, kUserVariable).value_or(kRootsIds) == kRootsIds;
@@ -197,6 +203,7 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   }
   if (declared::is_job(vm.program.environment) && context.level() < kSeventhLevel)
     return done(too_early_for_jobs());
+  if (const Result<> known = check_key_room(vm.sizes, level()); !known) return done(pass_on(known));
   if (const Result<> known = check_workdir(vm.program, level()); !known) return done(pass_on(known));
   const std::string name = vm.name;
   context.directory.read(
@@ -245,6 +252,7 @@ void Node::trace(const Submission& submission, Callback<Fate> done) {
 }
 
 void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done) {
+  if (const Result<> known = check_key_room(sizes, level()); !known) return done(pass_on(known));
   Primary* primary = if_leased(parts_->primary(seen.id));
   if (primary == nullptr) return done(not_yet());
   primary->pin_sizes([this, seen, sizes, done = std::move(done)](const Result<>& pinned) {

@@ -11,7 +11,11 @@ namespace keel {
 struct RetiredSecrets {
   std::vector<std::string> values;
 };
+struct QuotedSecret {
+  bool quoted = false;
+};
 KEEL_FIELDS(RetiredSecrets, (1, values));
+KEEL_FIELDS(QuotedSecret, (1, quoted));
 
 namespace {
 
@@ -30,6 +34,10 @@ Values retired_in(const DeviceState& state) {
   return protobuf::decode<RetiredSecrets>(Bytes(std::string(found->second)))
       .value_or(RetiredSecrets{})
       .values;
+}
+
+std::pair<uint32_t, std::string> quotation_of(const std::string& value) {
+  return {extension::kQuotedSecret, to_hex(hash64(value))};
 }
 
 }  // namespace
@@ -52,6 +60,18 @@ Secrets::Secrets(const DeviceState& state, const Environment& more) : values_(re
   if (const auto previous = releases_in(state).previous) add_values(values_, previous->program.environment);
   std::erase(values_, "");
   std::ranges::sort(values_);
+  std::ranges::copy_if(values_, std::back_inserter(unquoted_), [&](const std::string& value) {
+    return !state.extensions.contains(quotation_of(value));
+  });
+}
+
+void Secrets::note_quoted(Journal& journal, std::string_view reply) {
+  std::erase_if(unquoted_, [&](const std::string& value) {
+    if (reply.find(value) == std::string_view::npos) return false;
+    auto [kind, key] = quotation_of(value);
+    journal.record(device::Extension{kind, std::move(key), protobuf::encode(QuotedSecret{true})});
+    return true;
+  });
 }
 
 // A value that begins the text also begins the last one that does not sort after it.
@@ -98,6 +118,9 @@ std::optional<device::Extension> retire_secrets(const DeviceState& state) {
     });
     for (const auto& [name, value] : state.extensions) {
       if (name.first == extension::kDebt) quoted.merge(all.found_in(value));
+    }
+    for (const std::string& value : before) {
+      if (state.extensions.contains(quotation_of(value))) quoted.insert(value);
     }
     for (const std::string& value : retired.values) quoted.erase(value);
     retired.values.insert(retired.values.end(), quoted.begin(), quoted.end());

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/devices/state.h"
+#include "protocol/devices/journal.h"
 #include "protocol/program/environment.h"
 
 namespace keel {
@@ -25,11 +25,14 @@ class Secrets {
   std::string hide(std::string_view text) const;
   // Those that it has.
   std::set<std::string> found_in(std::string_view text) const;
+  // Replies that are in pages cannot be searched later, so the journal notes each secret that one has had.
+  void note_quoted(Journal& journal, std::string_view reply);
 
  private:
   size_t longest_at_start(std::string_view text) const;
 
   std::vector<std::string> values_;  // Sorted. None is empty.
+  std::vector<std::string> unquoted_;
 };
 
 // For one text. To hide them in many, keep a Secrets.
@@ -37,7 +40,7 @@ inline std::string without_secrets(std::string_view text, const DeviceState& sta
   return Secrets(state).hide(text);
 }
 // The console and the replies outlast a program. This remembers the secrets of the one that is ending, and
-// older ones only while those texts still have them. Nothing if that is as it was.
+// older ones only if those texts may still have them. Nothing if that is as it was.
 std::optional<device::Extension> retire_secrets(const DeviceState& state);
 
 }  // namespace keel

@@ -101,8 +101,8 @@ void Copier::pump() {
 }
 
 uint32_t Copier::pages_of(Space space) const {
-  return space == Space::state ? ImageSizes::kStatePages + shelf_pages_
-                               : feed_.local.meta().sizes.pages(space);
+  return space == Space::state && !has_tables_ ? ImageSizes::kStatePages + ImageSizes::kShelfPages
+                                               : feed_.local.meta().sizes.pages(space);
 }
 
 std::optional<PageRange> Copier::next_range() {
@@ -174,7 +174,7 @@ void Copier::on(const CopyDone& done) {
   if (done.pass != pass_) return;
   if (stage_ == Stage::beginning && done.step == kCopyBeginStep) {
     stage_ = Stage::filling;
-    shelf_pages_ = std::min(done.shelf_pages, ImageSizes::kShelfPages);
+    has_tables_ = done.shelf_pages > ImageSizes::kShelfPages;
   } else if (stage_ == Stage::ending && done.step == kCopyEndStep) {
     stage_ = Stage::finished;
     feed_.local.note(EventKind::copy_finished, route_.generation,

@@ -69,7 +69,7 @@ class Copier {
   flow::Path::Sender sender_;
   Stage stage_ = Stage::queued;
   Position start_;
-  uint32_t shelf_pages_ = 0;  // That the replica has room for.
+  bool has_tables_ = true;  // A replica of 0.4.0 has no such pages, and refuses to compare them.
   CheckpointNumber whole_at_ = 0;
   Time asked_at_;  // Or answered.
 

@@ -54,9 +54,10 @@ bool Replica::in_pass(const HostId& from, const Route& route, uint64_t pass) {
 }
 
 void Replica::confirm_copy_step(const HostId& to, uint64_t step) {
-  when_durable([this, to, done = CopyDone{route(), pass_, step, ImageSizes::kShelfPages}] {
-    context_.send(to, done);
-  });
+  when_durable(
+      [this, to, done = CopyDone{route(), pass_, step, ImageSizes::kShelfPages + ImageSizes::kInboxPages}] {
+        context_.send(to, done);
+      });
 }
 
 void Replica::on(const HostId& from, const CopyCompare& compare) {

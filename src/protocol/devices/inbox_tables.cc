@@ -1,0 +1,49 @@
+#include "protocol/devices/inbox_tables.h"
+
+namespace keel {
+
+InboxTables::InboxTables(Journal& journal, Sources sources)
+    : journal_(journal),
+      sources_(std::move(sources)),
+      in_journal_(clients_in_journal(journal, sources_.spared)) {
+  reopen();
+}
+
+void InboxTables::reopen() {
+  KEEL_ASSERT(pages_.size() == 0);
+  keys_ = std::make_unique<KeyTable>(journal_, pages_, sources_.random, sources_.now);
+  if (journal_.state().has_paged_clients())
+    paged_.emplace(journal_, pages_, sources_.random, sources_.spared);
+}
+
+bool InboxTables::move_clients_to_pages() {
+  if (!PagedClients::would_fit(journal_.state())) return false;
+  paged_.emplace(journal_, pages_, sources_.random, sources_.spared).move_in();
+  return true;
+}
+
+void InboxTables::keep_up() {
+  pages_.attempt([this] {
+    if (paged_) paged_->keep_up();
+    keys_->keep_up();
+  });
+}
+
+Bytes InboxTables::take_changes(CheckpointNumber number) {
+  if (paged_) paged_->record();
+  keys_->record();
+  std::string changes = pages_.take_changes(number);
+  Bytes of_journal = journal_.take_changes();
+  if (changes.empty()) return of_journal;
+  changes += of_journal.view();
+  return Bytes(std::move(changes));
+}
+
+bool has_sound_tables(const DeviceState& state, ImageSizes sizes) {
+  using enum Table::Name;
+  return std::ranges::all_of(std::array{names, replies, keys},
+                             [&](Table::Name name) { return Table::is_sound(name, state, sizes); }) &&
+         (!state.has_paged_clients() || PagedClients::would_fit(state));
+}
+
+}  // namespace keel

@@ -1,0 +1,45 @@
+// All that an inbox keeps of requests that are over, and the one cache of their pages.
+#pragma once
+
+#include "protocol/devices/key_table.h"
+#include "protocol/devices/paged_clients.h"
+
+namespace keel {
+
+class InboxTables {
+ public:
+  struct Sources {
+    std::function<Time()> now;
+    std::function<uint64_t()> random;
+    Clients::Spared spared;
+  };
+
+  InboxTables(Journal& journal, Sources sources);
+  void reopen();  // An import has given the journal its whole state.
+
+  PageCache& pages() { return pages_; }
+  Clients& clients() { return paged_ ? *paged_ : *in_journal_; }
+  PagedClients* paged_clients() { return paged_ ? &*paged_ : nullptr; }
+  KeyTable& keys() { return *keys_; }
+
+  // The next checkpoint has the whole move, so a crash leaves the clients in one place or the other. No
+  // holder of 0.4.0 can run the VM afterwards. False if they do not fit, and stay.
+  bool move_clients_to_pages();
+
+  void keep_up();  // A bounded step of what is due. The cache then wants a supply, if more is.
+  // The state image's changes for this checkpoint: the journal's and the tables'.
+  Bytes take_changes(CheckpointNumber number);
+
+ private:
+  Journal& journal_;
+  Sources sources_;
+  PageCache pages_;
+  std::unique_ptr<Clients> in_journal_;
+  std::optional<PagedClients> paged_;
+  std::unique_ptr<KeyTable> keys_;
+};
+
+// Whether a state from outside describes tables that a VM of these sizes can use.
+bool has_sound_tables(const DeviceState& state, ImageSizes sizes);
+
+}  // namespace keel

@@ -1,0 +1,148 @@
+#include "protocol/devices/key_table.h"
+
+#include "protocol/devices/notes.h"
+#include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/wire_schema.h"
+
+namespace keel {
+namespace {
+
+struct ClockNote {
+  Duration reading{};
+};
+
+}  // namespace
+
+KEEL_FIELDS(ClockNote, (1, reading));
+
+namespace {
+
+// Begins a key's value. The fingerprint and the reply follow.
+struct Head {
+  Duration expiry{};
+  uint32_t fingerprint_size = 0;
+  uint32_t has_reply = 0;
+};
+
+constexpr size_t kLongestKey = 1 * KiB;
+constexpr size_t kLongestFingerprint = 64;
+constexpr Duration kLongestLifetime = 24h * 3660;
+constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 3 * kPageSize;
+static_assert(sizeof(Head) + kLongestFingerprint + limits::kWholeMessage <= Table::kLongestValue);
+
+// A failover sets the clock back by up to this much, which only keeps keys for longer.
+constexpr Duration kUnrecordedWhenBusy = 1s;
+constexpr Duration kUnrecordedWhenIdle = 1min;
+
+bool frees_key(const Idempotency& idempotency, std::string_view reply) {
+  if (http_guest::is_by_keel(reply)) return http_guest::says_not_run(reply);
+  const auto status = static_cast<uint32_t>(http_guest::status_of(reply));
+  return std::ranges::count(idempotency.freeing_statuses, status) > 0;
+}
+
+}  // namespace
+
+KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw,
+                   std::function<Time()> now)
+    : journal_(journal),
+      now_(std::move(now)),
+      table_(Table::Name::keys, journal, pages, std::move(draw)),
+      recorded_clock_(read_note<ClockNote>(journal.state(), extension::kKeyClock).reading),
+      clock_began_(now_() - recorded_clock_) {
+  for (const std::string& ticket : note_keys(journal.state(), extension::kOpenKey)) {
+    auto idempotency = read_note<Idempotency>(journal.state(), extension::kOpenKey, ticket);
+    if (check(idempotency)) admit(start_of<uint64_t>(ticket), std::move(idempotency));
+  }
+}
+
+Result<> KeyTable::check(const Idempotency& idempotency) {
+  const auto& [key, fingerprint, lifetime, statuses] = idempotency;
+  if (key.empty() || key.size() > kLongestKey || fingerprint.size() > kLongestFingerprint)
+    return fail(Errc::invalid, "an idempotency key has 1 to {} bytes, with its hostname", kLongestKey);
+  if (lifetime <= Duration{} || lifetime > kLongestLifetime)
+    return fail(Errc::invalid, "an idempotency key needs a lifetime, of at most ten years");
+  return {};
+}
+
+const Idempotency* KeyTable::find_open(const std::string& key) const {
+  const auto ticket = tickets_.find(key);
+  return ticket == tickets_.end() ? nullptr : &open_.at(ticket->second);
+}
+
+std::optional<KeyTable::Kept> KeyTable::find(const std::string& key) {
+  const std::optional<Table::Entry> entry = table_.find(key);
+  if (!entry || entry->value_size < sizeof(Head)) return std::nullopt;
+  const auto head = start_of<Head>(entry->value());
+  if (head.expiry < clock()) return std::nullopt;
+  const std::string_view rest = entry->value().substr(sizeof head);
+  Kept kept{std::string(rest.substr(0, head.fingerprint_size))};
+  if (head.has_reply != 0) kept.reply = rest.substr(kept.fingerprint.size());
+  return kept;
+}
+
+KeyTable::Room KeyTable::room() const {
+  if (table_.room() >= (open_.size() + 1) * kHeldByOpenKey) return Room::free;
+  return open_.empty() ? Room::full : Room::held_by_open_keys;
+}
+
+void KeyTable::admit(uint64_t ticket, Idempotency idempotency) {
+  tickets_[idempotency.key] = ticket;
+  open_[ticket] = std::move(idempotency);
+}
+
+void KeyTable::taken(uint64_t ticket) {
+  if (const auto open = open_.find(ticket); open != open_.end())
+    journal_.record(as_note(extension::kOpenKey, std::string(bytes_of(ticket)), open->second));
+}
+
+void KeyTable::withdraw(uint64_t ticket) {
+  const auto closed = open_.extract(ticket);
+  if (!closed) return;
+  tickets_.erase(closed.mapped().key);
+  ++closings_;
+}
+
+void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply) {
+  const auto open = open_.find(ticket);
+  if (open == open_.end()) return;
+  const auto& [key, fingerprint, lifetime, statuses] = open->second;
+  // Only a forged export has open keys for which no room is held.
+  const bool fits =
+      table_.can_take(key.size() + sizeof(Head) + fingerprint.size() + (reply ? reply->size() : 0));
+  if (fits && (!reply || !frees_key(open->second, *reply))) {
+    const Head head{clock() + lifetime, static_cast<uint32_t>(fingerprint.size()), reply ? 1U : 0U};
+    if (table_.empty()) first_expiry_ = head.expiry;
+    table_.add(key, std::string(bytes_of(head)) + fingerprint, reply ? std::string_view(*reply) : "");
+  }
+  journal_.record(device::Extension{extension::kOpenKey, std::string(bytes_of(ticket))});
+  withdraw(ticket);
+}
+
+// A key with a short lifetime keeps its room until those before it have expired.
+void KeyTable::drop_expired() {
+  if (table_.empty() || clock() <= first_expiry_) return;
+  const auto take = [this, now = clock()](const Table::Entry& entry) {
+    first_expiry_ = start_of<Head>(entry.value()).expiry;
+    if (first_expiry_ < now) table_.drop_through(entry);
+    return first_expiry_ < now;
+  };
+  table_.walk(
+      table_.begin(), sizeof(Head), [](const Table::Entry&) {}, take);
+}
+
+void KeyTable::keep_up() {
+  if (table_.empty()) return;
+  if (table_.is_far_behind()) table_.catch_up();
+  drop_expired();
+  if (table_.empty() || clock() - recorded_clock_ > kUnrecordedWhenIdle) journal_.touch();
+}
+
+void KeyTable::record() {
+  table_.record();
+  if (table_.empty() || clock() - recorded_clock_ <= kUnrecordedWhenBusy) return;
+  recorded_clock_ = clock();
+  journal_.record(as_note(extension::kKeyClock, "", ClockNote{recorded_clock_}));
+}
+
+}  // namespace keel

@@ -1,0 +1,186 @@
+#include "protocol/devices/test_inbox.h"
+#include "protocol/limits.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel {
+namespace {
+
+class Keys : public testing::Test, protected TestInbox {
+ protected:
+  Keys() { give_key_room(limits::kLeastKeyRoom); }
+
+  // Each comes through one of several hosts, under a number of its own.
+  Submission keyed(const std::string& key, const std::string& fingerprint = "same") {
+    Submission submission{"vm", fmt::format("gateway-{}", tries % 3), ++tries, "pay", "host:any"};
+    submission.idempotency = {key, fingerprint, 24h, {401, 429}};
+    return submission;
+  }
+
+  std::string pay(const std::string& key, const std::string& fingerprint = "same") {
+    return outcome(submit(keyed(key, fingerprint)));
+  }
+
+  void pass(Duration span) {
+    clock += span;
+    commit();
+    commit();
+  }
+
+  // Gives how many it took.
+  int fill(const std::string& prefix) {
+    int count = 0;
+    while (pay(prefix + std::to_string(count)) != "busy") ++count;
+    return count;
+  }
+
+  uint64_t tries = 0;
+};
+
+TEST_F(Keys, ARepeatGetsTheFirstReplyAndAnotherRequestGetsNothing) {
+  EXPECT_EQ(pay("a"), "run 1");
+  for (int lives = 0; lives < 2; ++lives, reload()) {
+    EXPECT_EQ(pay("a"), "run 1");
+    const Slot other = submit(keyed("a", "other"));
+    EXPECT_EQ(outcome(other), "conflict");
+    EXPECT_TRUE(other->value().error().is(reason::kKeyMismatch));
+  }
+  EXPECT_EQ(pay("b"), "run 2");
+}
+
+TEST_F(Keys, ARepeatIsAnsweredOnlyOnceTheFirstReplyIsCommitted) {
+  submit(keyed("a"));
+  run();
+  EXPECT_FALSE(*submit(keyed("a")));
+  crash();
+  EXPECT_EQ(pay("a"), "run 2");
+}
+
+TEST_F(Keys, ARepeatWaitsForTheFirstThroughAFailover) {
+  submit(keyed("a"));
+  EXPECT_EQ(submit(keyed("a")), nullptr);
+  const GuestRequest first = queue.at(0);
+  inbox->taken(first);
+  reload();
+  EXPECT_EQ(submit(keyed("a")), nullptr);
+  EXPECT_EQ(pay("a", "other"), "conflict");
+  inbox->replied(first.ticket, "late");
+  EXPECT_EQ(pay("a"), "late");
+  EXPECT_EQ(runs, 0);
+}
+
+TEST_F(Keys, OneThatTheGuestNeverTookRunsAfterAFailover) {
+  submit(keyed("a"));
+  reload();
+  EXPECT_EQ(pay("a"), "run 1");
+}
+
+TEST_F(Keys, OneThatWasOpenInACrashOfTheProgramMayHaveRun) {
+  submit(keyed("a"));
+  inbox->taken(queue.at(0));
+  inbox->abandon_open();
+  reload();
+  EXPECT_EQ(pay("a"), "abandoned");
+}
+
+TEST_F(Keys, OnlyAListedStatusOrKeelsOwnNotRunFreesOne) {
+  const std::vector<std::pair<std::string, int>> runs_after{
+      {"HTTP/1.1 401 Unauthorized\r\n\r\n", 2},
+      {"HTTP/1.1 500 Broken\r\n\r\n", 1},
+      {"HTTP/1.1 404 Not Found\r\n\r\n", 1},
+      {"HTTP/1.1 502 Bad Gateway\r\nKeel-Error: no-response\r\n\r\n", 1},
+      {"HTTP/1.1 400 Bad Request\r\nKeel-Error: invalid\r\n\r\n", 2}};
+  for (const auto& [head, expected] : runs_after) {
+    before_reply = head;
+    runs = 0;
+    pay(head);
+    reload();
+    EXPECT_EQ(pay(head), fmt::format("{}run {}", head, expected));
+  }
+}
+
+TEST_F(Keys, ALateCopyOfATryThatFreedItsKeyDoesNotRun) {
+  const Submission first = keyed("a");
+  before_reply = "HTTP/1.1 429 Later\r\n\r\n";
+  const std::string refusal = outcome(submit(first));
+  before_reply.clear();
+  EXPECT_EQ(outcome(submit(first)), refusal);
+  EXPECT_EQ(pay("a", "other"), "run 2");
+}
+
+TEST_F(Keys, LastForTheirLifetimeByTheVmsOwnClock) {
+  pass(1000h);
+  pay("a");
+  pass(12h);
+  // The next hosts' clocks have nothing to do with this one's.
+  for (const Duration jump : {500h, -3000h}) {
+    clock += jump;
+    crash();
+  }
+  pass(12h - 1s);
+  EXPECT_EQ(pay("a"), "run 1");
+  pass(2s);
+  EXPECT_EQ(pay("a", "other"), "run 2");
+  reload();
+  EXPECT_EQ(pay("a", "other"), "run 2");
+}
+
+TEST_F(Keys, AFullRoomRefusesNewOnesAndForgetsNone) {
+  after_reply.assign(20 * KiB, '.');
+  const int first = fill("first ");
+  EXPECT_GT(first, 4 * MiB / after_reply.size());
+  reload();
+  EXPECT_TRUE(submit(keyed("new"))->value().error().is(reason::kKeysFull));
+  EXPECT_TRUE(ask(kEast, "client", 1).starts_with("run"));
+
+  pass(12h);
+  give_key_room(2 * limits::kLeastKeyRoom);
+  const int second = fill("second ");
+  EXPECT_GT(second, first);
+  for (int count = 0; count < first; ++count)
+    ASSERT_EQ(pay(fmt::format("first {}", count)), fmt::format("run {}{}", count + 1, after_reply));
+
+  pass(13h);
+  EXPECT_GT(fill("third "), first / 2);
+  const int before = runs;
+  for (int count = 0; count < second; ++count)
+    ASSERT_TRUE(pay(fmt::format("second {}", count)).starts_with("run"));
+  EXPECT_EQ(runs, before);
+}
+
+TEST_F(Keys, EveryOpenOneHasRoomForTheLargestReply) {
+  size_t open = 0;
+  while (submit(keyed(std::to_string(open))) != nullptr) ++open;
+  ASSERT_EQ(queue.size(), open);
+  ASSERT_GT(open, 1);
+  after_reply.assign(limits::kWholeMessage - 5, '.');
+  run();
+  reload();
+  for (size_t key = 0; key < open; ++key) EXPECT_EQ(pay(std::to_string(key)).size(), limits::kWholeMessage);
+}
+
+TEST_F(Keys, AMalformedOneIsRefused) {
+  EXPECT_EQ(pay(""), "invalid");
+  EXPECT_EQ(pay("a"), "run 1");
+  EXPECT_EQ(pay(std::string(4 * KiB, 'k')), "invalid");
+  Submission timeless = keyed("b");
+  timeless.idempotency->lifetime = {};
+  EXPECT_EQ(outcome(submit(timeless)), "invalid");
+}
+
+TEST_F(Keys, ANewHolderReadsFewPagesHoweverManyThereAre) {
+  give_key_room(limits::kDefaultKeyRoom);
+  constexpr int kKeys = 200'000;
+  for (int key = 1; key <= kKeys; ++key) {
+    submit(keyed(std::to_string(key)));
+    if (key % 100 == 0) run(), commit();
+  }
+  ASSERT_GT(image.pages_in_use(), 3000);
+  image.pages_read = 0;
+  reload();
+  for (const int key : {1, kKeys / 2, kKeys, kKeys + 1})
+    EXPECT_EQ(pay(std::to_string(key)), fmt::format("run {}", key));
+  EXPECT_LT(image.pages_read, 256);
+}
+
+}  // namespace
+}  // namespace keel
