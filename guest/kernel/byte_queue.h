@@ -9,6 +9,9 @@ namespace keel::kernel {
 
 class ByteQueue {
  public:
+  ByteQueue() = default;
+  explicit ByteQueue(std::string bytes, size_t skipped = 0) : bytes_(std::move(bytes)), taken_(skipped) {}
+
   size_t size() const { return bytes_.size() - taken_; }
   bool empty() const { return size() == 0; }
   std::string_view view() const { return std::string_view(bytes_).substr(taken_); }

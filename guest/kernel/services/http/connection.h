@@ -33,16 +33,13 @@ class HttpConnection {
     reaction.soon();
   }
 
-  void queue(std::string_view more) { unsent_.push(more); }
-  // True once nothing is left that could be sent.
-  bool send() {
-    while (!unsent_.empty()) {
-      const int64_t count = socket->write(unsent_.view());
-      if (count == -EAGAIN) return false;
-      unsent_.drop(count < 0 ? unsent_.size() : count);
-    }
-    return true;
+  // Takes the request over with no copy, since each copy would go into a checkpoint. If it throws, the caller
+  // still has all of it.
+  void begin(ByteQueue& request) {
+    write(request);
+    unsent_ = std::exchange(request, {});
   }
+  void send() { write(unsent_); }
 
   // Once a response is no longer `waiting`, the connection sees to its own end: destroy this object.
   Progress receive() {
@@ -59,6 +56,14 @@ class HttpConnection {
   Reaction reaction;
 
  private:
+  void write(ByteQueue& bytes) const {
+    while (!bytes.empty()) {
+      const int64_t count = socket->write(bytes.view());
+      if (count == -EAGAIN) return;
+      bytes.drop(count < 0 ? bytes.size() : count);
+    }
+  }
+
   Progress read() {
     Progress progress = reader.read();
     for (; progress == Progress::waiting; progress = reader.read()) {

@@ -25,7 +25,7 @@ constexpr int64_t kWaitForMemory = 5 * kSecond;
 
 struct Request {
   uint64_t ticket = 0;
-  std::string text;
+  ByteQueue text;
   size_t reply_limit = KEEL_MAX_LARGE_REPLY;
 };
 struct Running {
@@ -43,7 +43,7 @@ uint16_t port = 0;
 bool started = false;  // It takes inputs.
 bool serving = false;
 keel_event small_event;
-std::vector<uint64_t> large_event;  // Empty unless it stands in for that.
+std::string large_event;  // Empty unless it stands in for that.
 keel_owner owner;
 bool has_event = false;  // It has been taken, and not yet dealt with.
 std::optional<Offer> offer;
@@ -66,13 +66,21 @@ keel_event& latest_event() {
 
 bool fetch_event() {
   while (true) {
-    const size_t room = std::max(sizeof small_event, large_event.size() * sizeof(uint64_t));
+    const size_t room = std::max(sizeof small_event, large_event.size());
     const int64_t result =
         vm::call_gate(vm::kTakeAnyEventCall, as_word(&latest_event()), room, as_word(&owner));
     if (result == -ENOSYS) return keel_wait_with_owner(&latest_event(), 0, &owner) > 0;
     if (std::cmp_less_equal(result, room)) return result > 0;
-    large_event.resize(result / sizeof(uint64_t) + 1);
+    large_event.resize(result);
   }
+}
+
+// Of a part of the latest event. A large one gives up its buffer.
+ByteQueue keep(std::string_view part) {
+  if (large_event.empty()) return ByteQueue(std::string(part));
+  const size_t start = part.data() - large_event.data();
+  large_event.resize(start + part.size());
+  return ByteQueue(std::exchange(large_event, {}), start);
 }
 
 // Deals with one event, if there is one. An event for which there is no memory is kept for
@@ -88,14 +96,14 @@ bool take_event(bool outcomes_only) {
   if (event.type != KEEL_REQUEST) {
     on_outcome(event);
   } else if (body.starts_with(http_guest::kWholeMark)) {
-    taken = {event.ticket, std::string(body.substr(http_guest::kWholeMark.size())), limits::kWholeMessage};
+    taken = {event.ticket, keep(body.substr(http_guest::kWholeMark.size())), limits::kWholeMessage};
   } else if (const auto request = http_guest::unwrap(body)) {
-    taken = {event.ticket, request_text(*request, port, event.client, event.number, owner.name)};
+    taken = {event.ticket, ByteQueue(request_text(*request, port, event.client, event.number, owner.name))};
   } else {
     reply(event.ticket, error_reply(http::status::bad_request, "invalid", "the method or path is invalid"));
   }
   has_event = false;
-  large_event = decltype(large_event)();
+  std::string().swap(large_event);
   return true;
 }
 
@@ -123,15 +131,14 @@ bool on_accept() try {
   while (!taken && take_event(false)) continue;
   on_change->soon();
   if (!taken) return false;
-  const Request& request = *taken;
+  Request& request = *taken;
   std::list<Running> fresh(1);
   const auto added = fresh.begin();
   added->ticket = request.ticket;
   added->reply_limit = request.reply_limit;
-  added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.starts_with("HEAD "),
+  added->connection.emplace(socket, KEEL_MAX_LARGE_REPLY, request.text.view().starts_with("HEAD "),
                             [added] { advance(added); });
-  added->connection->queue(request.text);
-  added->connection->send();
+  added->connection->begin(request.text);
   running.splice(running.end(), fresh);
   taken.reset();
   return true;
