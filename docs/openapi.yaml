@@ -551,6 +551,57 @@ paths:
         "200": {$ref: "#/components/responses/Recorded"}
         "400": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/expose:
+    parameters: *vm
+    post:
+      operationId: exposeVm
+      summary: Route a hostname at the gateway to a VM
+      parameters:
+        - &hostname {name: hostname, in: query, required: true, schema: {type: string, maxLength: 254}}
+        - {name: accept_repeats, in: query, schema: {type: boolean}}
+        - {name: check, in: query, schema: {type: boolean}}
+      requestBody:
+        content:
+          application/json:
+            schema: &exposure_settings
+              type: object
+              properties:
+                key_lifetime_s: {type: integer, minimum: 1, maximum: 31622400}
+                credential_headers: {type: array, maxItems: 16, items: {type: string}}
+                no_effect_statuses: {type: array, items: {type: integer, minimum: 300, maximum: 599}}
+                client_ca: {type: string, maxLength: 16384}
+      responses: &exposure_responses
+        "200":
+          description: The hostname as it now is
+          content:
+            application/json:
+              schema: &exposure
+                type: object
+                properties:
+                  hostname: {type: string}
+                  vm: {type: string}
+                  id: {type: string}
+                  exposed: {type: boolean}
+                  settings: *exposure_settings
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/unexpose:
+    parameters: *vm
+    post:
+      operationId: unexposeVm
+      summary: Stop routing a hostname to a VM
+      parameters: [*hostname]
+      responses: *exposure_responses
+  /v1/hostnames:
+    get:
+      operationId: listHostnames
+      summary: List the hostnames that the gateway serves
+      responses:
+        "200":
+          description: They are sorted
+          content:
+            application/json:
+              schema: {type: object, properties: {hostnames: {type: array, items: *exposure}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/grow:
     parameters: *vm
     post:

@@ -150,6 +150,8 @@ OWN_CALLS = {
     "setConcurrency": ("/v1/vms/teller/concurrency?concurrency=4", b""),
     "replaceRollouts": ("/v1/rollouts?as_of=0", b'{"last_revision": 0, "rollouts": []}'),
     "markVm": ("/v1/vms/teller/rollout?revision=1", b""),
+    "exposeVm": ("/v1/vms/teller/expose?hostname=teller.example", b"{}"),
+    "unexposeVm": ("/v1/vms/teller/unexpose?hostname=teller.example", b""),
     "beginImport": ("/v1/vms/copy/import?memory_mib=8&generation=1&hosts=h1,h2,h3", b""),
     "importPart": ("/v1/vms/copy/import/1", b""),
     "endImport": ("/v1/vms/copy/import", b'{"parts": 1, "state": ""}'),

@@ -139,6 +139,7 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
                           {address, kPeerPort},
                           {address, kApiPort},
                           shape.site_of(index % shape.racks)});
+    spec.hosts.back().gateway = Address{address, kGatewayPort};
   }
   for (uint64_t index = 0; index < shape.lease_members; ++index) {
     spec.lease_members.push_back(describe_member(shape, index));
@@ -205,6 +206,7 @@ Result<Descriptor> lock_directory(const fs::path& directory) {
 Result<> write_clone(const LocalPlan& plan, const std::string& host, const Server& place) {
   HostSpec clone = *std::ranges::find(plan.spec.hosts, host, &HostSpec::name);
   clone.peer.host = clone.api.host = place.address;
+  clone.gateway = Address{place.address, kGatewayPort};
   return write_host(plan.spec, clone, plan.directory, place.name);
 }
 

@@ -113,6 +113,21 @@ class Cluster:
         """With its present state and pid."""
         return next(server for server in self.dev("status")["servers"] if server["name"] == name)
 
+    def ip(self, server: str) -> str:
+        return str(self.servers[server]["address"]).rpartition(":")[0]
+
+    def gateway(self, host: str) -> str:
+        return f"{self.ip(host)}:7402"
+
+    def add_settings(self, tables: str) -> None:
+        """Adds them to every host's keeld.toml, and restarts the hosts."""
+        for host in self.hosts:
+            with open(self.directory / "servers" / host / "keeld.toml", "a") as settings:
+                settings.write(tables)
+        self.dev("restart", *self.hosts)
+        for host in self.hosts:
+            wait_for(lambda: self.call("GET", "/readyz", via=[host]).status == 200, f"{host} to be ready")
+
     def clone(self, host: str, **options: object) -> Json:
         """Takes the options of `keel dev clone`. Gives the new server, with the `fault` that made it."""
         made = self.dev("clone", host, **options)

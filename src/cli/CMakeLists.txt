@@ -13,6 +13,7 @@ keel_program(keel
     apply/crew.cc
     apply/declaration.cc
     apply/going_back.cc
+    apply/hostnames.cc
     apply/idle.cc
     apply/mark.cc
     apply/plan.cc
@@ -52,6 +53,7 @@ keel_program(keel
     trace.cc
     vm_accept.cc
     vm_export.cc
+    vm_expose.cc
     vm_import.cc
     vm_inbox.cc
     vm_inputs.cc
@@ -66,6 +68,7 @@ keel_program(keel
     keel_cli
     keel_control
     keel_cpu_check
+    keel_exposure
     keel_host_common
     keel_setup
     keel_storage)

@@ -1,5 +1,6 @@
 #include "cli/program.h"
 #include "cli/site.h"
+#include "cli/vm_expose.h"
 
 namespace keel::cli {
 namespace {
@@ -19,6 +20,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_move_command(cli, vm);
   add_vm_label_command(cli, vm);
   add_vm_set_command(cli, vm);
+  add_vm_expose_commands(cli, vm);
   add_vm_export_command(cli, vm);
   add_vm_import_command(cli, vm);
   add_vm_accept_command(cli, vm);

@@ -9,6 +9,7 @@
 #include "cli/root_sender.h"
 #include "cli/run.h"
 #include "cli/text.h"
+#include "cli/vm_expose.h"
 #include "cli/vm_inputs.h"
 #include "cli/wait.h"
 #include "config/files.h"
@@ -31,6 +32,7 @@ struct Options {
   ImageOptions image;
   RootOptions root_options;
   RunOptions run;
+  ExposeOptions expose;
   std::optional<Duration> finish_within;
   std::optional<Duration> grace;
   bool kill = false;
@@ -172,13 +174,27 @@ Result<> read_first_program(const CLI::App& command, Options& options) {
   });
 }
 
+Result<Json> create_and_expose(ApiClient& api, VmSpec& spec, const ExposeOptions& given) {
+  if (!given.wanted.hostnames.empty() && spec.http_port.value_or(0) == 0)
+    return fail(Errc::invalid, "--expose needs --http");
+  if (!given.wanted.hostnames.empty() && spec.key_room_mib == 0)
+    spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
+  const auto call = [&](Exposing how) {
+    return expose(api, spec.name, given.wanted, given.accept_repeats, how);
+  };
+  Result<Json> vm = call(Exposing::only_check).and_then([&](const Json&) { return api.create_vm(spec); });
+  if (const Result<Json> exposed = vm ? call(Exposing::for_real) : Json(); !exposed)
+    return reword(exposed.error(), "{} was created, but not exposed: {}", spec.name, exposed.error().message);
+  return vm;
+}
+
 Result<> create(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
   const Result<Json> labels =
       parse_pairs(command.get_option("--label")->results(), "--label takes KEY=VALUE");
   if (!labels) return pass_on(labels);
   options.spec.labels = *labels;
-  return read_first_program(command, options).and_then([&] {
-    return settle(cli, api, api.create_vm(options.spec), options, "running", true);
+  return read_first_program(command, options).and_then([&] { return options.expose.finish(); }).and_then([&] {
+    return settle(cli, api, create_and_expose(api, options.spec, options.expose), options, "running", true);
   });
 }
 
@@ -428,6 +444,17 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
   add_concurrency_option(creating, spec.concurrency);
   add_hosts_option(creating, spec.hosts);
   add_repeatable_option(creating, "--label", "KEY=VALUE", "A label, for selectors; repeat it for more");
+  creating
+      .add_option("--key-room", spec.key_room_mib,
+                  "For idempotency keys and their responses (default with --expose: 1G)")
+      ->transform(mebibytes())
+      ->type_name("SIZE");
+  options->expose.add_to(creating,
+                         creating
+                             .add_option("--expose", options->expose.wanted.hostnames,
+                                         "Route this hostname at the gateway to it; repeat it for more")
+                             ->type_name("HOSTNAME")
+                             ->allow_extra_args(false));
 
   for (const bool run : {false, true}) {
     const std::string verb = run ? "start" : "stop";

@@ -346,6 +346,7 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
   if (!spec.labels.empty()) create.target += "&labels=" + url_escape(to_text(spec.labels));
   if (spec.concurrency != 0) create.target += fmt::format("&concurrency={}", spec.concurrency);
   if (!spec.prefer_site.empty()) create.target += "&prefer_site=" + url_escape(spec.prefer_site);
+  if (spec.key_room_mib != 0) create.target += fmt::format("&key_room_mib={}", spec.key_room_mib);
   if (!spec.hosts.empty())
     create.target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
   return call(create).and_then(body_json);

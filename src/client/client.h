@@ -37,7 +37,8 @@ struct VmSpec {
   std::optional<Duration> start_within;       // For a program with a port to listen there.
   uint32_t concurrency = 0;                   // 0 for the default. A restart ignores it.
   Declarations declarations;
-  std::string prefer_site;  // Empty for none. A restart ignores it.
+  std::string prefer_site;    // Empty for none. A restart ignores it.
+  uint64_t key_room_mib = 0;  // A restart ignores it.
 };
 
 struct RestartOptions {

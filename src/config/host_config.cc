@@ -57,6 +57,14 @@ std::vector<std::string> read_member_sites(const TomlTable& in, size_t members) 
   return sites;
 }
 
+void read_gateway(const TomlTable& in, HostConfig& config) {
+  config.gateway_address = in.find<Address>("gateway_address");
+  if (config.gateway_address == config.peer_address || config.gateway_address == config.api_address ||
+      (config.gateway_address && config.gateway_address->port == 0))
+    in.reject("gateway_address", "must have a port of its own");
+  read_gateway_certificate(in, config);
+}
+
 HostConfig read_host_config(const TomlTable& in) {
   HostConfig config{.name = {in.name("name")},
                     .site = in.has("site") ? in.name("site") : "",
@@ -70,6 +78,7 @@ HostConfig read_host_config(const TomlTable& in) {
   config.lease_store_sites = read_member_sites(in.table("lease_store"), config.lease_store.size());
   if (config.peer_address == config.api_address) in.reject("api_address", "must differ from peer_address");
   if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
+  read_gateway(in, config);
   read_outlets(in, config);
   if (config.outlets.empty()) in.reject("outlet", "is missing");
   read_tuning(in, config);
@@ -106,6 +115,9 @@ std::string to_toml(const HostConfig& config) {
                     line("rack", config.rack) + line("data_dir", config.data_dir) +
                     line("log_dir", config.log_dir) + line("peer_address", to_string(config.peer_address)) +
                     line("api_address", to_string(config.api_address));
+  if (config.gateway_address) out += line("gateway_address", to_string(*config.gateway_address));
+  if (config.gateway_certificate) out += line("gateway_certificate", *config.gateway_certificate);
+  if (config.gateway_key) out += line("gateway_key", *config.gateway_key);
   out += "\n" + to_toml(config.tls);
   out += "\n[lease_store]\n" + to_toml(config.lease_store);
   if (!config.lease_store_sites.empty())
@@ -143,6 +155,13 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   config.log_mib = storage.within<uint64_t>("log_mib", 16, 65'536, config.log_mib);
   storage.within<uint64_t>("bulk_mib", 32, 1'048'576, 32);  // Earlier releases wrote it into every file.
   config.scrub_mib_per_s = storage.within<uint64_t>("scrub_mib_per_s", 1, 10'000, config.scrub_mib_per_s);
+}
+
+void read_gateway_certificate(const TomlTable& root, HostConfig& config) {
+  config.gateway_certificate = root.find<fs::path>("gateway_certificate");
+  config.gateway_key = root.find<fs::path>("gateway_key");
+  if (root.has("gateway_certificate") != root.has("gateway_key"))
+    root.reject("gateway_certificate", "and gateway_key must be given together");
 }
 
 Result<Tls> load_host_tls(const HostConfig& config) {

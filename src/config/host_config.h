@@ -50,6 +50,8 @@ struct HostConfig {
   bool stand_ins = true;
   uint64_t log_mib = storage::segments::Settings::kDefaultLeast / MiB;
   uint64_t scrub_mib_per_s = storage::Options::kDefaultScrub / MiB;
+  std::optional<Address> gateway_address;
+  std::optional<std::filesystem::path> gateway_certificate, gateway_key;  // By default, the host's own.
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);
@@ -59,6 +61,7 @@ std::string to_toml(const HostConfig& config);
 // The tables that a cluster file has too: [outlet] and [outlets.NAME], and the optional ones.
 void read_outlets(const TomlTable& root, HostConfig& config);
 void read_tuning(const TomlTable& root, HostConfig& config);
+void read_gateway_certificate(const TomlTable& root, HostConfig& config);
 
 // The host's certificate, if it is valid, has the host's name and has the role `host`.
 Result<Tls> load_host_tls(const HostConfig& config);

@@ -21,8 +21,9 @@ keel_library(keel_host
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
     threaded_store.cc
+    api/hostname_routes.cc front_door.cc
   DEPS
-    keel_control keel_host_common keel_storage
+    keel_control keel_gateway keel_host_common keel_storage
     keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.

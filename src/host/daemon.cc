@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "config/files.h"
+#include "host/api/hostname_routes.h"
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
@@ -16,6 +17,7 @@
 #include "host/configured_outlet.h"
 #include "host/descriptor_shares.h"
 #include "host/evidence_file.h"
+#include "host/front_door.h"
 #include "host/lives.h"
 #include "host/oversight.h"
 #include "host/threaded_store.h"
@@ -33,6 +35,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kKnownHostsName = "known-hosts";
 constexpr size_t kMaxKnownHosts = 16 * MiB;
+constexpr const char* kHostnamesName = "hostnames";
+constexpr size_t kMaxHostnames = 2 * gateway::kMostHostnames * gateway::kLargestClientCa;
 constexpr Duration kHandOverWait = 3s;  // A VM with no current backup cannot leave, and fails over instead.
 constexpr Duration kRequestWait = 5s;
 constexpr Duration kRequestWaitToRestart =
@@ -116,6 +120,7 @@ class Daemon : Observer {
 
   ~Daemon() override {
     api_.stop();
+    gateway_.stop();
     wire_.stop();
     worker_.stop();
     errands_.stop();
@@ -233,7 +238,7 @@ class Daemon : Observer {
     addresses_.emplace(
         *peers_, *leases_, clock_, self,
         read_file(config_.log_dir / kKnownHostsName, kMaxKnownHosts).value_or(""),
-        [this](std::string hosts) { remember_hosts(std::move(hosts)); },
+        [this](std::string hosts) { remember(kKnownHostsName, std::move(hosts)); },
         [this](Callback<> done) { node_->check_lease_store(std::move(done)); });
     const auto on_news = [this, core] { run_soon(core, [this] { node_->tick(); }); };
     beats_ = BeatNetwork::start(*addresses_, pulse_, {config_.name, peers_->address(), on_news});
@@ -241,9 +246,9 @@ class Daemon : Observer {
     return {};
   }
 
-  void remember_hosts(std::string hosts) {
-    run_soon(files_.executor(), [this, hosts = std::move(hosts)] {
-      const Result<> saved = replace_file(config_.log_dir / kKnownHostsName, hosts);
+  void remember(const char* file, std::string text) {
+    run_soon(files_.executor(), [this, file, text = std::move(text)] {
+      const Result<> saved = replace_file(config_.log_dir / file, text);
       if (!saved) spdlog::warn("{}", saved.error().message);
     });
   }
@@ -307,6 +312,8 @@ class Daemon : Observer {
   }
 
   Result<> serve() {
+    hostnames_.emplace(*leases_, read_file(config_.log_dir / kHostnamesName, kMaxHostnames).value_or(""),
+                       std::bind_front(&Daemon::remember, this, kHostnamesName), wall_clock_ns);
     services_.emplace(Services{config_,
                                boot_,
                                tls_,
@@ -326,10 +333,12 @@ class Daemon : Observer {
                                *store_,
                                *machines_,
                                gatherings_,
+                               *hostnames_,
                                *http_,
                                *errand_http_,
                                lasting_.outlet_trust});
     add_routes(router_, *services_);
+    add_hostname_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
     Result<> listening;
     api_.call([&] {
@@ -342,7 +351,7 @@ class Daemon : Observer {
       auto server = HttpServer::start(api_.executor(), tls_, options);
       listening = std::move(server).map([this](auto started) { server_ = std::move(started); });
     });
-    return listening;
+    return listening.and_then([this] { return front_door_.emplace(*services_, gateway_).open(); });
   }
 
   void tick() {
@@ -360,6 +369,7 @@ class Daemon : Observer {
   void await_signal() {
     signals_.async_wait([this](const auto&, int signal) {
       if (signal == SIGHUP) {
+        front_door_->reload_certificate();
         const Result<> reloaded = tls_.reload();
         spdlog::info("certificates: {}", reloaded ? "read again" : reloaded.error().message);
         for (const auto& [name, tls] : lasting_.outlet_trust) {
@@ -370,6 +380,7 @@ class Daemon : Observer {
         spdlog::info("handing over, to shut down");
         asked_to_stop_at_ = clock_.now();
         node_->leave();
+        front_door_->leave();
         enter(Phase::handing_over, kHandOverWait);
       } else if (clock_.now() >= asked_to_stop_at_ + kSameSignal) {
         core_.stop();  // Asked twice. It is no worse than a crash.
@@ -380,6 +391,7 @@ class Daemon : Observer {
 
   void enter(Phase phase, Duration longest) {
     phase_ = phase;
+    if (phase == Phase::answering) front_door_->close();
     phase_ends_ = clock_.now() + longest;
   }
 
@@ -388,7 +400,8 @@ class Daemon : Observer {
     if (phase_ == Phase::handing_over && (late || node_->report().vms.empty())) {
       router_.close();
       enter(Phase::answering, kRequestWait);
-    } else if (phase_ == Phase::answering && (late || router_.open_requests() == 0)) {
+    } else if (phase_ == Phase::answering &&
+               (late || router_.open_requests() + front_door_->open_requests() == 0)) {
       node_->stop();
       enter(Phase::leaving_evidence, kEvidenceWait);
     } else if (phase_ == Phase::leaving_evidence && (late || node_->stopped())) {
@@ -415,6 +428,7 @@ class Daemon : Observer {
 
   // In this order because jobs that never ran hold unanswered requests, which need the API's context.
   IoThread api_{"keel-api", EventLoop::Works::in_team};
+  IoThread gateway_{"keel-gateway", EventLoop::Works::in_team};
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};
   IoThread files_{"keel-files"};
   IoThread worker_{"keel-worker"};
@@ -451,9 +465,11 @@ class Daemon : Observer {
   std::unique_ptr<BeatNetwork> beats_;
   std::optional<Node> node_;
   std::optional<Control> control_;
+  std::optional<gateway::Hostnames> hostnames_;
   std::optional<Services> services_;
   std::optional<Oversight> oversight_;
   std::unique_ptr<HttpServer> server_;
+  std::optional<FrontDoor> front_door_;
 };
 
 }  // namespace

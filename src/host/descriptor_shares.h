@@ -14,12 +14,14 @@ inline constexpr uint64_t kDescriptorsPerReplica = 8;  // Its key, and its runne
 struct DescriptorShares {
   uint64_t clients = 0;
   uint64_t replicas = 0;
+  uint64_t gateway = 0;
 };
 
 inline DescriptorShares descriptor_shares() {
   const uint64_t eighth = descriptor_limit() / 8;
   return {.clients = std::min(2 * eighth, HttpServerOptions{}.max_connections),
-          .replicas = 3 * eighth / kDescriptorsPerReplica};
+          .replicas = 3 * eighth / kDescriptorsPerReplica,
+          .gateway = std::min(eighth, HttpServerOptions{}.max_connections)};
 }
 
 }  // namespace keel::host

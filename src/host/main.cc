@@ -12,6 +12,7 @@
 
 #include "client/json.h"
 #include "host/daemon.h"
+#include "host/front_door.h"
 #include "host/gate/commands.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
@@ -133,6 +134,8 @@ int main(int argc, char** argv) {
   const Result<HostConfig> config = load_host_config(file);
   const Result<Tls> tls = config.and_then(load_host_tls);
   if (!tls) return complain(tls.error(), kBadConfiguration);
+  if (const Result<> usable = host::check_gateway_certificate(*config); !usable)
+    return complain(usable.error(), kBadConfiguration);
   if (check_only) return EXIT_SUCCESS;
   if (const auto able = probe_host(); !able) return complain(able.error(), EXIT_FAILURE);
 

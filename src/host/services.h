@@ -9,6 +9,10 @@
 #include "net/http_client.h"
 #include "net/timer.h"
 
+namespace keel::gateway {
+class Hostnames;
+}
+
 namespace keel::host {
 
 class Gatherings;
@@ -37,6 +41,7 @@ struct Services {
   storage::DiskStore& store;
   Machines& machines;
   Gatherings& gatherings;
+  gateway::Hostnames& hostnames;
 
   // For the worker.
   HttpClient& http;

@@ -4,12 +4,14 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
 namespace keel {
 
 using HttpFields = std::map<std::string, std::string, std::less<>>;
+using HttpFieldList = std::vector<std::pair<std::string, std::string>>;  // As they were sent, in order.
 
 // Gives a body piece by piece. It is called again when the last piece has left, and answers once for each
 // call, from any thread: with an empty string at the end, or with an error to cut the connection. It is
@@ -22,6 +24,8 @@ struct HttpResponse {
   std::string content_type = "application/json";
   HttpFields headers;     // Names are in lower case.
   HttpBodySource stream;  // For a server: sent in place of `body`.
+  // For a server: the status line and all the fields but Connection, in place of those that it would write.
+  std::string head;
 };
 
 // Percent-encodes one path segment or query value.

@@ -1,4 +1,4 @@
-// HTTP/1.1 over mutual TLS. Requests that it refuses by itself get {"error": CODE, "message": TEXT}.
+// HTTP/1.1 over TLS. Requests that it refuses by itself get {"error": CODE, "message": TEXT}.
 #pragma once
 
 #include <memory>
@@ -14,6 +14,13 @@
 
 namespace keel {
 
+// The other end of a connection to a server with Tls::for_anyone.
+struct Stranger {
+  std::string address;
+  // In DER, its own first. It has that one's key, and nothing else has been checked.
+  std::vector<std::string> certificates;
+};
+
 struct HttpRequest {
   std::string method;
   std::vector<std::string> path;  // Decoded: "/v1/a%2Fb" is {"v1", "a/b"}, and "/" is empty.
@@ -21,6 +28,10 @@ struct HttpRequest {
   HttpFields headers;             // Names are in lower case.
   std::string body;
   Identity caller;
+  // A server with Tls::for_anyone gives these three in place of `caller`, `path` and `query`.
+  std::shared_ptr<const Stranger> stranger;
+  std::string target;
+  HttpFieldList fields;
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
   // For any thread: whether the caller's kernel has answered since the request came, by an acknowledgement or
   // a reset. Only a change by an operator or a host is tested, and only if a dead link can have delayed it.
@@ -47,6 +58,8 @@ struct HttpServerOptions {
   // answered and the answer has left.
   std::function<Result<std::shared_ptr<void>>(const HttpRequest&, uint64_t large_body)> admit;
   std::function<void(HttpRequest, const Error&)> on_too_large;  // If set, it hears of each 413.
+  // If set, it makes the answer to a request that the server refuses by itself.
+  std::function<HttpResponse(int status, std::string_view code, const std::string& message)> word_refusal;
   // At the limit a new connection replaces the longest idle one, or is closed if none is idle.
   size_t max_connections = 8192;
   // For a client that neither sends nor reads. A handler may take any time.

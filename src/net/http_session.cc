@@ -10,6 +10,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "net/tcp.h"
 #include "net/tcp_health.h"
 #include "net/timer.h"
 
@@ -37,6 +38,7 @@ struct UnlessAnswered {
 
 std::string head_of(const HttpResponse& response, bool chunked, bool keep_alive) {
   namespace http = boost::beast::http;
+  if (!response.head.empty()) return response.head + (keep_alive ? "\r\n" : "Connection: close\r\n\r\n");
   const std::string_view reason = http::obsolete_reason(http::int_to_status(response.status));
   std::string head = fmt::format("HTTP/1.1 {} {}\r\n", response.status, reason);
   for (const auto& [name, value] : response.headers) add_header(head, name, value);
@@ -83,9 +85,14 @@ HttpSession::HttpSession(const Executor& executor, const Tls& tls, std::unique_p
       stream_(tls, std::move(socket)),
       line_(new Line{stream_.socket().descriptor()}),
       active_at_(steady_now()) {
-  stream_.accept(true, [this](const Result<>& greeted) {
+  stream_.accept(true, [this, for_anyone = tls.is_for_anyone()](const Result<>& greeted) {
     if (!greeted) return this->close();
-    caller_ = stream_.peer();
+    if (for_anyone) {
+      stranger_ =
+          std::make_shared<Stranger>(Stranger{peer_ip(stream_.socket()), stream_.peer_certificates()});
+      reader_.keep_fields();
+    }
+    caller_ = for_anyone ? Identity{.role = Role::client} : stream_.peer();
     if (caller_ && (caller_->role == Role::operator_ || caller_->role == Role::host))
       reader_.allow_longer_line(kOperatorsQuery);
     phase_ = Phase::reading;
@@ -163,15 +170,13 @@ std::optional<HttpSession::Refusal> HttpSession::take_head() {
   keep_alive_ = message.keep_alive && chunked_;
   head_only_ = message.method == "HEAD";
   if (!caller_) return Refusal{403, "forbidden", caller_.error().message};
-  // A server must also take the absolute form, "https://host/path", which a proxy may pass on.
-  const auto url = message.target.starts_with('/') ? boost::urls::parse_origin_form(message.target)
-                                                   : boost::urls::parse_absolute_uri(message.target);
-  if (!url || (url->has_scheme() && !url->has_authority()))
-    return Refusal{400, "invalid", "the path or query is malformed: percent-encode it"};
-
-  request_ = {.method = std::move(message.method), .headers = std::move(message.headers), .caller = *caller_};
-  for (auto segment : url->segments()) request_.path.push_back(std::move(segment));
-  for (auto parameter : url->params()) request_.query[parameter.key] = std::move(parameter.value);
+  request_ = {.method = std::move(message.method),
+              .headers = std::move(message.headers),
+              .caller = *caller_,
+              .stranger = stranger_,
+              .fields = std::move(message.fields)};
+  if (stranger_) request_.target = message.target;
+  if (auto refusal = stranger_ ? std::nullopt : decode_target(message.target)) return refusal;
   body_limit_ = options_.body_limit(request_);
   if (auto refusal = check_size(message.length.value_or(0))) return refusal;
   const uint64_t most =
@@ -181,6 +186,17 @@ std::optional<HttpSession::Refusal> HttpSession::take_head() {
   if (chunked_ && request_.headers.contains("expect")) {
     writer_.send("HTTP/1.1 100 Continue\r\n\r\n", "", [](const Result<>&) {});
   }
+  return std::nullopt;
+}
+
+std::optional<HttpSession::Refusal> HttpSession::decode_target(const std::string& target) {
+  // A server must also take the absolute form, "https://host/path", which a proxy may pass on.
+  const auto url = target.starts_with('/') ? boost::urls::parse_origin_form(target)
+                                           : boost::urls::parse_absolute_uri(target);
+  if (!url || (url->has_scheme() && !url->has_authority()))
+    return Refusal{400, "invalid", "the path or query is malformed: percent-encode it"};
+  for (auto segment : url->segments()) request_.path.push_back(std::move(segment));
+  for (auto parameter : url->params()) request_.query[parameter.key] = std::move(parameter.value);
   return std::nullopt;
 }
 
@@ -231,6 +247,8 @@ void HttpSession::handle() {
 void HttpSession::refuse(const Refusal& refusal, bool read_whole) {
   phase_ = Phase::answering;
   keep_alive_ = keep_alive_ && read_whole;
+  if (options_.word_refusal)
+    return answer(options_.word_refusal(refusal.status, refusal.code, refusal.message));
   const nlohmann::json body{{"error", refusal.code}, {"message", refusal.message}};
   answer({.status = refusal.status, .body = body.dump() + "\n"});
 }

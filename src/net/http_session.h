@@ -30,6 +30,7 @@ class HttpSession {
   void read();
   void read_later();
   std::optional<Refusal> take_head();
+  std::optional<Refusal> decode_target(const std::string& target);
   std::optional<Refusal> check_size(uint64_t size);
   std::optional<Refusal> admit(uint64_t large_body);
   void handle();
@@ -49,6 +50,7 @@ class HttpSession {
   HttpReader reader_{stream_, HttpReader::Kind::request};
   HttpWriter writer_{stream_};
   Result<Identity> caller_;
+  std::shared_ptr<const Stranger> stranger_;
   Phase phase_ = Phase::greeting;
   bool read_pending_ = false;
   Time active_at_;

@@ -38,7 +38,8 @@ class HttpReader::Parser {
 template <bool kRequest>
 class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
  public:
-  ParserOf(HttpMessage& message, size_t longer_line) : message_(message) {
+  ParserOf(HttpMessage& message, size_t longer_line, bool keeps_fields)
+      : message_(message), keeps_fields_(keeps_fields) {
     limit_head(kMaxHead + longer_line);
     this->body_limit(UINT64_MAX);
   }
@@ -94,6 +95,7 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
   }
 
   void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
+    if (keeps_fields_ && !this->is_header_done()) message_.fields.emplace_back(name, value);
     std::string& field = message_.headers[boost::to_lower_copy(std::string(name), std::locale::classic())];
     if (!field.empty()) field += ", ";
     field += value;
@@ -114,6 +116,7 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
   void on_finish_impl(error_code&) override {}
 
   HttpMessage& message_;
+  const bool keeps_fields_;
   size_t max_head_ = 0;
   size_t head_bytes_ = 0;
   size_t line_bytes_ = 0;  // Of a request's first line, which has a limit of its own.
@@ -126,8 +129,9 @@ HttpReader::~HttpReader() = default;
 Result<HttpReader::Step> HttpReader::step() {
   if (!parser_) {
     message_ = {};
-    if (kind_ == Kind::request) parser_ = std::make_unique<ParserOf<true>>(message_, longer_line_);
-    if (kind_ == Kind::response) parser_ = std::make_unique<ParserOf<false>>(message_, 0);
+    if (kind_ == Kind::request)
+      parser_ = std::make_unique<ParserOf<true>>(message_, longer_line_, keeps_fields_);
+    if (kind_ == Kind::response) parser_ = std::make_unique<ParserOf<false>>(message_, 0, keeps_fields_);
   }
   while (true) {
     auto reached = parser_->parse(input_);

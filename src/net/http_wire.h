@@ -14,6 +14,7 @@ struct HttpMessage {
   int status = 0;
   int version = 0;  // 11 for HTTP/1.1.
   HttpFields headers;
+  HttpFieldList fields;  // Only after HttpReader::keep_fields.
   std::optional<uint64_t> length;
   bool keep_alive = false;
   std::string body;  // What has arrived so far, which the caller may take.
@@ -37,6 +38,7 @@ class HttpReader {
   HttpMessage& message() { return message_; }
   // Lets the first line of later requests take this much beyond the limit on a head.
   void allow_longer_line(size_t bytes) { longer_line_ = bytes; }
+  void keep_fields() { keeps_fields_ = true; }  // Of later heads. Trailers are not kept.
 
   // Between messages: reads without parsing, to notice that the peer has left. Says whether to go on
   // watching the socket, which stops once a later message has begun to arrive.
@@ -52,6 +54,7 @@ class HttpReader {
   TlsStream& stream_;
   const Kind kind_;
   size_t longer_line_ = 0;
+  bool keeps_fields_ = false;
   std::unique_ptr<Parser> parser_;
   HttpMessage message_;
   std::string input_;

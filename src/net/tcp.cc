@@ -201,6 +201,8 @@ bool demote_peer(const Address& to, const Socket& socket) {
   return NameLookup::demote(to.host, address_of(socket, ::getpeername));
 }
 
+std::string peer_ip(const Socket& socket) { return address_of(socket, ::getpeername).to_string(); }
+
 bool stays_at_its_source(const Socket& socket) {
   return address_of(socket, ::getpeername) == address_of(socket, ::getsockname);
 }

@@ -23,6 +23,7 @@ class Dial {
 bool demote_peer(const Address& to, const Socket& socket);
 
 bool stays_at_its_source(const Socket& socket);  // Both ends have one IP address.
+std::string peer_ip(const Socket& socket);
 
 class Listener {
  public:

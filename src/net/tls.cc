@@ -87,11 +87,38 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   return Loaded{owner, *expiry};
 }
 
+using AsksForCertificate = std::function<bool(std::string_view)>;
+
+int choose_whether_to_ask(SSL* session, int*, void* asks) {
+  const char* name = SSL_get_servername(session, TLSEXT_NAMETYPE_host_name);
+  if ((*static_cast<AsksForCertificate*>(asks))(name != nullptr ? name : "")) {
+    SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+    // A resumed session would have the client's certificate without the rest of its chain.
+    SSL_set_options(session, SSL_OP_NO_TICKET);
+    SSL_set_num_tickets(session, 0);
+  }
+  return SSL_TLSEXT_ERR_OK;
+}
+
+void open_to_anyone(SSL_CTX* context, AsksForCertificate& asks) {
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_alpn_select_cb(context, nullptr, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
+  // Only a request's Host says which authority counts, so the chain is judged then.
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  SSL_CTX_set_tlsext_servername_callback(context, choose_whether_to_ask);
+  SSL_CTX_set_tlsext_servername_arg(context, &asks);
+}
+
 }  // namespace
 
 struct Tls::State {
   TlsFiles files;
   bool for_outside = false;
+  AsksForCertificate asks;  // Set only if it is for anyone.
   PeerExpiries peers;
   Revocations revocations;
   std::mutex mutex;
@@ -114,6 +141,7 @@ Result<Tls> Tls::load(const TlsFiles& files, bool for_outside) {
 Result<> Tls::reload() const {
   Result<Loaded> loaded = load_context(state_->files, state_->for_outside);
   if (!loaded) return pass_on(loaded);
+  if (state_->asks) open_to_anyone(loaded->context.get(), state_->asks);
   const std::lock_guard lock(state_->mutex);
   const auto holder_of = [](const Context& context) {
     return read_identity(SSL_CTX_get0_certificate(context.get()));
@@ -148,6 +176,16 @@ Executor Tls::handshake_threads() const {
   if (!state_->threads) state_->threads.emplace(kHandshakeThreads);
   return state_->threads->get_executor();
 }
+
+Result<Tls> Tls::for_anyone(const TlsFiles& files, std::function<bool(std::string_view)> asks) {
+  Tls tls(std::make_shared<State>());
+  tls.state_->files = {files.certificate, files.certificate, files.key};
+  tls.state_->for_outside = true;
+  tls.state_->asks = std::move(asks);
+  return tls.reload().map([&] { return tls; });
+}
+
+bool Tls::is_for_anyone() const { return state_->asks != nullptr; }
 
 Tls::Session Tls::new_session() const {
   Session session(SSL_new(state_->current().get()), SSL_free);

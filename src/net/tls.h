@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "net/executor.h"
@@ -33,6 +34,12 @@ class Tls {
   Expiry expiry() const;  // Of the certificate, or of its authority if that is no later.
   PeerExpiries& peers() const;
   Revocations& revocations() const;
+
+  // For a server of ordinary clients, with TLS 1.2 too, and with no use for `files.ca`. It lets in anyone,
+  // and asks for a certificate if `asks` holds for the server name that the client gave, which may be empty.
+  // `asks` runs on the threads for handshakes.
+  static Result<Tls> for_anyone(const TlsFiles& files, std::function<bool(std::string_view)> asks);
+  bool is_for_anyone() const;
 
   using Session = std::unique_ptr<ssl_st, void (*)(ssl_st*)>;
   Session new_session() const;

@@ -148,6 +148,7 @@ Result<TlsStream::Next> TlsStream::step_handshake() {
   if (!flushed) return pass_on(flushed);
   if (!*flushed) return Next::write;
   if (status != 1) return Next::read;
+  if (tls_.is_for_anyone()) return Next::finish;  // Nobody has vouched for what its certificate says.
   if (const auto identity = read_identity(SSL_get0_peer_certificate(session_.get())))
     revocable_ = tls_.revocations().watch(*identity, socket_->descriptor());
   if (revocable_) watch_ = tls_.peers().watch(session_.get());
@@ -177,6 +178,7 @@ std::string TlsStream::problem() {
 }
 
 Result<Identity> TlsStream::peer() const {
+  KEEL_ASSERT(!tls_.is_for_anyone());
   if (!revocable_) return pass_on(revocable_);
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   // Resuming checks nothing, and earns a new ticket, so a certificate would otherwise never expire.
@@ -184,6 +186,18 @@ Result<Identity> TlsStream::peer() const {
     return fail(Errc::forbidden, "the certificate has expired");
   }
   return read_identity(certificate);
+}
+
+std::vector<std::string> TlsStream::peer_certificates() const {
+  const X509* own = SSL_get0_peer_certificate(session_.get());
+  if (own == nullptr) return {};
+  const auto der = [](const X509* each) {
+    return written_by([=](BIO* to) { return i2d_X509_bio(to, each); });
+  };
+  std::vector<std::string> all{der(own)};
+  const STACK_OF(X509)* others = SSL_get_peer_cert_chain(session_.get());
+  for (int i = 0; i < sk_X509_num(others); ++i) all.push_back(der(sk_X509_value(others, i)));
+  return all;
 }
 
 TlsTicket TlsStream::ticket() const {
@@ -222,7 +236,9 @@ void TlsStream::encrypt(std::string_view bytes) {
   if (bytes.empty()) return;
   encrypted_.reserve(encrypted_.size() + bytes.size() + bytes.size() / 256 + 64);
   records_ += 1 + bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH;
-  if (records_ > kRecordsPerKey && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) records_ = 0;
+  if (records_ > kRecordsPerKey && SSL_version(session_.get()) >= TLS1_3_VERSION &&
+      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED))
+    records_ = 0;
   size_t taken = 0;
   if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &taken)) return;
   ERR_clear_error();

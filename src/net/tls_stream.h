@@ -33,7 +33,8 @@ class TlsStream {
   void accept(bool give_ticket, Callback<> done);
 
   Result<Identity> peer() const;
-  TlsTicket ticket() const;  // Empty until one has been read.
+  std::vector<std::string> peer_certificates() const;  // Of a client, in DER, its own first.
+  TlsTicket ticket() const;                            // Empty until one has been read.
   Socket& socket() const { return *socket_; }
 
   // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.

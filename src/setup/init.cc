@@ -64,6 +64,7 @@ class ServerWriter {
     config.log_dir = state(server) / "log";
     config.peer_address = host.peer;
     config.api_address = host.api;
+    config.gateway_address = host.gateway;
     config.tls = tls_files({});
     for (const LeaseMemberSpec& member : spec_.lease_members) {
       config.lease_store.push_back(member.client);

@@ -68,6 +68,8 @@ ClusterSpec read_spec(const TomlTable& in) {
   for (const TomlTable& host : in.tables("host")) {
     spec.hosts.push_back({read.name(host), host.name("rack"), read.address(host, "peer_port", kPeerPort),
                           read.address(host, "api_port", kApiPort), read.site(host)});
+    if (host.has("gateway_port"))
+      spec.hosts.back().gateway = read.address(host, "gateway_port", kGatewayPort);
   }
   for (const TomlTable& member : in.tables("lease_member")) {
     Address peer = read.address(member, "peer_port", kEtcdPeerPort);
@@ -88,6 +90,7 @@ ClusterSpec read_spec(const TomlTable& in) {
   }
   read_outlets(in, spec.shared);
   read_tuning(in, spec.shared);
+  read_gateway_certificate(in, spec.shared);
   return spec;
 }
 

@@ -13,6 +13,7 @@ namespace keel::cluster {
 
 inline constexpr uint16_t kPeerPort = 7400;
 inline constexpr uint16_t kApiPort = 7401;
+inline constexpr uint16_t kGatewayPort = 7402;
 inline constexpr uint16_t kBankPort = 7500;
 inline constexpr char kBankName[] = "bank";
 
@@ -22,6 +23,7 @@ struct HostSpec {
   Address peer;
   Address api;
   std::string site;  // Every server of a cluster has one, or none has.
+  std::optional<Address> gateway;
 };
 
 struct LeaseMemberSpec {

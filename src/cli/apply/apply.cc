@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "cli/apply/abort.h"
+#include "cli/apply/hostnames.h"
 #include "cli/apply/idle.h"
 #include "cli/apply/rollout.h"
 #include "cli/apply/serving.h"
@@ -28,6 +29,7 @@ struct Options {
   bool abort = false;
   bool yes = false;
   bool no_way_back = false;
+  bool accept_repeats = false;
   RolloutOptions rollout;
 };
 
@@ -68,7 +70,11 @@ Result<> get_consent(const Cli& cli, const std::string& harm) {
 Result<> get_consent(const Cli& cli, const Plan& plan) {
   const size_t restarts = plan.those([](const Step& step) { return !step.replaces.empty(); }).size();
   const size_t deletions = plan.those(&Step::deletes).size();
-  if (restarts + deletions == 0) return {};
+  const auto hidden = plan.those([](const Step& step) { return !step.unexposes.empty(); });
+  if (restarts + deletions == 0)
+    return hidden.empty()
+               ? Result<>()
+               : get_consent(cli, fmt::format("takes {} from {}", hidden[0]->unexposes[0], hidden[0]->name));
   return get_consent(
       cli, fmt::format("restarts {} VMs, which empties their memory, and deletes {}", restarts, deletions));
 }
@@ -282,7 +288,8 @@ Result<> check_plan(const Cli& cli, Crew& crew, const Plan& plan, const Options&
   if (const auto stuck = plan.those([](const Step& step) { return !step.obstacle.empty(); }); !stuck.empty())
     return fail(Errc::conflict, "nothing was changed, because {} cannot be as declared: {}", stuck[0]->name,
                 stuck[0]->obstacle);
-  if (options.only_plan) return {};
+  if (Result<> free = check_hostnames(crew.api(), plan, options.accept_repeats); !free || options.only_plan)
+    return free;
   return (rolls_out ? check_hosts_can_roll_out(crew) : Result<>())
       .and_then([&] { return options.rollout.kill ? Result<>() : check_jobs_have_ended(plan); })
       .and_then([&] { return options.no_way_back ? Result<>() : check_way_back(plan); })
@@ -328,6 +335,7 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
         return roll_out(crew, claim, plan, options.rollout, watch, create_and_check);
       })
       .and_then([&] { return check_all_have_run(crew, plan); })
+      .and_then([&] { return change_hostnames(crew.api(), plan, options.accept_repeats); })
       .and_then([&] { return prune(crew, plan, watch); })
       .map([&] { return tell_of_untried(watch); });
 }
@@ -425,6 +433,7 @@ void add_apply_command(Cli& cli) {
                    "Restart VMs even if the cluster does not keep their present release");
   command.add_flag("--kill", options->rollout.kill,
                    "End a job that is unfinished, or a stopped program that cannot end by itself");
+  add_accept_repeats_flag(command, options->accept_repeats);
   CLI::Option* aborting = command.add_flag(
       "--abort", options->abort, "Take back the unfinished rollout. If there are several, FILE says which");
   for (const char* other : {"--plan", "--prune", "--batch", "--watch", "--no-way-back"})

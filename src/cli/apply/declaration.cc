@@ -102,6 +102,32 @@ std::optional<Duration> read_wait(const TomlTable& in, std::string_view key) {
   return in.has(key) ? std::optional(seconds(in.within<double>(key, 0, 3600))) : std::nullopt;
 }
 
+WantedHostnames read_hostnames(const TomlTable& in, const Declaration& declared) {
+  WantedHostnames wanted{in.is_text("expose") ? std::vector{in.get<std::string>("expose")}
+                                              : in.get<std::vector<std::string>>("expose", {})};
+  Json& settings = wanted.settings;
+  if (const auto lifetime = in.find<uint64_t>("key_lifetime_s")) settings["key_lifetime_s"] = *lifetime;
+  if (const auto names = in.find<std::vector<std::string>>("credential_headers"))
+    settings["credential_headers"] = *names;
+  if (const auto statuses = in.find<std::vector<uint64_t>>("no_effect_statuses"))
+    settings["no_effect_statuses"] = *statuses;
+  if (const auto file = in.find<fs::path>("client_ca")) {
+    const Result<std::string> pem = read_client_ca(*file);
+    if (!pem) in.reject("client_ca", "cannot be used: " + pem.error().message);
+    settings["client_ca"] = pem.value_or("");
+  }
+  if (wanted.hostnames.empty()) {
+    if (!settings.empty()) in.reject(settings.begin().key(), "needs expose");
+  } else if (in.has("count")) {
+    in.reject("expose", "cannot go with count, since a hostname leads to one VM");
+  } else if (declared.spec.http_port.value_or(0) == 0) {
+    in.reject("expose", "needs http");
+  } else if (const Result<> valid = wanted.normalise(); !valid) {
+    in.reject("expose", "is wrong: " + valid.error().message);
+  }
+  return wanted;
+}
+
 // As a host would, so that a mistake stops the command before it has changed anything.
 Result<> check_settings(const VmSpec& spec) {
   return host::change_environment({}, host::settings_of(spec))
@@ -142,6 +168,8 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
   } else {
     spec.has_root ? read_files(in, file, declared) : read_executable(in, declared);
   }
+  declared.exposed = read_hostnames(in, declared);
+  if (!declared.exposed.hostnames.empty()) spec.key_room_mib = limits::kDefaultKeyRoom / MiB;
   if (spec.labels.contains(kRolloutLabel))
     in.reject("labels", fmt::format("must not have {}, which a rollout sets", kRolloutLabel));
   if (const Result<> valid = check_labels(spec.labels.get<Labels>()); !valid)
@@ -165,9 +193,13 @@ Result<std::vector<Declaration>> read_declarations(const fs::path& file) {
   const auto read = [&](const TomlTable& in) {
     std::vector<Declaration> all;
     std::set<std::string> names;
+    std::set<std::string> hostnames;
     for (const TomlTable& table : in.tables("vm")) {
       for (const std::string& name : all.emplace_back(read_declaration(table, file)).names) {
         if (!names.insert(name).second) table.reject("name", fmt::format("declares {} a second time", name));
+      }
+      for (const std::string& name : all.back().exposed.hostnames) {
+        if (!hostnames.insert(name).second) table.reject("expose", fmt::format("has {} a second time", name));
       }
     }
     // With --prune, a file that was cut short would otherwise delete everything.

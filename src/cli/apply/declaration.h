@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "cli/vm_expose.h"
 #include "client/client.h"
 #include "files/tree.h"
 
@@ -16,6 +17,7 @@ struct Declaration {
   std::shared_ptr<const files::Tree> root;
   files::RootOptions root_options;
   std::optional<Duration> grace;
+  WantedHostnames exposed;
 
   bool is_job() const;
   bool is_worker() const;

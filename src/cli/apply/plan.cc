@@ -3,6 +3,7 @@
 #include <random>
 #include <set>
 
+#include "cli/apply/hostnames.h"
 #include "cli/apply/vm_json.h"
 #include "cli/root_sender.h"
 #include "cli/selector.h"
@@ -223,10 +224,11 @@ std::vector<std::string> Step::changes() const {
   const VmSpec& spec = declared->spec;
   const std::string sizes =
       fmt::format("{} MiB of memory and {} MiB of disk", spec.memory_mib, spec.disk_mib);
-  if (creates())
-    return {fmt::format("create with {}, {}",
-                        program_text({{"name", spec.program_name}, {"sha256", declared->digest}}), sizes)};
   std::vector<std::string> all;
+  if (creates())
+    all.push_back(fmt::format("create with {}, {}",
+                              program_text({{"name", spec.program_name}, {"sha256", declared->digest}}),
+                              sizes));
   if (!labels.empty()) all.push_back("label " + labels_text(spec.labels));
   if (sets_concurrency)
     all.push_back("set concurrency to " +
@@ -248,6 +250,8 @@ std::vector<std::string> Step::changes() const {
   }
   if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");
+  for (const std::string& hostname : unexposes) all.push_back("stop exposing " + hostname);
+  for (const std::string& hostname : exposes) all.push_back("expose " + hostname);
   return all;
 }
 
@@ -312,7 +316,9 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
       return Error{error.code, fmt::format("{}: {}", step.name, printable(error.message))};
     });
   };
-  return crew.run("comparing", existing.size(), compare_one).map([&] { return std::move(plan); });
+  return crew.run("comparing", existing.size(), compare_one)
+      .and_then([&] { return plan_hostnames(crew.api(), plan); })
+      .map([&] { return std::move(plan); });
 }
 
 }  // namespace keel::cli

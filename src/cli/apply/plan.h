@@ -20,6 +20,8 @@ struct Step {
   std::vector<std::string> replaces;  // Why its program must start afresh.
   bool has_run = false;               // It gets the declared job without running it again.
   std::string obstacle;               // Why it cannot be made as declared.
+  std::vector<std::string> exposes;   // Hostnames that it lacks, or has with other settings.
+  std::vector<std::string> unexposes;
 
   bool creates() const { return now.is_null(); }
   bool deletes() const { return declared == nullptr; }

@@ -2,6 +2,7 @@
 #include "host/api/chosen_places.h"
 #include "host/api/environment.h"
 #include "host/api/forward.h"
+#include "host/api/hostname_routes.h"
 #include "host/api/labels.h"
 #include "host/api/overview.h"
 #include "host/api/routes.h"
@@ -22,7 +23,11 @@ void change_goal(const Services& services, const Exchange& exchange,
   const auto if_wanted = [exchange, change = std::move(change)](const VmRecord& record) {
     return exchange.still_wanted().and_then([&] { return change(record); });
   };
-  services.node.change_goal(exchange.names().vm, if_wanted, reply_with_record(exchange), /*fences=*/true);
+  const auto changed = exchange.then([&services, exchange](const VmRecord& record) {
+    const auto reply = [exchange, record] { exchange.reply(record_json(record)); };
+    record.goal.deleted ? release_hostnames(services, record.id, reply) : reply();
+  });
+  services.node.change_goal(exchange.names().vm, if_wanted, changed, /*fences=*/true);
 }
 
 void list(const Services& services, const Exchange& exchange) {

@@ -39,6 +39,8 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/swaps"}, "vm swaps --acknowledge"},
       {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
+      {{"POST", "/v1/vms/{vm}/expose"}, "vm expose"},
+      {{"POST", "/v1/vms/{vm}/unexpose"}, "vm unexpose"},
       {{"POST", "/v1/vms/{vm}/grow"}, "vm grow"},
       {{"POST", "/v1/vms/{vm}/concurrency"}, "vm set"},
       {{"POST", "/v1/vms/{vm}/prefer-site"}, "vm set --prefer-site"},

@@ -1,6 +1,7 @@
 #include "protocol/node/router.h"
 
 #include "protocol/limits.h"
+#include "protocol/program/http_guest.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
@@ -27,9 +28,9 @@ Result<> check(const Submission& submission) {
   if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
   if (!limits::valid_name(submission.client))
     return fail(Errc::invalid, "a client's name is {}", limits::kNameRule);
-  if (submission.body.size() > limits::kRequest) {
-    return fail(Errc::too_large, "a request has at most {} bytes", limits::kRequest);
-  }
+  const size_t most =
+      submission.body.starts_with(http_guest::kWholeMark) ? limits::kWholeMessage : limits::kRequest;
+  if (submission.body.size() > most) return fail(Errc::too_large, "a request has at most {} bytes", most);
   return {};
 }
 
@@ -236,7 +237,8 @@ void Router::expire_calls() {
           id,
           Error{call.sent_to && !call.submission.is_question ? Errc::unknown : Errc::unavailable,
                 fmt::format("no reply from VM {} in time{}", name,
-                            !call.submission.is_question ? "; sending the same number again is safe" : "")});
+                            !call.submission.is_question ? "; sending the same number again is safe" : ""),
+                std::string(reason::kNoReplyInTime.name)});
     }
   }
   for (auto& [id, error] : expired) finish(id, tl::unexpected(std::move(error)));

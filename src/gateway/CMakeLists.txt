@@ -1,0 +1,8 @@
+# The part with which `keel` checks an exposure as a host would.
+keel_library(keel_exposure
+  SOURCES client_authority.cc exposure.cc
+  DEPS keel_net nlohmann_json::nlohmann_json)
+
+keel_library(keel_gateway SOURCES courier.cc gateway.cc hostnames.cc messages.cc DEPS keel_exposure)
+
+keel_test(gateway_test SOURCES gateway_test.cc DEPS keel_gateway)

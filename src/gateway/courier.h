@@ -1,0 +1,72 @@
+// Brings a request to its VM under one identity, and holds it there through failovers and moves.
+//
+// Each gets a number under a client's name that only this life of the host uses. It is listed as awaited, so
+// that the VM keeps its reply until that is fetched.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/lifetime.h"
+#include "protocol/wire/submission.h"
+
+namespace keel::gateway {
+
+struct Delivery {
+  Result<std::string> reply;
+  bool may_have_run = false;  // For an error.
+};
+
+// For the core thread.
+class Courier {
+ public:
+  static constexpr Duration kLongestHold = 120s;
+
+  using HasLeft = std::function<bool()>;
+  struct Ports {
+    std::function<void(Submission, Callback<std::string>, HasLeft)> submit;  // As Node::submit.
+    std::function<Time()> now;
+    std::function<void(Duration, std::function<void()>)> run_after;
+  };
+
+  Courier(Ports ports, const HostId& host, BootId life, uint64_t first_number);
+
+  // The submission names its VM's id. `head` is the request's first line and fields, to which the identity is
+  // added, and `body` follows them.
+  void deliver(Submission submission, std::string_view head, std::string_view body, HasLeft has_left,
+               std::function<void(Delivery)> done);
+
+ private:
+  // Each request carries the list of all that are open under its name, so the names share them out.
+  struct Lane {
+    std::string client;
+    uint64_t serial = 0;
+    std::set<uint64_t> open;
+    size_t fetched_bytes = 0;  // Of replies that the VM has not yet been told it may drop.
+  };
+  struct Errand {
+    Submission submission;
+    Lane& lane;
+    HasLeft has_left;
+    std::function<void(Delivery)> done;
+    Time began;
+    bool may_have_run = false;
+  };
+
+  Lane& lane_with_room(VmId vm);
+  Awaits next_list(Lane& lane) const;
+  void send(const std::shared_ptr<Errand>& errand);
+  void answered(const std::shared_ptr<Errand>& errand, Result<std::string> reply);
+  void release(const Errand& errand, size_t reply_bytes);
+
+  const Ports ports_;
+  const BootId life_;
+  const std::string owner_;
+  const std::string client_;
+  uint64_t next_number_;
+  std::map<VmId, std::deque<Lane>> lanes_;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel::gateway

@@ -1,0 +1,133 @@
+#include "gateway/gateway.h"
+
+#include "net/timer.h"
+#include "protocol/limits.h"
+
+namespace keel::gateway {
+namespace {
+
+// Large requests may take half, so that slow uploads shut out no small request.
+constexpr uint64_t kMostHeldBytes = 512 * MiB;
+
+// What one request holds, until its response has left.
+struct Place {
+  const std::shared_ptr<std::atomic<uint64_t>> all;
+  uint64_t own = 0;
+
+  void hold(uint64_t bytes) {
+    own += bytes;
+    *all += bytes;
+  }
+  ~Place() { *all -= own; }
+};
+
+bool asks_if_ready(const HttpRequest& request) {
+  return std::string_view(request.target).substr(0, request.target.find('?')) == "/readyz";
+}
+
+HttpResponse word_refusal(int status, std::string_view code, const std::string& message) {
+  // 429 is left to programs, which mean one caller by it.
+  return refusal(code == "busy" ? 503 : status, code == "too_large" ? "too-large" : code, message);
+}
+
+}  // namespace
+
+struct Gateway::Call {
+  HttpRequest request;
+  HttpRespond respond;
+  std::string hostname;
+};
+
+Result<> Gateway::listen(const Address& address, const Tls& tls, size_t connections) {
+  HttpServerOptions options{.listen = address,
+                            .handler = std::bind_front(&Gateway::handle, this),
+                            .body_limit = [](const HttpRequest&) { return limits::kGatewayBody; },
+                            .admit = [this](const HttpRequest&, uint64_t size) { return admit(size); },
+                            .word_refusal = word_refusal,
+                            .max_connections = connections};
+  return HttpServer::start(own_, tls, std::move(options)).map([this](auto server) {
+    server_ = std::move(server);
+  });
+}
+
+// A browser troubles its user when it is asked. One that names no known host may be for a new exposure.
+bool Gateway::asks_for_certificate(std::string_view server_name) const {
+  const auto exposure = hostnames_.find(parse_hostname(server_name).value_or(""));
+  return !exposure || !exposure->terms.client_ca.empty();
+}
+
+Result<std::shared_ptr<void>> Gateway::admit(uint64_t large_body) {
+  if (*held_bytes_ + large_body > (large_body > 0 ? kMostHeldBytes / 2 : kMostHeldBytes))
+    return fail(Errc::busy, "this host holds too many large requests and responses");
+  const std::shared_ptr<Place> place(new Place{held_bytes_});
+  place->hold(large_body);
+  return place;
+}
+
+void Gateway::handle(HttpRequest request, HttpRespond respond) {
+  if (closed_) return respond(refusal(503, "unavailable", "this host is shutting down"));
+  Result<std::string> hostname = take_hostname(request);
+  if (!hostname) return respond(refusal(400, "invalid", hostname.error().message));
+  // Under an exposed hostname, every path is the program's.
+  if (asks_if_ready(request) && !hostnames_.find(*hostname)) {
+    return respond(ready_ ? HttpResponse{.body = "ready\n", .content_type = "text/plain"}
+                          : refusal(503, "unavailable", "this host is starting, stopping or cut off"));
+  }
+  ++open_;
+  const auto counted = [this, respond = std::move(respond)](HttpResponse response) {
+    respond(std::move(response));
+    --open_;
+  };
+  route(std::make_shared<Call>(Call{std::move(request), counted, std::move(*hostname)}), Copy::as_it_is);
+}
+
+void Gateway::route(const CallPointer& call, Copy copy) {
+  const HttpRequest& request = call->request;
+  const std::shared_ptr<const Exposure> exposure = hostnames_.find(call->hostname);
+  if (!exposure && copy == Copy::as_it_is && !call->hostname.empty()) return refresh_and_route(call);
+  if (!exposure) return call->respond(refusal(404, "not-exposed", "no service has this hostname"));
+  const auto certificate = check_caller(*exposure, *request.stranger);
+  if (!certificate) return call->respond(refusal(403, "forbidden", certificate.error().message));
+  auto idempotency = idempotency_of(request, *exposure, *certificate);
+  if (!idempotency) return call->respond(refusal(400, "invalid", idempotency.error().message));
+
+  Submission submission{.vm = exposure->vm, .vm_id = exposure->vm_id, .idempotency = std::move(*idempotency)};
+  run_soon(core_, [this, call, copy, submission = std::move(submission),
+                   head = head_for_program(request, *certificate)]() mutable {
+    courier_.deliver(std::move(submission), head, call->request.body, call->request.caller_has_left,
+                     std::bind_front(&Gateway::answer, this, call, copy));
+  });
+}
+
+// So a hostname works on every host as soon as the command that exposed it has returned.
+void Gateway::refresh_and_route(const CallPointer& call) {
+  run_soon(core_, [this, call] {
+    hostnames_.refresh([this, call](const Result<>& refreshed) {
+      if (!refreshed)
+        return call->respond(refusal(503, "unavailable", "this host cannot look up the hostname"));
+      run_soon(own_, [this, call] { route(call, Copy::refreshed); });
+    });
+  });
+}
+
+Result<std::optional<ClientCertificate>> Gateway::check_caller(const Exposure& exposure,
+                                                               const Stranger& caller) {
+  const std::string& pem = exposure.terms.client_ca;
+  if (pem.empty()) return std::nullopt;
+  ClientAuthority& authority = authorities_.try_emplace(pem, pem).first->second;
+  return authority.check(caller.certificates, time(nullptr)).map([](ClientCertificate certificate) {
+    return std::optional(std::move(certificate));
+  });
+}
+
+// On the core thread.
+void Gateway::answer(const CallPointer& call, Copy copy, Delivery delivery) {
+  const bool vm_has_gone = !delivery.reply && delivery.reply.error().code == Errc::not_found;
+  if (vm_has_gone && !delivery.may_have_run && copy == Copy::as_it_is) return refresh_and_route(call);
+  HttpResponse response = response_for(std::move(delivery), call->request.method == "HEAD");
+  if (const auto place = call->request.place.lock())
+    static_cast<Place*>(place.get())->hold(response.body.size());
+  call->respond(std::move(response));
+}
+
+}  // namespace keel::gateway

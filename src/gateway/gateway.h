@@ -1,0 +1,51 @@
+// The listener for ordinary HTTP clients. It serves exposed VMs and /readyz, and none of Keel's own API.
+#pragma once
+
+#include <atomic>
+
+#include "gateway/hostnames.h"
+#include "gateway/messages.h"
+
+namespace keel::gateway {
+
+// Connections, TLS and hashing are on a thread of its own, so strangers delay neither commits nor operators.
+// Stop that thread before destroying it.
+class Gateway {
+ public:
+  Gateway(Executor own, Executor core, Hostnames& hostnames, Courier& courier)
+      : own_(std::move(own)), core_(std::move(core)), hostnames_(hostnames), courier_(courier) {}
+
+  Result<> listen(const Address& address, const Tls& tls, size_t connections);  // On its own thread.
+
+  // These are for any thread.
+  bool asks_for_certificate(std::string_view server_name) const;
+  void set_ready(bool ready) { ready_ = ready; }
+  void close() { closed_ = true; }  // It refuses new requests from now on.
+  size_t open_requests() const { return open_; }
+
+ private:
+  enum class Copy : uint8_t { as_it_is, refreshed };  // Of the hostnames, since the request came.
+  struct Call;
+  using CallPointer = std::shared_ptr<Call>;
+
+  Result<std::shared_ptr<void>> admit(uint64_t large_body);
+  void handle(HttpRequest request, HttpRespond respond);
+  void route(const CallPointer& call, Copy copy);
+  void refresh_and_route(const CallPointer& call);
+  Result<std::optional<ClientCertificate>> check_caller(const Exposure& exposure, const Stranger& caller);
+  void answer(const CallPointer& call, Copy copy, Delivery delivery);
+
+  const Executor own_;
+  const Executor core_;
+  Hostnames& hostnames_;
+  Courier& courier_;
+  std::atomic<bool> ready_ = false;
+  std::atomic<bool> closed_ = false;
+  std::atomic<size_t> open_ = 0;
+  // Of the bodies that it holds. A request can outlive the gateway.
+  const std::shared_ptr<std::atomic<uint64_t>> held_bytes_ = std::make_shared<std::atomic<uint64_t>>();
+  std::map<std::string, ClientAuthority> authorities_;  // By their PEM.
+  std::unique_ptr<HttpServer> server_;
+};
+
+}  // namespace keel::gateway

@@ -1,0 +1,208 @@
+#include "gateway/messages.h"
+
+#include <boost/beast/core/string.hpp>
+#include <boost/beast/http/rfc7230.hpp>
+#include <boost/beast/http/status.hpp>
+
+#include "client/sha256.h"
+#include "gateway/token.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel::gateway {
+namespace {
+
+using boost::beast::iequals;
+
+constexpr std::string_view kLineEnd = "\r\n";
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [name](std::string_view each) { return iequals(name, each); });
+}
+
+// These speak of one connection, and each side of the gateway has its own.
+bool is_of_one_hop(std::string_view name) {
+  return is_one_of(name, {"Connection", "Keep-Alive", "Proxy-Connection", "TE", "Trailer",
+                          "Transfer-Encoding", "Upgrade", "Content-Length"});
+}
+
+// Many frameworks read an underscore as a dash.
+bool is_keels(std::string_view name) { return is_one_of(name.substr(0, 5), {"Keel-", "Keel_"}); }
+
+void add_field(std::string& head, std::string_view name, std::string_view value) {
+  head.append(name).append(": ").append(value).append(kLineEnd);
+}
+
+std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted) {
+  std::vector<std::string_view> values;
+  for (const auto& [name, value] : request.fields) {
+    if (iequals(name, wanted)) values.emplace_back(value);
+  }
+  return values;
+}
+
+// The draft has it in quotes, and most clients send it bare. Both are the same key.
+Result<std::string> parse_key(std::string_view text) {
+  std::string key;
+  const bool quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"');
+  if (quoted) text = text.substr(1, text.size() - 2);
+  for (size_t i = 0; i < text.size(); ++i)
+    key += text[quoted && text[i] == '\\' && i + 1 < text.size() ? ++i : i];
+  if (!key.empty() && key.size() <= kLongestKey &&
+      std::ranges::all_of(key, [](char c) { return c >= ' ' && c <= '~'; }))
+    return key;
+  return fail(Errc::invalid, "an Idempotency-Key is 1 to {} characters of printable ASCII", kLongestKey);
+}
+
+std::string fingerprint_of(const HttpRequest& request, const Terms& terms, std::string_view certificate) {
+  std::string parts;
+  const auto add = [&](std::string_view part) {
+    fmt::format_to(std::back_inserter(parts), "{}:{}", part.size(), part);
+  };
+  add(request.method);
+  add(request.target);
+  add(sha256(request.body));
+  add(certificate);
+  std::set<std::string_view> credentials{"authorization", "cookie"};
+  credentials.insert(terms.credential_headers.begin(), terms.credential_headers.end());
+  for (const std::string_view name : credentials) {
+    for (const std::string_view value : values_of(request, name)) {
+      add(name);
+      add(value);
+    }
+  }
+  return sha256(parts);
+}
+
+HttpResponse refusal_for(const Error& error, Ran ran) {
+  if (error.is(reason::kKeyMismatch)) {
+    return refusal(422, "key-mismatch",
+                   "this Idempotency-Key was first used with another method, path, body or credentials", ran);
+  }
+  if (error.is(reason::kKeysFull))
+    return refusal(503, "keys-full", "the service has no room for new keys", ran);
+  if (error.code == Errc::abandoned)
+    return refusal(502, "abandoned", "the program took the request, and ended without a response", ran);
+  if (ran == Ran::maybe) return refusal(504, "in-doubt", "no response has come", ran);
+  // The cluster's own words name its VMs and hosts, which are no business of a stranger's.
+  if (error.code == Errc::busy) return refusal(503, "busy", "too many requests are waiting for the service");
+  if (error.code == Errc::invalid) return refusal(502, "no-http-port", "the program has no HTTP port");
+  return refusal(503, "unavailable", "the service is not running, or cannot be reached from here");
+}
+
+// The kernel has answered in the program's place.
+HttpResponse refusal_by_kernel(std::string_view reply, std::string_view code) {
+  if (http_guest::says_not_run(reply))
+    return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here");
+  if (code == "too-large")
+    return refusal(502, "too-large", "the response is over the limit of 1 MiB", Ran::maybe);
+  return refusal(502, "no-response", "the program gave no whole response", Ran::maybe);
+}
+
+// A guest can write any reply, and a load balancer sends many clients down one connection. So the gateway
+// itself says where each response ends, and passes on no line that could be read as two.
+HttpResponse relay(std::string reply, bool to_head) {
+  const auto malformed = [] {
+    return refusal(502, "no-response", "the program's response cannot be passed on", Ran::maybe);
+  };
+  const size_t head_size = reply.find("\r\n\r\n");
+  HttpResponse response{.status = http_guest::status_of(reply)};
+  if (head_size == std::string::npos || response.status < 200 ||
+      !reply.starts_with(fmt::format("HTTP/1.1 {} ", response.status)))
+    return malformed();
+  const bool bodiless = to_head || response.status == 204 || response.status == 304;
+  std::string length = bodiless ? "" : std::to_string(reply.size() - head_size - 2 * kLineEnd.size());
+  for (std::string_view rest(reply.data(), head_size + kLineEnd.size()); !rest.empty();) {
+    const std::string_view line = rest.substr(0, rest.find(kLineEnd));
+    rest.remove_prefix(line.size() + kLineEnd.size());
+    if (line.find_first_of(std::string_view("\r\n\0", 3)) != std::string_view::npos) return malformed();
+    const std::string_view name = line.substr(0, line.find(": "));
+    const std::string_view value = line.substr(std::min(line.size(), name.size() + 2));
+    if (iequals(name, "Keel-Error")) return refusal_by_kernel(reply, value);
+    if (iequals(name, "Transfer-Encoding")) return malformed();  // The kernel has undone all that it knows.
+    // Without a body, the length tells of the one that a GET would have.
+    if (iequals(name, "Content-Length") && bodiless && response.status != 204) length = value;
+    if (response.head.empty() || (is_token(name) && name != line && !is_of_one_hop(name)))
+      response.head.append(line).append(kLineEnd);
+  }
+  if (!length.empty()) add_field(response.head, "Content-Length", length);
+  if (!bodiless) response.body = std::move(reply.erase(0, head_size + 2 * kLineEnd.size()));
+  return response;
+}
+
+}  // namespace
+
+Result<std::string> take_hostname(HttpRequest& request) {
+  const std::vector<std::string_view> hosts = values_of(request, "Host");
+  if (hosts.size() > 1) return fail(Errc::invalid, "a request has one Host");
+  std::string host(hosts.empty() ? "" : hosts[0]);
+  std::string& target = request.target;
+  if (!target.starts_with('/') && !(target == "*" && request.method == "OPTIONS")) {
+    const size_t scheme = target.find("://");
+    if (scheme == std::string::npos) return fail(Errc::invalid, "a path begins with /");
+    const size_t path = std::min(target.find_first_of("/?", scheme + 3), target.size());
+    host = target.substr(scheme + 3, path - scheme - 3);
+    target.replace(0, path, target[path] == '/' ? "" : "/");
+    std::erase_if(request.fields, [](const auto& field) { return iequals(field.first, "Host"); });
+    request.fields.emplace(request.fields.begin(), "Host", host);
+  }
+  return parse_hostname(std::string_view(host).substr(0, host.find(':'))).value_or("");
+}
+
+std::string head_for_program(const HttpRequest& request,
+                             const std::optional<ClientCertificate>& certificate) {
+  std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
+  const std::vector<std::string_view> options = values_of(request, "Connection");
+  bool has_body = false;
+  for (const auto& [name, value] : request.fields) {
+    has_body |= is_one_of(name, {"Content-Length", "Transfer-Encoding"});
+    const auto names_it = [&name = name](std::string_view option) {
+      return boost::beast::http::token_list(option).exists(name);
+    };
+    if (!is_of_one_hop(name) && !is_keels(name) && !iequals(name, "Expect") &&
+        std::ranges::none_of(options, names_it))
+      add_field(head, name, value);
+  }
+  if (has_body) add_field(head, "Content-Length", std::to_string(request.body.size()));
+  add_field(head, "Connection", "close");
+  add_field(head, "Keel-Client-Address", request.stranger->address);
+  if (certificate) {
+    add_field(head, "Keel-Client-Subject", certificate->subject);
+    add_field(head, "Keel-Client-Certificate", certificate->sha256);
+  }
+  return head;
+}
+
+Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
+                                                  const std::optional<ClientCertificate>& certificate) {
+  const std::vector<std::string_view> keys = values_of(request, "Idempotency-Key");
+  if (keys.empty()) return std::nullopt;
+  if (keys.size() > 1) return fail(Errc::invalid, "a request has one Idempotency-Key at most");
+  const Terms& terms = exposure.terms;
+  return parse_key(keys[0]).map([&](const std::string& key) {
+    return std::optional(Idempotency{exposure.hostname + ' ' + key,
+                                     fingerprint_of(request, terms, certificate ? certificate->sha256 : ""),
+                                     std::chrono::seconds(terms.key_lifetime_s),
+                                     {terms.no_effect_statuses.begin(), terms.no_effect_statuses.end()}});
+  });
+}
+
+HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran) {
+  namespace http = boost::beast::http;
+  const bool may_have_run = ran == Ran::maybe;
+  std::string body = to_text({{"error", code}, {"message", message}, {"may_have_run", may_have_run}}) + '\n';
+  std::string head = fmt::format(
+      "HTTP/1.1 {} {}\r\nKeel-Error: {}\r\nKeel-May-Have-Run: {}\r\nContent-Type: application/json\r\n"
+      "Cache-Control: no-store\r\nContent-Length: {}\r\n",
+      status, std::string_view(http::obsolete_reason(http::int_to_status(status))), code, may_have_run,
+      body.size());
+  if (status == 503) add_field(head, "Retry-After", "1");
+  return {.status = status, .body = std::move(body), .head = std::move(head)};
+}
+
+HttpResponse response_for(Delivery delivery, bool to_head) {
+  if (delivery.reply) return relay(std::move(*delivery.reply), to_head);
+  return refusal_for(delivery.reply.error(), delivery.may_have_run ? Ran::maybe : Ran::no);
+}
+
+}  // namespace keel::gateway

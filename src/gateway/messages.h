@@ -1,0 +1,28 @@
+// What the program reads of a client's request, and what the client reads of the program's response.
+#pragma once
+
+#include "gateway/client_authority.h"
+#include "gateway/courier.h"
+#include "gateway/exposure.h"
+#include "net/http_server.h"
+
+namespace keel::gateway {
+
+inline constexpr size_t kLongestKey = 255;
+
+// Gives the request's hostname, or an empty one if it has none that could be exposed. A target that is a
+// whole URL becomes a path and a Host.
+Result<std::string> take_hostname(HttpRequest& request);
+
+// Its first line and its fields, for the program.
+std::string head_for_program(const HttpRequest& request, const std::optional<ClientCertificate>& certificate);
+// Nothing if the request has no Idempotency-Key.
+Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
+                                                  const std::optional<ClientCertificate>& certificate);
+
+enum class Ran : uint8_t { no, maybe };
+// An error of Keel's own. docs/gateway.md lists the codes.
+HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran = Ran::no);
+HttpResponse response_for(Delivery delivery, bool to_head);
+
+}  // namespace keel::gateway

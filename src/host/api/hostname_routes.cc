@@ -1,0 +1,150 @@
+#include "host/api/hostname_routes.h"
+
+#include "gateway/hostnames.h"
+#include "host/api/forward.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel::host {
+namespace {
+
+using gateway::Exposure;
+using Last = std::optional<Exposure>;
+
+// A command that changes a hostname in use returns when hosts that are well have polled.
+constexpr Duration kTimeToSpread = gateway::Hostnames::kPollEvery * 5 / 4;
+
+Json exposure_json(const Exposure& exposure) {
+  return {{"hostname", exposure.hostname},
+          {"vm", exposure.vm},
+          {"id", to_hex(exposure.vm_id.value)},
+          {"exposed", exposure.exposed},
+          {"settings", to_json(exposure.terms)}};
+}
+
+Exposure with_vm_deleted(Exposure exposure) {
+  exposure.exposed = false;
+  exposure.vm_deleted_ns = wall_clock_ns();
+  return exposure;
+}
+
+void list(const Services& services, const Exchange& exchange) {
+  services.hostnames.refresh(exchange.then([&services, exchange] {
+    Json all = Json::array();
+    for (const Exposure& exposure : services.hostnames.all()) {
+      if (exposure.exposed) all.push_back(exposure_json(exposure));
+    }
+    exchange.reply({{"hostnames", std::move(all)}});
+  }));
+}
+
+// The hostname's record, which then says so if its VM has been deleted.
+void read_last(const Services& services, const Exchange& exchange, const std::string& hostname,
+               const std::function<void(const Last&)>& next) {
+  services.hostnames.read(hostname, exchange.then([=, &services](const Last& last) {
+    if (!last || last->vm_deleted_ns != 0) return next(last);
+    read_record(services, last->vm, [=, &services](const Result<VmRecord>& record) {
+      if (!record && record.error().code != Errc::not_found) return exchange.refuse(record.error());
+      if (record && record->id == last->vm_id) return next(last);
+      const auto read_again = [=, &services] { services.hostnames.read(hostname, exchange.then(next)); };
+      services.hostnames.replace(last, with_vm_deleted(*last), exchange.then(read_again));
+    });
+  }));
+}
+
+void store(const Services& services, const Exchange& exchange, const Last& last, const Exposure& next) {
+  if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
+  const bool spreads = last && last->exposed && (!next.exposed || next.terms != last->terms);
+  services.hostnames.replace(last, next, exchange.then([=, &services] {
+    run_after(services.core, spreads ? kTimeToSpread : Duration{},
+              [=] { exchange.reply(exposure_json(next)); });
+  }));
+}
+
+struct Wish {
+  Exposure exposure;
+  bool accepts_repeats = false;
+  bool only_checks = false;
+};
+
+Result<Wish> read_wish(const Exchange& exchange) {
+  const std::string& body = exchange.request().body;
+  const Result<std::string> hostname = gateway::parse_hostname(exchange.parameter("hostname").value_or(""));
+  if (!hostname) return pass_on(hostname);
+  const Result<gateway::Terms> terms = parse_json(body.empty() ? "{}" : body).and_then(gateway::parse_terms);
+  if (!terms) return pass_on(terms);
+  const Result<bool> accepts_repeats = exchange.flag("accept_repeats");
+  if (!accepts_repeats) return pass_on(accepts_repeats);
+  return exchange.flag("check").map([&](bool check) {
+    return Wish{{.hostname = *hostname, .vm = exchange.names().vm, .terms = *terms}, *accepts_repeats, check};
+  });
+}
+
+void grant(const Services& services, const Exchange& exchange, const Wish& wish, const Last& last) {
+  if (!last && services.hostnames.all().size() >= gateway::kMostHostnames)
+    return exchange.refuse(
+        fail(Errc::too_large, "a cluster has at most {} hostnames", gateway::kMostHostnames));
+  const Result<Exposure> next = succeed(last, wish.exposure, wish.accepts_repeats, wall_clock_ns());
+  if (!next) return exchange.refuse(next.error());
+  wish.only_checks ? exchange.reply(exposure_json(*next)) : store(services, exchange, last, *next);
+}
+
+void expose(const Services& services, const Exchange& exchange) {
+  const Result<Wish> read = read_wish(exchange);
+  if (!read) return exchange.refuse(read.error());
+  if (services.node.level() < kSeventhLevel) {
+    return exchange.refuse(fail(Errc::conflict, reason::kOlderHost,
+                                "a host of 0.4.0 would not keep idempotency keys: finish the upgrade with "
+                                "`keel host raise-level` first"));
+  }
+  const auto with_vm = [&services, exchange, wish = *read](const Result<VmRecord>& record) mutable {
+    // A check may be for a VM that is about to be created.
+    if (!record && !(wish.only_checks && record.error().code == Errc::not_found))
+      return exchange.refuse(record.error());
+    if (!wish.only_checks && record->sizes.key_pages == 0)
+      return exchange.refuse(
+          fail(Errc::conflict, "{} has no room for keys: give it a key_room_mib", record->name));
+    if (record) wish.exposure.vm_id = record->id;
+    read_last(services, exchange, wish.exposure.hostname,
+              [&services, exchange, wish](const Last& last) { grant(services, exchange, wish, last); });
+  };
+  services.hostnames.refresh(
+      exchange.then([=, &services] { read_record(services, exchange.names().vm, with_vm); }));
+}
+
+void unexpose(const Services& services, const Exchange& exchange) {
+  const Result<std::string> hostname = gateway::parse_hostname(exchange.parameter("hostname").value_or(""));
+  if (!hostname) return exchange.refuse(hostname.error());
+  services.hostnames.read(*hostname, exchange.then([=, &services](const Last& last) {
+    if (!last || last->vm != exchange.names().vm)
+      return exchange.refuse(fail(Errc::not_found, "{} does not lead to {}", *hostname, exchange.names().vm));
+    Exposure next = *last;
+    next.exposed = false;
+    store(services, exchange, last, next);
+  }));
+}
+
+}  // namespace
+
+void release_hostnames(const Services& services, VmId vm, std::function<void()> done) {
+  services.hostnames.refresh([&services, vm, done = std::move(done)](const Result<>&) {
+    std::vector<Exposure> own = services.hostnames.all();
+    std::erase_if(own, [vm](const Exposure& each) { return each.vm_id != vm || each.vm_deleted_ns != 0; });
+    if (own.empty()) return done();
+    const auto count = [done, left = std::make_shared<size_t>(own.size())](const Result<>&) {
+      if (--*left == 0) done();
+    };
+    for (const Exposure& each : own) services.hostnames.replace(each, with_vm_deleted(each), count);
+  });
+}
+
+void add_hostname_routes(Router& router, const Services& services) {
+  router.add({"GET", "/v1/hostnames", on_core(services, list), {}, Access::viewers});
+  router.add({.method = "POST",
+              .pattern = "/v1/vms/{vm}/expose",
+              .handler = on_core(services, expose),
+              .parameters = {"hostname", "accept_repeats", "check"},
+              .max_body = 2 * gateway::kLargestClientCa});
+  router.add({"POST", "/v1/vms/{vm}/unexpose", on_core(services, unexpose), {"hostname"}});
+}
+
+}  // namespace keel::host

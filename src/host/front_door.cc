@@ -1,0 +1,116 @@
+#include "host/front_door.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "host/api/deadline.h"
+#include "host/descriptor_shares.h"
+
+namespace keel::host {
+namespace {
+
+using gateway::Courier;
+
+constexpr Duration kPollEvery = gateway::Hostnames::kPollEvery;
+constexpr Duration kStoreIsSilent = kPollEvery * 3 / 2;
+constexpr Duration kCutOff = kPollEvery * 7 / 2;
+constexpr size_t kHostsToAsk = 6;
+
+Result<Tls> load_tls(const HostConfig& config, std::function<bool(std::string_view)> asks) {
+  return Tls::for_anyone({.certificate = config.gateway_certificate.value_or(config.tls.certificate),
+                          .key = config.gateway_key.value_or(config.tls.key)},
+                         std::move(asks));
+}
+
+Courier::Ports ports_of(const Services& services) {
+  const auto submit = [&services](Submission submission, Callback<std::string> done,
+                                  Courier::HasLeft has_left) {
+    const auto answered = [done = std::move(done)](Result<Answer> answer) {
+      done(std::move(answer).map([](Answer&& given) { return std::move(given.reply); }));
+    };
+    services.node.submit(std::move(submission), answered, std::move(has_left));
+  };
+  return {submit, steady_now, [&services](Duration delay, std::function<void()> task) {
+            run_after(services.core, delay, std::move(task));
+          }};
+}
+
+}  // namespace
+
+Result<> check_gateway_certificate(const HostConfig& config) {
+  return config.gateway_address
+             ? load_tls(config, [](std::string_view) { return false; }).map([](const Tls&) {})
+             : Result<>();
+}
+
+// Numbers begin at the time, above any floor that the retired names of this host's earlier lives have left.
+FrontDoor::FrontDoor(const Services& services, IoThread& thread)
+    : services_(services),
+      thread_(thread),
+      courier_(ports_of(services), services.config.name, services.boot, wall_clock_ns()),
+      gateway_(thread.executor(), services.core, services.hostnames, courier_),
+      poller_(services.core) {}
+
+Result<> FrontDoor::open() {
+  const std::optional<Address>& address = services_.config.gateway_address;
+  if (!address) return {};
+  const Result<Tls> tls =
+      load_tls(services_.config, std::bind_front(&gateway::Gateway::asks_for_certificate, &gateway_));
+  if (!tls) return pass_on(tls);
+  tls_ = *tls;
+  Result<> listening;
+  thread_.call([&] { listening = gateway_.listen(*address, *tls, descriptor_shares().gateway); });
+  return listening.map([this] { poll(); });
+}
+
+void FrontDoor::reload_certificate() const {
+  if (const Result<> read = tls_ ? tls_->reload() : Result<>(); !read)
+    spdlog::warn("gateway: {}", read.error().message);
+}
+
+void FrontDoor::leave() {
+  leaving_ = true;
+  update_readiness();
+}
+
+void FrontDoor::close() {
+  leave();
+  gateway_.close();
+}
+
+void FrontDoor::poll() {
+  if (steady_now() - store_answered_at_ > kStoreIsSilent) look_for_other_racks();
+  services_.hostnames.refresh(lifetime_.guard([this](const Result<>& refreshed) {
+    if (refreshed) note_contact(store_answered_at_);
+  }));
+  update_readiness();
+  poller_.after(kPollEvery, [this] { poll(); });
+}
+
+// VMs run on without the lease store, so its silence alone must not send every load balancer away.
+void FrontDoor::look_for_other_racks() {
+  std::vector<HostId> others;
+  for (const auto& [name, host] : services_.addresses.records()) {
+    if (host.rack != services_.config.rack) others.push_back(name);
+  }
+  std::ranges::shuffle(others, std::minstd_rand(std::random_device()()));
+  others.resize(std::min(others.size(), kHostsToAsk));
+  const auto count = [this, asked = others.size()](const std::map<HostId, HostReport>& answers) {
+    if (!answers.empty() && 2 * answers.size() >= asked) note_contact(racks_answered_at_);
+  };
+  // No VM can have this name, so the answers are small.
+  if (!others.empty()) services_.node.survey(others, "-", kPollEvery / 2, lifetime_.guard(count));
+}
+
+void FrontDoor::note_contact(Time& when) {
+  when = steady_now();
+  update_readiness();
+}
+
+void FrontDoor::update_readiness() {
+  const bool in_touch = steady_now() - std::max(store_answered_at_, racks_answered_at_) < kCutOff;
+  gateway_.set_ready(!leaving_ && in_touch && services_.hostnames.has_copy());
+}
+
+}  // namespace keel::host

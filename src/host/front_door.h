@@ -1,0 +1,42 @@
+// The gateway as a part of keeld: what it needs of the host, and when the host is fit to be sent clients.
+#pragma once
+
+#include "gateway/gateway.h"
+#include "host/services.h"
+#include "net/io_thread.h"
+
+namespace keel::host {
+
+// Fails as the host would at its start, if the gateway's certificate cannot be used.
+Result<> check_gateway_certificate(const HostConfig& config);
+
+// For the core thread.
+class FrontDoor {
+ public:
+  FrontDoor(const Services& services, IoThread& thread);
+
+  Result<> open();  // It does nothing on a host with no `gateway_address`.
+  void reload_certificate() const;
+  void leave();  // Tells load balancers to go elsewhere, and still serves.
+  void close();
+  size_t open_requests() const { return gateway_.open_requests(); }
+
+ private:
+  void poll();
+  void look_for_other_racks();
+  void note_contact(Time& when);
+  void update_readiness();
+
+  const Services& services_;
+  IoThread& thread_;
+  gateway::Courier courier_;
+  std::optional<Tls> tls_;
+  gateway::Gateway gateway_;
+  Timer poller_;
+  Time store_answered_at_ = kLongAgo;
+  Time racks_answered_at_ = kLongAgo;
+  bool leaving_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel::host
