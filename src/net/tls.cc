@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 
+#include "net/fast_gcm.h"
 #include "net/openssl.h"
 
 namespace keel {
@@ -51,7 +52,10 @@ int agree_to_http2(SSL*, const unsigned char** chosen, unsigned char* size, cons
 }
 
 Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
-  Context owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  // Others may need TLS 1.2.
+  Context owner(for_outside ? SSL_CTX_new(TLS_method())
+                            : SSL_CTX_new_ex(fast_gcm_library(), kPreferFastGcm, TLS_method()),
+                SSL_CTX_free);
   SSL_CTX* context = owner.get();
   const auto unusable = [](std::string_view what, const std::filesystem::path& file) {
     return fail(Errc::invalid, "cannot use {} as the {}: {}", file.string(), what, openssl_error());
