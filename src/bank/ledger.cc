@@ -101,8 +101,9 @@ void Ledger::expire(Time now) {
 }
 
 std::optional<std::string> Ledger::value(const std::string& key) const {
-  const auto found = values_.find(key);
-  return found == values_.end() ? std::nullopt : std::optional(found->second);
+  const auto& table = values_[table_of(key)];
+  const auto found = table.find(key);
+  return found == table.end() ? std::nullopt : std::optional(found->second);
 }
 
 uint64_t Ledger::last_applied(const std::string& stream) const {
@@ -118,7 +119,7 @@ void Ledger::change_state(const AuditEntry& entry) {
   stream.settle(entry.settled);
   stream.last_applied = entry.number;
   stream.unsettled.push_back({entry.number, entry.swapped, entry.found});
-  if (entry.swapped) values_[entry.key] = entry.value;
+  if (entry.swapped) values_[table_of(entry.key)][entry.key] = entry.value;
 }
 
 void Ledger::commit(AuditEntry entry) {

@@ -50,6 +50,9 @@ class Ledger {
     Callback<std::vector<Outcome>> done;
   };
 
+  static constexpr size_t kTables = 1024;
+  static size_t table_of(const std::string& key) { return std::hash<std::string>()(key) % kTables; }
+
   void change_state(const AuditEntry& entry);
   void commit(AuditEntry entry);
   tl::unexpected<Error> refuse_stale(const std::string& name, Token token, uint64_t first, size_t count);
@@ -57,7 +60,8 @@ class Ledger {
   void wake_early(const std::string& name, Stream& stream);
 
   std::function<void(AuditEntry)> record_;
-  std::map<std::string, std::string> values_;  // A hash table would stop for tens of milliseconds to grow.
+  // One hash table would stop for tens of milliseconds to grow, and a tree misses the cache at each level.
+  std::vector<std::unordered_map<std::string, std::string>> values_{kTables};
   std::unordered_map<std::string, Stream> streams_;
   std::map<std::string, std::multimap<uint64_t, Early>> early_;  // By stream, then by first number.
 };

@@ -7,6 +7,7 @@
 #include "bank/ledger.h"
 #include "bank/log_writer.h"
 #include "bank/operator_json.h"
+#include "base/lifetime.h"
 #include "client/number.h"
 #include "host/revocation_file.h"
 
@@ -33,6 +34,10 @@ bool is(const HttpRequest& request, std::string_view method, std::initializer_li
 
 bool is_revocation(const HttpRequest& request) {
   return request.caller.role == Role::host && is(request, "POST", {"v1", "revocations"});
+}
+
+bool is_send(const HttpRequest& request) {
+  return request.caller.role == Role::host && is(request, "POST", {"v1", "streams", "*", "send"});
 }
 
 Result<uint64_t> number_in(const HttpRequest& request, const char* name, uint64_t fallback) {
@@ -62,7 +67,8 @@ Result<StreamHistory> search_log(LogReader& log, const std::string& stream, uint
 class HttpService final : public Service {
  public:
   HttpService(const Executor& executor, const Tls& tls, const LogFiles& files)
-      : revoked_(tls.revocations()),
+      : executor_(executor),
+        revoked_(tls.revocations()),
         revocation_file_(files.directory, revoked_),
         audit_reader_(files),
         imitation_(executor),
@@ -82,7 +88,8 @@ class HttpService final : public Service {
                                            return is_revocation(request) ? host::kMostRevokedBytes : kMaxBody;
                                          },
                                      .max_connections = kMaxConnections,
-                                     .connection_loops = options.connection_loops});
+                                     .connection_loops = options.connection_loops,
+                                     .handled_in_place = is_send});
     if (!server) return pass_on(server);
     server_ = std::move(*server);
     expire_early_batches();
@@ -92,7 +99,41 @@ class HttpService final : public Service {
   Address address() const override { return server_->address(); }
 
  private:
+  struct SendCall {
+    Identity caller;
+    std::string stream;
+    Result<Send> send;
+    HttpRespond respond;
+  };
+
+  // On the connection's thread, since reading a batch takes longer than deciding it.
+  void take_send(HttpRequest request, const HttpRespond& respond) {
+    const auto call = std::make_shared<SendCall>(SendCall{
+        std::move(request.caller), std::move(request.path[2]), parse(request.body, read_send), respond});
+    boost::asio::post(executor_, lifetime_.guard([this, call] {
+      revoked_.check(call->caller)
+          .and_then([&] { return imitation_.admit([this, call] { serve_send(*call); }); })
+          .map_error([&](const Error& error) { call->respond(error_response(error)); });
+    }));
+  }
+
+  void serve_send(SendCall& call) {
+    const Result<> fit = check_backlog().and_then([&] { return call.send.map([](const Send&) {}); });
+    if (!fit) return call.respond(error_response(fit.error()));
+    ledger_.send(call.stream, call.send->token, std::move(call.send->batch), steady_now(),
+                 [this, respond = std::move(call.respond)](const Result<std::vector<Outcome>>& outcomes) {
+                   answer_when_durable(outcomes ? imitation_.spoil(respond) : respond,
+                                       to_response(outcomes, write_outcomes));
+                 });
+  }
+
+  Result<> check_backlog() const {
+    if (log_->backlog_bytes() > kMaxBacklog) return fail(Errc::busy, "the bank's disk is behind");
+    return {};
+  }
+
   void handle(HttpRequest request, const HttpRespond& respond) {
+    if (is_send(request)) return take_send(std::move(request), respond);
     const auto answer_error = [respond](const Error& error) { respond(error_response(error)); };
     // A request can lie in a socket's buffer from before the revocation closed its connection.
     if (const Result<> valid = revoked_.check(request.caller); !valid) {
@@ -122,19 +163,10 @@ class HttpService final : public Service {
 
   // An error from these has not been answered yet.
   Result<> serve_host(const HttpRequest& request, const HttpRespond& respond) {
-    if (log_->backlog_bytes() > kMaxBacklog) return fail(Errc::busy, "the bank's disk is behind");
+    if (Result<> fit = check_backlog(); !fit) return fit;
     if (is(request, "POST", {"v1", "streams", "*", "open"})) {
       return parse(request.body, read_token).map([&](Token token) {
         answer_when_durable(respond, to_response(ledger_.open(request.path[2], token), write_opened));
-      });
-    }
-    if (is(request, "POST", {"v1", "streams", "*", "send"})) {
-      return parse(request.body, read_send).map([&](Send send) {
-        ledger_.send(request.path[2], send.token, std::move(send.batch), steady_now(),
-                     [this, respond](const Result<std::vector<Outcome>>& outcomes) {
-                       answer_when_durable(outcomes ? imitation_.spoil(respond) : respond,
-                                           to_response(outcomes, write_outcomes));
-                     });
       });
     }
     if (is(request, "GET", {"v1", "streams", "*"})) return serve_history(request, respond);
@@ -203,6 +235,7 @@ class HttpService final : public Service {
     expiry_.after(kExpiryPeriod, [this] { expire_early_batches(); });
   }
 
+  const Executor executor_;
   Ledger ledger_{[this](AuditEntry entry) { record(std::move(entry)); }};
   Revocations& revoked_;
   host::RevocationFile revocation_file_;  // Only on `audit_thread_`.
@@ -212,6 +245,7 @@ class HttpService final : public Service {
   Imitation imitation_;
   Timer expiry_;
   std::unique_ptr<HttpServer> server_;
+  Lifetime lifetime_;
 };
 
 }  // namespace

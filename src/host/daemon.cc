@@ -98,6 +98,9 @@ bool has_two_backups(const VmStatus& vm, const HostId& self) {
          }) >= 2;
 }
 
+// A request's sockets, TLS and HTTP cost about twice what the core spends on it.
+IoThread client_thread() { return IoThread("keel-clients", EventLoop::Works::in_team); }
+
 // What outlasts a life.
 struct Lasting {
   const HostConfig& config;
@@ -119,6 +122,7 @@ class Daemon : Observer {
         router_(config_.name, descriptor_shares().clients) {}
 
   ~Daemon() override {
+    for (IoThread& thread : clients_) thread.stop();
     api_.stop();
     gateway_.stop();
     wire_.stop();
@@ -342,12 +346,14 @@ class Daemon : Observer {
     oversight_.emplace(*services_, router_);
     Result<> listening;
     api_.call([&] {
-      const HttpServerOptions options{.listen = config_.api_address,
-                                      .handler = std::bind_front(&Router::handle, &router_),
-                                      .body_limit = std::bind_front(&Router::body_limit, &router_),
-                                      .admit = std::bind_front(&Router::admit, &router_),
-                                      .on_too_large = std::bind_front(&Router::note_refusal, &router_),
-                                      .max_connections = descriptor_shares().clients};
+      HttpServerOptions options{.listen = config_.api_address,
+                                .handler = std::bind_front(&Router::handle, &router_),
+                                .body_limit = std::bind_front(&Router::body_limit, &router_),
+                                .admit = std::bind_front(&Router::admit, &router_),
+                                .on_too_large = std::bind_front(&Router::note_refusal, &router_),
+                                .max_connections = descriptor_shares().clients,
+                                .handled_in_place = is_for_a_guest};
+      for (const IoThread& thread : clients_) options.connection_loops.push_back(thread.executor());
       auto server = HttpServer::start(api_.executor(), tls_, options);
       listening = std::move(server).map([this](auto started) { server_ = std::move(started); });
     });
@@ -427,6 +433,7 @@ class Daemon : Observer {
   Router router_;
 
   // In this order because jobs that never ran hold unanswered requests, which need the API's context.
+  std::array<IoThread, 3> clients_{client_thread(), client_thread(), client_thread()};
   IoThread api_{"keel-api", EventLoop::Works::in_team};
   IoThread gateway_{"keel-gateway", EventLoop::Works::in_team};
   IoThread wire_{"keel-wire", EventLoop::Works::in_team};

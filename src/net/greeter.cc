@@ -49,6 +49,7 @@ void Greeter::admit(std::unique_ptr<Socket> socket) {
   if (visitors_.size() >= most) visitors_.erase(visitors_.begin());
   const uint64_t id = ++last_id_;
   auto stream = std::make_unique<TlsStream>(tls_, std::move(socket));
+  stream->expect_bulk();
   Visitor& visitor = visitors_.try_emplace(id, executor_, std::move(stream)).first->second;
   visitor.deadline.after(TlsDial::kDeadline, [this, id] { visitors_.erase(id); });
   visitor.stream->accept(

@@ -1,6 +1,7 @@
 #include "net/http_server.h"
 
 #include <algorithm>
+#include <atomic>
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/post.hpp>
 #include <deque>
@@ -21,8 +22,11 @@ class Sessions {
     run_soon(executor_, lifetime_.guard([this] { sweep(); }));
   }
 
-  // From the listener's thread.
-  void take(std::unique_ptr<Socket> socket) {
+  // These two are for the listener's thread. The lowest in rank takes the next connection.
+  std::pair<size_t, size_t> rank() const { return {held_, last_taken_}; }
+  void take(std::unique_ptr<Socket> socket, size_t serial) {
+    ++held_;
+    last_taken_ = serial;
     socket->detach();
     boost::asio::dispatch(
         executor_, [admit = admit_, socket = std::move(socket)]() mutable { admit(std::move(socket)); });
@@ -30,11 +34,11 @@ class Sessions {
 
  private:
   void admit(std::unique_ptr<Socket> socket) {
-    if (sessions_.size() >= options_.max_connections && !close_longest_idle()) return;
+    if (sessions_.size() >= options_.max_connections && !close_longest_idle()) return void(--held_);
     socket->attach(executor_);
     const uint64_t id = ++last_id_;
     sessions_.try_emplace(id, executor_, tls_, std::move(socket), options_,
-                          [this, id] { sessions_.erase(id); });
+                          [this, id] { held_ -= sessions_.erase(id); });
   }
 
   bool close_longest_idle() {
@@ -42,14 +46,17 @@ class Sessions {
         sessions_, {}, [](auto& entry) { return entry.second.idle_since().value_or(Time::max()); });
     if (longest == sessions_.end() || !longest->second.idle_since()) return false;
     sessions_.erase(longest);
+    --held_;
     return true;
   }
 
   void sweep() {
     const Time limit = steady_now() - options_.idle_timeout;
+    const size_t before = sessions_.size();
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
       entry = entry->second.idle_since().value_or(limit) < limit ? sessions_.erase(entry) : std::next(entry);
     }
+    held_ -= before - sessions_.size();
     sweeper_.after(options_.idle_timeout / 4, [this] { sweep(); });
   }
 
@@ -58,6 +65,8 @@ class Sessions {
   const HttpServerOptions options_;
   std::unordered_map<uint64_t, HttpSession> sessions_;
   uint64_t last_id_ = 0;
+  std::atomic<size_t> held_ = 0;  // With those on their way here.
+  size_t last_taken_ = 0;
   Timer sweeper_;
   Lifetime lifetime_;
   const std::function<void(std::unique_ptr<Socket>)> admit_ =
@@ -70,7 +79,9 @@ class Server final : public HttpServer {
     if (options.connection_loops.empty()) {
       options.connection_loops = {executor};
     } else {
-      options.handler = [executor, handle = lifetime_.guard(options.handler)](auto request, auto respond) {
+      options.handler = [executor, in_place = options.handled_in_place,
+                         handle = lifetime_.guard(options.handler)](auto request, auto respond) mutable {
+        if (in_place && in_place(request)) return handle(std::move(request), std::move(respond));
         boost::asio::post(executor, [handle, request = std::move(request), respond]() mutable {
           handle(std::move(request), std::move(respond));
         });
@@ -81,7 +92,10 @@ class Server final : public HttpServer {
   }
 
   Result<> listen(const Executor& executor, const Address& address) {
-    const auto deal = [this](auto socket) { loops_[accepted_++ % loops_.size()].take(std::move(socket)); };
+    // So none reaches its share of the limit before all have.
+    const auto deal = [this](auto socket) {
+      std::ranges::min_element(loops_, {}, &Sessions::rank)->take(std::move(socket), ++accepted_);
+    };
     return Listener::start(executor, address, deal).map([this](auto made) { listener_ = std::move(made); });
   }
 

@@ -33,7 +33,7 @@ struct HttpRequest {
   std::string target;
   HttpFieldList fields;
   Duration unread_for{};  // From the arrival of its last byte until the server had read it.
-  // For any thread: whether the caller's kernel has answered since the request came, by an acknowledgement or
+  // For any thread: whether the caller's kernel has answered since `watch_caller`, by an acknowledgement or
   // a reset. Only a change by an operator or a host is tested, and only if a dead link can have delayed it.
   std::function<bool()> caller_is_heard = [] { return true; };
   // For any thread. It asks the kernel, so it is right even just after this process was frozen.
@@ -67,6 +67,8 @@ struct HttpServerOptions {
   // Other threads to share the connections, and so TLS and the three above. The handler stays on the
   // server's. Stop them before destroying the server, and keep them until its own context is gone.
   std::vector<Executor> connection_loops;
+  // If set, it picks the requests for which the handler runs on those threads too.
+  std::function<bool(const HttpRequest&)> handled_in_place;
 };
 
 // Destroying it closes every connection, and no callback follows.

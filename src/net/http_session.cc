@@ -221,18 +221,22 @@ void HttpSession::handle() {
   request_.body = std::move(reader_.message().body);
   request_.place = place_.value_or(nullptr);
   request_.unread_for = since_last_arrival(stream_.socket().descriptor());
+  request_.caller_has_left = [line = line_] { return line->closed(); };
+  request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
   const Role role = request_.caller.role;
   if (steady_now() >= answered_at_ + kLeastRetransmission && request_.method != "GET" &&
       (role == Role::operator_ || role == Role::host)) {
-    ++line_->unsent_probes;
-    run_soon(executor_, lifetime_.guard([this] {
+    auto probe = lifetime_.guard([this] {
       if (phase_ == Phase::answering && !writer_.busy()) stream_.ping();
       --line_->unsent_probes;
-    }));
+    });
+    request_.watch_caller = [line = line_, executor = executor_, probe] {
+      line->watch(Watch::closely);
+      ++line->unsent_probes;
+      run_soon(executor, probe);
+    };
     request_.caller_is_heard = [line = line_] { return line->acknowledged() || line->closed(); };
   }
-  request_.caller_has_left = [line = line_] { return line->closed(); };
-  request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
   phase_ = Phase::answering;
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();

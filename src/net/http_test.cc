@@ -333,6 +333,18 @@ TEST_F(Http, OtherThreadsCanCarryTheConnectionsWhileTheHandlerStaysOnItsOwn) {
   for (IoThread& loop : loops) loop.stop();
 }
 
+TEST_F(Http, ChosenRequestsAreHandledOnTheirConnectionsThread) {
+  serve({.listen = {"127.0.0.1", 0},
+         .connection_loops = {loops[0].executor(), loops[1].executor()},
+         .handled_in_place = [](const HttpRequest& request) { return request.method == "PUT"; }});
+  handler = [own = std::this_thread::get_id()](const HttpRespond& respond) {
+    respond({.body = std::this_thread::get_id() == own ? "server's" : "connection's"});
+  };
+  EXPECT_EQ(call({.method = "GET"}).value().body, "server's");
+  EXPECT_EQ(call({.method = "PUT"}).value().body, "connection's");
+  for (IoThread& loop : loops) loop.stop();
+}
+
 TEST_F(Http, TheBlockingClientWorksFromAnotherThread) {
   std::atomic<int> answered = 0;
   const std::jthread caller([&] {

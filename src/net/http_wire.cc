@@ -19,8 +19,9 @@ constexpr size_t kReadPiece = 16 * KiB;
 constexpr size_t kWritePiece = 128 * KiB;
 
 void append_printable(std::string& out, std::string_view text) {
-  std::ranges::replace_copy_if(
-      text, std::back_inserter(out), [](unsigned char c) { return c < ' ' || c == 0x7f; }, ' ');
+  out += text;
+  std::ranges::replace_if(
+      std::span(out).last(text.size()), [](unsigned char c) { return c < ' ' || c == 0x7f; }, ' ');
 }
 
 }  // namespace
@@ -148,6 +149,7 @@ Result<HttpReader::Step> HttpReader::step() {
 
 Result<bool> HttpReader::watch() {
   if (!input_.empty()) return false;
+  if (stream_.is_quiet()) return true;
   return fill().map([](size_t got) { return got == 0; });
 }
 

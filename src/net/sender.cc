@@ -75,10 +75,11 @@ void Sender::run() {
 
 void Sender::write(const std::vector<Frame>& frames) {
   size_t size = 0;
+  for (const Frame& frame : frames) size += sizeof frame.header + frame.payload.size();
+  stream_->reserve(size);
   for (const Frame& frame : frames) {
     stream_->write({reinterpret_cast<const char*>(&frame.header), sizeof frame.header});
     stream_->write(frame.payload.view());
-    size += sizeof frame.header + frame.payload.size();
   }
   station_.sent_bytes += size;
 }

@@ -91,7 +91,6 @@ TlsStream::TlsStream(Tls tls, std::unique_ptr<Socket> socket)
       handshake_(std::make_shared<Handshake>()) {
   BIO* wire = TlsWire::of(*this);
   SSL_set_bio(session_.get(), wire, wire);
-  SSL_set_default_read_buffer_len(session_.get(), kReadBuffer);
 }
 
 TlsStream::~TlsStream() {
@@ -212,6 +211,7 @@ TlsTicket TlsStream::ticket() const {
 }
 
 Result<size_t> TlsStream::read(std::span<char> into) {
+  if (drained_ && is_quiet()) return 0;
   size_t got = 0;
   if (SSL_read_ex(session_.get(), into.data(), into.size(), &got)) return got;
   // Not SSL_get_error, which also heeds errors that other code left on this thread.
@@ -221,6 +221,19 @@ Result<size_t> TlsStream::read(std::span<char> into) {
   }
   return fail(error_ != 0 ? Errc::io : Errc::unavailable, "{}", problem());
 }
+
+void TlsStream::expect_bulk() { SSL_set_default_read_buffer_len(session_.get(), kReadBuffer); }
+
+bool TlsStream::is_quiet() {
+  if (error_ != 0 || SSL_has_pending(session_.get()) != 0) return false;
+  if (std::exchange(drained_, false)) return true;
+  char byte = 0;
+  if (::recv(socket_->descriptor(), &byte, 1, MSG_PEEK) >= 0) return false;
+  if (errno != EAGAIN) error_ = errno;  // The kernel tells of a reset only once.
+  return error_ == 0;
+}
+
+void TlsStream::reserve(size_t size) { encrypted_.reserve(encrypted_.size() + size + size / 256 + 64); }
 
 void TlsStream::write(std::string_view bytes) {
   if (bytes.size() < kOwnRecord) {
@@ -234,7 +247,7 @@ void TlsStream::write(std::string_view bytes) {
 
 void TlsStream::encrypt(std::string_view bytes) {
   if (bytes.empty()) return;
-  encrypted_.reserve(encrypted_.size() + bytes.size() + bytes.size() / 256 + 64);
+  reserve(bytes.size());
   records_ += 1 + bytes.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   if (records_ > kRecordsPerKey && SSL_version(session_.get()) >= TLS1_3_VERSION &&
       SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED))

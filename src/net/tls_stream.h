@@ -40,9 +40,13 @@ class TlsStream {
   // Gives 0 when nothing has arrived, and only then will the socket become readable for what follows.
   // Errors: Errc::unavailable if the peer closed, io if it reset, forbidden if it refused our certificate.
   Result<size_t> read(std::span<char> into);
+  // True in place of a `read` that gives 0, and far cheaper.
+  bool is_quiet();
+  void expect_bulk();  // Before the handshake. It then takes several records from the kernel at a time.
 
   // `write` only gathers. `flush` says whether the kernel took it all; if not, repeat it when writable.
   void write(std::string_view bytes);
+  void reserve(size_t size);  // Makes room at once for writes of this much.
   Result<bool> flush();
   void ping();        // Sends what the peer's TLS consumes unseen, for its kernel to acknowledge.
   void end_output();  // After the last flush: tells the peer that nothing was cut off.

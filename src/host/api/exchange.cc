@@ -7,6 +7,12 @@
 
 namespace keel::host {
 
+void Exchange::drop_content() const {
+  std::exchange(request().path, {});
+  std::exchange(request().body, {});
+  request().headers.clear();
+}
+
 std::optional<std::string> Exchange::parameter(std::string_view name) const {
   const auto found = request().query.find(name);
   if (found == request().query.end()) return std::nullopt;

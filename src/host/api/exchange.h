@@ -32,6 +32,8 @@ class Exchange {
 
   HttpRequest& request() const { return state_->request; }
   const PathNames& names() const { return state_->names; }
+  // Frees the request's path, headers and body, which is cheapest on the thread that has just read them.
+  void drop_content() const;
 
   std::optional<std::string> parameter(std::string_view name) const;
   // Without a fallback it is required.

@@ -62,6 +62,7 @@ Submission submission_by(const Exchange& exchange, const std::string& client) {
           .issued_ns = caller.issued_ns};
 }
 
+// On the connection's thread, which leaves as little as it can to the core.
 void submit(const Services& services, const Exchange& exchange) {
   const PathNames& names = exchange.names();
   const Result<uint64_t> number = parse_number(names.number, "a request's number");
@@ -84,7 +85,8 @@ void submit(const Services& services, const Exchange& exchange) {
   submission.body = http_guest::wrap(request);
   if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
     return exchange.refuse(read.error());
-  const auto reply = [&services, exchange, began](Result<Answer> answer) {
+  exchange.drop_content();
+  auto reply = [&services, exchange, began](Result<Answer> answer) {
     if (!answer) {
       services.metrics.inbox_failed(answer.error().code);
       return exchange.refuse(answer.error());
@@ -97,7 +99,10 @@ void submit(const Services& services, const Exchange& exchange) {
     exchange.respond(std::move(response));
     services.metrics.inbox_answered(steady_now() - began);
   };
-  services.node.submit(std::move(submission), reply, exchange.request().caller_has_left);
+  services.on_core([&services, submission = std::move(submission), reply = std::move(reply),
+                    has_left = exchange.request().caller_has_left]() mutable {
+    services.node.submit(std::move(submission), std::move(reply), std::move(has_left));
+  });
 }
 
 Json identity_json(const Exchange& exchange, VmId id) {
@@ -239,13 +244,14 @@ void abandon_requests(const Services& services, const Exchange& original) {
 
 }  // namespace
 
+bool is_for_a_guest(const HttpRequest& request) {
+  return request.method == "PUT" && request.path.size() == 6 && request.path[3] == "inbox";
+}
+
 void add_inbox_routes(Router& router, const Services& services) {
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}/inbox/{client}/{number}",
-              .handler =
-                  [&services](const Exchange& exchange) {
-                    services.on_core([&services, exchange] { submit(services, exchange); });
-                  },
+              .handler = [&services](const Exchange& exchange) { submit(services, exchange); },
               .parameters = {"method", "path", "content_type"},
               .access = Access::clients,
               .max_body = limits::kRequest});

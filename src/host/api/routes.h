@@ -29,6 +29,9 @@ void add_replica_routes(Router& router, const Services& services);
 void add_monitoring_routes(Router& router, const Services& services);
 void add_page_routes(Router& router, const Services& services);
 
+// Whether it is a request for an inbox, which any thread may handle.
+bool is_for_a_guest(const HttpRequest& request);
+
 inline void add_routes(Router& router, const Services& services) {
   add_inbox_routes(router, services);  // First, since routes are tried in order.
   add_program_routes(router, services);
