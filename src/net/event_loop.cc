@@ -23,7 +23,7 @@ namespace asio = boost::asio;
 // What any_io_executor has already made of a handler.
 using Task = asio::detail::executor_function;
 
-// The leader sends a loop back after one short spell above the first share of a processor. A loop joins it
+// The leader sends a loop back after one short spell above the first share of its time. A loop joins it
 // after a long spell in which the two together stayed under the second.
 constexpr Duration kLeadersSpell = 20ms;
 constexpr Duration kMembersSpell = 250ms;
@@ -46,31 +46,21 @@ const EventLoop::State*& inside() {
   return loop;
 }
 
-// Measures the share of a processor that the calling thread uses for work. One that never ran out of work
-// counts as using all, however little it was given.
+// Measures the share of its time in which a thread has work, whether or not it has a processor for it.
 class Spell {
  public:
-  void rest() { rested_ = true; }
-  void discount(Duration polled) { used_ += polled; }
+  void rested(Duration idle) { idle_ += idle; }
 
   // Once it has lasted for `length`: gives the share, and begins the next.
   std::optional<double> end(Duration length) {
     const Duration lasted = steady_now() - began_;
     if (lasted < length) return std::nullopt;
-    const Spell ended = std::exchange(*this, {});
-    return ended.rested_ ? to_ms(used_ - ended.used_) / to_ms(lasted) : 1;
+    return 1 - to_ms(std::exchange(*this, {}).idle_) / to_ms(lasted);
   }
 
  private:
-  static Duration used_so_far() {
-    timespec used{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return used.tv_sec * 1s + used.tv_nsec * 1ns;
-  }
-
   Time began_ = steady_now();
-  Duration used_ = used_so_far();
-  bool rested_ = false;
+  Duration idle_{};
 };
 
 struct Team {
@@ -196,7 +186,6 @@ class EventLoop::State {
       if (served_.size() > 1) look(0);
       return;
     }
-    spell.rest();
     const Time from = steady_now();
     bool contended = false;
     Time now = from;
@@ -205,11 +194,12 @@ class EventLoop::State {
       look(0);
       const Time before = std::exchange(now, steady_now());
       contended = now - before > kContended;
-      if (now - before < kUsualPoll) spell.discount(now - before);
     }
     sleep();
+    const Duration idle = steady_now() - from;
+    spell.rested(idle);
     const Duration long_idle = kPollsInLongIdle * poll_;
-    usual_idle_ += (std::min(steady_now() - from, long_idle) - usual_idle_) / 16;
+    usual_idle_ += (std::min(idle, long_idle) - usual_idle_) / 16;
     if (contended) usual_idle_ = long_idle;
   }
 
