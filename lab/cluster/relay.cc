@@ -21,10 +21,10 @@ namespace {
 
 // Putting a packet back runs its receiver's side of TCP too, so one thread cannot carry a whole cluster. The
 // kernel deals connections out to the lanes, which keeps each in order.
-constexpr size_t kLanes = 4;
+constexpr size_t kMostLanes = 8;
 // A ring, because without privilege a socket's buffer may hold only three of loopback's 64 KiB packets.
 constexpr unsigned kFrameBytes = 128 << 10;
-constexpr unsigned kFrames = 512;
+constexpr unsigned kFrames = 384;
 constexpr size_t kMaxHeldBytes = 256 << 20;  // In a lane. Beyond this, packets are lost.
 constexpr Duration kStopCheck = 100ms;
 
@@ -195,7 +195,8 @@ Relay::~Relay() = default;
 
 Result<std::unique_ptr<Relay>> Relay::start(const std::string& device) {
   std::unique_ptr<Relay> relay(new Relay);
-  while (relay->lanes_.size() < kLanes)
+  const size_t lanes = std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMostLanes);
+  while (relay->lanes_.size() < lanes)
     KEEL_TRY(relay->lanes_.emplace_back(std::make_unique<Lane>())->start(device));
   return relay;
 }
