@@ -2,11 +2,13 @@
 
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <cstring>
 #include <mutex>
 
+#include "net/handshake_line.h"
 #include "net/openssl.h"
 #include "net/timer.h"
 
@@ -30,6 +32,11 @@ constexpr size_t kKeptWhileIdle = 8 * KiB;
 void empty(std::string& buffer) {
   buffer.clear();
   if (buffer.capacity() > kKeptWhileIdle) buffer.shrink_to_fit();
+}
+
+bool has_hung_up(const Socket& socket) {
+  pollfd watched{.fd = socket.descriptor(), .events = POLLRDHUP};
+  return ::poll(&watched, 1, 0) > 0;
 }
 
 // In TLS 1.3 a client learns this only when it first reads.
@@ -82,6 +89,7 @@ struct TlsStream::Handshake {
   Callback<> done;
   std::mutex mutex;  // Held while a step runs.
   bool abandoned = false;
+  bool is_new_client = false;  // No step has been taken for it.
 };
 
 TlsStream::TlsStream(Tls tls, std::unique_ptr<Socket> socket)
@@ -124,20 +132,29 @@ void TlsStream::accept(bool give_ticket, Callback<> done) {
   SSL_set_accept_state(session_.get());
   if (!give_ticket) SSL_set_num_tickets(session_.get(), 0);
   handshake_->done = std::move(done);
+  handshake_->is_new_client = give_ticket;  // Other hosts get none.
   stepped(Next::read);
 }
 
 void TlsStream::handshake() {
-  run_soon(tls_.handshake_threads(), [this, shared = handshake_] {
+  auto step = [this, shared = handshake_] {
     const std::lock_guard lock(shared->mutex);
     if (shared->abandoned) return;
     run_soon(socket_->executor(), [this, shared, next = step_handshake()] {
       if (!shared->abandoned) stepped(next);
     });
-  });
+  };
+  if (!handshake_->is_new_client) return run_handshake_step(tls_.handshake_threads(), std::move(step));
+  const auto is_void = [this, shared = handshake_] {
+    const std::lock_guard lock(shared->mutex);
+    return shared->abandoned || has_hung_up(*socket_);
+  };
+  run_first_handshake_step(tls_.handshake_threads(), is_void, std::move(step));
 }
 
 Result<TlsStream::Next> TlsStream::step_handshake() {
+  if (std::exchange(handshake_->is_new_client, false) && has_hung_up(*socket_))
+    return fail(Errc::unavailable, "the client left before its TLS handshake");
   ERR_clear_error();
   const int status = SSL_do_handshake(session_.get());
   const bool broken = status != 1 && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ;
