@@ -34,4 +34,4 @@ Even the backup's promise waits behind what its disk has already been given, the
 
 No rule closes it for every disk. Once the primary is dead, output needs a second disk. The slow backup must first write all that it lacks, and a spare the whole VM.
 The backup lacks nothing only if every commit waits for it, and then it silences the VM with no other fault. So for any backlog there is a speed that takes over 3 s.
-To copy to a spare during the takeover would help small VMs. That changes the members before the old ones have settled on a log, and was not built.
+To copy to a spare during the takeover would help small VMs. That changes the members before the old ones have settled on a log, and was [built later](relief-and-succession.md).

@@ -6,6 +6,6 @@ Found in the simulator by its developers, who are models. It has not been shown 
 
 **Cause.** The watchdog counts an answer only for 700 ms from its question, so none is fresh enough. 0.3.0 has the same rule.
 
-**It is open.** No fix was tried: a holder would also have to keep a lease over that round trip.
+**Fix.** See [relief and succession](relief-and-succession.md).
 
-**Test.** `AFailoverComesThoughOneBackupIsVeryDistant` is expected to fail.
+**Test.** `AFailoverComesThoughOneBackupIsVeryDistant`.

@@ -23,13 +23,11 @@ add_test(NAME sim.site_seeds COMMAND keel-sim --sites --seeds 300)
 set_tests_properties(sim.seeds sim.site_seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
 # Known issues, and so expected to fail.
-foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForABackupThatHasJustSlowed
-              AFailoverDoesNotWaitForACopy ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
-              AFailoverComesThoughOneBackupIsVeryDistant APrimaryWhoseOwnVmsStallItsLinkKeepsThem
-              APrimaryWhoseOwnVmsFillItsLinkKeepsThem AWriterDoesNotOutrunASlowBackupThatHasNoSpare
-              AFailoverDoesNotWaitForAClaimantWhoseReadsHang
-              AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining
-              AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
+foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForACopy
+              ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
+              AWriterDoesNotOutrunASlowBackupThatHasNoSpare AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown
+              AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank
+              APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
   add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})
   set_tests_properties(sim.open.${issue} PROPERTIES WILL_FAIL TRUE)
 endforeach()

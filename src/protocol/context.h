@@ -55,6 +55,7 @@ struct Context {
   std::map<std::string, Time> outlet_heard_at;  // When each last answered any of this host's streams.
   LoneCommits lone_commits;                     // For this host's record in the lease store.
   std::function<void()> on_lone_commit = [] {};
+  size_t bulk_flows = 0;  // Logs of which much is on its way to a backup. They share this host's link.
   Peers peers;
   GuardedStore leases;
   Directory directory;

@@ -23,7 +23,7 @@ TEST_F(Lease, TwoClaimantsForOneGeneration) {
   EXPECT_EQ(count(EventKind::resumed), 1);
 }
 
-TEST_F(Lease, DISABLED_AFailoverDoesNotWaitForAClaimantWhoseReadsHang) {
+TEST_F(Lease, AFailoverDoesNotWaitForAClaimantWhoseReadsHang) {
   for (Host* host : {&B, &C}) host->disk.latency[static_cast<size_t>(storage::Crew::images)] = 1h;
   A.lose_power();
   (await(EventKind::claimed) == &B ? C : B).disk.heal(world.sim);

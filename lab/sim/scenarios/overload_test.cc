@@ -115,7 +115,7 @@ TEST_F(Overload, AQuietVmStaysQuickBesideWritersOnSlowDisks) {
 }
 
 // The case own-load-is-taken-for-a-bad-link-again, which the tester `distance`, a model, found.
-TEST_F(Overload, DISABLED_APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
+TEST_F(Overload, APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
   for (int i = 0; i < 8; ++i) launch(fmt::format("writer{}", i), {A.name, B.name, C.name}, {4096, 4096});
   world.habits.pages = 8;
   // At any one speed, whether it shows depends on the timing.
@@ -127,7 +127,7 @@ TEST_F(Overload, DISABLED_APrimaryWhoseOwnVmsFillItsLinkKeepsThem) {
 }
 
 // The same, on links so full that no checkpoint arrives for a second.
-TEST_F(Overload, DISABLED_APrimaryWhoseOwnVmsStallItsLinkKeepsThem) {
+TEST_F(Overload, APrimaryWhoseOwnVmsStallItsLinkKeepsThem) {
   for (int i = 0; i < 8; ++i) launch(fmt::format("writer{}", i), {A.name, B.name, C.name}, {4096, 4096});
   for (Host& host : world.hosts) world.network.cap(host.index, 256 * KiB);
   world.habits.pages = 8;

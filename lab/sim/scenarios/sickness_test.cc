@@ -297,7 +297,7 @@ TEST_F(Sickness, DISABLED_AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo)
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
-TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
+TEST_F(LargeWrites, AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
   choose_spares(world, "vm");
   C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB});
   for (int i = 0; i < 6; ++i) answered(write_much(), kPromised);
@@ -350,7 +350,7 @@ TEST_F(Sickness, DISABLED_AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
-TEST_F(Sickness, DISABLED_AFailoverComesThoughOneBackupIsVeryDistant) {
+TEST_F(Sickness, AFailoverComesThoughOneBackupIsVeryDistant) {
   world.network.impair(C.index, {.delay = 400ms});
   wait(2s);
   A.lose_power();

@@ -173,6 +173,98 @@ TEST_F(StandIn, ATakeoverGivesTheSeatBackIfThatIsQuicker) {
   EXPECT_EQ(recover(), "");
 }
 
+// C answers fences, but takes no checkpoint, and has missed some.
+class Relief : public StandIn {
+ protected:
+  void lose_a() {
+    starved = drop(to(C) & a<Append>());
+    wait(200ms);
+    A.crash();
+  }
+
+  FakeNetwork::RuleId starved = 0;
+};
+
+TEST_F(Relief, ASpareMakesTheMajorityThatABackupIsTooSlowFor) {
+  lose_a();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_TRUE(counts(D));
+  EXPECT_EQ(vm().record().member_on(A.name), nullptr);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Relief, NothingLeavesUntilTheSpareIsWhole) {
+  const auto no_pages = drop(a<CopyPages>());
+  lose_a();
+  const Request& request = settle({&B});
+  EXPECT_FALSE(answered(request, 5s));
+  EXPECT_EQ(count(EventKind::stand_in_recruited), 1);
+  EXPECT_EQ(vm().record().member_on(D.name), nullptr);
+  lift(no_pages);
+  EXPECT_TRUE(answered(request, 2s));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Relief, WhatItCommittedOutlastsTheNewPrimaryThoughTheOldOneReturns) {
+  lose_a();
+  const Request& request = settle({&B});
+  ASSERT_TRUE(answered(request, kPromised));
+  B.lose_power();
+  A.start();
+  lift(starved);
+  EXPECT_TRUE(answered(settle({&C}), 10s));
+  EXPECT_TRUE(answered_again(request));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Relief, TheBackupStoresTheProposalBeforeTheSpareHasASeat) {
+  drop(to(C) & a<Fence>() &
+       [](const Packet& packet) { return !packet.as<Fence>()->seating.newcomers.empty(); });
+  lose_a();
+  EXPECT_FALSE(within(5s, [&] { return counts(D); }));
+  EXPECT_GE(count(EventKind::copy_finished), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+// C stores only the warning. A and C are a majority of the old members, and lack what B and D have committed.
+TEST_F(Relief, TheOldMembersDoNotGoOnAloneThoughTheLeaseStoreForgetsIt) {
+  drop(to(C) & (a<Announce>() | (a<Fence>() & [](const Packet& packet) {
+                  return packet.as<Fence>()->record.goal.stand_in.has_value();
+                })));
+  world.leases.cut_off = {C.name};
+  E.lose_power();
+  lose_a();
+  const Request& request = settle({&B});
+  ASSERT_EQ(await(EventKind::fenced), &B);
+  const auto before = world.leases.snapshot();
+  ASSERT_TRUE(answered(request, kPromised));
+  B.lose_power();
+  D.lose_power();
+  world.network.heal();
+  world.leases.heal();
+  world.restore_lease_store(before, false);
+  A.start();
+  ASSERT_NE(await(EventKind::claimed), nullptr);
+  EXPECT_EQ(await(EventKind::fenced, 10s), nullptr);
+}
+
+TEST_F(Relief, ABackupThatCatchesUpFirstEndsTheWait) {
+  drop(to(D) & a<CopyPages>());
+  lose_a();
+  const Request& request = settle({&B});
+  ASSERT_EQ(await(EventKind::stand_in_recruited), &B);
+  lift(starved);
+  EXPECT_TRUE(answered(request, 1s));
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(StandIn, ThePrimaryDiesJustAfterABackupsDiskSlows) {
+  limit_disk(C, 1 * MiB);
+  wait(300ms);
+  EXPECT_LT(outage_after_losing_a(), kPromised);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(StandIn, OneThatTakesOverStays) {
   C.lose_power();
   ASSERT_TRUE(within(kPromised, [&] { return counts(D); }));

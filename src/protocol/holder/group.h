@@ -24,7 +24,7 @@ struct Follower {
   Time enlisted_at;
   Time fenced_at = kLongAgo;      // When it was last asked for one.
   Time earlier_until = kLongAgo;  // Its grants to earlier generations have run out by then.
-  Time granted_at = kLongAgo;     // When the latest renewal that it granted was sent.
+  Time granted_at = kLongAgo;     // When its latest grant arrived.
   HeldLease lease;
   std::unique_ptr<Feeder> feeder;  // Once a log is adopted.
 };
@@ -65,6 +65,9 @@ class Group {
 
   // Announces a swap that would make these members, or with none, that no such swap can land.
   void propose(std::vector<Seat> newcomers);
+  // Announces that a proposal may follow, of which only this host is sure to know. A member that has stored
+  // this need not store that proposal.
+  void forewarn();
   bool proposal_is_durable() const;
   // A takeover must hear from these too, to know that an earlier holder's proposal came to nothing.
   std::vector<HostId> awaited_witnesses() const;
@@ -134,7 +137,8 @@ class Group {
   VmRecord record_;
   std::vector<Member> next_;
   Seating seating_;
-  bool mark_is_void_ = false;  // Until the record has no mark.
+  std::optional<Seating> warning_;  // Until it is withdrawn.
+  bool mark_is_void_ = false;       // Until the record has no mark.
   bool pair_knows_void_ = false;
   Generation released_;
   bool adopted_ = false;

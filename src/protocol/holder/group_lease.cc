@@ -22,7 +22,8 @@ void Group::take_lease(Follower& follower, const Promise& promise) {
 }
 
 void Group::take_lease(Follower& follower, Life life, Time asked_at, Terms terms) {
-  follower.granted_at = std::max(follower.granted_at, asked_at);
+  // A distant replica is in touch, as long as some lease could span the way there and back.
+  if (context_.now() - asked_at < timing::held(timing::kLongestLease)) follower.granted_at = context_.now();
   follower.lease.take(life, asked_at, terms);
   extend_lease();
 }

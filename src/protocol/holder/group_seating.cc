@@ -9,8 +9,19 @@ void Group::propose(std::vector<Seat> newcomers) {
   if (newcomers != seating_.newcomers) reseat(std::move(newcomers));
 }
 
+// It has the form of a proposal in which all others leave. So a takeover that meets it waits for this host.
+void Group::forewarn() {
+  std::vector<Seat> others;
+  for (const Member& member : record_.members) {
+    if (member.host != context_.self()) others.push_back({member.host, {}});
+  }
+  reseat(std::move(others));
+  warning_ = seating_;
+}
+
 void Group::reseat(std::vector<Seat> newcomers) {
   seating_ = {record_.roster, generation(), seating_.edition + 1, std::move(newcomers), mark_is_void_};
+  if (seating_.newcomers.empty()) warning_.reset();
   for (auto& [host, follower] : followers_) {
     if (follower.promise && context_.peers[host].deserves_renewal(context_.now())) fence(host, follower);
   }
@@ -22,8 +33,14 @@ bool Group::proposal_is_durable() const {
     const Follower* promised = follower(member);
     return promised != nullptr && promised->promise->seating == seating_;
   };
+  const Member* own = record_.member_on(context_.self());
+  const bool can_tell = own != nullptr && has_it(*own);
+  const auto leads_to_it = [&](const Member& member) {
+    const Follower* promised = follower(member);
+    return has_it(member) || (can_tell && promised != nullptr && promised->promise->seating == warning_);
+  };
   return seating_.newcomers.empty() ||
-         2 * std::ranges::count_if(record_.members, has_it) > std::ssize(record_.members);
+         2 * std::ranges::count_if(record_.members, leads_to_it) > std::ssize(record_.members);
 }
 
 void Group::void_mark() {

@@ -1,12 +1,6 @@
 #include "protocol/holder/holder.h"
 
 namespace keel {
-namespace {
-
-// The backups are asked how well they reach each other, long before the answer can matter.
-constexpr Duration kLinkInDoubt = 70ms;
-
-}  // namespace
 
 Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
                Duration patience, Hooks hooks)
@@ -16,8 +10,8 @@ Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord&
       group_(context, local, record, released),
       membership_(context, local, group_),
       recruiter_(context, local, group_),
-      takeover_(std::make_unique<Takeover>(context, local, group_, warmup, patience, [this] { advance(); })) {
-}
+      takeover_(std::make_unique<Takeover>(context, local, group_, membership_, warmup, patience,
+                                           [this] { advance(); })) {}
 
 void Holder::tick() {
   group_.tick();
@@ -30,6 +24,7 @@ void Holder::tick() {
     consider_leaving();
   } else {
     membership_.advance(true);
+    if (!outbid_since_ && !membership_.changing()) recruiter_.relieve(takeover_->wait_for_backups());
   }
   advance();
 }
@@ -86,12 +81,10 @@ void Holder::on_record(const VmRecord& record) {
 
 void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   group_.add_renewals(heartbeats);
-  if (const auto& spare = recruiter_.candidate()) heartbeats.try_emplace(spare->host);
-  const Time now = context_.now();
-  const auto delay = [&](const Link& link) { return std::max(link.delay(now), link.usual()); };
-  if (least_link_delay(delay) > kLinkInDoubt) links_doubted_at_ = now;
-  const bool links_in_doubt = now - links_doubted_at_ < timing::kLongestLease;
-  if (links_in_doubt || (primary_ && backup_missed_while_stuck())) {
+  for (const Spare& spare : recruiter_.candidates()) heartbeats.try_emplace(spare.host);
+  const Health present = health();
+  const bool doubts_links = context_.now() - links_doubted_at_ < timing::kLongestLease;
+  if (doubts_links || may_be_stuck(present)) {
     for (const Member& asked : group_.record().members) {
       for (const Member& other : group_.record().members) {
         if (asked.host == other.host || asked.host == context_.self() || other.host == context_.self())
@@ -101,9 +94,8 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
       }
     }
   }
-  const auto held_up = [&](const std::string& outlet) { return primary_->streams().held_up(outlet); };
-  if (!links_in_doubt && !no_store_since_ &&
-      (!primary_ || std::ranges::none_of(primary_->streams().in_use(), held_up)))
+  if (!doubts_links && !complaints_.has(Complaint::no_lease_store) &&
+      std::ranges::none_of(present.own.outlets, &OutletHealth::held_up))
     return;
   for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
 }

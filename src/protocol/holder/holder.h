@@ -5,6 +5,7 @@
 #include "protocol/holder/membership.h"
 #include "protocol/holder/primary.h"
 #include "protocol/holder/recruiter.h"
+#include "protocol/holder/succession.h"
 #include "protocol/holder/takeover.h"
 
 namespace keel {
@@ -33,10 +34,11 @@ class Holder {
   void on_claim_given_up() { outbid_since_ = kLongAgo; }
   void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats);
 
-  // A backup that should claim the VM, as this host can neither serve it nor hand it over.
+  // The backups that should claim the VM, as this host can neither serve it nor hand it over.
   struct Rescue {
-    HostId heir;
+    std::vector<HostId> invited;
     std::string why;
+    bool out_of_patience = false;
   };
   std::optional<Rescue> rescue();
 
@@ -61,16 +63,7 @@ class Holder {
   Result<> finish_takeover();
   void note_changes();
   std::optional<Leaving> reason_to_leave();
-  std::optional<HostId> best_backup(const std::function<bool(const HostId&)>& suits) const;
-  std::optional<HostId> backup_with_outlet();
-  std::optional<HostId> backup_with_lease_store();
-  std::optional<HostId> next_backup() const;
-  std::optional<HostId> backup_with_faster_disk();
-  std::optional<HostId> backup_missed_while_stuck() const;
-  Duration least_link_delay(const std::function<Duration(const Link&)>& measure) const;
-  std::optional<HostId> backup_with_better_links();
-  bool output_late() const;
-  bool could_claim(const Member& member) const;
+  Health health();
   void consider_leaving();
   void check_lease_store();
   void keep_heir_close();
@@ -95,10 +88,7 @@ class Holder {
   std::optional<Leaving> leaving_;
   Time leave_after_ = kLongAgo;
   std::optional<Time> outbid_since_;  // The record has a later generation, whose holder has fenced nothing.
-  std::optional<Time> no_outlet_since_;  // A backup reaches the external service, and this host does not.
-  std::optional<Time> no_store_since_;   // Likewise for the lease store, while the members need a change.
-  std::optional<Time> slow_since_;
-  std::optional<Time> links_slow_since_;
+  Complaints complaints_;
   Time links_doubted_at_ = kLongAgo;
   Time output_late_at_ = kLongAgo;
   bool paused_ = false;

@@ -46,15 +46,16 @@ void Membership::advance(bool taking_over) {
   if (now < next_try_) return;
   if (!change_) {
     std::vector<Member> members = propose(taking_over);
-    if (members == group_.record().members) return;
+    if (members == group_.record().members) {
+      if (!taking_over) group_.propose({});  // The takeover may have done without its relief.
+      return;
+    }
     if (!same_replicas(members, group_.record().members)) {
       // A proposal can make a takeover wait, so it must not stand through an outage.
       if (group_.record().members.size() == kReplicas && !store_answers()) return note_wait(members);
       local_.note(EventKind::members_changing, group_.generation(), host_list(members));
     }
-    group_.propose(changed_seats(group_.record().members, members));
-    group_.also_require(members);
-    change_ = {group_.record(), std::move(members), now};
+    begin_change(std::move(members));
   }
   if (change_->sent || (group_.proposal_is_durable() && group_.next_members_suffice())) {
     send_swap();
@@ -62,6 +63,62 @@ void Membership::advance(bool taking_over) {
     end_change();
     next_try_ = now + timing::kLease;
   }
+}
+
+std::vector<Member> Membership::with_relief() const {
+  const VmRecord& record = group_.record();
+  const std::optional<Spare>& stand_in = record.goal.stand_in;
+  std::vector<Member> members = record.members;
+  if (!stand_in || record.member_on(stand_in->host) != nullptr || members.size() != kReplicas ||
+      !may_change())
+    return members;
+  const auto seat = std::ranges::find(members, stand_in->seat, &Member::host);
+  const std::optional<Promise>& promise = group_.followers().at(stand_in->host).promise;
+  // A seat that is out changes hands as it does at any other time.
+  if (promise && seat != members.end() && seat->host != context_.self() && !seat->out)
+    *seat = {stand_in->host, promise->route.replica};
+  return members;
+}
+
+// A proposal would reach a slow disk only behind all that it lacks.
+void Membership::foresee_relief() {
+  const VmRecord& record = group_.record();
+  const Log& log = local_.log();
+  const auto is_close = [&](const Member& member) {
+    const Follower* follower = group_.follower(member);
+    if (member.host == context_.self() || follower == nullptr || follower->promise->log.needs_copy)
+      return false;
+    const auto shared = log.match(follower->promise->log);
+    return shared && log.bytes_after(*shared) <= flow::kFirstWindow;
+  };
+  if (!change_ && !record.goal.spares.empty() && record.members.size() == kReplicas &&
+      record.has_member(context_.self(), local_.id()) && std::ranges::none_of(record.members, is_close))
+    group_.forewarn();
+}
+
+void Membership::propose_relief() {
+  const std::vector<Member> members = with_relief();
+  if (!change_ && members != group_.record().members)
+    group_.propose(changed_seats(group_.record().members, members));
+}
+
+// A majority of the new members have all of the adopted log under this generation's stamp, so every quorum of
+// them has each earlier commit. The old members need have stored only the proposal.
+void Membership::seat_relief() {
+  std::vector<Member> members = with_relief();
+  const auto has_log = [this](const Member& member) { return !member.out && group_.votes(member); };
+  if (change_ || context_.now() < next_try_ || members == group_.record().members ||
+      !group_.proposal_is_durable() || 2 * std::ranges::count_if(members, has_log) < std::ssize(members))
+    return;
+  local_.note(EventKind::members_changing, group_.generation(), host_list(members));
+  begin_change(std::move(members));
+  if (group_.proposal_is_durable() && group_.next_members_suffice()) send_swap();
+}
+
+void Membership::begin_change(std::vector<Member> members) {
+  group_.propose(changed_seats(group_.record().members, members));
+  group_.also_require(members);
+  change_ = {group_.record(), std::move(members), context_.now()};
 }
 
 std::vector<Member> Membership::propose(bool taking_over) {

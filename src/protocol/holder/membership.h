@@ -18,6 +18,11 @@ class Membership {
 
   // Until the takeover is over, it changes only a seat that is out.
   void advance(bool taking_over);
+  // For a takeover that has chosen its log, and waits for a backup to take it. A stand-in that has all of
+  // that log sooner gets its seat, and so makes the majority. The first two only announce the change.
+  void foresee_relief();  // Before that backup is sent any of it.
+  void propose_relief();
+  void seat_relief();
   // In place of `advance`, while a claim for an heir has the record's next revision.
   void stand_by();
   bool changing() const { return change_.has_value(); }
@@ -32,11 +37,13 @@ class Membership {
 
   std::vector<Member> propose(bool taking_over);
   std::vector<Member> with_replacement() const;
+  std::vector<Member> with_relief() const;
   std::vector<Member> with_mark();
   std::vector<Member> with_fitter_host(bool taking_over);
   bool may_change() const;
   bool store_answers();
   void note_wait(const std::vector<Member>& members) const;
+  void begin_change(std::vector<Member> members);
   void send_swap();
   void note_change() const;
   void end_change();

@@ -10,6 +10,7 @@ constexpr Duration kSlowerFor = 500ms;
 
 void Recruiter::advance() {
   const Time now = context_.now();
+  seeks_relief_ = false;
   if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare)
     candidate_since_ = now;
   if (!candidate_ || !group_.is_much_slower(candidate_->seat)) kept_up_at_ = now;
@@ -23,6 +24,41 @@ void Recruiter::advance() {
   } else if (idle && now - *idle_since_ > flow::kDismissAfter) {
     record(std::nullopt);
   }
+}
+
+// A backup that has just slowed can need minutes for what it lacks, and a spare a second for the whole VM.
+// Both are fed, and the first to have it all makes the majority.
+void Recruiter::relieve(Duration waited) {
+  const Time now = context_.now();
+  const VmRecord& vm = group_.record();
+  const auto heard_at = [this](const HostId& host) { return context_.peers[host].heard_at; };
+  const auto laggard = std::ranges::find_if(vm.members, [&](const Member& member) {
+    return member.host != context_.self() && now - heard_at(member.host) < flow::kAbsent;
+  });
+  seeks_relief_ = waited > flow::kAbsent && laggard != vm.members.end() && !vm.goal.stand_in &&
+                  !vm.goal.primary &&
+                  std::ranges::is_permutation(vm.members, vm.goal.hosts, {}, &Member::host);
+  if (!seeks_relief_ || now < next_try_) return;
+  // Unless it says itself that its disk is slow, all hosts may only be busy.
+  const Peer& peer = context_.peers[laggard->host];
+  const bool admits_it = !peer.able && now - peer.answered < flow::kAbsent;
+  if (admits_it ? waited < flow::kRecruitForStalled
+                : waited < flow::kStalled || !context_.copies.may_recruit(now))
+    return;
+  // The seat of the host that has failed is the better one to fill, but its spare may have failed with it.
+  const Spare* best = nullptr;
+  for (const Spare& spare : vm.goal.spares) {
+    if (spare.seat == context_.self() || !is_well(spare)) continue;
+    if (best == nullptr || heard_at(spare.seat) < heard_at(best->seat)) best = &spare;
+  }
+  if (best == nullptr) return;
+  context_.copies.note_recruit(now);
+  record(*best);
+}
+
+std::span<const Spare> Recruiter::candidates() const {
+  if (seeks_relief_) return group_.record().goal.spares;
+  return candidate_ ? std::span(&*candidate_, 1) : std::span<const Spare>();
 }
 
 // Only while the other two members are well: where many hosts are slow, a copy would only add to their work.
@@ -45,10 +81,14 @@ std::optional<Spare> Recruiter::spare_for_laggard() const {
   return found;
 }
 
+bool Recruiter::is_well(const Spare& spare) const {
+  const Peer& peer = context_.peers[spare.host];
+  return peer.able && context_.now() - peer.answered <= flow::kAbsent;
+}
+
 bool Recruiter::may_call(const Spare& spare) const {
   const Time now = context_.now();
-  const Peer& peer = context_.peers[spare.host];
-  if (!peer.able || now - peer.answered > flow::kAbsent) return false;
+  if (!is_well(spare)) return false;
   if (group_.fitness(spare.seat) == Fitness::stalled)
     return now - candidate_since_ > flow::kRecruitForStalled;
   // One that is being filled is far behind already.

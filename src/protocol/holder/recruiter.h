@@ -3,6 +3,8 @@
 // two.
 #pragma once
 
+#include <span>
+
 #include "protocol/holder/group.h"
 
 namespace keel {
@@ -13,11 +15,14 @@ class Recruiter {
       : context_(context), local_(local), group_(group) {}
 
   void advance();
-  // The spare that it would call, whose heartbeats must first show that it is doing better.
-  const std::optional<Spare>& candidate() const { return candidate_; }
+  // In place of `advance` during a takeover, which has `waited` this long for a backup's disk.
+  void relieve(Duration waited);
+  // The spares that it might call, whose heartbeats must first show that they are doing better.
+  std::span<const Spare> candidates() const;
 
  private:
   std::optional<Spare> spare_for_laggard() const;
+  bool is_well(const Spare& spare) const;
   bool may_call(const Spare& spare) const;
   bool is_idle(const Spare& stand_in) const;
   void record(std::optional<Spare> stand_in);
@@ -26,6 +31,7 @@ class Recruiter {
   const Replica& local_;
   const Group& group_;
   std::optional<Spare> candidate_;
+  bool seeks_relief_ = false;
   Time kept_up_at_ = kLongAgo;  // When the candidate's seat was last not much slower than the others.
   Time candidate_since_;
   std::optional<Time> idle_since_;

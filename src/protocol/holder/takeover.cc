@@ -16,11 +16,12 @@ bool is_damaged(const Promise& promise) {
 
 }  // namespace
 
-Takeover::Takeover(Context& context, Replica& local, Group& group, Warmup& warmup, Duration patience,
-                   std::function<void()> wake)
+Takeover::Takeover(Context& context, Replica& local, Group& group, Membership& membership, Warmup& warmup,
+                   Duration patience, std::function<void()> wake)
     : context_(context),
       local_(local),
       group_(group),
+      membership_(membership),
       warmup_(warmup),
       patience_(patience),
       wake_(std::move(wake)),
@@ -44,6 +45,7 @@ Result<std::optional<Journal>> Takeover::advance() {
     enter(Step::wait);
   }
   if (step_ == Step::wait && context_.now() >= leases_end_) return std::move(**loaded_);
+  alone_since_ = lacks_only_a_backup() ? std::optional(alone_since_.value_or(context_.now())) : std::nullopt;
   // No other host could do better, and a forced recovery needs this one to stay.
   if (lost_commit_ != 0) progress_at_ = context_.now();
   if (stalled()) return fail(Errc::unavailable, "no progress in {}", describe());
@@ -84,8 +86,7 @@ void Takeover::choose_log() {
   if (!own.promise || !group_.awaited_witnesses().empty()) return;
   if (local_.whole() && has_every_commit(own.promise->freshness)) {
     local_.note(EventKind::fenced, group_.generation());
-    group_.adopt();
-    return enter(Step::settle);
+    return adopt();
   }
   choose_source();
   const Freshness& freshness = own.promise->freshness;
@@ -123,10 +124,7 @@ void Takeover::choose_source() {
 }
 
 void Takeover::fetch() {
-  if (local_.whole() && local_.meta().stamp == group_.generation()) {
-    group_.adopt();
-    return enter(Step::settle);
-  }
+  if (local_.whole() && local_.meta().stamp == group_.generation()) return adopt();
   if (context_.now() - fetched_at_ < timing::kRetry) return;
   fetched_at_ = context_.now();
   context_.send(source_, Fetch{source_route_, local_.route(), local_.shape()});
@@ -139,8 +137,36 @@ bool Takeover::source_lost() const {
          context_.peers[source_].silent(context_.now());
 }
 
+void Takeover::adopt() {
+  membership_.foresee_relief();
+  group_.adopt();
+  enter(Step::settle);
+}
+
+bool Takeover::lacks_only_a_backup() const {
+  const Follower& own = group_.followers().at(context_.self());
+  if (step_ == Step::fence) return own.promise && local_.whole() && lost_commit_ == 0;
+  return step_ == Step::settle && !group_.settled() && local_.backlog(context_.now()) < timing::kRetry;
+}
+
+Duration Takeover::wait_for_backups() const {
+  return alone_since_ ? context_.now() - *alone_since_ : Duration{};
+}
+
+// To apply a patch is to read its page first. Disks that were slow to write are only slow.
+bool Takeover::reads_hang() const {
+  return settled_after_ && *settled_after_ < patience_ && step_ < Step::wait && !local_.writing() &&
+         context_.now() - progress_at_ > patience_;
+}
+
 void Takeover::settle() {
-  if (!group_.settled()) return;
+  if (!group_.settled()) {
+    membership_.propose_relief();
+    // A later takeover would not wait for the grants of a member that has left.
+    if (context_.now() >= leases_end_) membership_.seat_relief();
+    return;
+  }
+  if (!settled_after_) settled_after_ = context_.now() - began_;
   group_.commit([](CheckpointNumber) {});
   group_.tell_commit();
   const Feeder& own = *group_.followers().at(context_.self()).feeder;
@@ -169,7 +195,8 @@ bool Takeover::stalled() {
     if (follower.feeder) progress += follower.feeder->progress();
   }
   if (std::exchange(progress_, progress) != progress) progress_at_ = context_.now();
-  const Duration limit = others_could_do_better() ? patience_ : kLonePatience * patience_;
+  // If its reads hang, the holder invites a backup to claim, which is quicker than to give up.
+  const Duration limit = others_could_do_better() && !reads_hang() ? patience_ : kLonePatience * patience_;
   return context_.now() - progress_at_ > limit + (step_ == Step::wait ? timing::kLease : Duration{});
 }
 

@@ -1,7 +1,7 @@
 // The steps between a won claim and a running guest: fence, adopt, settle, wait and load.
 #pragma once
 
-#include "protocol/holder/group.h"
+#include "protocol/holder/membership.h"
 #include "protocol/holder/warmup.h"
 
 namespace keel {
@@ -9,8 +9,8 @@ namespace keel {
 class Takeover {
  public:
   // `wake` is called when the disk has answered. A step that makes no progress for `patience` fails.
-  Takeover(Context& context, Replica& local, Group& group, Warmup& warmup, Duration patience,
-           std::function<void()> wake);
+  Takeover(Context& context, Replica& local, Group& group, Membership& membership, Warmup& warmup,
+           Duration patience, std::function<void()> wake);
 
   Takeover(const Takeover&) = delete;
   ~Takeover() { local_.note_lost_commit(0); }
@@ -20,6 +20,10 @@ class Takeover {
   std::string describe() const;
   bool needs_operator() const { return lost_commit_ != 0; }
   std::vector<HostId> awaited() const;  // Silent hosts without which those that have promised are no quorum.
+  // How long it has lacked nothing but a second disk. Zero while it waits for anything else.
+  Duration wait_for_backups() const;
+  // It lacks nothing but what its own disk is to read, and has had no answer for all of its patience.
+  bool reads_hang() const;
 
  private:
   enum class Step : uint8_t { fence, fetch, settle, load, wait };
@@ -31,7 +35,9 @@ class Takeover {
   CheckpointNumber missed_commit(const Freshness& freshness) const;
   void fetch();
   bool source_lost() const;
+  void adopt();
   void settle();
+  bool lacks_only_a_backup() const;
   void enter(Step step);
   bool stalled();
   bool others_could_do_better() const;
@@ -39,6 +45,7 @@ class Takeover {
   Context& context_;
   Replica& local_;
   Group& group_;
+  Membership& membership_;
   Warmup& warmup_;
   Duration patience_;
   std::function<void()> wake_;
@@ -49,6 +56,8 @@ class Takeover {
   std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
   Time leases_end_ = Time::max();
   Time progress_at_;
+  std::optional<Time> alone_since_;
+  std::optional<Duration> settled_after_;  // How long a majority took to have the log.
   HostId source_;
   Route source_route_;
   Time fetched_at_ = kLongAgo;

@@ -13,6 +13,14 @@ constexpr Duration kStoreTestEvery = 150ms;
 constexpr Duration kStoreTestHolds = 500ms;
 constexpr const char* kNeverWritten = "/keel/never-written";
 constexpr Duration kGreetEvery = 10s;  // Well before an idle connection is closed.
+constexpr uint64_t kBulk = 2 * kBallast;
+
+size_t bulk_flows_of(const Group& group, const HostId& self) {
+  return std::ranges::count_if(group.followers(), [&](const auto& named) {
+    const auto held = named.first != self && named.second.feeder ? named.second.feeder->vote() : std::nullopt;
+    return held && group.log().bytes_after(*held) >= kBulk;
+  });
+}
 
 }  // namespace
 
@@ -40,9 +48,11 @@ bool Heartbeats::tick() {
     if (now - pings.sent_at >= (pings.unanswered_since ? kPing : timing::kProbe)) ping(outlet, false);
   }
   disk_prompt_ = !context_.disk_stalled();
+  context_.bulk_flows = 0;
   std::map<HostId, Heartbeat> heartbeats;
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
+    if (vm->holder() != nullptr) context_.bulk_flows += bulk_flows_of(vm->holder()->group(), context_.self());
     if (vm->holder() == nullptr) check_siblings(vm->replica());
     if (vm->holder() == nullptr) stay_connected(vm->replica());
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;

@@ -119,6 +119,7 @@ class Vm {
   void hold(const VmRecord& record, Generation released, Reason why,
             const std::vector<KnownLife>& lives = {});
   void on_ended(std::optional<Handover> offer);
+  void grow_patient();
   void depose(const std::string& why);
 
   Context& context_;

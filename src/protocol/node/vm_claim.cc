@@ -35,23 +35,6 @@ bool is_sole_survivor(const Group& group, const HostId& self) {
          });
 }
 
-// One message can be held up for seconds on a bad link, so every backup that would do as well is invited.
-std::vector<HostId> with_its_equals(Context& context, const Group& group, const HostId& heir) {
-  std::vector<HostId> hosts{heir};
-  for (const Member& member : group.record().members) {
-    const Peer& peer = context.peers[member.host];
-    const auto reaches = [&](const std::string& outlet) {
-      return std::ranges::count(peer.reachable_outlets, outlet) > 0;
-    };
-    const Follower* follower = group.follower(member);
-    const bool whole = !member.out && follower != nullptr && follower->feeder && follower->feeder->vote();
-    if (member.host != heir && member.host != context.self() && whole && peer.able &&
-        peer.lease_store_reachable && std::ranges::all_of(context.peers[heir].reachable_outlets, reaches))
-      hosts.push_back(member.host);
-  }
-  return hosts;
-}
-
 }  // namespace
 
 void Vm::create(VmRecord record, Bytes image, Entry condition, Callback<VmRecord> done) {
@@ -318,10 +301,10 @@ void Vm::tend_holder() {
   // If the invitations are lost too, the lease runs out, and an ordinary failover follows.
   if (const auto rescue = holder_->rescue()) {
     const VmRecord latest = outbid ? *record() : group.record();
-    const std::vector<HostId> invited = with_its_equals(context_, group, rescue->heir);
+    if (rescue->out_of_patience) grow_patient();
     depose(rescue->why);
     watchdog_.hold_off(context_.now() + 2 * timing::kLongestLease);
-    for (const HostId& host : invited) context_.send(host, Handover{latest, released_});
+    for (const HostId& host : rescue->invited) context_.send(host, Handover{latest, released_});
     return;
   }
   // If only a question from suspects has fenced its stream, no later generation has run, and the next one
@@ -357,8 +340,11 @@ void Vm::on_ended(std::optional<Handover> offer) {
     offer_ = {std::move(*offer), context_.now() + round_trip};
   }
   stop_holding();
-  if (offer_) return tend_offer();
-  // If every disk is slower than the patience, only more patience ends the round of takeovers.
+  offer_ ? tend_offer() : grow_patient();
+}
+
+// If every disk is slower than the patience, only more patience ends the round of takeovers.
+void Vm::grow_patient() {
   patience_ = std::min(2 * patience_, kMostPatience);
   abandoned_at_ = context_.now();
 }

@@ -57,14 +57,17 @@ void Watchdog::on_asked(const HostId& by, const VmRecord& record) {
 }
 
 void Watchdog::on(const HostId& from, const AskAnswer& answer) {
-  if (!since_ || answer.asked_at < *since_ || answer.asked_at > context_.now()) return;
-  const auto [known, added] = answers_.try_emplace(from, answer);
-  if (known->second.asked_at < answer.asked_at) known->second = answer;
+  const Time now = context_.now();
+  if (!since_ || answer.asked_at < *since_ || answer.asked_at > now) return;
+  // A distant host counts, as long as a lease from it would.
+  if (now - answer.asked_at > timing::held(timing::kLongestLease)) return;
+  const auto [known, added] = answers_.try_emplace(from, Answer{answer, now});
+  if (known->second.asked_at < answer.asked_at) known->second = {answer, now};
 }
 
 const AskAnswer* Watchdog::answer_from(const HostId& host) const {
   const auto found = answers_.find(host);
-  const bool fresh = found != answers_.end() && context_.now() - found->second.asked_at < timing::kSilence;
+  const bool fresh = found != answers_.end() && context_.now() - found->second.came_at < timing::kSilence;
   return fresh ? &found->second : nullptr;
 }
 

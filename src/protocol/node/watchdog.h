@@ -31,6 +31,10 @@ class Watchdog {
   std::vector<HostId> awaited(const VmRecord& record) const;
 
  private:
+  struct Answer : AskAnswer {
+    Time came_at;
+  };
+
   Time deadline() const;
   const AskAnswer* answer_from(const HostId& host) const;
   const AskAnswer* answer_of(const Member& member) const;
@@ -43,7 +47,7 @@ class Watchdog {
   std::optional<Time> since_;
   Time asked_at_ = kLongAgo;
   bool asked_back_ = false;  // Since the last tick.
-  std::map<HostId, AskAnswer> answers_;
+  std::map<HostId, Answer> answers_;
   std::optional<Time> quorum_since_;
 };
 

@@ -1,0 +1,54 @@
+// Whether a holder's health calls for it to give up its VM, and who is to have it. No I/O, and no clock.
+#pragma once
+
+#include <array>
+
+#include "protocol/holder/health.h"
+
+namespace keel {
+
+// The most pressing first.
+enum class Complaint : uint8_t {
+  // With these the holder lets go at once. A hand-over takes a commit and several answers, which it cannot
+  // get.
+  bad_links,
+  stuck,
+  reads_hang,
+  // With these it hands the VM over.
+  out_of_service,
+  cannot_run,
+  unwanted,
+  slow_disk,
+  no_outlet,
+  no_lease_store,
+};
+
+// The backup that would do best without this complaint, if any would do better than the holder.
+std::optional<HostId> choose_heir(const Health& health, Complaint complaint);
+
+// The heir, and every backup that would do as well. One message can be held up for seconds on a bad link.
+std::vector<HostId> with_its_equals(const Health& health, const HostId& heir);
+
+// Whether to ask the backups how well they reach each other. That is long before the answer can matter.
+bool links_in_doubt(const Health& health);
+bool may_be_stuck(const Health& health);
+
+// Times each complaint, since most are borne for a while.
+class Complaints {
+ public:
+  struct Verdict {
+    HostId heir;
+    std::string why;
+  };
+
+  std::optional<Verdict> reason_to_let_go(const Health& health, Time now);
+  std::optional<Verdict> reason_to_hand_over(const Health& health, Time now);
+  bool has(Complaint complaint) const { return since_.at(static_cast<size_t>(complaint)).has_value(); }
+
+ private:
+  std::optional<Verdict> judge(Complaint first, Complaint last, const Health& health, Time now);
+
+  std::array<std::optional<Time>, static_cast<size_t>(Complaint::no_lease_store) + 1> since_;
+};
+
+}  // namespace keel
