@@ -10,6 +10,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <numeric>
+#include <thread>
 
 #include "base/bytes.h"
 #include "cluster/private_network.h"
