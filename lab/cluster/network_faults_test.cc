@@ -10,6 +10,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <numeric>
+#include <random>
 #include <thread>
 
 #include "base/bytes.h"
