@@ -165,6 +165,20 @@ def test_a_released_cluster_crashes_and_goes_on_under_this_build(site, past, rel
     assert ask(site, "deleted-copy", "settle copy-1 paid") == "settled 2"
     check_the_bank(site, past, ["salary-1", "salary-2", "salary-3", "first-0", *later, "copy-1"])
 
+    # Names and replies now move from the journal to the pages after the shelf.
+    def uses_pages():
+        folder = site.directory / f"teller.{next(exports)}"
+        c.keel("vm", "export", "teller", folder)
+        return (folder / "state.img").stat().st_size > 256 << 20
+    exports = itertools.count()
+    assert not uses_pages()
+    c.keel("host", "raise-level")
+    wait_for(uses_pages, "the move to pages", 120)
+    c.keel("vm", "move", "teller", to=H2 if c.vm("teller")["primary"] == H1 else H1)
+    check_replies(site, past, *RUNNING)
+    check_replies(site, past, "deleted", named="deleted-copy")
+    check_that_west_cannot_use_easts_name(site, past, "teller")
+
 
 def test_a_released_bench_history_keeps_its_figures(released, tmp_path):
     workload, history = tmp_path / "small.toml", tmp_path / "history"

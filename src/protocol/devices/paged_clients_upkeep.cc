@@ -34,7 +34,9 @@ bool PagedClients::is_settling_due() const {
 
 void PagedClients::keep_up() {
   for (Table* table : {&names_, &replies_}) {
-    if (table->is_far_behind()) table->catch_up();
+    if (!table->is_far_behind()) continue;
+    table->catch_up();
+    journal_.touch();  // Or an idle VM would leave the same work to each of its holders.
   }
   if (!count_new()) return;
   // Without spare room no reply comes to make it due.
