@@ -172,7 +172,7 @@ def edit(file, old, new):
     ("vm.json", os.remove, "not the manifest"),
     ("vm.json", lambda file: os.truncate(file, 100), "not JSON"),
     ("vm.json", lambda file: edit(file, '"generation": 1', '"generation": 0'), "checksum"),
-    ("vm.json", lambda file: edit(file, '"format": 2', '"format": 4'), "format 4"),
+    ("vm.json", lambda file: edit(file, '"format": 3', '"format": 4'), "format 4"),
 ])
 def test_a_damaged_export_is_refused_by_name(shared_cluster, export, tmp_path, name, damage, message):
     subprocess.run(["cp", "-r", "--sparse=always", export, tmp_path / "damaged"], check=True)

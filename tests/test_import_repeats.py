@@ -211,7 +211,8 @@ def test_an_original_that_this_cluster_has_no_record_of_is_not_fenced(site):
         return json.loads(response.body)
 
     site.export_with_open_swaps(2)
-    state = base64.b64encode((site.export / "state.img").read_bytes().rstrip(b"\0")).decode()
+    with open(site.export / "state.img", "rb") as image:
+        state = base64.b64encode(image.read(64 << 20).rstrip(b"\0")).decode()
     site.pay("original", 2)
     end = {"parts": 0, "state": state, "send_undecided": True}
     elsewhere = {"original": {"name": "elsewhere", "id": site.stream, "generation": 1}}

@@ -8,7 +8,6 @@
 #include "cli/export_folder.h"
 #include "cli/text.h"
 #include "cli/wait.h"
-#include "config/files.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/journal.h"
@@ -92,10 +91,11 @@ Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
 }
 
 Result<Journal> read_devices(const ExportFolder& folder) {
-  return read_file(folder.image(Space::state), SIZE_MAX).and_then([](std::string image) {
-    image.resize(ImageSizes::kStatePages * kPageSize);
-    return Journal::load(Bytes(std::move(image)));
-  });
+  std::string image(ImageSizes::kStatePages * kPageSize, '\0');
+  std::ifstream file(folder.image(Space::state), std::ios::binary);
+  if (!file.read(image.data(), static_cast<std::streamsize>(image.size())))
+    return fail(Errc::io, "cannot read {}", folder.image(Space::state).string());
+  return Journal::load(Bytes(std::move(image)));
 }
 
 // Only a running VM's primary has shown that it has the lease. Any other may be cut off, and long replaced.

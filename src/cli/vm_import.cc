@@ -32,8 +32,8 @@ class Import {
     if (!manifest) return pass_on(manifest);
     manifest_ = *manifest;
     return read_state()
-        .and_then([this] { return check_level(); })
         .and_then([this] { return each_page(std::bind_front(&Import::note_page, this)); })
+        .and_then([this] { return check_level(); })
         .and_then([this] { return create(); })
         .and_then([this] { return upload().map_error(explain_leftover); })
         .and_then([this] { return await_replicas(); });
