@@ -54,6 +54,7 @@ class Group {
   // Advances the commit point to what a quorum holds. `each` sees every newly committed checkpoint.
   void commit(const std::function<void(CheckpointNumber)>& each);
   void tell_commit();
+  void note_answered() { feed_.answered_at = context_.now(); }
   void leave_convoy();  // Sends now whatever no replica has been sent.
   // Frees the checkpoints that no replica worth waiting for still needs.
   void trim();

@@ -61,6 +61,7 @@ void Primary::drive_machine(bool handing_over) {
             epochs_ - unapplied_epochs_.size()};
   pace.output_epochs = epochs_ + room.output_epochs;
   pace.output_bytes = epoch_bytes_ + std::max<int64_t>(room.output_bytes, 0);
+  if (untaken_.empty() && inbox_.open_requests() == 0 && !restart_) group_.note_answered();
   if (room.epochs == 0) group_.leave_convoy();
   if (restart_) pace = restart_->pace().value_or(pace);
   pace.reply_bytes = inbox_.allowance(reply_bytes_);
@@ -191,6 +192,7 @@ void Primary::take_epoch(Epoch epoch) {
     own_time_at_files_ = machine_->own_time().value_or(Duration{});
   }
   const Haste haste = haste_of(epoch);
+  if (haste != Haste::none) group_.note_answered();
   note_activity(epoch);
   record_epoch(epoch);
   ++epochs_;

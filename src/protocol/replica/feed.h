@@ -16,6 +16,7 @@ struct Feed {
   CheckpointNumber committed = 0;
   CheckpointNumber keep_after = 0;
   CheckpointNumber last_output = 0;  // Nobody waits for a later checkpoint, or would miss one.
+  Time answered_at = kLongAgo;       // When the guest last gave an output, or had no input to answer.
   bool urgent = false;               // Commits wait for a copy, so the host's copy budget does not apply.
 };
 

@@ -9,6 +9,7 @@ constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
 // A very slow replica takes seconds over a single checkpoint, and an answer needs two or three of those.
+// So it may keep a guest from answering for only this long, and falls further behind instead.
 constexpr Duration kLongestHold = 700ms;
 
 uint64_t most_ahead(const Feed& feed) { return feed.context.config.retained_bytes / 8 * 3; }
@@ -151,7 +152,7 @@ void Feeder::tick() {
   const auto left = credit();
   if (left && left->bytes <= static_cast<int64_t>(flow::kLeastBytes)) held_guest_at_ = now;
   if (!left || left->bytes > 0) had_credit_at_ = now;
-  if (state() == State::stalled || now - had_credit_at_ > kLongestHold) {
+  if (state() == State::stalled || now - std::max(had_credit_at_, feed_.answered_at) > kLongestHold) {
     slack_.forgive(feed_.log.bytes_after(taken()));
     had_credit_at_ = now;
   }
