@@ -135,13 +135,31 @@ TEST_F(Overload, APrimaryWhoseOwnVmsStallItsLinkKeepsThem) {
   EXPECT_EQ(count(EventKind::deposed), 0);
 }
 
-TEST_F(Overload, DISABLED_AWriterDoesNotOutrunASlowBackupThatHasNoSpare) {
+TEST_F(Overload, AWriterDoesNotOutrunASlowBackupThatHasNoSpare) {
   launch_writers(1);
   world.habits.pages = 32;
   C.disk.queue = disk_of(512 * KiB);
   for (const Duration end = world.sim.now() + 20s; world.sim.now() < end;)
     ASSERT_TRUE(answered(clients.send("writer0", {.kind = Order::Kind::settle}, {&B}), kPromised));
   EXPECT_LT(to_ms(outage_after_losing(A)), to_ms(kPromised));
+}
+
+TEST_F(Overload, AWritersOwnInstructionsPassItsWritesOnBusyLinks) {
+  launch_writers(10);
+  for (Host& host : world.hosts) world.network.cap(host.index, 16 * MiB);
+  world.habits.pages = 8;
+  world.habits.stirs_every = 1ms;
+  world.habits.swaps = 0;
+  wait(1s);
+  Duration slowest{};
+  for (int i = 0; i < 20; ++i, wait(30ms)) {
+    const Request& request = clients.send("writer0", {.kind = Order::Kind::settle}, {&A});
+    ASSERT_TRUE(answered(request, kPromised));
+    slowest = std::max(slowest, request.took());
+  }
+  EXPECT_LT(to_ms(report("slowest answer", slowest)), 80);
+  for (const EventKind kind : {EventKind::claimed, EventKind::handing_over, EventKind::copy_started})
+    EXPECT_EQ(count(kind), 0) << to_string(kind);
 }
 
 TEST_F(Overload, AQuietVmStaysQuickWhileACopyGoesToItsSlowDisks) {
@@ -172,6 +190,17 @@ TEST_P(SlowBackup, ThePrimaryDiesWhileItsLinkIsSlow) {
   launch_writers(1);
   for (const Host* host : {&A, &B}) world.network.cap(host->index, GetParam() * KiB, C.index);
   write_for_a_while();
+  EXPECT_LT(to_ms(outage_after_losing(A)), to_ms(kPromised));
+}
+
+TEST_P(SlowBackup, OutputsInEveryEpochLeaveItNoFurtherBehind) {
+  launch_writers(1);
+  for (const Host* host : {&A, &B}) world.network.cap(host->index, GetParam() * KiB, C.index);
+  world.habits.swaps = 1;
+  world.habits.pages = 16;
+  world.habits.stirs_every = 2ms;
+  wait(6s);
+  for (int i = 0; i < 40; ++i, wait(100ms)) ASSERT_TRUE(all_protected()) << i;
   EXPECT_LT(to_ms(outage_after_losing(A)), to_ms(kPromised));
 }
 

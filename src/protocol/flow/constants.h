@@ -16,9 +16,10 @@ inline constexpr uint64_t kMostWindow = 12 * MiB;
 inline constexpr Duration kRemembered = 2s;
 
 // A window aims at this much queue on the wire, which a request, its checkpoint, the answer and the swap all
-// wait behind. A busy processor makes single answers late, so only a queue that stands shrinks a window.
+// wait behind.
 inline constexpr Duration kWireQueue = 1500us;
-inline constexpr Duration kStandingQueue = 5ms;
+// A message and its answer also wait for a processor about this often, which no smaller window cures.
+inline constexpr int kWakeUps = 8;
 // What no smaller window has cured in this time is the path's own round trip.
 inline constexpr Duration kLongestQueue = 500ms;
 
@@ -32,7 +33,7 @@ inline constexpr Duration kQuickestFades = 15s;
 // A VM has this many epochs uncommitted, so that copying, sending and syncing overlap, and as many again with
 // outputs. An output waits for all before it, so each holds only what the path carries in kEpochTime.
 inline constexpr uint64_t kEpochsInFlight = 4;
-inline constexpr Duration kEpochTime = 1ms;
+inline constexpr Duration kEpochTime = 2ms;
 // A smaller epoch costs more processor time than its pages do, so only a small window calls for one.
 inline constexpr uint64_t kCheapEpoch = 128 * KiB;
 

@@ -61,6 +61,7 @@ void Path::Sender::leave_line() {
 }
 
 void Path::tick(Time now) {
+  if (const auto before = std::exchange(ticked_at_, now)) window_.note_wake_up(now - *before - timing::kTick);
   // An answer that never comes must not keep the window from the others.
   while (!flights_.empty() && now - flights_.front().sent_at > kStalled) {
     observe(flights_.front(), now);
@@ -84,7 +85,7 @@ Duration Path::delay(Time now) const {
 // An overdue answer shows that the window is too large, long before it comes and says by how much.
 bool Path::has_room(Time now) const {
   return bytes_ < kLeastBytes ||
-         (bytes_ < window_.bytes(now) && now - flights_.front().sent_at <= window_.patience());
+         (bytes_ + kLeastBytes < window_.bytes(now) && now - flights_.front().sent_at <= window_.patience());
 }
 
 void Path::observe(const Flight& flight, Time now, std::optional<Duration> stored) {

@@ -83,6 +83,7 @@ class Path {
   Flights flights_;  // Oldest first.
   uint64_t bytes_ = 0;
   Duration latest_{};
+  std::optional<Time> ticked_at_;
   Duration last_round_trip_ = Duration::max();
   std::chrono::duration<double> each_byte_{};
   std::optional<Time> owed_since_;

@@ -1,12 +1,20 @@
 #include "protocol/flow/window.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace keel::flow {
 namespace {
 
 constexpr double kKeptOfSpeed = 0.9;  // At each answer.
+// A window that followed single answers would swing between a long queue and an idle link. Each moves it
+// this share of the way, or more where answers are so slow that it would not settle in kSettling.
+constexpr double kLeastStep = 0.05;
+constexpr Duration kSettling = 30ms;
+constexpr double kMostGrowth = 4;
+constexpr int kWakeUpsInMean = 16;
+constexpr Duration kLatestWakeUp = 5ms;  // A later one is a stall, and says little about the next.
 
 }  // namespace
 
@@ -14,6 +22,10 @@ void Window::set_distance(Duration distance) {
   // It has taken the distance for a queue.
   if (distance - distance_ > kNear) *this = {};
   distance_ = distance;
+}
+
+void Window::note_wake_up(Duration late) {
+  wake_up_ += (std::clamp(late, Duration{}, kLatestWakeUp) - wake_up_) / kWakeUpsInMean;
 }
 
 void Window::observe(const Answer& answer, Time now) {
@@ -29,22 +41,25 @@ void Window::observe(const Answer& answer, Time now) {
   loads_ = kept * loads_ + static_cast<double>(answer.load);
   took_ms_ = kept * took_ms_ + to_ms(took);
 
-  const auto scaled = [&](Duration to, Duration from) {
-    return static_cast<uint64_t>(static_cast<double>(answer.load) * to_ms(to) / to_ms(from + 1ns));
-  };
-  const bool queue_stands = queue_ && now - queue_->since > wire_aim() + kStandingQueue;
-  if (queue_stands || stored > store_aim()) {
-    bytes_ = std::min(before, scaled(std::min(wire, wire_aim()) + std::min(stored, store_aim()), took));
-  } else {
-    bytes_ =
-        std::max(before, std::min({scaled(wire_aim(), wire), scaled(store_aim(), stored), 2 * answer.load}));
+  Duration aim = std::min(wire, wire_aim()) + store_aim();
+  // Beside a slow store, a little more queue on the wire hardly shows.
+  if (answer.stored) aim = std::min(aim, wire_aim() + stored + std::min(stored, 3 * wire_aim()) / 4);
+  const double fits = static_cast<double>(answer.load) * std::min(to_ms(aim) / to_ms(took), kMostGrowth);
+  const Duration quickest = round_trip() + quickest_sync_;
+  double step = std::clamp(to_ms(quickest) / to_ms(kSettling), kLeastStep, 1.0);
+  if (took > aim && (stored > store_aim() || (queue_ && now - queue_->since > wire_aim() + kSettling))) {
+    step = 1;
+  } else if (fits < static_cast<double>(before) && 2 * (answer.load + kLeastBytes) < before) {
+    step = 0;  // It was far from full, and so is not to blame.
   }
+  bytes_ = static_cast<uint64_t>(std::lerp(static_cast<double>(before), fits, step));
   bytes_ = std::clamp(bytes_, distance_ > Duration{} ? kCheapEpoch : kLeastBytes, kMostWindow);
 }
 
 void Window::note_wire(Duration wire, Time now) {
   round_trip_ = std::min({wire, round_trip_.value_or(wire), kNear});
-  if (wire <= wire_aim()) return queue_.reset();
+  // A window that is settling on its aim can be a little late for long.
+  if (wire <= (bytes_ > kLeastBytes ? 2 : 1) * wire_aim()) return queue_.reset();
   if (!queue_) queue_ = {now, wire};
   queue_->least = std::min(queue_->least, wire);
   if (now - queue_->since < kLongestQueue) return;
@@ -61,8 +76,7 @@ void Window::note_store(Duration stored, Time now) {
 
 Duration Window::wire_aim() const {
   // TCP spreads a message over a round trip or so.
-  const Duration round_trip = std::max(round_trip_.value_or(Duration{}), distance_);
-  return round_trip + std::min(round_trip, kNear) + kWireQueue;
+  return round_trip() + std::min(round_trip(), kNear) + std::max<Duration>(kWireQueue, kWakeUps * wake_up_);
 }
 
 Duration Window::store_aim() const {
@@ -76,9 +90,15 @@ uint64_t Window::bytes(Time now) const {
 }
 
 uint64_t Window::epoch_bytes(Time now) const {
-  const Duration quickest = std::max(round_trip_.value_or(Duration{}), distance_) + quickest_sync_;
-  const uint64_t by_speed = bytes_in(kEpochTime + 2 * quickest / kEpochsInFlight);
-  return std::max(std::min<uint64_t>(std::max<uint64_t>(by_speed, kCheapEpoch), bytes(now) / 2), kLeastBytes);
+  const Duration quickest = round_trip() + quickest_sync_;
+  const uint64_t by_speed = bytes_in(kEpochTime + quickest + kWakeUps * wake_up_);
+  // A narrow link keeps the smallest epochs until several of them fit.
+  const uint64_t by_size = std::max(bytes(now) / 2, 2 * kLeastBytes) - kLeastBytes;
+  return std::min(std::max<uint64_t>(by_speed, kCheapEpoch), by_size);
+}
+
+uint64_t Window::bytes_of_one_vm(Time now) const {
+  return std::min<uint64_t>(bytes(now), 2 * epoch_bytes(now) + kCheapEpoch / 2);
 }
 
 uint64_t Window::bytes_in(Duration span) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/flow/constants.h"
@@ -20,11 +21,14 @@ class Window {
 
   // Every answer takes this long at least, as a heartbeat does.
   void set_distance(Duration distance);
+  void note_wake_up(Duration late);  // A timer of this host has fired so late.
   void observe(const Answer& answer, Time now);
 
   uint64_t bytes(Time now) const;
   // The size of epoch that keeps the window full, with little for an output to wait behind.
   uint64_t epoch_bytes(Time now) const;
+  // An output can pass other VMs' bytes, but must wait for all of its own.
+  uint64_t bytes_of_one_vm(Time now) const;
   uint64_t bytes_in(Duration span) const;  // At the speed of the latest answers.
   Duration patience() const { return wire_aim() + store_aim(); }
   Duration distance() const { return distance_; }
@@ -36,6 +40,7 @@ class Window {
     Duration least;
   };
 
+  Duration round_trip() const { return std::max(round_trip_.value_or(Duration{}), distance_); }
   Duration wire_aim() const;
   Duration store_aim() const;
   void note_wire(Duration wire, Time now);
@@ -44,6 +49,7 @@ class Window {
   uint64_t bytes_ = 0;
   Time sized_at_ = kLongAgo;
   Duration distance_{};
+  Duration wake_up_{};                  // The recent mean.
   std::optional<Duration> round_trip_;  // With no queue.
   std::optional<Queue> queue_;
   Duration quickest_sync_ = kMostDelay;

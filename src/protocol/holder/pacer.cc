@@ -44,15 +44,15 @@ Room Pacer::room() const {
     const Feeder* feeder = follower.feeder.get();
     const auto credit = feeder != nullptr && needed(host) ? feeder->credit() : std::nullopt;
     if (!credit) continue;
-    if (!feeder->waits_for_turn()) windows.push_back(feeder->window().bytes(context_.now()));
+    if (!feeder->waits_for_turn()) windows.push_back(feeder->window().bytes_of_one_vm(context_.now()));
     room.bytes = std::min(room.bytes, credit->bytes);
     room.output_bytes = std::min(room.output_bytes, credit->output_bytes);
     room.epoch_bytes = std::min(room.epoch_bytes, credit->epoch_bytes);
   }
   std::ranges::sort(windows, std::greater());
+  room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
   if (!uncommitted_.empty())
     room.bytes = std::min(room.bytes, left(windows[kReplicas / 2], group_.committed()));
-  room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
   return room;
 }
 
