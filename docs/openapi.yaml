@@ -583,6 +583,7 @@ paths:
                   id: {type: string}
                   exposed: {type: boolean}
                   settings: *exposure_settings
+        "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/unexpose:
     parameters: *vm

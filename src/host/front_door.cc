@@ -26,7 +26,10 @@ Result<Tls> load_tls(const HostConfig& config, std::function<bool(std::string_vi
 Courier::Ports ports_of(const Services& services) {
   const auto submit = [&services](Submission submission, Callback<std::string> done,
                                   Courier::HasLeft has_left) {
-    const auto answered = [done = std::move(done)](Result<Answer> answer) {
+    const auto answered = [&services, done = std::move(done), began = steady_now(),
+                           counts = !submission.is_question](Result<Answer> answer) {
+      if (counts && answer) services.metrics.inbox_answered(steady_now() - began);
+      if (counts && !answer) services.metrics.inbox_failed(answer.error().code);
       done(std::move(answer).map([](Answer&& given) { return std::move(given.reply); }));
     };
     services.node.submit(std::move(submission), answered, std::move(has_left));

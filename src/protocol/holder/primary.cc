@@ -167,6 +167,7 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
   if (context_.level() < kSeventhLevel) submission.awaits.reset();
+  if (submission.idempotency) inbox_.tables().keys().grow_to(local_.meta().sizes);  // It may just have grown.
   const Inbox::Wait wait = try_submit(submission, done);
   if (wait == Inbox::Wait::nothing) return;
   const size_t bytes = submission.body.size();
