@@ -185,6 +185,9 @@ Inbox::Wait Primary::try_submit(Submission& submission, Callback<std::string>& d
     inbox_.hear(submission);
     if (crowded && journal_.changed()) cut({});  // The guest may be waiting for the room that this has freed.
   }
+  // The replica takes a new size at its next tick.
+  if (submission.idempotency && group_.record().sizes.key_pages > local_.meta().sizes.key_pages)
+    return Inbox::Wait::keys;
   const Inbox::Wait wait = inbox_.wait_of(submission);
   if (wait == Inbox::Wait::nothing) admit(std::move(submission), std::move(done));
   return wait;
