@@ -82,8 +82,8 @@ std::optional<KeyTable::Kept> KeyTable::find(const std::string& key) {
 }
 
 KeyTable::Room KeyTable::room() const {
-  if (table_.room() >= (open_.size() + 1) * kHeldByOpenKey) return Room::free;
-  return open_.empty() ? Room::full : Room::held_by_open_keys;
+  if (table_.room() < Table::kBytesForOpenKeys) return Room::full;
+  return table_.room() < (open_.size() + 1) * kHeldByOpenKey ? Room::held_by_open_keys : Room::free;
 }
 
 void KeyTable::admit(uint64_t ticket, Idempotency idempotency) {

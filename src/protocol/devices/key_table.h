@@ -5,6 +5,7 @@
 //
 // Nobody knows how large a reply will be. So each open key holds room for the largest, and a reply always
 // fits.
+// The table is larger than the VM's room for keys, so that many can be open even when that is almost full.
 #pragma once
 
 #include "protocol/devices/table.h"

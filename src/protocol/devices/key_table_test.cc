@@ -151,11 +151,12 @@ TEST_F(Keys, EveryOpenOneHasRoomForTheLargestReply) {
   size_t open = 0;
   while (submit(keyed(std::to_string(open))) != nullptr) ++open;
   ASSERT_EQ(queue.size(), open);
-  ASSERT_GT(open, 1);
-  after_reply.assign(limits::kWholeMessage - 5, '.');
+  ASSERT_GT(open, 32);
+  after_reply.assign(limits::kWholeMessage - 6, '.');
   run();
   reload();
-  for (size_t key = 0; key < open; ++key) EXPECT_EQ(pay(std::to_string(key)).size(), limits::kWholeMessage);
+  for (size_t key = 0; key < open; ++key)
+    EXPECT_TRUE(pay(std::to_string(key)) == fmt::format("run {}{}", key + 1, after_reply)) << key;
 }
 
 TEST_F(Keys, AMalformedOneIsRefused) {

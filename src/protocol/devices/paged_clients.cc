@@ -45,8 +45,7 @@ constexpr char kBeforeShare = '\0';  // No name begins with this.
 // Kept free in each table, for its index and for the awaited replies, which may all be released at once.
 constexpr size_t kIndexRoom = 16 * MiB;
 constexpr size_t kSlack = kIndexRoom + 2 * limits::kAwaitedReplyBytes;
-constexpr size_t kTableBytes = ImageSizes::kInboxPages / 2 * kPageSize;
-static_assert(kTableBytes > kSlack + 4 * limits::kReplyShares * limits::kRememberedReplyBytes);
+static_assert(Table::kBytesForReplies > kSlack + 4 * limits::kReplyShares * limits::kRememberedReplyBytes);
 
 std::string reply_key(const RequestKey& key) {
   std::string bytes;
@@ -95,7 +94,8 @@ bool PagedClients::would_fit(const DeviceState& state) {
   state.replies.each([&](const RequestKey& key, const Replies::Reply& reply) {
     reply_bytes += kAround + key.client.size() + reply.size();
   });
-  return kAround + longest <= Table::kLongestKey && std::max(name_bytes, reply_bytes) < kTableBytes - kSlack;
+  return kAround + longest <= Table::kLongestKey && name_bytes + kIndexRoom < Table::kBytesForNames &&
+         reply_bytes + kSlack < Table::kBytesForReplies;
 }
 
 void PagedClients::move_in() {

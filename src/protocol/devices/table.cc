@@ -27,9 +27,13 @@ struct Sizes {
 };
 
 PageRange region_of(Table::Name name, ImageSizes sizes) {
-  constexpr uint32_t kHalf = ImageSizes::kInboxPages / 2;
-  if (name == Table::Name::keys) return {Space::state, ImageSizes::kFirstKeyPage, sizes.key_pages};
-  return {Space::state, ImageSizes::kFirstKeyPage - (name == Table::Name::names ? 2 : 1) * kHalf, kHalf};
+  constexpr uint32_t kFirst = ImageSizes::kFirstKeyPage - ImageSizes::kInboxPages;
+  constexpr uint32_t kNames = Table::kBytesForNames / kPageSize;
+  constexpr uint32_t kReplies = Table::kBytesForReplies / kPageSize;
+  constexpr uint32_t kOpenKeys = Table::kBytesForOpenKeys / kPageSize;
+  if (name == Table::Name::names) return {Space::state, kFirst, kNames};
+  if (name == Table::Name::replies) return {Space::state, kFirst + kNames, kReplies};
+  return {Space::state, kFirst + kNames + kReplies, kOpenKeys + sizes.key_pages};
 }
 
 std::string note_key(Table::Name name) { return std::to_string(static_cast<int>(name)); }

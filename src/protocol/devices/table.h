@@ -38,6 +38,12 @@ class Table {
   static constexpr size_t kLongestValue = 2 * MiB - 1;
   static constexpr size_t kEntriesPerTurn = 2048;  // So that no walk holds up the host's other VMs.
 
+  // How ImageSizes::kInboxPages is shared out. The table of keys has the VM's room for keys as well.
+  static constexpr size_t kBytesForNames = 96 * MiB;
+  static constexpr size_t kBytesForReplies = 120 * MiB;
+  static constexpr size_t kBytesForOpenKeys = 40 * MiB;
+  static_assert(kBytesForNames + kBytesForReplies + kBytesForOpenKeys == ImageSizes::kInboxPages * kPageSize);
+
   struct Entry {
     uint64_t position = 0;
     uint64_t next = 0;

@@ -126,7 +126,7 @@ TEST_F(TableTest, ListsEachKeyOnceWhileItGrows) {
 }
 
 TEST_F(TableTest, IsNotSoundInLessRoomOrWithOtherMarks) {
-  for (int count = 0; count < 9; ++count) table->add("key", std::string(MiB, 'v'));
+  for (int count = 0; count < 50; ++count) table->add("key", std::string(MiB, 'v'));
   cut();
   DeviceState state = journal.state();
   EXPECT_TRUE(Table::is_sound(Table::Name::keys, state, image.sizes));
