@@ -59,8 +59,8 @@ def make_shell_root(root):
 def add_gunicorn(root):
     tool(EXAMPLES / "python/make-root", root)
     packages = Path("/usr/lib/python3/dist-packages")
-    tool("cp", "-rL", "--parents", "/usr/bin/gunicorn", *packages.glob("gunicorn*"), packages / "pkg_resources",
-         root)
+    tool("cp", "-rL", "--parents", "/usr/bin/gunicorn", *packages.glob("gunicorn*"),
+         packages / "pkg_resources", root)
 
 
 def gunicorn(root):

@@ -208,7 +208,7 @@ void changed_program(uint64_t how) {
   const int file = open("/guest", O_RDONLY);
   std::string bytes(lseek(file, 0, SEEK_END), '\0');
   pread(file, bytes.data(), bytes.size(), 0);
-  const int64_t free_before = keel_memory_free();
+  const auto free_before = static_cast<int64_t>(keel_memory_free());
   const auto* mapped =
       static_cast<char*>(mmap(nullptr, bytes.size(), PROT_READ, MAP_PRIVATE | MAP_NORESERVE, file, 0));
   close(file);

@@ -65,6 +65,7 @@ class Memory {
   void stop_scanning_some() { burst_.step_back(); }
   Time scanning_ends() const { return burst_.step_back_due(); }
   void drop_twins() { open_.close_all_in({0, UINT32_MAX}); }
+  size_t hot_pages() const { return open_.size() - std::min(open_.size(), open_.opened_since_cut()); }
   size_t twins() const { return open_.size(); }
 
  private:

@@ -14,6 +14,10 @@ constexpr Duration kLinger = 100us;
 // After a cut, a busy guest runs for as long as that took, or kServingTurn times as long.
 constexpr Duration kLongestTurn = 2ms;
 constexpr int kServingTurn = 6;
+// A service's runtime keeps thousands of pages hot. A cut compares them all, and so empties the processor's
+// cache.
+constexpr int kServicesTurn = 16;
+constexpr size_t kHotPagesForEachNew = 4;
 constexpr Duration kTrimAfter = 1s;
 // Enough for any one instruction.
 constexpr size_t kLeastEpochPages = 8;
@@ -35,10 +39,16 @@ bool Scheduler::count_answers() {
   return output_ == Output::none || !serving();
 }
 
-// An output does not wait for a single other input, which may be the start of a long job.
+// An output does not wait for a single other input, which may be the start of a long job. A service's does,
+// since its cuts cost as much as its requests.
 bool Scheduler::serving() const {
-  const size_t least = guest_.link.uncut().output_bytes == 0 ? 1 : 2;
+  const size_t least = guest_.link.uncut().output_bytes == 0 || is_service() ? 1 : 2;
   return unanswered_ >= least || (unanswered_ + 1 == least && guest_.inputs.has(kAnyEvent));
+}
+
+// While its few threads wait for the bank, a service keeps other requests waiting for them.
+bool Scheduler::may_have_queue() const {
+  return is_service() && std::ranges::any_of(guest_.outlets, &SwapNumbers::open);
 }
 
 size_t Scheduler::epoch_limit() const {
@@ -51,7 +61,8 @@ size_t Scheduler::epoch_limit() const {
 Time Scheduler::output_due() const {
   if (output_ == Output::none) return Time::max();
   const Duration cut = std::ranges::min(cuts_took_);
-  const Duration turn = serving() ? std::min(kServingTurn * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
+  const int factor = is_service() ? kServicesTurn : kServingTurn;
+  const Duration turn = serving() ? std::min(factor * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
   return std::max(cut_ended_ + turn, output_ == Output::lingering ? output_at_ + kLinger : output_at_);
 }
 
@@ -102,6 +113,7 @@ Pace Scheduler::look_around(Time now) {
       std::min(pace.epoch_bytes / std::max(bytes_a_page_, kLeastBytesAPage), kMostSparsePages);
   epoch_pages_ =
       std::clamp(std::max(pace.epoch_bytes / kPageSize, sparse_pages), kLeastEpochPages, kMaxEpochPages);
+  if (is_service()) epoch_pages_ = std::max(epoch_pages_, guest_.memory.hot_pages() / kHotPagesForEachNew);
   guest_.disk.forget_applied(pace.applied);
   if (has_run()) guest_.memory.recount();
   count_answers();
@@ -123,7 +135,7 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     const Time now = host_now();
     const Pace pace = look_around(now);
     const bool parked = now < until && !guest_.inputs.has(inputs);
-    if (parked && inputs != kNoInput) unanswered_ = 0;
+    if (parked && inputs != kNoInput && !may_have_queue()) unanswered_ = 0;
     const bool full = epoch_full();
     const Time due = std::min(cut_due_, output_due());
     const bool cut_wanted = full || now >= due || link.wants_list() || (parked && output_ != Output::none);
@@ -181,7 +193,8 @@ void Scheduler::cut(Time now) {
   const size_t pages = epoch_size();
   const uint64_t bytes_before = guest_.link.bytes_cut();
   // Its inputs have had their overdraft, or a whole epoch, and have turned out to be long jobs.
-  if (output_ == Output::none && (counted_.inputs == 0 || pages >= epoch_limit())) unanswered_ = 0;
+  if (!is_service() && output_ == Output::none && (counted_.inputs == 0 || pages >= epoch_limit()))
+    unanswered_ = 0;
   guest_.cut(false);
   counted_ = {};
   pages_before_input_ = 0;

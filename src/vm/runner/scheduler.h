@@ -10,7 +10,7 @@
 //
 // A guest that is serving inputs runs on. Its epoch may be Pace::kOverdraft times as large, so an input wakes
 // a guest that its other work has had held. And an output waits for six times as long as a cut takes, up to
-// 25 ms, so that one epoch serves many requests.
+// 25 ms, so that one epoch serves many requests. An HTTP service's waits for sixteen times as long.
 #pragma once
 
 #include "vm/runner/guest.h"
@@ -39,6 +39,8 @@ class Scheduler {
   enum class Output : uint8_t { none, lingering, hurried };
 
   bool has_run() const { return cut_due_ != Time::max(); }
+  bool is_service() const { return guest_.state.owed_table != 0; }
+  bool may_have_queue() const;
   bool count_answers();
   bool serving() const;
   size_t epoch_size() const;

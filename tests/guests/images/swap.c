@@ -8,5 +8,6 @@ int main(int count, char** arguments) {
   if (keel_swap(arguments[1], strlen(arguments[1]), NULL, 0, "paid", 4) < 0) return 1;
   keel_wait_for_outcome(&event, INT64_MAX);
   puts(event.swapped ? "made" : "refused");
-  return count > 2 && (keel_wait(&event, KEEL_FOREVER) != KEEL_REQUEST || keel_reply(event.ticket, "on", 2) != 0);
+  return count > 2 &&
+         (keel_wait(&event, KEEL_FOREVER) != KEEL_REQUEST || keel_reply(event.ticket, "on", 2) != 0);
 }
