@@ -37,6 +37,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A program on {{ $labels.instance }} ended without the outcomes of some swaps. See `keel status` and `keel vm swaps`."
+      - alert: KeelCallsInDoubt
+        expr: keel_calls_in_doubt > 0 or keel_vms_held_for_calls > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} has calls whose outcome only an operator can find out. See `keel status` and `keel vm calls`."
       - alert: KeelVmExited
         expr: keel_vms{state="exited"} > 0
         for: 1m

@@ -294,6 +294,54 @@ paths:
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
       responses: *recorded
+  /v1/vms/{vm}/calls:
+    parameters: *vm
+    get:
+      operationId: listCalls
+      summary: List its calls to HTTP outlets that are open or in doubt
+      responses:
+        "200":
+          description: The oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  vm: {$ref: "#/components/schemas/Name"}
+                  held: {type: boolean, description: It may have made calls that it has forgotten}
+                  calls:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: {type: string}
+                        outlet: {type: string}
+                        state: {enum: [open, in_doubt]}
+                        why: {type: string}
+                        key: {type: [string, "null"]}
+                        method: {type: string}
+                        path: {type: string, description: "With its query, after the outlet's own"}
+                        headers: {type: array, items: {type: object, properties: {name: {type: string}, value: {type: string}}}}
+                        body: {type: string}
+                        body_base64: {type: string}
+                        status: {type: [integer, "null"], description: The last that the service gave}
+                        senders: {type: array, description: The hosts that may have sent it, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: resolveCall
+      summary: Take a call in doubt off the list
+      parameters:
+        - {name: resolve, in: query, required: true, description: Its id, schema: {type: string}}
+        - {name: as, in: query, required: true, schema: {enum: [sent, not-sent]}}
+      responses:
+        "200":
+          description: That is committed
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {vm: {type: string}, id: {type: string}, resolved: {enum: [sent, not-sent]}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/swaps:
     parameters: *vm
     get:
@@ -319,7 +367,7 @@ paths:
                         program: {enum: [ended, present]}
                         outlet: {type: string}
                         number: {type: [integer, "null"], description: The program's own}
-                        outcome: {enum: [made, refused, open]}
+                        outcome: {enum: [made, refused, open, answered, in_doubt]}
                         key: {type: string}
                         key_base64: {type: string}
                         value: {type: string, description: Its first 256 bytes}
@@ -415,6 +463,7 @@ paths:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: swaps, in: query, description: 'Such as 3-7, 3- for all from 3 on, or 3-,london:1-', schema: {type: string}}
         - {name: resend_open, in: query, schema: {type: boolean, default: false}}
+        - {name: calls, in: query, description: It may repeat any call to an HTTP outlet, schema: {type: boolean, default: false}}
         - {name: replace, in: query, description: Fence the original's streams for good, schema: {type: boolean, default: false}}
         - {name: beside_original, in: query, description: Let it run although the original may run too, schema: {type: boolean, default: false}}
       requestBody:
@@ -432,6 +481,8 @@ paths:
                 properties:
                   name: {type: string}
                   held: {type: boolean}
+                  calls: {type: boolean, description: It could repeat calls to HTTP outlets}
+                  original_may_run: {type: boolean}
                   risks:
                     type: array
                     description: One for each outlet, or none if the VM was not held before
@@ -1139,6 +1190,9 @@ components:
             root: {type: [string, "null"]}
         restart_failure: {type: [string, "null"]}
         in_doubt: {type: boolean}
+        open_calls: {type: integer}
+        calls_in_doubt: {type: integer}
+        held_for_calls: {type: boolean}
         owed_swaps: {type: integer}
         held: {type: boolean}
         restarting: {type: [string, "null"]}

@@ -20,8 +20,10 @@ import yaml
 
 from harness import BUILD, keel, wait_for
 from harness.etcd_chaos.history import History
+from https_receiver import BREAK, Receiver
 from keel_client import Client, Profile
 from test_disks import OwnDisk
+from test_http_outlets import Relay
 from test_languages import GO, SOURCES, output
 
 RULES = Path(__file__).parents[1] / "docs/alerts.yml"
@@ -148,6 +150,14 @@ def a_service_crashes_before_it_reads_an_outcome(c):
     c.keel("vm", "create", "debtor", program=c.directory / "debtor", http=8080, restart="always")
     for number, path in enumerate(["/post?1", "/crash"], 1):
         c.call("PUT", f"/v1/vms/debtor/inbox/desk/{number}?path={path}", patience=30)
+
+
+@fault("KeelCallsInDoubt")
+def a_service_without_keys_breaks_a_connection(c):
+    output(GO, "build", "-o", c.directory / "relay", SOURCES / "relay.go")
+    with Receiver(c, c.directory) as receiver:
+        relay = Relay(receiver.add_outlets(), c.directory / "relay")
+        relay.call(relay.place(BREAK))
 
 
 @fault("KeelVmStuckStarting")

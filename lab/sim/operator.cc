@@ -42,6 +42,10 @@ void Operator::create(const std::string& vm, ImageSizes sizes, std::vector<HostI
 }
 
 Environment Operator::choose_settings() {
+  if (makes_calls) {
+    return {fmt::format("{}={},{},{}", kOutletsVariable, kDefaultOutlet, kPlainOutlet, kKeyedOutlet),
+            fmt::format("{}={},{}", kHttpOutletsVariable, kPlainOutlet, kKeyedOutlet)};
+  }
   if (world_.setup.outlets == 1) return {};
   Random& random = world_.sim.random;
   const std::string list =

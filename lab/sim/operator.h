@@ -39,6 +39,7 @@ class Operator {
   void revive(const std::string& vm);
 
   std::optional<std::string> outlets;  // For each program from now on, in place of a random list.
+  bool makes_calls = false;  // In place of those, it has the default outlet and the two HTTP outlets.
 
  private:
   Environment choose_settings();

@@ -62,6 +62,7 @@ keel_program(keel
     vm_move.cc
     vm_set.cc
     vm_show.cc
+    vm_calls.cc
     vm_swaps.cc
     wait.cc
   DEPS

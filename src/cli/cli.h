@@ -79,6 +79,7 @@ void add_vm_show_commands(Cli& cli, CLI::App& vm);
 void add_vm_inbox_commands(Cli& cli, CLI::App& vm);
 void add_declaration_options(CLI::App& command, Declarations& declarations);
 void add_vm_swaps_command(Cli& cli, CLI::App& vm);
+void add_vm_calls_command(Cli& cli, CLI::App& vm);
 void add_vm_move_command(Cli& cli, CLI::App& vm);
 void add_vm_label_command(Cli& cli, CLI::App& vm);
 void add_vm_set_command(Cli& cli, CLI::App& vm);

@@ -18,6 +18,7 @@
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
 #include "net/timer.h"
+#include "net/tls_dial.h"
 #include "os/descriptor.h"
 #include "storage/directory.h"
 #include "vm/machines.h"
@@ -206,6 +207,21 @@ Finding check_outlet(const HostConfig& config, const std::string& name, const Tl
                "Check the outlet's addresses, and that it and this host trust each other's certificates");
 }
 
+// It sends no request, since any could have an effect.
+Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
+  const Result<HttpsService> service = HttpsService::load(outlet);
+  if (!service) return {Verdict::failed, service.error().message, "Check the outlet's files"};
+  boost::asio::io_context context(1);
+  const auto busy = boost::asio::make_work_guard(context);
+  std::optional<Result<>> answer;
+  const TlsDial dial(context.get_executor(), service->tls, outlet.address, config.peer_address.host,
+                     {outlet.address.host},
+                     [&](const auto& stream) { answer = stream ? Result<>() : pass_on(stream); });
+  while (!answer) context.run_one();
+  return judge(answer->has_value(), Verdict::failed,
+               *answer ? "it takes a connection" : answer->error().message, "Check the outlet's url and ca");
+}
+
 Result<> doctor(Cli& cli, const std::string& file) {
   const Result<HostConfig> config = load_host_config(file);
   if (!config) return fail(Errc::invalid, "{}", config.error().message);
@@ -225,6 +241,8 @@ Result<> doctor(Cli& cli, const std::string& file) {
     for (const auto& [name, outlet] : config->outlets)
       findings.emplace_back(name == kDefaultOutlet ? "outlet" : "outlet " + name,
                             check_outlet(*config, name, *tls));
+    for (const auto& [name, outlet] : config->http_outlets)
+      findings.emplace_back("outlet " + name, check_outlet(*config, outlet));
     findings.emplace_back("servers' certificates", check_peers(*tls));
   }
   Json checks = Json::array();

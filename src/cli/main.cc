@@ -17,6 +17,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_show_commands(cli, vm);
   add_vm_inbox_commands(cli, vm);
   add_vm_swaps_command(cli, vm);
+  add_vm_calls_command(cli, vm);
   add_vm_move_command(cli, vm);
   add_vm_label_command(cli, vm);
   add_vm_set_command(cli, vm);

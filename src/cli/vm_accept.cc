@@ -18,6 +18,7 @@ struct Options {
   bool resend_open = false;
   bool replace = false;
   bool beside_original = false;
+  bool calls = false;
   std::string outcomes_file;
 };
 
@@ -86,6 +87,7 @@ Result<> accept(Cli& cli, ApiClient& api, const Options& options) {
   if (!options.swaps.empty()) query += "&swaps=" + url_escape(options.swaps);
   if (options.replace) query += "&replace=true";
   if (options.beside_original) query += "&beside_original=true";
+  if (options.calls) query += "&calls=true";
   return given_outcomes(api, options)
       .and_then([&](const auto& decisions) { return review_copy(api, options.vm, query, decisions); })
       .map([&](const Json& report) {
@@ -141,8 +143,9 @@ std::string describe_review(const Json& report) {
   std::string details;
   std::string swaps;
   bool open = false;
-  bool may_live = false;
-  bool known = true;
+  const bool calls = report.value("calls", false);
+  bool may_live = calls && report.at("original_may_run");
+  bool known = !calls;  // Nothing fences an HTTP outlet.
   for (const Json& risk : report.at("risks")) {
     if (risk.at("swaps").is_null()) continue;
     details += describe_risk(vm, risk);
@@ -152,8 +155,16 @@ std::string describe_review(const Json& report) {
     open = open || !risk.at("open").empty();
   }
   if (!report.at("held"))
-    return fmt::format("{} may run{}.\n", vm, swaps.empty() ? "" : ", and may repeat swaps " + swaps);
-  const std::string accept = fmt::format("keel vm accept {} {}{}", vm, swaps, open ? " --resend-open" : "");
+    return fmt::format("{} may run{}{}.\n", vm, swaps.empty() ? "" : ", and may repeat swaps " + swaps,
+                       calls ? ", and may repeat calls" : "");
+  if (calls) {
+    details += fmt::format(
+        "{} knows nothing of the calls to HTTP outlets that were made after its checkpoint, and could make "
+        "them again under new keys. Compare its books with each service's.\n",
+        vm);
+  }
+  const std::string accept = fmt::format("keel vm accept {}{}{}{}", vm, swaps.empty() ? "" : ' ' + swaps,
+                                         open ? " --resend-open" : "", calls ? " --calls" : "");
   if (!may_live) return details + fmt::format("It will not run until you accept that: {}\n", accept);
   details += "It will not run until you choose.\n";
   if (known) details += fmt::format("  To fence the original for good: keel vm accept {} --replace\n", vm);
@@ -171,6 +182,8 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
       "The original's swaps that it may repeat, such as 3-7, 3- for all from 3 on, or 3-,london:1-");
   command.add_flag("--resend-open", options->resend_open,
                    "Also send the export's open swaps whose outcomes are not known");
+  command.add_flag("--calls", options->calls,
+                   "Let a copy, or a VM that was recovered by force, repeat calls to HTTP outlets");
   CLI::Option* replace =
       command.add_flag("--replace", options->replace,
                        "Fence the original for good, wherever it runs, so that it pays no more");

@@ -140,7 +140,7 @@ Result<> settle(const Cli& cli, ApiClient& api, const Result<Json>& recorded, co
         wanted == "running") {
       return guest_has_ended(api, now);
     }
-    if (wanted == "running" && now.value("held", false))
+    if (wanted == "running" && (now.value("held", false) || now.value("held_for_calls", false)))
       return fail(Errc::conflict, "{}", describe_state(now));
     if (state != wanted && state != "exited") return describe_state(now);
     const Json& program = now.at("program");
@@ -368,7 +368,7 @@ void add_program_options(CLI::App& command, Options& options) {
                   "Gives the program its requests as HTTP on this port (0: do not)")
       ->type_name("PORT");
   add_repeatable_option(command, "--outlet", "NAME",
-                        "An outlet for the program's swaps; repeat it for more (default: default)");
+                        "An outlet for the program's swaps or calls; repeat it for more (default: default)");
 }
 
 void add_size_options(CLI::App& command, VmSpec& spec) {

@@ -150,6 +150,9 @@ std::string vm_text(const Json& vm) {
     rows.push_back({"prefers site", word(site)});
   if (const Json places = vm.value("places", Json()); !places.is_null())
     rows.push_back({"concurrency", word(places) + (vm.at("concurrency").is_null() ? " (the default)" : "")});
+  if (vm.value("open_calls", 0) + vm.value("calls_in_doubt", 0) > 0)
+    rows.push_back({"calls", fmt::format("{} open, {} in doubt; see `keel vm calls`", field("open_calls"),
+                                         field("calls_in_doubt"))});
   if (const uint64_t owed = vm.value("owed_swaps", uint64_t{0}); owed > 0)
     rows.push_back({"owed", fmt::format("the outcomes of {} swaps; see `keel vm swaps`", owed)});
   if (has_old_kernel(vm)) rows.push_back({"kernel", "from an earlier release, until it is restarted"});

@@ -126,9 +126,21 @@ Result<> check_swaps_are_made(ApiClient& api, const Json& vm) {
   if (Result<> answered = check_swaps_are_answered(api, vm); !answered) return answered;
   const Result<Json> now = api.get_vm(word(vm.at("name")));
   if (!now) return now.error().code == Errc::not_found ? Result<>() : pass_on(now);
+  const bool has_ended = now->at("state") == "stopped" || now->at("state") == "exited";
+  if (now->value("calls_in_doubt", 0) > 0 || (has_ended && now->value("open_calls", 0) > 0)) {
+    return fail(
+        Errc::conflict,
+        "{0} has calls that are open or in doubt, and their list would go with it. See `keel vm calls {0}`, "
+        "or use `keel vm delete {0} --accept-loss`",
+        word(vm.at("name")));
+  }
   const Json& program = now->at("program");
   const bool is_service = !program.is_null() && !program.value("http", Json()).is_null();
-  const bool may_be_owed = now->value("owed_swaps", 0) > 0 || (is_service && now->at("swaps_issued") > 0);
+  // An HTTP outlet has no stream.
+  const bool makes_calls =
+      is_service && program.value("outlets", Json::array()).size() > now->at("streams").size();
+  const bool may_be_owed =
+      now->value("owed_swaps", 0) > 0 || (is_service && (now->at("swaps_issued") > 0 || makes_calls));
   return may_be_owed ? check_nothing_is_owed(api, word(vm.at("name"))) : Result<>();
 }
 

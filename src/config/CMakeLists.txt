@@ -1,7 +1,7 @@
 find_package(tomlplusplus REQUIRED)
 
 keel_library(keel_config
-  SOURCES files.cc host_config.cc profile.cc toml_depth.cc toml_reader.cc
+  SOURCES files.cc host_config.cc http_outlet_config.cc profile.cc toml_depth.cc toml_reader.cc
   DEPS keel_net tomlplusplus::tomlplusplus)
 
 add_library(keel_cpu_check OBJECT cpu_check.cc)

@@ -81,6 +81,31 @@ TEST_F(ConfigTest, AnErrorNamesTheLineAndTheKey) {
   EXPECT_THAT(error_with("10.0.0.1:7400", "0.0.0.0:7400"), HasSubstr("peer_address must be one address"));
 }
 
+TEST_F(ConfigTest, AnHttpOutletIsReadStrictlyAndWrittenBack) {
+  const auto with = [&](const std::string& keys, const std::string& url = "https://bank.example/v1/") {
+    return load(to_toml(good_) + fmt::format("[outlets.x]\nkind = 'http'\nurl = '{}'\n{}", url, keys));
+  };
+  const HostConfig config = with(
+                                "idempotency_header = 'K'\nkey_lifetime_s = 86400\nfinal_statuses = [402]\n"
+                                "headers = { Authorization = { file = 'token' }, X-Version = '2' }")
+                                .value();
+  const HttpOutletConfig outlet = load(to_toml(config)).value().http_outlets.at("x");
+  EXPECT_EQ(std::pair(outlet.address, outlet.path),
+            std::pair(Address{"bank.example", 443}, std::string("/v1")));
+  EXPECT_EQ(outlet.terms, (CallTerms{"K", 24h, {402}}));
+  EXPECT_EQ(outlet.headers.at(0).file, authority_.folder() / "token");
+  EXPECT_EQ(outlet.headers.at(1).value, "2");
+  EXPECT_TRUE(with("", "https://[::1]:8443"));
+  for (const char* url :
+       {"", "bank", "http://bank", "https://", "https://u:p@bank", "https://bank?a", "https://bank:99999"})
+    EXPECT_THAT(with("", url).error().message, HasSubstr("outlets.x.url")) << url;
+  for (const char* keys : {"idempotency_header = 'K'", "key_lifetime_s = 9", "final_statuses = [402]",
+                           "key = 'k'", "addresses = []", "idempotency_header = ''\nkey_lifetime_s = 9",
+                           "idempotency_header = 'K'\nkey_lifetime_s = 0", "headers = { Host = 'h' }",
+                           "headers = { A = \"a\\nb\" }", "headers = { A = { path = 'p' } }"})
+    EXPECT_FALSE(with(keys)) << keys;
+}
+
 TEST_F(ConfigTest, TheEventLogCannotBeInTheDataDirectory) {
   for (const char* data_dir : {"/var/log", "/var/log/", "/var/log/keel", "/var/log/keel/"}) {
     good_.data_dir = data_dir;

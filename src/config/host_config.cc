@@ -37,8 +37,14 @@ bool is_inside(const fs::path& inner, const fs::path& outer) {
   return !relative.empty() && *relative.begin() != "..";
 }
 
-OutletConfig read_outlet(const TomlTable& in) {
-  OutletConfig outlet{.kind = static_cast<OutletKind>(in.one_of("kind", {"bank", "etcd"}, 0)),
+void read_outlet(const TomlTable& in, const std::string& name, HostConfig& config) {
+  const std::vector<std::string_view> kinds{"bank", "etcd", "http"};
+  const size_t kind = in.one_of("kind", kinds, 0);
+  if (kinds[kind] == "http") {
+    config.http_outlets[name] = read_http_outlet(in);
+    return;
+  }
+  OutletConfig outlet{.kind = static_cast<OutletKind>(kind),
                       .addresses = read_addresses(in),
                       .ca = in.find<fs::path>("ca"),
                       .certificate = in.find<fs::path>("certificate"),
@@ -46,7 +52,7 @@ OutletConfig read_outlet(const TomlTable& in) {
   if (outlet.kind == OutletKind::bank && outlet.addresses.size() > 1)
     in.reject("addresses", "must list one address for a bank");
   if (in.has("certificate") != in.has("key")) in.reject("certificate", "and key must be given together");
-  return outlet;
+  config.outlets[name] = std::move(outlet);
 }
 
 std::vector<std::string> read_member_sites(const TomlTable& in, size_t members) {
@@ -80,7 +86,7 @@ HostConfig read_host_config(const TomlTable& in) {
   if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
   read_gateway(in, config);
   read_outlets(in, config);
-  if (config.outlets.empty()) in.reject("outlet", "is missing");
+  if (config.outlets.empty() && config.http_outlets.empty()) in.reject("outlet", "is missing");
   read_tuning(in, config);
   return config;
 }
@@ -96,9 +102,13 @@ std::string line(std::string_view key, const std::string& text) {
   return fmt::format("{} = {}\n", key, toml_quote(text));
 }
 
-std::string to_toml(const std::string& name, const OutletConfig& outlet) {
-  std::string out = name == kDefaultOutlet ? "[outlet]\n" : "[outlets." + name + "]\n";
-  out += line("kind", outlet.kind == OutletKind::bank ? "bank" : "etcd") + to_toml(outlet.addresses);
+std::string heading_of(const std::string& outlet) {
+  return outlet == kDefaultOutlet ? "\n[outlet]\n" : "\n[outlets." + outlet + "]\n";
+}
+
+std::string to_toml(const OutletConfig& outlet) {
+  std::string out =
+      line("kind", outlet.kind == OutletKind::bank ? "bank" : "etcd") + to_toml(outlet.addresses);
   for (const auto& [key, file] :
        {std::pair{"ca", outlet.ca}, {"certificate", outlet.certificate}, {"key", outlet.key}}) {
     if (file) out += line(key, *file);
@@ -108,7 +118,11 @@ std::string to_toml(const std::string& name, const OutletConfig& outlet) {
 
 }  // namespace
 
-Result<HostConfig> load_host_config(const fs::path& file) { return read_toml(file, read_host_config); }
+Result<HostConfig> load_host_config(const fs::path& file) {
+  Result<HostConfig> config = read_toml(file, read_host_config);
+  if (config) config->file = fs::absolute(file);
+  return config;
+}
 
 std::string to_toml(const HostConfig& config) {
   std::string out = line("name", config.name.value) + (config.site.empty() ? "" : line("site", config.site)) +
@@ -122,7 +136,8 @@ std::string to_toml(const HostConfig& config) {
   out += "\n[lease_store]\n" + to_toml(config.lease_store);
   if (!config.lease_store_sites.empty())
     out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
-  for (const auto& [name, outlet] : config.outlets) out += "\n" + to_toml(name, outlet);
+  for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
+  for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
   if (config.memory_mib || config.disk_mib) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
   if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
@@ -134,12 +149,12 @@ std::string to_toml(const HostConfig& config) {
 }
 
 void read_outlets(const TomlTable& root, HostConfig& config) {
-  if (root.has("outlet")) config.outlets[kDefaultOutlet] = read_outlet(root.table("outlet"));
+  if (root.has("outlet")) read_outlet(root.table("outlet"), kDefaultOutlet, config);
   const TomlTable named = root.table("outlets");
   for (const std::string& name : named.keys()) {
     if (!valid_outlet_name(name)) named.reject(name, fmt::format("must have a name of {}", kOutletNameRule));
     if (name == kDefaultOutlet) named.reject(name, "is written [outlet]");
-    config.outlets[name] = read_outlet(named.table(name));
+    read_outlet(named.table(name), name, config);
   }
 }
 

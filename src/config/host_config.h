@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "config/http_outlet_config.h"
 #include "config/toml_reader.h"
 #include "net/tls.h"
 #include "protocol/program/outlets.h"
@@ -40,8 +41,9 @@ struct HostConfig {
   Address api_address;
   TlsFiles tls;
   std::vector<Address> lease_store;
-  std::vector<std::string> lease_store_sites;  // One for each of those, or none.
-  std::map<std::string, OutletConfig> outlets;
+  std::vector<std::string> lease_store_sites;   // One for each of those, or none.
+  std::map<std::string, OutletConfig> outlets;  // Those that take swaps.
+  std::map<std::string, HttpOutletConfig> http_outlets;
   // What placement may promise to VMs. By default, most of the machine's memory and of `data_dir`'s disk.
   std::optional<uint64_t> memory_mib;
   std::optional<uint64_t> disk_mib;
@@ -52,6 +54,7 @@ struct HostConfig {
   uint64_t scrub_mib_per_s = storage::Options::kDefaultScrub / MiB;
   std::optional<Address> gateway_address;
   std::optional<std::filesystem::path> gateway_certificate, gateway_key;  // By default, the host's own.
+  std::filesystem::path file;                                             // That it was read from.
 };
 
 Result<HostConfig> load_host_config(const std::filesystem::path& file);

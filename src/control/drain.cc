@@ -63,6 +63,18 @@ bool may_still_run(const Fleet& fleet, const VmRecord& vm, const HostId& name) {
   return status == nullptr || status->state == VmState::starting;
 }
 
+Result<> refuse_if_calling(const Fleet& fleet, const std::vector<HostId>& hosts) {
+  for (const HostId& name : hosts) {
+    const FleetHost* host = fleet.host(name);
+    if (host == nullptr || !host->report || host->report->calling_for.empty()) continue;
+    return fail(
+        Errc::conflict,
+        "{} has yet to pass on the outcomes of calls that it made for these VMs: {}; see `keel vm calls`",
+        name, fmt::join(host->report->calling_for, ", "));
+  }
+  return {};
+}
+
 }  // namespace
 
 Drain plan_drain(const Fleet& fleet, const HostId& host, bool for_removal) {
@@ -109,7 +121,8 @@ Result<> check_ok_to_stop(const Fleet& fleet, const std::vector<HostId>& hosts) 
                          });
                          return left < kMajority && std::ranges::any_of(vm.members, stops);
                        })
-      .and_then([&] { return refuse_if_unexplained(fleet, hosts); });
+      .and_then([&] { return refuse_if_unexplained(fleet, hosts); })
+      .and_then([&] { return refuse_if_calling(fleet, hosts); });
 }
 
 Result<> check_unused(const Fleet& fleet, const HostId& name) {

@@ -1,5 +1,6 @@
 #include "control/import_review.h"
 
+#include "protocol/calls/call_book.h"
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/stream.h"
 #include "protocol/program/secrets.h"
@@ -46,12 +47,21 @@ class Review : public std::enable_shared_from_this<Review> {
       importing_ = state.import.open;
       halted_ = state.halted;
       only_heir_ = lineage::is_only_heir(state);
-      if (HeldCopy::is_held(state)) read_copy(state);
+      has_calls_ = call_hold::in(state);
+      is_held_ = HeldCopy::is_held(state);
+      if (is_held_) read_copy(state);
       return std::vector<DeviceEvent>();
     };
     amend(look, [this] {
       if (importing_) return done_(fail(Errc::conflict, "the import of {} is not finished", name()));
-      if (cases_.empty()) return done_(not_held());
+      if (!is_held_)
+        return has_calls_ && halted_.empty() && !replacing() ? review_calls() : done_(not_held());
+      if (replacing() && has_calls_) {
+        return done_(fail(
+            Errc::conflict, reason::kCannotFence,
+            "nothing can fence the original of {} at an HTTP outlet: delete it, or use --beside-original",
+            name()));
+      }
       if (replacing() && !origin_.id)
         return done_(fail(Errc::conflict, reason::kNoOriginal,
                           "the import of {} did not name an original to replace", name()));
@@ -89,6 +99,13 @@ class Review : public std::enable_shared_from_this<Review> {
     if (!replacing() || only_heir_) return {};
     return fail(Errc::conflict, reason::kNoOriginal, "{} is not a held copy, so --replace now fences nothing",
                 name());
+  }
+
+  void review_calls() {
+    const Reviewed result{.held = !request_.calls, .may_repeat_calls = true};
+    if (result.held) return done_(result);
+    amend([](const DeviceState&) { return std::vector<DeviceEvent>{call_hold::as_event(false)}; },
+          [this, result] { done_(result); });
   }
 
   void amend(const Amendment& amendment, const std::function<void()>& next) {
@@ -136,7 +153,7 @@ class Review : public std::enable_shared_from_this<Review> {
       each.copy.origin = origin_;
       each.findings->forced = origin_.end ? origin_.end->forced : forced_;
     }
-    if (!origin_.id) return decide();
+    if (!origin_.id || cases_.empty()) return decide();
     unanswered_ = cases_.size();
     for (const Case& each : cases_) {
       const std::string& outlet = each.copy.outlet;
@@ -181,7 +198,9 @@ class Review : public std::enable_shared_from_this<Review> {
       each.risk = assess(each.copy, *each.findings);
       if (refused_ == nullptr && !accepted(each.risk)) refused_ = &each.risk;
     }
-    if (refused_ != nullptr) return conclude(false);
+    const bool calls_accepted =
+        request_.calls && (origin_.end || request_.live_original == LiveOriginal::beside);
+    if (refused_ != nullptr || (has_calls_ && !calls_accepted)) return conclude(false);
     origin_.id ? mark_from(marked_) : conclude(true);
   }
 
@@ -203,6 +222,10 @@ class Review : public std::enable_shared_from_this<Review> {
   }
 
   std::string reason_to_hold() const {
+    if (!trouble_ && refused_ == nullptr)
+      return fmt::format(
+          "it could repeat any call that its original has made since the export; see `keel vm accept {}`",
+          name());
     if (!trouble_) return refused_->reason_to_hold(name());
     return fmt::format("{} has not said what its original did ({}); try `keel vm accept {}{}`",
                        service_of(trouble_->first), trouble_->second, name(),
@@ -211,12 +234,16 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void conclude(bool may_run) {
     const std::string reason = may_run ? "" : reason_to_hold();
-    Reviewed result{.held = !may_run};
+    Reviewed result{.held = !may_run, .may_repeat_calls = has_calls_, .original_may_run = !origin_.end};
     for (const Case& each : cases_) {
       result.risks.push_back(each.risk);
       result.findings.push_back(*each.findings);
     }
-    const auto store = [&](const DeviceState& state) { return hold_events(state, result.risks, reason); };
+    const auto store = [&](const DeviceState& state) {
+      std::vector<DeviceEvent> events = hold_events(state, result.risks, reason);
+      if (may_run && has_calls_ && state.origin) events.emplace_back(call_hold::as_event(false));
+      return events;
+    };
     amend(store, [this, reason, result]() mutable {
       if (trouble_ && result.held) return done_(fail(Errc::unavailable, "{} is held: {}", name(), reason));
       if (!result.held) std::ranges::for_each(result.risks, std::bind_front(&Review::note_acceptance, this));
@@ -243,6 +270,8 @@ class Review : public std::enable_shared_from_this<Review> {
   bool importing_ = false;
   std::string halted_;
   bool only_heir_ = false;
+  bool is_held_ = false;
+  bool has_calls_ = false;
   device::Origin origin_;
   Secrets secrets_;
   std::optional<Generation> forced_;

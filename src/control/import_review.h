@@ -20,6 +20,7 @@ struct ReviewRequest {
   bool resend_open = false;
   GivenDecisions decisions;
   LiveOriginal live_original = LiveOriginal::unsaid;
+  bool calls = false;  // It may repeat any call to an HTTP outlet.
 };
 
 struct Reviewed {
@@ -27,6 +28,8 @@ struct Reviewed {
   // For each outlet, in the same order. Empty if the VM was not held even before.
   std::vector<Risk> risks;
   std::vector<Findings> findings;
+  bool may_repeat_calls = false;  // As may a VM that has been recovered by force.
+  bool original_may_run = false;
 };
 
 // On the copy's holder. It answers once the result is committed, so never if the host loses the VM first.

@@ -5,8 +5,8 @@ keel_library(keel_revocation_file SOURCES durable_file.cc revocation_file.cc DEP
 
 # The parts with which `keel` checks a program, an import or an outlet as a host would.
 keel_library(keel_host_common
-  SOURCES api/environment.cc api/exchange.cc api/import_json.cc api/root_program.cc configured_outlet.cc
-  DEPS keel_client keel_etcd_outlet keel_files keel_outlet keel_vm)
+  SOURCES api/environment.cc api/exchange.cc api/import_json.cc api/root_program.cc configured_outlet.cc https_services.cc
+  DEPS keel_client keel_etcd_outlet keel_files keel_https_outlet keel_outlet keel_vm)
 
 keel_library(keel_host
   SOURCES
@@ -16,7 +16,7 @@ keel_library(keel_host
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
     api/chosen_places.cc api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
-    api/import_routes.cc api/recovery_routes.cc
+    api/call_routes.cc api/import_routes.cc api/recovery_routes.cc
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc

@@ -55,8 +55,12 @@ std::unique_ptr<Outlet> make_outlet(const Executor& executor, const HostConfig& 
   return make_http_outlet(executor, tls, outlet.addresses.front(), source);
 }
 
-ConfiguredOutlets::ConfiguredOutlets(Executor executor, const HostConfig& config, const Make& make)
-    : executor_(std::move(executor)) {
+ConfiguredOutlets::ConfiguredOutlets(Executor executor, Executor away, const HostConfig& config,
+                                     const HttpsServices& services, const Make& make)
+    : executor_(std::move(executor)),
+      away_(std::move(away)),
+      source_(config.peer_address.host),
+      services_(services) {
   for (const auto& [name, outlet] : config.outlets) {
     names_.push_back(name);
     outlets_[name] = make(name);
@@ -67,6 +71,14 @@ Outlet& ConfiguredOutlets::named(const std::string& name) {
   std::unique_ptr<Outlet>& outlet = outlets_[name];
   if (!outlet) outlet = std::make_unique<MissingOutlet>(executor_);
   return *outlet;
+}
+
+CallOutlet* ConfiguredOutlets::for_calls(const std::string& name) {
+  std::shared_ptr<const HttpsService> service = services_.find(name);
+  if (!service) return nullptr;
+  HttpsOutlet& outlet = for_calls_.try_emplace(name, executor_, away_, source_).first->second;
+  outlet.lead_to(std::move(service));
+  return &outlet;
 }
 
 }  // namespace keel::host

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "config/host_config.h"
+#include "host/https_services.h"
 #include "net/executor.h"
+#include "outlet/https_outlet.h"
 #include "protocol/ports/outlet.h"
 
 namespace keel::host {
@@ -18,15 +20,22 @@ class ConfiguredOutlets final : public Outlets {
  public:
   using Make = std::function<std::unique_ptr<Outlet>(const std::string& name)>;
 
-  ConfiguredOutlets(Executor executor, const HostConfig& config, const Make& make);
+  // Calls to `services` are made on `away`.
+  ConfiguredOutlets(Executor executor, Executor away, const HostConfig& config, const HttpsServices& services,
+                    const Make& make);
 
   OutletNames names() const override { return names_; }
   Outlet& named(const std::string& name) override;
+  CallOutlet* for_calls(const std::string& name) override;
 
  private:
   Executor executor_;
+  Executor away_;
+  std::string source_;
+  const HttpsServices& services_;
   OutletNames names_;
   std::map<std::string, std::unique_ptr<Outlet>> outlets_;
+  std::map<std::string, HttpsOutlet> for_calls_;
 };
 
 }  // namespace keel::host

@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <cstring>
 
+#include "base/hash.h"
 #include "config/files.h"
 #include "host/api/hostname_routes.h"
 #include "host/api/overview.h"
@@ -39,6 +40,8 @@ constexpr const char* kHostnamesName = "hostnames";
 constexpr size_t kMaxHostnames = 2 * gateway::kMostHostnames * gateway::kLargestClientCa;
 constexpr Duration kHandOverWait = 3s;  // A VM with no current backup cannot leave, and fails over instead.
 constexpr Duration kRequestWait = 5s;
+constexpr Duration kCallWait =
+    20s;  // For calls of VMs that have left. One that is cut short may be in doubt.
 constexpr Duration kRequestWaitToRestart =
     500ms;  // Those for this host's own VMs would only prolong their pause.
 // A signal to the process group comes twice, since the supervisor passes its own on.
@@ -101,11 +104,18 @@ bool has_two_backups(const VmStatus& vm, const HostId& self) {
 // A request's sockets, TLS and HTTP cost about twice what the core spends on it.
 IoThread client_thread() { return IoThread("keel-clients", EventLoop::Works::in_team); }
 
+// CLOCK_MONOTONIC runs for as long as the machine's boot lasts.
+uint64_t name_of_clock(const HostId& host) {
+  const Result<std::string> boot = read_file("/proc/sys/kernel/random/boot_id", KiB);
+  return boot ? hash64(*boot + host.value) : 0;
+}
+
 // What outlasts a life.
 struct Lasting {
   const HostConfig& config;
   const Tls& tls;
   OutletTrust outlet_trust;
+  HttpsServices& https;
   fs::path runner;
   Metrics metrics;  // Or no alert would ever see the event that ended a life.
 };
@@ -227,7 +237,7 @@ class Daemon : Observer {
     const std::string& source = config_.peer_address.host;
     leases_ = EtcdLeaseStore::start(core, tls_, {config_.lease_store, source});
     // One commit releases swaps and replies, and so wakes one thread for both.
-    outlets_.emplace(core, config_, [&](const std::string& name) {
+    outlets_.emplace(core, api_.executor(), config_, lasting_.https, [&](const std::string& name) {
       return make_threaded_outlet(core, api_.executor(), [&] {
         return make_outlet(api_.executor(), config_, name, tls_, lasting_.outlet_trust);
       });
@@ -300,7 +310,8 @@ class Daemon : Observer {
                              .address = self.peer_address,
                              .probe = std::bind_front(&Daemon::look_for_rival, this),
                              .place = folder_.place(),
-                             .on_disowned = std::bind_front(&Daemon::on_disowned, this)},
+                             .on_disowned = std::bind_front(&Daemon::on_disowned, this),
+                             .clock = name_of_clock(config_.name)},
                   ports, std::move(recovered_));
     const std::chrono::duration<double> repair_after(config_.repair_after_s);
     control_.emplace(ControlConfig{.self = self,
@@ -340,7 +351,8 @@ class Daemon : Observer {
                                *hostnames_,
                                *http_,
                                *errand_http_,
-                               lasting_.outlet_trust});
+                               lasting_.outlet_trust,
+                               lasting_.https});
     add_routes(router_, *services_);
     add_hostname_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
@@ -382,6 +394,8 @@ class Daemon : Observer {
           if (const Result<> read = tls.reload(); !read)
             spdlog::warn("outlet {}: {}", name, read.error().message);
         }
+        const Result<> outlets = lasting_.https.reload(config_);
+        outlets ? spdlog::info("HTTP outlets: read again") : spdlog::warn("{}", outlets.error().message);
       } else if (phase_ == Phase::serving) {
         spdlog::info("handing over, to shut down");
         asked_to_stop_at_ = clock_.now();
@@ -408,6 +422,7 @@ class Daemon : Observer {
       enter(Phase::answering, kRequestWait);
     } else if (phase_ == Phase::answering &&
                (late || router_.open_requests() + front_door_->open_requests() == 0)) {
+      if (clock_.now() < asked_to_stop_at_ + kCallWait && !node_->report().calling_for.empty()) return;
       node_->stop();
       enter(Phase::leaving_evidence, kEvidenceWait);
     } else if (phase_ == Phase::leaving_evidence && (late || node_->stopped())) {
@@ -486,7 +501,9 @@ Result<> run_daemon(const HostConfig& config, const Tls& tls) {
   if (!runner) return pass_on(runner);
   const Result<OutletTrust> outlet_trust = load_outlet_trust(config);
   if (!outlet_trust) return pass_on(outlet_trust);
-  Lasting lasting{config, tls, *outlet_trust, *runner};
+  HttpsServices https;
+  if (Result<> loaded = https.load(config); !loaded) return loaded;
+  Lasting lasting{config, tls, *outlet_trust, https, *runner};
   return live(config, [&](const storage::PlacedFolder& folder) { return Daemon(lasting, folder).run(); });
 }
 

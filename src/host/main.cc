@@ -14,6 +14,7 @@
 #include "host/daemon.h"
 #include "host/front_door.h"
 #include "host/gate/commands.h"
+#include "host/https_services.h"
 #include "host/last_words.h"
 #include "host/supervisor.h"
 #include "net/descriptors.h"
@@ -135,6 +136,8 @@ int main(int argc, char** argv) {
   const Result<Tls> tls = config.and_then(load_host_tls);
   if (!tls) return complain(tls.error(), kBadConfiguration);
   if (const Result<> usable = host::check_gateway_certificate(*config); !usable)
+    return complain(usable.error(), kBadConfiguration);
+  if (const Result<> usable = host::HttpsServices().load(*config); !usable)
     return complain(usable.error(), kBadConfiguration);
   if (check_only) return EXIT_SUCCESS;
   if (const auto able = probe_host(); !able) return complain(able.error(), EXIT_FAILURE);

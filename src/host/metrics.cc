@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
+#include <numeric>
 
 #include <algorithm>
 #include <ranges>
@@ -78,6 +79,13 @@ void add_condition(Registry& out, const Readings& readings) {
       std::ranges::count_if(report.vms, [](const VmStatus& vm) { return vm.usage.latest.failing(); }));
   put(gauges(out, "keel_vms_owed", "VMs held here with owed swaps that wait for an operator."), {},
       std::ranges::count_if(report.vms, has_debts_to_settle));
+  auto& doubts = gauges(out, "keel_calls_in_doubt", "Calls of the VMs held here that wait for an operator.");
+  put(doubts, {},
+      std::transform_reduce(report.vms.begin(), report.vms.end(), uint64_t{0}, std::plus(),
+                            std::mem_fn(&VmStatus::calls_in_doubt)));
+  put(gauges(out, "keel_vms_held_for_calls",
+             "VMs that wait for `keel vm accept --calls` after a forced recovery."),
+      {}, std::ranges::count(report.vms, true, &VmStatus::held_for_calls));
   put(gauges(out, "keel_replicas", "Replicas on this host."), {}, report.replicas.size());
   put(gauges(out, "keel_replicas_waiting", "Replicas whose VM has a silent holder and no successor yet."), {},
       std::ranges::count_if(report.replicas, [](const ReplicaStatus& r) { return !r.waiting.empty(); }));

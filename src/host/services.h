@@ -16,6 +16,7 @@ class Hostnames;
 namespace keel::host {
 
 class Gatherings;
+class HttpsServices;
 
 // The daemon owns all of it, and stops its threads before any of it goes.
 struct Services {
@@ -48,7 +49,8 @@ struct Services {
   // For the thread of errands.
   HttpClient& errand_http;
 
-  const std::map<std::string, Tls>& outlet_trust;  // For any thread.
+  const std::map<std::string, Tls>& outlet_trust;  // These two are for any thread.
+  const HttpsServices& https;
 
   void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
   void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }

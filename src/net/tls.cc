@@ -62,15 +62,21 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   };
   // A key with a passphrase is an error, not a prompt.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
-  if (!SSL_CTX_load_verify_file(context, files.ca.c_str())) return unusable("authority", files.ca);
-  if (!SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str())) {
+  const bool trusts_system = for_outside && files.ca.empty();
+  const bool is_anonymous = for_outside && files.certificate.empty();
+  if (!(trusts_system ? SSL_CTX_set_default_verify_paths(context)
+                      : SSL_CTX_load_verify_file(context, files.ca.c_str())))
+    return unusable("authority", files.ca);
+  if (!is_anonymous && !SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str())) {
     return unusable("certificate", files.certificate);
   }
-  if (!SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) ||
-      !SSL_CTX_check_private_key(context)) {
+  if (!is_anonymous && (!SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) ||
+                        !SSL_CTX_check_private_key(context))) {
     return unusable("certificate's key", files.key);
   }
-  const Result<Expiry> expiry = for_outside ? expiry_alone(context) : check_signed(context, files);
+  const Result<Expiry> expiry = is_anonymous  ? Expiry{}
+                                : for_outside ? expiry_alone(context)
+                                              : check_signed(context, files);
   if (!expiry) return pass_on(expiry);
 
   // A service's authority is often an intermediate one, and its root need not be trusted with it.
@@ -140,6 +146,16 @@ Result<Tls> Tls::load(const TlsFiles& files, bool for_outside) {
   tls.state_->files = files;
   tls.state_->for_outside = for_outside;
   return tls.reload().map([&] { return tls; });
+}
+
+Result<Tls> Tls::for_service(const TlsFiles& files) {
+  Result<Loaded> loaded = load_context(files, true);
+  if (!loaded) return pass_on(loaded);
+  SSL_CTX_set_min_proto_version(loaded->context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_options(loaded->context.get(), SSL_OP_NO_RENEGOTIATION);
+  Tls tls(std::make_shared<State>());
+  tls.state_->loaded = std::move(*loaded);
+  return tls;
 }
 
 Result<> Tls::reload() const {

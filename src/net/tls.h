@@ -26,6 +26,10 @@ class Tls {
   // `for_outside` is for a client of another's service, whose authority need not have signed the client's.
   static Result<Tls> load(const TlsFiles& files, bool for_outside = false);
 
+  // For a client of an ordinary HTTPS service, which may have only TLS 1.2. With no `ca` it trusts the
+  // system's authorities, and with no certificate it shows none. Make another in place of a reload.
+  static Result<Tls> for_service(const TlsFiles& files);
+
   // Reads the files again, for new connections. On failure nothing changes.
   Result<> reload() const;
 

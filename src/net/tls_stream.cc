@@ -42,7 +42,8 @@ bool has_hung_up(const Socket& socket) {
 // In TLS 1.3 a client learns this only when it first reads.
 bool certificate_refused(unsigned long error) {
   const int alert = ERR_GET_REASON(error) - SSL_AD_REASON_OFFSET;
-  return alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_BAD_CERTIFICATE || alert == SSL_AD_CERTIFICATE_EXPIRED;
+  return alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_BAD_CERTIFICATE ||
+         alert == SSL_AD_CERTIFICATE_EXPIRED || alert == SSL_AD_CERTIFICATE_REQUIRED;
 }
 
 }  // namespace

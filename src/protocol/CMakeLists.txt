@@ -16,6 +16,8 @@ keel_library(keel_protocol
           devices/debts.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
+          calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc
+          calls/left_calls.cc holder/primary_calls.cc node/node_calls.cc
           node/burials.cc node/lives.cc node/heartbeats.cc node/node.cc node/parts.cc node/router.cc
           node/vm.cc node/vm_claim.cc node/vm_record.cc node/watchdog.cc
   DEPS keel_base nlohmann_json::nlohmann_json)
@@ -25,5 +27,6 @@ keel_test(protocol_test
           devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc
+          calls/call_text_test.cc
   DEPS keel_protocol)
 keel_fuzzer(journal_fuzz SOURCES devices/journal_fuzz.cc DEPS keel_protocol)

@@ -19,6 +19,7 @@ struct NodeConfig {
   Place place;  // Where its store lies.
   // The host's record names another place, so this Node will never vote.
   std::function<void()> on_disowned = [] {};
+  uint64_t clock = 0;  // Names its monotonic clock for as long as that runs. With 0, each life has another.
 };
 
 }  // namespace keel

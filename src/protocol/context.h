@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/calls/left_calls.h"
 #include "protocol/config.h"
 #include "protocol/flow/convoy.h"
 #include "protocol/flow/copy_budget.h"
@@ -26,6 +27,7 @@ struct Context {
 
   const HostId& self() const { return config.self; }
   Time now() const { return ports.clock.now(); }
+  ClockReading read_clock() const;
   Version level() const { return std::max(own_versions().oldest, leases.seal() ? leases.seal()->level : 0); }
   void send(const HostId& to, Message message) const { ports.network.send(to, std::move(message)); }
   // A full disk delays writes too, and is reported as such.
@@ -63,6 +65,7 @@ struct Context {
   flow::CopyBudget copies;
   Convoy convoy;
   std::map<VmId, Activity> activities;  // Each lasts as long as the VM's replica, so a move keeps it.
+  LeftCalls left_calls{*this};
 };
 
 }  // namespace keel

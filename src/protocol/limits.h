@@ -44,6 +44,15 @@ inline constexpr size_t kOpenSwaps = 1024;  // Issued by a guest that has not ye
 inline constexpr size_t kOutlets = 8;       // Of one program.
 inline constexpr size_t kOutletName = 32;
 
+// Calls to HTTP outlets. Those that are open count as swaps do, and each outlet has an equal share.
+inline constexpr size_t kCallBody = 1 * MiB;  // Each way, as is the next.
+inline constexpr size_t kCallHead = 16 * KiB;
+inline constexpr size_t kCallKey = 255;
+inline constexpr size_t kOpenCallBytes = 8 * MiB;
+inline constexpr size_t kOwedCalls = 16384;
+inline constexpr size_t kRememberedCalls = 1024;  // With the program's key, after it has had their outcomes.
+inline constexpr size_t kRememberedCallBytes = 4 * MiB;  // Of the responses of both.
+
 inline constexpr size_t kConsole = 64 * KiB;  // Kept for each VM, and the most in one epoch.
 
 // Names appear in paths, URLs, labels and certificates, so they need no escaping anywhere.

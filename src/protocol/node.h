@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/calls/call_list.h"
 #include "protocol/config.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/releases.h"
@@ -124,6 +125,8 @@ class Node {
   // These two are as in Primary.
   void declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done);
   void owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
+  void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.
+  void resolve_call(const std::string& name, CallId id, Resolution resolution, const Callback<>& done);
   // Raises the sizes in the VM's record. The guest gets them with its next program. Safe to repeat.
   void grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done);
   Result<ImageSizes> guest_sizes(VmId vm) const;

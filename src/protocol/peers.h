@@ -50,6 +50,7 @@ struct Peer {
   Life life;          // The newest that this host knows of.
   bool lost = false;  // That one is an operator's declaration.
   PulseStatus pulse;
+  ClockReading clock;  // From the answer to the heartbeat of `answered`.
   Link link;
 };
 

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "vm/call_frames.h"
 #include "vm/channel.h"
 
 namespace keel::vm {
@@ -47,6 +48,8 @@ Result<> EpochReader::take(const Frame& frame, std::vector<Epoch>& epochs) {
       return take_changes(body);
     case FrameKind::swap:
       return take_swap(body);
+    case FrameKind::call:
+      return take_call(body);
     case FrameKind::reply:
       return take_reply(body);
     case FrameKind::console:
@@ -103,6 +106,21 @@ Result<> EpochReader::take_swap(std::string_view body) {
   return {};
 }
 
+Result<> EpochReader::take_call(std::string_view body) {
+  constexpr size_t kMostSteps =
+      256 * limits::kOpenSwaps;  // A program may close on many old responses at once.
+  const auto header = take_header<CallFrame>(body);
+  reply_bytes_ += body.size();
+  if (!header || header->step > static_cast<uint32_t>(CallStep::consumed) ||
+      body.size() > limits::kCallHead + limits::kCallBody || reply_bytes_ > kMaxEpochBytes ||
+      epoch_.calls.size() >= kMostSteps) {
+    return bad("an invalid call");
+  }
+  epoch_.calls.push_back({static_cast<CallStep>(header->step), header->ticket, header->outlet, header->serial,
+                          std::string(body)});
+  return {};
+}
+
 Result<> EpochReader::take_reply(std::string_view body) {
   const auto header = take_header<ReplyFrame>(body);
   reply_bytes_ += body.size();
@@ -130,7 +148,7 @@ Result<> EpochReader::take_owed(std::string_view body) {
   const auto text = [](const auto& bytes, size_t size) {
     return std::string(bytes.data(), std::min(size, bytes.size()));
   };
-  const bool valid = swap.verdict <= static_cast<uint32_t>(SwapVerdict::refused);
+  const bool valid = swap.verdict <= static_cast<uint32_t>(SwapVerdict::answered);
   owed_.push_back({.serial = swap.serial,
                    .outlet = swap.outlet,
                    .swap = swap.swap,

@@ -25,6 +25,7 @@ class EpochReader {
   Result<> take(const Frame& frame, std::vector<Epoch>& epochs);
   Result<> take_changes(std::string_view body);
   Result<> take_swap(std::string_view body);
+  Result<> take_call(std::string_view body);
   Result<> take_reply(std::string_view body);
   Result<> take_passing(std::string_view body);
   Result<> take_owed(std::string_view body);

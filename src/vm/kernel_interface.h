@@ -90,6 +90,8 @@ enum class KernelCall : uint32_t {
   set_kind,
   // (Heap*). Gives the program's heap. From now on brk and getpid go to the kernel.
   start_processes,
+  // (CallOrder*). Returns 0, or -EAGAIN while a restart holds back new calls.
+  outlet_call = 0x1d8,
 };
 
 struct Heap {

@@ -26,7 +26,8 @@ enum class FrameKind : uint32_t {
   abandoned,
   switching,
   owed,
-  unlisted
+  unlisted,
+  call
 };
 
 struct Frame {

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "vm/call_frames.h"
+
 namespace keel::vm {
 namespace {
 
@@ -73,6 +75,12 @@ bool RunnerLink::write_input(const GuestInput& input) {
     request->client.copy(event.client, KEEL_MAX_CLIENT);
     data = request->body;
     owner = std::string_view(request->owner).substr(0, KEEL_MAX_OWNER);
+  } else if (const auto* answer = std::get_if<CallAnswer>(&input)) {
+    const AnswerHeader header{answer->ticket, answer->replaces, static_cast<uint32_t>(answer->verdict),
+                              answer->offset, answer->total};
+    event.type = kAnswerEvent;
+    std::memcpy(event.client, &header, sizeof header);
+    data = answer->piece.view();
   } else {
     const auto& outcome = std::get<Outcome>(input);
     event.type = KEEL_OUTCOME;

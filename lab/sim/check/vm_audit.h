@@ -63,6 +63,10 @@ class VmAudit {
   // For scenarios that destroy more than Keel can survive: history may then fork.
   bool doomed = false;
 
+  // Of calls to HTTP outlets, as the guest last ran.
+  std::map<uint32_t, uint32_t> calls_told;  // The status, by order.
+  uint64_t open_tickets = 0;  // Their sum, which an answer that is lost or repeated leaves wrong.
+
  private:
   struct Membership {
     std::vector<Member> members;

@@ -7,6 +7,7 @@
 #include "bank/ledger.h"
 #include "protocol/devices/stream.h"
 #include "sim/check/audit.h"
+#include "sim/world/fake_receiver.h"
 #include "sim/world/process.h"
 
 namespace keel::sim {
@@ -63,17 +64,24 @@ class BankOutlet final : public Outlet {
 
 class BankOutlets final : public Outlets {
  public:
-  BankOutlets(Banks& banks, Process& process, size_t count)
-      : names_(kOutlets.begin(), kOutlets.begin() + count) {
+  BankOutlets(Banks& banks, FakeReceiver& receiver, Process& process, size_t count)
+      : names_(kOutlets.begin(), kOutlets.begin() + count),
+        plain_(receiver, process, false),
+        keyed_(receiver, process, true) {
     for (FakeBank& bank : banks) outlets_.emplace_back(bank, process);
   }
 
   OutletNames names() const override { return names_; }
   Outlet& named(const std::string& name) override { return outlets_.at(index_of_outlet(name)); }
+  CallOutlet* for_calls(const std::string& name) override {
+    return name == kPlainOutlet ? &plain_ : name == kKeyedOutlet ? &keyed_ : nullptr;
+  }
 
  private:
   OutletNames names_;
   std::vector<BankOutlet> outlets_;
+  ReceiverOutlet plain_;
+  ReceiverOutlet keyed_;
 };
 
 }  // namespace keel::sim

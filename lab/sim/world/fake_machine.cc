@@ -205,6 +205,8 @@ class FakeMachines::Runner final : public Machine {
 };
 
 std::unique_ptr<Machine> FakeMachines::start(MachineStart start) {
+  std::erase_if(start.outlets,
+                [](const SwapNumbers& each) { return index_of_outlet(each.outlet) == kOutlets.size(); });
   return std::make_unique<Runner>(*this, std::move(start));
 }
 

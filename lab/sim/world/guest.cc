@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "protocol/program/http_guest.h"
 
 namespace keel::sim {
 namespace {
@@ -31,7 +32,16 @@ size_t last_outcome_at(size_t outlet) { return first_swap_at(outlet) + 8; }
 size_t slot_of(size_t outlet, uint64_t swap) {
   return first_swap_at(outlet) + 16 + swap % kMaxOpenSwaps * sizeof(Slot);
 }
-static_assert(first_swap_at(kOutlets.size()) <= kPageSize);
+constexpr size_t kCallsMadeAt = first_swap_at(kOutlets.size());
+constexpr size_t kOpenTicketsAt = kCallsMadeAt + 8;
+static_assert(kOpenTicketsAt + 8 <= kPageSize);
+
+// A call's ticket has all that the guest must remember of it.
+struct Ticket {
+  uint16_t order;
+  uint16_t gives_up;
+  uint32_t count;
+};
 
 uint64_t weight(uint32_t page, uint64_t sum) { return sum * (Random::mix(page) | 1); }
 
@@ -132,6 +142,7 @@ void Guest::take(const GuestInput& input) {
   begin_epoch();
   ++epoch_.inputs_taken;
   if (const auto* request = std::get_if<GuestRequest>(&input)) return take_request(*request);
+  if (const auto* answer = std::get_if<CallAnswer>(&input)) return take_answer(*answer);
   take_outcome(std::get<Outcome>(input));
 }
 
@@ -146,6 +157,7 @@ void Guest::take_request(const GuestRequest& request) {
   if (order->kind == Order::Kind::settle)
     return issue_swap(order->outlet % outlets_.size(), request.ticket, order->id);
   reply(request.ticket, order->id, "done");
+  if (order->kind == Order::Kind::call) make_call(order->id, std::bit_cast<CallOrder>(order->outlet));
   if (order->kind == Order::Kind::exit) {
     issue_swap(0, 0, kUnasked);
     epoch_.exit = GuestExit{.code = 7};
@@ -163,6 +175,29 @@ void Guest::take_outcome(const Outcome& outcome) {
   const auto slot = read<Slot>(kHome, slot_of(outlet, due));
   if (slot.order == kUnasked) return;
   reply(slot.ticket, static_cast<uint32_t>(slot.order), outcome.swapped ? "settled" : "refused");
+}
+
+void Guest::make_call(uint32_t order, CallOrder how) {
+  const uint32_t count = read<uint32_t>(kHome, kCallsMadeAt) + 1;
+  write(kHome, kCallsMadeAt, count);
+  const auto ticket = std::bit_cast<uint64_t>(Ticket{static_cast<uint16_t>(order), how.gives_up, count});
+  write(kHome, kOpenTicketsAt, audit_.vm(vm_).open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) + ticket);
+  const uint32_t payment = how.payment;
+  epoch_.calls.push_back(
+      {CallStep::made, ticket, how.keyed ? 2U : 1U, count,
+       fmt::format("{} /pay\nEpoch:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_,
+                   how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "", payment)});
+  if (how.gives_up) epoch_.calls.push_back({CallStep::unattended, ticket});
+}
+
+void Guest::take_answer(const CallAnswer& answer) {
+  const auto ticket = std::bit_cast<Ticket>(answer.ticket);
+  VmAudit& audit = audit_.vm(vm_);
+  if (answer.offset == 0) audit.calls_told[ticket.order] = http_guest::status_of(answer.piece.view());
+  if (!answer.is_last()) return;
+  write(kHome, kOpenTicketsAt, audit.open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) - answer.ticket);
+  if (answer.verdict != SwapVerdict::open && ticket.gives_up == 0)
+    epoch_.calls.push_back({CallStep::consumed, answer.ticket});
 }
 
 void Guest::swap_unasked() {

@@ -2,6 +2,7 @@
 // so running an epoch again gives a different one. It checks what it is given against its own state.
 #pragma once
 
+#include <bit>
 #include <map>
 
 #include "protocol/program/program.h"
@@ -11,12 +12,22 @@ namespace keel::sim {
 
 // The body of a request.
 struct Order {
-  enum class Kind : uint8_t { echo, settle, exit };
+  enum class Kind : uint8_t { echo, settle, exit, call };
 
   uint32_t id = 0;  // Below kMaxOrders, and unique for its VM.
   Kind kind = Kind::echo;
   uint32_t pages = 0;   // To dirty on the way.
-  uint32_t outlet = 0;  // Counted round the program's list.
+  uint32_t outlet = 0;  // Counted round the program's list. For a call, a CallOrder.
+};
+
+struct CallOrder {
+  uint32_t payment : 28 = 0;
+  bool keyed : 1 = false;  // Which outlet it goes to.
+  bool reads : 1 = false;
+  bool own_key : 1 = false;
+  bool gives_up : 1 = false;  // At once, and never reads the response.
+
+  uint32_t pack() const { return std::bit_cast<uint32_t>(*this); }
 };
 
 struct Habits {
@@ -72,7 +83,7 @@ class Guest {
 
   bool has_run() const { return epoch_id_ != 0; }
   bool has_output() const {
-    return !epoch_.swaps.empty() || !epoch_.replies.empty() || epoch_.up || epoch_.root_laid || exited();
+    return epoch_.uses_outlet() || !epoch_.replies.empty() || epoch_.up || epoch_.root_laid || exited();
   }
   bool exited() const { return epoch_.exit.has_value(); }
   size_t dirty_bytes() const { return dirty_.size() * kPageSize; }
@@ -93,6 +104,8 @@ class Guest {
   void begin_epoch();
   void take_request(const GuestRequest& request);
   void take_outcome(const Outcome& outcome);
+  void make_call(uint32_t order, CallOrder how);
+  void take_answer(const CallAnswer& answer);
   void issue_swap(uint32_t outlet, uint64_t ticket, uint32_t order);
   void reply(uint64_t ticket, uint32_t order, std::string_view text);
   char* change(PageId id, size_t offset, size_t size);

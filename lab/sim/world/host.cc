@@ -12,7 +12,7 @@ Host::Life::Life(Host& host, Process& process, std::unique_ptr<storage::DiskStor
       queued(host.sim_, process, *store, host.disk.queue),
       audited(host.world_.audit, host.machine, queued, disk),
       leases(host.world_.leases, process),
-      outlets(host.world_.banks, process, host.world_.setup.outlets),
+      outlets(host.world_.banks, host.world_.receiver, process, host.world_.setup.outlets),
       machines(host.sim_, host.world_.audit, host.world_.banks, process, *store, host.world_.habits),
       pulse(host.world_.setup.leases) {}
 

@@ -73,6 +73,7 @@ class World {
   FakeLeaseStore leases;
   Banks banks;
   FakeBank& bank = banks.front();
+  FakeReceiver receiver{sim, audit};
   std::function<void(Host&, const Event&)> on_event;  // From inside the Node, so it may only schedule.
   std::deque<Host> hosts;
 

@@ -137,6 +137,16 @@ Environment as_list(const Variables& variables) {
   return environment;
 }
 
+// The kernel must know, and so must a host or a cluster that lacks the outlet.
+Environment note_http_outlets(const OutletNames& known, const Environment& environment) {
+  OutletNames names = outlets_in(environment);
+  std::erase_if(names, [&](const std::string& name) { return std::ranges::count(known, name) == 0; });
+  Variables variables = by_name(environment);
+  variables.erase(kHttpOutletsVariable);
+  if (!names.empty()) variables[kHttpOutletsVariable] = fmt::to_string(fmt::join(names, ","));
+  return as_list(variables);
+}
+
 Result<Declarations> read_declarations(const Exchange& exchange) {
   return exchange.flag("reconciles").map([&](bool reconciles) {
     return Declarations{exchange.parameter("kind"), exchange.parameter("run"),
@@ -158,23 +168,34 @@ Settings settings_of(const VmSpec& spec) {
           to_text(spec.secrets),     spec.health,    spec.declarations};
 }
 
-Result<Environment> read_environment(const Exchange& exchange, const Environment& old) {
+Result<Environment> read_environment(const Exchange& exchange, const Environment& old,
+                                     const OutletNames& http_outlets) {
   const Result<Declarations> declarations = read_declarations(exchange);
   if (!declarations) return pass_on(declarations);
-  return exchange.number("http", http_guest::port_in(old)).and_then([&](uint64_t port) {
-    return change_environment(old,
-                              {exchange.parameter("env").value_or("{}"), port, exchange.parameter("outlets"),
-                               exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}"),
-                               exchange.parameter("health"), *declarations});
-  });
+  return exchange.number("http", http_guest::port_in(old))
+      .and_then([&](uint64_t port) {
+        return change_environment(
+            old, {exchange.parameter("env").value_or("{}"), port, exchange.parameter("outlets"),
+                  exchange.parameter("restart"), exchange.parameter("secrets").value_or("{}"),
+                  exchange.parameter("health"), *declarations});
+      })
+      .map(std::bind_front(note_http_outlets, http_outlets));
 }
 
-Result<> check_outlets(const Environment& environment, const HostConfig& config) {
+Result<> check_outlets(const Environment& environment, const HostConfig& config,
+                       const OutletNames& http_outlets) {
+  OutletNames known = http_outlets;
+  std::ranges::copy(std::views::keys(config.outlets), std::back_inserter(known));
+  const OutletNames for_calls = http_outlets_in(environment);
   for (const std::string& name : outlets_in(environment)) {
-    if (config.outlets.contains(name)) continue;
-    return fail(Errc::invalid, "{} has no outlet named {}; it has {}", config.name, name,
-                fmt::join(std::views::keys(config.outlets), ", "));
+    if (std::ranges::count(known, name) == 0)
+      return fail(Errc::invalid, "{} has no outlet named {}; it has {}", config.name, name,
+                  fmt::join(known, ", "));
+    if (config.outlets.contains(name) == (std::ranges::count(for_calls, name) > 0))
+      return fail(Errc::invalid, "on {}, the outlet {} is now of another kind", config.name, name);
   }
+  if (!for_calls.empty() && http_guest::port_in(environment) == 0)
+    return fail(Errc::invalid, "only a program with an HTTP port can call the outlet {}", for_calls.front());
   return {};
 }
 

@@ -24,10 +24,13 @@ Settings settings_of(const VmSpec& spec);
 // What the parameters `kind`, `run` and `reconciles` make of `old`.
 Result<Environment> redeclare(const Exchange& exchange, const Environment& old);
 // The same for a new program, with `env`, `secrets`, `http`, `health`, `outlets` and `restart` too.
-Result<Environment> read_environment(const Exchange& exchange, const Environment& old);
+// `http_outlets` are the host's.
+Result<Environment> read_environment(const Exchange& exchange, const Environment& old,
+                                     const OutletNames& http_outlets);
 Result<Environment> change_environment(const Environment& old, const Settings& settings);
 // Refuses a program that is given an outlet which the host does not have.
-Result<> check_outlets(const Environment& environment, const HostConfig& config);
+Result<> check_outlets(const Environment& environment, const HostConfig& config,
+                       const OutletNames& http_outlets);
 // Whether the VM's disk holds a file system.
 bool has_files(const Environment& environment);
 Environment environment_with_files();

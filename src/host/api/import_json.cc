@@ -47,7 +47,11 @@ Json review_json(const std::string& vm, const Reviewed& review) {
   Json risks = Json::array();
   for (size_t i = 0; i < review.risks.size(); ++i)
     risks.push_back(risk_json(review.risks[i], review.findings[i]));
-  return {{"name", vm}, {"held", review.held}, {"risks", std::move(risks)}};
+  return {{"name", vm},
+          {"held", review.held},
+          {"risks", std::move(risks)},
+          {"calls", review.may_repeat_calls},
+          {"original_may_run", review.original_may_run}};
 }
 
 Result<VmId> parse_vm_id(std::string_view text) {

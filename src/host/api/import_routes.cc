@@ -109,7 +109,9 @@ Result<ReviewRequest> read_consent(const Exchange& exchange) {
   if (!resend_open) return pass_on(resend_open);
   const Result<LiveOriginal> live_original = read_live_original(exchange);
   if (!live_original) return pass_on(live_original);
-  ReviewRequest request{.resend_open = *resend_open, .live_original = *live_original};
+  const Result<bool> calls = exchange.flag("calls");
+  if (!calls) return pass_on(calls);
+  ReviewRequest request{.resend_open = *resend_open, .live_original = *live_original, .calls = *calls};
   const std::optional<std::string> swaps = exchange.parameter("swaps");
   if (!swaps) return request;
   for (const std::string& part : swaps->empty() ? OutletNames{""} : split_outlets(*swaps)) {
@@ -133,7 +135,7 @@ void accept(const Services& services, const Exchange& exchange) {
         if (!decisions) return pass_on(decisions);
         return [&services,
                 review = ReviewRequest{record, consent.accepted, consent.resend_open, std::move(*decisions),
-                                       consent.live_original}](const Callback<Json>& done) {
+                                       consent.live_original, consent.calls}](const Callback<Json>& done) {
           const auto reviewed = [done, vm = review.copy.name](const Result<Reviewed>& result) {
             done(result.map(std::bind_front(review_json, vm)));
           };
@@ -158,7 +160,7 @@ void add_import_routes(Router& router, const Services& services) {
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/accept",
               .handler = on_core(services, accept),
-              .parameters = {"id", "swaps", "resend_open", "replace", "beside_original"},
+              .parameters = {"id", "swaps", "resend_open", "replace", "beside_original", "calls"},
               .max_body = kMaxEnd});
 }
 

@@ -6,6 +6,7 @@
 #include "host/api/deadline.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "host/https_services.h"
 
 namespace keel::host {
 namespace {
@@ -16,6 +17,10 @@ std::vector<Expiry> other_certificates(const Services& services) {
   for (const auto& [name, tls] : services.outlet_trust) {
     std::ranges::copy(tls.peers().list(), std::back_inserter(all));
     if (services.config.outlets.at(name).certificate) all.push_back(tls.expiry());
+  }
+  for (const auto& [name, service] : services.https.all()) {
+    std::ranges::copy(service->tls.peers().list(), std::back_inserter(all));
+    if (service->config.certificate) all.push_back(service->tls.expiry());
   }
   std::ranges::sort(all);
   std::set<std::string> seen;

@@ -22,9 +22,9 @@ Result<Arguments> from_json(const std::string& text) {
   return arguments.get<Arguments>();
 }
 
-Result<NewProgram> load_given(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
-                              const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
-                              const Environment& previous) {
+Result<NewProgram> load_given(const Exchange& exchange, const OutletNames& http_outlets, Arguments arguments,
+                              uint32_t memory_pages, const Environment& old_environment,
+                              std::optional<uint32_t> new_disk_pages, const Environment& previous) {
   const std::string name = exchange.parameter("program").value_or("");
   if (name.size() > kMaxFileName)
     return fail(Errc::too_large, "a program's name has at most {} bytes", kMaxFileName);
@@ -32,7 +32,7 @@ Result<NewProgram> load_given(const Exchange& exchange, Arguments arguments, uin
   if (!up_after) return pass_on(up_after);
   const Result<Duration> start_within = read_wait(exchange, "start_within_ms", kDefaultStartWithin);
   if (!start_within) return pass_on(start_within);
-  Result<Environment> environment = read_environment(exchange, old_environment);
+  Result<Environment> environment = read_environment(exchange, old_environment, http_outlets);
   if (!environment) return pass_on(environment);
   if (has_files(*environment) != name.starts_with('/')) {
     return fail(Errc::invalid, "{}",
@@ -78,13 +78,14 @@ Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Dura
 }
 
 // A small archive can unpack to the largest root.
-Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
+Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,
+                                Arguments arguments, uint32_t memory_pages,
                                 const Environment& old_environment, std::optional<uint32_t> new_disk_pages,
                                 const Environment& previous) {
   const auto hold = std::bind_front(&Shares::hold, exchange.request().place, Shares::Use::image);
   if (const Result<> room = hold(0); !room) return pass_on(room);
-  Result<NewProgram> loaded =
-      load_given(exchange, std::move(arguments), memory_pages, old_environment, new_disk_pages, previous);
+  Result<NewProgram> loaded = load_given(exchange, http_outlets, std::move(arguments), memory_pages,
+                                         old_environment, new_disk_pages, previous);
   if (!loaded) return loaded;
   return hold(loaded->image.size() + (loaded->files ? loaded->files->image.size() : 0)).map([&] {
     return std::move(*loaded);

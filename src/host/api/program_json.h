@@ -14,7 +14,8 @@ Result<std::optional<Arguments>> read_arguments(const Exchange& exchange);
 Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback);
 // Loads the body, which for a VM with files is a root. Only a new VM has a new disk. `previous` is the
 // environment of the release before the old one, whose files must stay. For the worker.
-Result<NewProgram> read_program(const Exchange& exchange, Arguments arguments, uint32_t memory_pages,
+Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,
+                                Arguments arguments, uint32_t memory_pages,
                                 const Environment& old_environment,
                                 std::optional<uint32_t> new_disk_pages = {},
                                 const Environment& previous = {});

@@ -10,6 +10,7 @@
 #include "host/api/routes.h"
 #include "host/api/size_routes.h"
 #include "host/api/views.h"
+#include "host/https_services.h"
 #include "protocol/limits.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
@@ -23,7 +24,7 @@ constexpr size_t kSlowestBytesPerS = 128 * KiB;  // For the primary to receive a
 enum class Source : uint8_t { program, root, import };
 
 // Not on the core.
-Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
+Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletNames& http_outlets) {
   const bool for_import = source == Source::import;
   const Result<ImageSizes> sizes = read_sizes(exchange);
   if (!sizes) return pass_on(sizes);
@@ -40,7 +41,7 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source) {
   if (!arguments) return pass_on(arguments);
   Result<NewProgram> loaded =
       for_import ? NewProgram{}
-                 : read_program(exchange, arguments->value_or(Arguments{}), memory,
+                 : read_program(exchange, http_outlets, arguments->value_or(Arguments{}), memory,
                                 source == Source::root ? environment_with_files() : Environment{}, disk);
   if (!loaded) return pass_on(loaded);
   Json asked{
@@ -164,9 +165,10 @@ void load_and_create(const Services& services, const Exchange& exchange, Source 
                      const std::string& delete_mark) {
   const Executor& thread = source == Source::root ? services.roots : services.worker;
   run_soon(thread, [&services, exchange, source, delete_mark] {
-    Result<NewVm> vm = read_new_vm(exchange, source);
+    Result<NewVm> vm = read_new_vm(exchange, source, services.https.names());
     if (!vm) return exchange.refuse(vm.error());
-    if (const Result<> known = check_outlets(vm->program.environment, services.config);
+    if (const Result<> known =
+            check_outlets(vm->program.environment, services.config, services.https.names());
         !known && source != Source::import)
       return exchange.refuse(known.error());
     vm->delete_mark = delete_mark;

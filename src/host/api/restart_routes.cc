@@ -11,6 +11,7 @@
 #include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
+#include "host/https_services.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "vm/loaded_arguments.h"
@@ -126,7 +127,9 @@ void go_back(const Services& services, const Exchange& exchange, const VmRecord&
   const Result<Releases> releases = services.node.releases(record.id);
   if (!releases) return exchange.refuse(releases.error());
   if (const Release* release = releases->find(*request.back)) {
-    if (const Result<> known = check_outlets(release->program.environment, services.config); !known)
+    if (const Result<> known =
+            check_outlets(release->program.environment, services.config, services.https.names());
+        !known)
       return exchange.refuse(known.error());
   }
   request.id = hash64(*exchange.parameter("request"), *request.back);
@@ -142,10 +145,13 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
   run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, previous,
                                                             arguments = std::move(arguments)]() mutable {
-    Result<NewProgram> with = read_program(exchange, arguments, record.sizes.memory_pages,
-                                           request.old_environment, {}, previous.program.environment);
+    Result<NewProgram> with =
+        read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
+                     request.old_environment, {}, previous.program.environment);
     if (!with) return exchange.refuse(with.error());
-    if (const Result<> known = check_outlets(with->program.environment, services.config); !known)
+    if (const Result<> known =
+            check_outlets(with->program.environment, services.config, services.https.names());
+        !known)
       return exchange.refuse(known.error());
     request.id = id_of(exchange, with->program);
     if (is_same_program(previous.program, with->program)) request.same_as = previous.number;

@@ -17,6 +17,7 @@ void add_inbox_routes(Router& router, const Services& services);
 void add_program_routes(Router& router, const Services& services);
 void add_restart_routes(Router& router, const Services& services);
 void add_swap_routes(Router& router, const Services& services);
+void add_call_routes(Router& router, const Services& services);
 void add_rollout_routes(Router& router, const Services& services);
 void add_file_routes(Router& router, const Services& services);
 void add_size_routes(Router& router, const Services& services);
@@ -37,6 +38,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_program_routes(router, services);
   add_restart_routes(router, services);
   add_swap_routes(router, services);
+  add_call_routes(router, services);
   add_rollout_routes(router, services);
   add_file_routes(router, services);
   add_size_routes(router, services);

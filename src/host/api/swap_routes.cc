@@ -7,7 +7,7 @@ namespace keel::host {
 namespace {
 
 const char* name_of(SwapVerdict verdict) {
-  return verdict == SwapVerdict::made ? "made" : verdict == SwapVerdict::refused ? "refused" : "open";
+  return std::array{"open", "made", "refused", "answered", "in_doubt"}.at(static_cast<size_t>(verdict));
 }
 
 Json debt_json(const Debt& debt, const char* program) {

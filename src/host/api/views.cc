@@ -50,6 +50,9 @@ Json guest_json(const VmStatus& status) {
           {"in_doubt", status.in_doubt},
           {"owed_swaps", status.owed_swaps},
           {"held", status.held},
+          {"open_calls", status.open_calls},
+          {"calls_in_doubt", status.calls_in_doubt},
+          {"held_for_calls", status.held_for_calls},
           {"rollout_fence", status.rollout_fence},
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
@@ -180,6 +183,8 @@ std::string concern(const VmView& view) {
         fmt::format("an earlier program may not have had the outcomes of {} swaps; see `keel vm swaps`",
                     view.status->owed_swaps));
   }
+  if (view.status != nullptr && view.status->calls_in_doubt > 0)
+    parts.push_back(fmt::format("calls in doubt: {}; see `keel vm calls`", view.status->calls_in_doubt));
   std::erase(parts, "");
   return fmt::to_string(fmt::join(parts, "; "));
 }
@@ -189,7 +194,8 @@ std::optional<int> problem_rank(const VmView& view) {
   if (view.state() == VmState::halted) return 0;
   if (view.state() == VmState::paused || !view.state()) return 1;
   if (view.state() == VmState::starting || view.status->held) return 2;
-  if (output_waits(*view.status)) return 3;
+  if (view.status->held_for_calls) return 2;
+  if (output_waits(*view.status) || view.status->calls_in_doubt > 0) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
   if (view.status->usage.latest.failing() || has_debts_to_settle(*view.status)) return 4;
   if (!view.is_protected()) return 5;

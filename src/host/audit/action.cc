@@ -37,6 +37,8 @@ const char* name_of(const ApiRoute& route) {
       {{"POST", "/v1/vms/{vm}/declare"}, "vm set (declarations)"},
       {{"GET", "/v1/vms/{vm}/swaps"}, "vm swaps"},
       {{"POST", "/v1/vms/{vm}/swaps"}, "vm swaps --acknowledge"},
+      {{"GET", "/v1/vms/{vm}/calls"}, "vm calls"},
+      {{"POST", "/v1/vms/{vm}/calls"}, "vm calls --resolve"},
       {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/expose"}, "vm expose"},

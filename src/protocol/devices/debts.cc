@@ -10,11 +10,12 @@
 
 namespace keel {
 
-KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused));
+KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
 KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
             (8, value_size), (9, count), (10, unreported));
 KEEL_FIELDS(DebtAccount::Mark, (1, outlet), (2, last));
-KEEL_FIELDS(DebtAccount, (1, base), (2, acknowledged), (3, held_until), (4, marks), (5, loaded_at));
+KEEL_FIELDS(DebtAccount, (1, base), (2, acknowledged), (3, held_until), (4, marks), (5, loaded_at),
+            (6, made_calls));
 
 namespace {
 
@@ -68,9 +69,9 @@ bool Debts::is_service() const {
 }
 
 bool Debts::has_made_swaps() const {
-  return std::ranges::any_of(state().outlets, [this](const std::string& outlet) {
-    return state().stream(outlet).issued() > mark(outlet);
-  });
+  return account_.made_calls || std::ranges::any_of(state().outlets, [this](const std::string& outlet) {
+           return state().stream(outlet).issued() > mark(outlet);
+         });
 }
 
 bool Debts::has_open_swaps() const {
@@ -185,6 +186,7 @@ void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, b
   const auto is_news = [&](const Debt& debt) { return !debt.unreported || acknowledged_serial() == 0; };
   if (holds && std::ranges::any_of(all.present, is_news)) account_.held_until = all.present.back().id;
   account_.base = all.through;
+  account_.made_calls = false;
   for (const std::string& outlet : state().outlets) set_mark(outlet, state().stream(outlet).issued());
   append(std::move(all.present));
   record_account();
@@ -239,6 +241,19 @@ void Debts::decided(const std::string& outlet, const Outcome& outcome) {
     journal_.record(as_event(debt));
     ++edition_;
   }
+}
+
+uint64_t Debts::note_call(uint64_t serial) {
+  if (is_service() && !std::exchange(account_.made_calls, true)) record_account();
+  return account_.base + serial;
+}
+
+void Debts::call_decided(uint64_t id, SwapVerdict verdict) {
+  const auto debt = std::ranges::lower_bound(list_, id, {}, &Debt::id);
+  if (debt == list_.end() || debt->id != id || debt->count != 0 || debt->verdict == verdict) return;
+  debt->verdict = verdict;
+  journal_.record(as_event(*debt));
+  ++edition_;
 }
 
 void Debts::acknowledge(uint64_t through) {

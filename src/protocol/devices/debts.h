@@ -46,6 +46,7 @@ struct DebtAccount {
   uint64_t held_until = 0;  // No program starts until this id is acknowledged, unless it reconciles.
   std::vector<Mark> marks;  // Each outlet's swaps up to here are no concern of the present program.
   int64_t loaded_at = 0;    // Of `clock_in`. It shows if a host of 0.4.0 has replaced the program since.
+  bool made_calls = false;  // The present program has, at an HTTP outlet.
 
   bool operator==(const DebtAccount&) const = default;
 };
@@ -75,6 +76,9 @@ class Debts {
   // Before `next` is recorded, and after the clock is.
   void change_program(const Program& next);
   void decided(const std::string& outlet, const Outcome& outcome);
+  uint64_t note_call(uint64_t serial);  // Gives its id.
+  void call_decided(uint64_t id, SwapVerdict verdict);
+  uint64_t acknowledged() const { return account_.acknowledged; }
   void acknowledge(uint64_t through);
   // A program answers only for the ones before it.
   void acknowledge_inherited(uint64_t through) { acknowledge(std::min(through, account_.base)); }

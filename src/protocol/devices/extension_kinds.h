@@ -46,6 +46,11 @@ enum Kind : uint32_t {
 
   // Outlets.
   kTie = 150,
+  kCall = 280,  // This and the next two: one for each, by id.
+  kCallRequest = 281,
+  kCallResponse = 282,
+  kCallClock = 283,
+  kCallHold = 284,
 };
 
 }  // namespace keel::extension

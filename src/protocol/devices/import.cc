@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/calls/call_book.h"
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/devices/inbox_tables.h"
 #include "protocol/devices/lineage.h"
@@ -10,7 +11,8 @@ namespace keel {
 namespace {
 
 bool is_of_seventh_level(uint32_t kind) {
-  return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten;
+  return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten ||
+         kind == extension::kCallHold;
 }
 
 }  // namespace
@@ -39,6 +41,7 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
     state.awaited.apply(key, no_list, &state.replies);
   }
   lineage::await_start(state);
+  if (call_hold::is_needed(state)) state.apply(call_hold::as_event(true));
   state.import = {end.parts, false};
   state.unchecked = false;
   state.halted = "the external service has yet to say what its original did; see `keel vm accept`";
@@ -65,9 +68,9 @@ bool needs_seventh_level(const DeviceEvent& event) {
 bool needs_seventh_level(const DeviceState& state) {
   if (!state.tables.empty()) return true;
   // A host of 0.4.0 that ends the import would keep the senders' lists, which `imported_state` drops.
-  return !state.awaited.sessions().empty() || std::ranges::any_of(state.extensions, [](const auto& each) {
-    return is_of_seventh_level(each.first.first);
-  });
+  return !state.awaited.sessions().empty() || call_hold::is_needed(state) ||
+         std::ranges::any_of(state.extensions,
+                             [](const auto& each) { return is_of_seventh_level(each.first.first); });
 }
 
 Bytes awaiting_import() {

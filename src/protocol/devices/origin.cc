@@ -91,9 +91,11 @@ Risk assess(HeldCopy copy, const Findings& findings) {
 std::vector<DeviceEvent> hold_events(const DeviceState& state, const std::vector<Risk>& risks,
                                      const std::string& reason) {
   if (!state.origin) return {};
+  // A VM with only HTTP outlets has no risks.
+  const device::Origin& origin = risks.empty() ? *state.origin : risks.front().copy.origin;
   std::vector<DeviceEvent> events{device::Halted{reason},
-                                  reason.empty() ? device::Held{} : device::Held{risks.front().copy.origin}};
-  if (reason.empty() && std::ranges::none_of(risks, &Risk::endless)) {
+                                  reason.empty() ? device::Held{} : device::Held{origin}};
+  if (reason.empty() && !risks.empty() && std::ranges::none_of(risks, &Risk::endless)) {
     std::map<std::string, uint64_t> accepted_until;
     for (const Risk& risk : risks) {
       if (risk.swaps) accepted_until[risk.copy.outlet] = risk.swaps->last + risk.copy.exported.offset;

@@ -18,7 +18,7 @@ const StreamState& DeviceState::stream(const std::string& outlet) const {
 }
 
 OutletNames DeviceState::outlets_in_use() const {
-  OutletNames names = outlets;
+  OutletNames names = program ? swap_outlets_in(program->environment) : outlets;
   for (const auto& [name, stream] : streams) {
     if (!stream.swaps.empty()) add_missing(names, {name});
   }
@@ -60,7 +60,7 @@ void DeviceState::apply(DeviceEvent event) {
           [&](device::Halted& now) { halted = std::move(now.reason); },
           [&](Program& now) {
             outlets = outlets_in(now.environment);
-            for (const std::string& outlet : outlets) streams.try_emplace(outlet);
+            for (const std::string& outlet : swap_outlets_in(now.environment)) streams.try_emplace(outlet);
             program = std::move(now);
           },
           [&](device::Starting& starting) { up_after = starting.up_after; },

@@ -69,7 +69,9 @@ void Activity::took(const GuestInput& input) {
     if (found == by_ticket_.end() || at(found->second) == nullptr) return;
     cause_ = found->second;
     at(*cause_)->taken = step_of(*cause_);
-  } else if (const auto found = by_swap_.find(std::get<Outcome>(input).number); found != by_swap_.end()) {
+  } else if (const auto* outcome = std::get_if<Outcome>(&input)) {
+    const auto found = by_swap_.find(outcome->number);
+    if (found == by_swap_.end()) return;
     cause_ = found->second.serial;
     by_swap_.erase(found);
   }

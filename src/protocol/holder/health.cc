@@ -77,9 +77,9 @@ OwnHealth own_health(Context& context, const Replica& local, const Group& group,
                          : Duration{},
       .bulk_flows = context.bulk_flows};
   for (const std::string& outlet :
-       primary != nullptr ? primary->streams().in_use() : context.ports.outlets.names()) {
+       primary != nullptr ? primary->outlets_in_use() : context.ports.outlets.names()) {
     const auto heard = context.outlet_heard_at.find(outlet);
-    own.outlets.push_back({outlet, primary != nullptr && primary->streams().held_up(outlet),
+    own.outlets.push_back({outlet, primary != nullptr && primary->held_up(outlet),
                            heard != context.outlet_heard_at.end() && now - heard->second < kOutletAnswered});
   }
   return own;

@@ -1,5 +1,7 @@
 #include "protocol/holder/holder.h"
 
+#include "protocol/calls/calls.h"
+
 namespace keel {
 
 Holder::Holder(Context& context, Replica& local, Warmup& warmup, const VmRecord& record, Generation released,
@@ -97,7 +99,10 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   if (!doubts_links && !complaints_.has(Complaint::no_lease_store) &&
       std::ranges::none_of(present.own.outlets, &OutletHealth::held_up))
     return;
-  for (const auto& [host, follower] : group_.followers()) heartbeats[host].check_outlet = true;
+  for (const auto& [host, follower] : group_.followers()) {
+    heartbeats[host].check_outlet = true;
+    if (primary_) add_missing(heartbeats[host].check_http_outlets, primary_->calls().outlets_in_use());
+  }
 }
 
 void Holder::note_changes() {

@@ -3,6 +3,7 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "protocol/calls/calls.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/inbox_notes.h"
@@ -22,7 +23,9 @@ namespace {
 constexpr size_t kMaxHeld = 4 * limits::kOpenRequests;
 
 // An outlet's trouble is the likely reason why requests are stuck.
-std::string trouble_of(size_t stuck_requests, std::string at_outlets, std::string at_inbox) {
+std::string trouble_of(size_t stuck_requests, std::string at_outlets, const std::string& of_calls,
+                       std::string at_inbox) {
+  if (!of_calls.empty()) at_outlets += (at_outlets.empty() ? "" : "; ") + of_calls;
   if (!at_outlets.empty()) return at_outlets;
   if (stuck_requests == 0) return at_inbox;
   return fmt::format("{} of its requests have had no answer for over {} s; see `keel vm requests`{}{}",
@@ -67,6 +70,13 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
                 .decided = std::bind_front(&Debts::decided, &debts_),
                 .cut = [this] { cut({}); },
                 .halt = [this](std::string reason) { halt(std::move(reason)); }}),
+      calls_(std::make_unique<Calls>(
+          context, group.record(), journal_, debts_,
+          Calls::Hooks{
+              .deliver = [this](CallAnswer answer) { offer(std::move(answer)); },
+              .cut = [this] { cut({}); },
+              .note = [this](EventKind kind,
+                             const std::string& detail) { local_.note(kind, generation(), detail); }})),
       pacer_(context, local, group) {
   activity_.begin(group.generation());
   recall_open_requests(activity_, journal_.state());
@@ -75,21 +85,28 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
   const Generation last = group.log().last().generation;
   if (last < std::max(group.record().forced, group.record().doubted)) {
     streams_.salvaged(last < group.record().doubted);
+    calls_->resume_after_loss(false);
     cut({});
+  } else {
+    calls_->resume();
   }
 }
+
+Primary::~Primary() = default;
 
 void Primary::tick() {
   inbox_.tick(context_.now());
   activity_.tick(context_.now(), [this] { return machine_ ? machine_->cpu_time() : Duration{}; });
   if (group_.record().name_reused && replicated()) inbox_notes::note_name_reused(journal_, local_.meta().vm);
   move_clients_to_pages();
+  calls_->tick(machine_ != nullptr);
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
 }
 
 void Primary::advance(bool handing_over) {
   count_leased_time();
+  if (handing_over) calls_->hand_over();
   release_committed();
   drive_tables();
   settle_abandonments();
@@ -110,6 +127,7 @@ void Primary::cut(Bytes changes, Haste haste) {
   group_.append(std::move(changes), inbox_.tables().take_changes(group_.log().last().number + 1), haste);
   pacer_.cut(haste);
   after_commit(streams_.release());
+  if (auto send_calls = calls_->release()) after_commit(std::move(send_calls));
 }
 
 void Primary::after_commit(std::function<void()> action) {
@@ -139,7 +157,9 @@ void Primary::release_committed() {
   if (leased()) {
     for (const auto& action : std::exchange(awaiting_lease_, {})) action();
   }
-  if (has_started()) streams_.pump(group_.lease_deadline());
+  if (!has_started()) return;
+  streams_.pump(group_.lease_deadline());
+  calls_->pump(group_.lease_deadline());
 }
 
 void Primary::snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done) {
@@ -334,6 +354,7 @@ void Primary::halt(std::string reason) {
 void Primary::describe(VmStatus& status) const {
   const DeviceState& state = journal_.state();
   streams_.describe(status);
+  calls_->describe(status);
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);
@@ -385,6 +406,11 @@ void Primary::describe(VmStatus& status) const {
   const bool held_unstarted = state.origin && !group_.record().goal.run;
   if (!state.halted.empty()) return set(held_unstarted ? VmState::stopped : VmState::halted, state.halted);
   if (state.import.open) return set(VmState::starting, kImportUnfinished);
+  if (status.held_for_calls) {
+    return set(VmState::stopped, fmt::format("it was recovered by force, and could repeat calls that it has "
+                                             "forgotten; see `keel vm accept {}`",
+                                             status.name));
+  }
   if (awaits_first_start && !machine_) return set(VmState::stopped, "stopped by an operator");
   if (status.held && !restarting())
     return set(VmState::stopped, fmt::format("its program is loaded, but {}", kHeldForDebts));
@@ -413,7 +439,8 @@ void Primary::describe(VmStatus& status) const {
   if (const auto client = inbox_.waiting_clients().holder_of_all_room(); client && machine_ && started_)
     return set(VmState::running, fmt::format("its guest waits for the client {} to fetch replies", *client));
   if (machine_ && started_ && failures_ < 2)
-    return set(VmState::running, trouble_of(status.stuck_requests, streams_.trouble(), why_requests_wait()));
+    return set(VmState::running,
+               trouble_of(status.stuck_requests, streams_.trouble(), calls_->trouble(), why_requests_wait()));
   if (!group_.record().goal.run) return set(VmState::stopped, "stopped by an operator");
   if (restart_ && restart_->pauses_old_program())
     return set(VmState::starting, "its old program is paused for the new one's rehearsal");

@@ -2,6 +2,7 @@
 // until that checkpoint is committed.
 #pragma once
 
+#include "protocol/calls/call_list.h"
 #include "protocol/devices/debts.h"
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/releases.h"
@@ -13,10 +14,13 @@
 
 namespace keel {
 
+class Calls;
+
 class Primary {
  public:
   // `wake` must lead to `advance`, and may destroy this.
   Primary(Context& context, Replica& local, Group& group, Journal journal, std::function<void()> wake);
+  ~Primary();
 
   void tick();
   // Releases what is committed, and starts, paces or stops the guest.
@@ -50,6 +54,9 @@ class Primary {
   void declare(const Environment& seen, const Environment& wanted, Callback<> done);
   // Gives what is still owed once the ids up to `acknowledged` are.
   void owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
+  void list_calls(Callback<CallList> done);
+  void resolve_call(CallId id, Resolution resolution, Callback<> done);
+  void on(const HostId& from, const CallReport& report);
   // Commits the sizes that the guest has now, so that the VM's may grow.
   void pin_sizes(Callback<> done);
   void import_part(uint64_t number, Bytes changes, Callback<> done);
@@ -63,6 +70,10 @@ class Primary {
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);
   ImageSizes guest_sizes() const;
   const Streams& streams() const { return streams_; }
+  const Calls& calls() const { return *calls_; }
+  // These two are of both.
+  OutletNames outlets_in_use() const;
+  bool held_up(const std::string& outlet) const;
   void describe(VmStatus& status) const;
 
  private:
@@ -117,7 +128,7 @@ class Primary {
   bool has_started();  // False for a copy until its first start, which it records.
   void take_snapshots();
   void drive_machine(bool handing_over);
-  bool is_let_run() const { return group_.record().goal.run && !debts_.holds_program(); }
+  bool is_let_run() const;
   bool should_run() const;
   bool images_ready();
   MachineStart machine_start(const OutletNames& outlets) const;
@@ -187,6 +198,7 @@ class Primary {
   Duration tables_asked_at_{};  // By `leased_`.
   Debts debts_{journal_};
   Streams streams_;
+  std::unique_ptr<Calls> calls_;
   Pacer pacer_;
   std::deque<Held> held_;
   std::vector<std::function<void()>> awaiting_lease_;

@@ -1,4 +1,5 @@
 // When a primary gives its guest the requests that wait in the inbox.
+#include "protocol/calls/calls.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -15,10 +16,14 @@ Places Primary::places() const {
   if (const std::optional<Vitals> vitals = machine_ ? machine_->vitals() : std::nullopt)
     places.free_bytes = vitals->free_bytes;
   // If all outlets are dead, more requests would only wait too.
-  const auto is_dead = [this](const std::string& outlet) { return streams_.held_up(outlet); };
-  if (std::ranges::all_of(state.outlets, is_dead)) return places;
+  const auto is_dead = [this](const std::string& outlet) {
+    return std::ranges::count(streams_.in_use(), outlet) > 0 ? streams_.held_up(outlet)
+                                                             : calls_->stuck_at(outlet) > 0;
+  };
+  if (state.outlets.size() == 1 || std::ranges::all_of(state.outlets, is_dead)) return places;
   for (const std::string& outlet : state.outlets) {
-    if (is_dead(outlet)) places.at_dead_outlets += state.stream(outlet).swaps.size();
+    if (is_dead(outlet))
+      places.at_dead_outlets += state.stream(outlet).swaps.size() + calls_->stuck_at(outlet);
   }
   return places;
 }

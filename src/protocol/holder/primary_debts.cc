@@ -1,4 +1,5 @@
 // Keeps the owed list (devices/debts.h) in step with the guest, and shows it to operators.
+#include "protocol/calls/calls.h"
 #include "protocol/holder/primary.h"
 
 namespace keel {
@@ -35,6 +36,7 @@ bool Primary::has_collected_debts() {
   if (!debts_.awaits_collection()) return true;
   if (machine_ || !replicated() || !knows_owing()) return false;
   debts_.collect(*owing_, untaken_, in_phase(RestartPhase::stopping) || in_phase(RestartPhase::staging));
+  calls_->debts_collected();
   cut({});
   return true;
 }

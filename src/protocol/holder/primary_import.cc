@@ -1,4 +1,5 @@
 // An import is a run of ordinary checkpoints, so it is replicated, paced and failed over like a guest's work.
+#include "protocol/calls/calls.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
@@ -57,6 +58,7 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     tables_from_ = group_.log().last().number;
     inbox_.imported();
     debts_.recall();
+    calls_->resume_after_loss(true);
     resume_restart();
     streams_.start_from_state();
     cut({});
@@ -66,8 +68,9 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
 
 void Primary::amend_import(const Amendment& amendment, Callback<> done) {
   if (std::vector<DeviceEvent> events = amendment(journal_.state()); !events.empty()) {
+    const bool was_held_copy = journal_.state().origin.has_value();
     for (DeviceEvent& event : events) journal_.record(std::move(event));
-    streams_.start_from_state();
+    if (was_held_copy) streams_.start_from_state();
     cut({});
   }
   after_commit([done = std::move(done)] { done({}); });

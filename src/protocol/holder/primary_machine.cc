@@ -1,6 +1,7 @@
 // How a primary drives its machine, and checks what an untrusted guest claims to have done.
 #include <csignal>
 
+#include "protocol/calls/calls.h"
 #include "protocol/devices/absent_caller.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/runs.h"
@@ -23,7 +24,7 @@ constexpr size_t kMostUnaccepted = 64;
 
 Haste haste_of(const Epoch& epoch) {
   if (epoch.last) return Haste::all;
-  return epoch.swaps.empty() && epoch.replies.empty() ? Haste::none : Haste::majority;
+  return !epoch.uses_outlet() && epoch.replies.empty() ? Haste::none : Haste::majority;
 }
 
 }  // namespace
@@ -73,6 +74,10 @@ void Primary::note_vitals() {
     vitals_ = *vitals;
     first_kernel_ = vitals->owing.first_kernel;
   }
+}
+
+bool Primary::is_let_run() const {
+  return group_.record().goal.run && !debts_.holds_program() && !calls_->holds_program();
 }
 
 bool Primary::should_run() const {
@@ -178,7 +183,8 @@ void Primary::on_epoch(Epoch epoch) {
 }
 
 void Primary::take_epoch(Epoch epoch) {
-  const bool corrupt = !bring_forward(epoch, untaken_) || !streams_.plausible(epoch, untaken_);
+  const bool corrupt = !bring_forward(epoch, untaken_) || !streams_.plausible(epoch, untaken_) ||
+                       !calls_->plausible(epoch, untaken_);
   if (corrupt) {
     // The guest has overwritten its runner. That is its own crash, so it causes no failover.
     epoch = {.console = "keel: the guest has corrupted its devices\n",
@@ -238,11 +244,14 @@ void Primary::record_epoch(Epoch& epoch) {
   for (uint32_t count = 0; count < epoch.inputs_taken; ++count, untaken_.pop_front()) {
     if (const auto* request = std::get_if<GuestRequest>(&untaken_.front())) {
       inbox_.taken(*request);
+    } else if (const auto* answer = std::get_if<CallAnswer>(&untaken_.front())) {
+      calls_->taken(*answer);
     } else {
       streams_.taken(std::get<Outcome>(untaken_.front()));
     }
   }
   for (GuestSwap& swap : epoch.swaps) streams_.issued(std::move(swap));
+  for (GuestCall& call : epoch.calls) calls_->hear(std::move(call));
   for (GuestReply& reply : epoch.replies) {
     secrets_.note_quoted(journal_, reply.body);
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
@@ -265,6 +274,8 @@ void Primary::record_exit(GuestExit exit) {
                 fmt::format("code {}, signal {}", exit.code, exit.signal));
   }
   inbox_.abandon_open();
+  std::erase_if(untaken_, [](const GuestInput& input) { return std::holds_alternative<CallAnswer>(input); });
+  calls_->program_ended();
   if (const auto current = releases().current; current && !current->run.empty())
     journal_.record(runs::as_event(current->run, exit));
   if (absent_caller::in(journal_.state())) journal_.record(absent_caller::as_event(false));

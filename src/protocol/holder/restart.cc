@@ -1,6 +1,7 @@
 // A restart's states and its result, and the phases in which the old program goes on serving.
 #include "protocol/holder/restart.h"
 
+#include "protocol/calls/call_book.h"
 #include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
@@ -56,7 +57,7 @@ Restart::Restart(Primary& primary, RestartProgress progress)
 
 Duration Restart::now() const { return primary_.leased_; }
 const DeviceState& Restart::devices() const { return primary_.journal_.state(); }
-bool Restart::vm_is_stopped() const { return !primary_.group_.record().goal.run; }
+bool Restart::vm_is_stopped() const { return !primary_.group_.record().goal.run || call_hold::in(devices()); }
 
 bool Restart::pauses_old_program() const {
   const auto* state = std::get_if<Rehearsing>(&state_);

@@ -77,7 +77,7 @@ void Restart::prepare(MachineStart& start) {
 // A stopped VM makes no swap. So such an epoch is dropped, and the program goes on from an earlier one.
 bool Restart::keeps_back(Epoch& epoch) {
   if (auto* trying = std::get_if<TryingToEnd>(&state_)) {
-    trying->needs_swap = trying->needs_swap || !epoch.swaps.empty();
+    trying->needs_swap = trying->needs_swap || epoch.uses_outlet();
     if (trying->needs_swap || (epoch.last && !epoch.exit)) {
       trying->epochs.clear();
       primary_.machine_.reset();
@@ -87,7 +87,7 @@ bool Restart::keeps_back(Epoch& epoch) {
     }
     return true;
   }
-  if (!work_.kill || !vm_is_stopped() || epoch.swaps.empty()) return false;
+  if (!work_.kill || !vm_is_stopped() || !epoch.uses_outlet()) return false;
   primary_.machine_.reset();
   work_.kill->by_kernel = false;
   return true;

@@ -173,9 +173,14 @@ void Heartbeats::on(const HostId& from, const Heartbeat& heartbeat) {
                          .able = voting && disk_prompt_ && !context_.leaving,
                          .lease_store_reachable = context_.leases.reachable() && context_.leases.in_service(),
                          .terms = grant_pulse(context_, from, heartbeat.mine, heartbeat.wanted),
-                         .disk_stalled = context_.disk_stalled()};
+                         .disk_stalled = context_.disk_stalled(),
+                         .clock = context_.read_clock()};
   for (const std::string& outlet : heartbeat.check_outlet ? context_.ports.outlets.names() : OutletNames{}) {
     if (reaches(outlet)) answer.reachable_outlets.push_back(outlet);
+  }
+  for (const std::string& outlet : heartbeat.check_http_outlets) {
+    if (context_.ports.outlets.for_calls(outlet) != nullptr && reaches(outlet))
+      answer.reachable_outlets.push_back(outlet);
   }
   if (!heartbeat.check_hosts.empty()) {
     store_doubted_at_ = context_.now();
@@ -222,6 +227,7 @@ void Heartbeats::on(const HostId& from, const HeartbeatAnswer& answer) {
     peer.disk_stalled = answer.disk_stalled;
     peer.heard_hosts = answer.heard_hosts;
     peer.delays = answer.delays;
+    peer.clock = answer.clock;
     peer.link.heartbeat_answered(answer.sent_at, context_.now());
   }
   for (const Renewal& renewal : answer.granted) {
@@ -244,13 +250,15 @@ void Heartbeats::ping(const std::string& outlet, bool asked) {
   pings.next = Time::max();
   pings.sent_at = context_.now();
   if (!pings.unanswered_since) pings.unanswered_since = pings.sent_at;
-  context_.ports.outlets.named(outlet).ping(life_.guard([this, &pings, asked](const Result<>& answered) {
+  const auto take = life_.guard([this, &pings, asked](const Result<>& answered) {
     pings.next = context_.now() + (asked ? kPing : Duration{});
     if (!answered) return;
     pings.unanswered_since.reset();
     pings.answered = context_.now();
     pings.took = pings.answered - pings.sent_at;
-  }));
+  });
+  CallOutlet* for_calls = context_.ports.outlets.for_calls(outlet);
+  for_calls != nullptr ? for_calls->ping(take) : context_.ports.outlets.named(outlet).ping(take);
 }
 
 // Asks again for as long as it is asked. On a busy host a ping may wait behind the streams' own calls.
@@ -269,7 +277,9 @@ std::vector<OutletReach> Heartbeats::outlets() const {
   std::vector<OutletReach> all;
   all.reserve(pings_.size());
   const Time now = context_.now();
+  const OutletNames routine = context_.ports.outlets.names();
   for (const auto& [outlet, pings] : pings_) {
+    if (std::ranges::count(routine, outlet) == 0) continue;
     const auto heard = context_.outlet_heard_at.find(outlet);
     const Time since = std::max(pings.unanswered_since.value_or(now),
                                 heard != context_.outlet_heard_at.end() ? heard->second : kLongAgo);

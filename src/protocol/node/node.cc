@@ -29,8 +29,12 @@ Result<> check_key_room(ImageSizes sizes, Version level) {
               "a VM can have room for keys only after `keel host raise-level`");
 }
 
-// A host of 0.4.0 that started the program again would start it in the top folder, and as root.
-Result<> check_workdir(const Program& program, Version level) {
+// A host of 0.4.0 that started the program again would start it in the top folder, and as root. And it makes
+// no calls.
+Result<> check_level(const Program& program, Version level) {
+  if (level < kSeventhLevel && !http_outlets_in(program.environment).empty())
+    return fail(Errc::conflict, reason::kOlderHost,
+                "a program can have an HTTP outlet only after `keel host raise-level`");
   const bool is_root = variable_in(program.environment, kUserVariable).value_or(kRootsIds) == kRootsIds;
   if (level >= kSeventhLevel || (is_root && !variable_in(program.environment, kWorkdirVariable))) return {};
   return fail(Errc::conflict, reason::kOlderHost,
@@ -204,7 +208,7 @@ void Node::create(NewVm vm, Callback<VmRecord> done) {
   if (declared::is_job(vm.program.environment) && context.level() < kSeventhLevel)
     return done(too_early_for_jobs());
   if (const Result<> known = check_key_room(vm.sizes, level()); !known) return done(pass_on(known));
-  if (const Result<> known = check_workdir(vm.program, level()); !known) return done(pass_on(known));
+  if (const Result<> known = check_level(vm.program, level()); !known) return done(pass_on(known));
   const std::string name = vm.name;
   context.directory.read(
       name, [this, vm = std::move(vm), done = std::move(done)](const Result<VmRecord>& old) {
@@ -323,7 +327,7 @@ void Node::snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> 
 }
 
 void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
-  if (const Result<> known = check_workdir(request.with.program, level()); !known) return done(known);
+  if (const Result<> known = check_level(request.with.program, level()); !known) return done(known);
   Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
 }

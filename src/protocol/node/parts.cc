@@ -147,6 +147,7 @@ void Node::Parts::tick() {
   router.tick();
   surveys.tick();
   burials.tick();
+  context.left_calls.tick();
 }
 
 // Silence while this host was itself stalled is no evidence against another.
@@ -249,6 +250,10 @@ void Node::Parts::receive(const HostId& from, Message message) {
                  [&](OneOf<Appended, Rejected, CopySums, CopyDone> auto& m) {
                    with_vm(m.route.vm, [&](Vm& vm) { vm.to_feeder(from, m); });
                  },
+                 [&](CallReport& m) {
+                   if (Primary* found = primary(m.vm)) found->on(from, m);
+                 },
+                 [&](CallReportTaken& m) { context.left_calls.on(m); },
                  [&](Witness&) { lives.note_news(); },
                  [&](Where& m) { context.directory.compare(from, m); },
                  [&](Announce& m) {
@@ -297,6 +302,7 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
     if (name == only_vm) report.dropped.push_back(replica);
   }
   report.life = context.life;
+  report.calling_for = context.left_calls.vms();
   return report;
 }
 

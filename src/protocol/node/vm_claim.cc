@@ -191,6 +191,11 @@ void Vm::ask_outlet(const VmRecord& record, const std::string& outlet, Callback<
 }
 
 void Vm::ask_in_turn(const VmRecord& record, OutletNames outlets) {
+  if (outlets.empty()) {  // An HTTP outlet has no stream that could tell.
+    service_agrees_ = record.generation;
+    next_question_ = context_.now();
+    return;
+  }
   next_question_ = Time::max();
   const std::string outlet = std::move(outlets.back());
   outlets.pop_back();

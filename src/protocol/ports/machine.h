@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "protocol/devices/shelf.h"
 #include "protocol/ports/disk_snapshot.h"
+#include "protocol/ports/guest_calls.h"
 #include "protocol/ports/outlet.h"
 #include "protocol/ports/owed.h"
 
@@ -27,7 +28,7 @@ struct GuestRequest {
 };
 
 // An outcome's number is a packed SwapId.
-using GuestInput = std::variant<GuestRequest, Outcome>;
+using GuestInput = std::variant<GuestRequest, Outcome, CallAnswer>;
 
 struct GuestSwap : SwapRequest {
   uint32_t outlet = 0;         // Its place in the program's list.
@@ -80,6 +81,11 @@ struct Epoch {
       false;  // Its kernel exchanged one release's files for another's, before the program began.
   bool expects_caller = false;  // As in Vitals, but at the instant of the cut.
   Owing owing;  // With the list, if it is known, in a last epoch and in the first after `list_owed`.
+  std::vector<GuestCall> calls;
+
+  bool uses_outlet() const {
+    return !swaps.empty() || std::ranges::count(calls, CallStep::made, &GuestCall::step) > 0;
+  }
 };
 
 // Moves the inputs that an epoch took to the front, in the order in which it took them. False, with nothing

@@ -93,14 +93,18 @@ class Outlet {
   }
 };
 
+class CallOutlet;
+
 // Those that this host has been told of.
 class Outlets {
  public:
   virtual ~Outlets() = default;
 
-  virtual OutletNames names() const = 0;
+  virtual OutletNames names() const = 0;  // Of those that take swaps.
   // For any other name, an outlet whose every call fails and says why.
   virtual Outlet& named(const std::string& name) = 0;
+  // Null unless it has one of that name that takes calls. The configuration may change, so do not keep it.
+  virtual CallOutlet* for_calls(const std::string& /*name*/) { return nullptr; }
 };
 
 }  // namespace keel

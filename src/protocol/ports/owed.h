@@ -14,8 +14,9 @@ namespace keel {
 inline constexpr size_t kMostOwedListed = 1024;
 inline constexpr size_t kOwedValueBytes = 256;
 
-// A swap is open until the kernel has taken its outcome.
-enum class SwapVerdict : uint8_t { open, made, refused };
+// A swap is open until the kernel has taken its outcome. A call to an HTTP outlet is owed as a swap is. It is
+// `made` with a status of 2xx, and with any other only `answered`.
+enum class SwapVerdict : uint8_t { open, made, refused, answered, in_doubt };
 
 struct OwedSwap {
   uint64_t serial = 0;  // Rises from 1 in one program's life, with each outcome that becomes owed.

@@ -19,6 +19,9 @@ inline constexpr const char* kDefaultOutlet = "default";
 // In a program's environment, with commas between the names.
 inline constexpr const char* kOutletsVariable = "KEEL_OUTLETS";
 
+// Those of them that take calls, and so have no stream.
+inline constexpr const char* kHttpOutletsVariable = "KEEL_HTTP_OUTLETS";
+
 // A name is part of its streams' names, in which a dot marks a stream that carries no swaps.
 inline constexpr std::string_view kOutletNameRule =
     "1 to 32 ASCII letters, digits, dashes or underscores, starting with a letter or digit";
@@ -36,6 +39,16 @@ inline OutletNames split_outlets(std::string_view list) {
 
 inline OutletNames outlets_in(const Environment& environment) {
   return split_outlets(variable_in(environment, kOutletsVariable).value_or(kDefaultOutlet));
+}
+
+inline OutletNames http_outlets_in(const Environment& environment) {
+  return split_outlets(variable_in(environment, kHttpOutletsVariable).value_or(""));
+}
+
+inline OutletNames swap_outlets_in(const Environment& environment) {
+  OutletNames names = outlets_in(environment);
+  for (const std::string& name : http_outlets_in(environment)) std::erase(names, name);
+  return names;
 }
 
 inline void add_missing(OutletNames& names, const OutletNames& more) {

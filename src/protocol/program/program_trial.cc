@@ -1,5 +1,6 @@
 #include "protocol/program/program_trial.h"
 
+#include "protocol/calls/call_text.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
 #include "protocol/wire/submission.h"
@@ -128,6 +129,12 @@ void ProgramTrial::on_epoch(Epoch epoch) {
   if (commit_) return std::function{wake_}();
   for (const GuestSwap& swap : epoch.swaps) {
     if (has_port_ && swap.outlet < start_.outlets.size()) answer(swap);
+  }
+  for (const GuestCall& call : epoch.calls) {
+    if (call.step != CallStep::made) continue;
+    ++run_.swaps[call.outlet];
+    const Bytes response = error_response(CallError::not_sent, "this is a rehearsal, which makes no calls");
+    machine_->deliver(in_pieces({.ticket = call.ticket, .piece = response}).front());
   }
 }
 

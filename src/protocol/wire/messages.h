@@ -7,6 +7,7 @@
 #include "protocol/ports/store.h"
 #include "protocol/records/record.h"
 #include "protocol/records/seating.h"
+#include "protocol/wire/calls.h"
 #include "protocol/wire/status.h"
 #include "protocol/wire/submission.h"
 
@@ -70,6 +71,7 @@ struct Heartbeat {
   Duration wanted{};
   std::string beat_key;  // Signs the sender's datagrams to the receiver. The transport fills it in.
   std::vector<HostId> check_hosts;
+  std::vector<std::string> check_http_outlets;  // No host tries those unasked.
 };
 
 // How long a host's answers to soundings take.
@@ -91,6 +93,7 @@ struct HeartbeatAnswer {
   bool disk_stalled = false;
   std::vector<HostId> heard_hosts;  // Of those that it was asked to check.
   std::vector<HostDelay> delays;    // Likewise, if they have just answered one.
+  ClockReading clock;
 };
 
 // Shows that the data path works. Its echo returns on the control path.
@@ -353,10 +356,10 @@ struct Surveyed {
   Bytes as_received;  // What a relay sends on, so that the report keeps the fields of later versions.
 };
 
-using Message =
-    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
-                 Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
-                 CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
-                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound, Sounding>;
+using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
+                             Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
+                             CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
+                             Submit, Submitted, Survey, Surveyed, Beat, Restarting, Witness, Remind, Missing,
+                             Declined, PagesWanted, PagesFound, Sounding, CallReport, CallReportTaken>;
 
 }  // namespace keel

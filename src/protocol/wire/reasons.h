@@ -64,6 +64,13 @@ inline constexpr Reason kRootIsImage{"root_is_image"};
 inline constexpr Reason kHalted{"halted"};
 inline constexpr Reason kNoOriginal{"no_original"};
 inline constexpr Reason kCopyUnprotected{"copy_unprotected"};
+inline constexpr Reason kCannotFence{"cannot_fence"};  // The original has an HTTP outlet.
+
+// Resolving a call to an HTTP outlet.
+inline constexpr Reason kNotInDoubt{"not_in_doubt"};
+inline constexpr Reason kMayStillSend{
+    "may_still_send"};  // An earlier primary has not shown that it has ceased.
+inline constexpr Reason kWasAnswered{"was_answered"};
 
 // The lease store.
 inline constexpr Reason kStoreInService{"store_in_service"};  // It needs no rebuilding.

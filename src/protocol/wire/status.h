@@ -131,6 +131,9 @@ struct VmStatus {
   bool held = false;                 // Its program does not start until they are acknowledged.
   bool in_doubt = false;             // As in Release.
   std::optional<bool> first_kernel;  // As in Owing. For an old kernel without a port, it may never be known.
+  uint64_t open_calls = 0;
+  uint64_t calls_in_doubt = 0;
+  bool held_for_calls = false;  // It waits for an operator to accept that it may repeat some.
 };
 
 // How much a replica's log is worth in a takeover.
@@ -201,6 +204,7 @@ struct HostReport {
   bool disk_stalled = false;  // It still votes, but finishes no write.
   std::vector<OutletReach> outlets;
   bool lacks_lease_store = false;
+  std::vector<std::string> calling_for;  // VMs that have left it, and have yet to hear how its calls ended.
 
   std::string complaint() const { return trouble.empty() && disk_stalled ? "its disk has stalled" : trouble; }
   bool disk_is_full() const { return free_disk_bytes < kLeastFreeDisk; }

@@ -32,6 +32,7 @@ KEEL_VALUES(VmState, VmState::starting, (0, starting), (1, running), (2, paused)
             (5, halted));
 KEEL_VALUES(ReplicaState, ReplicaState::unreachable, (0, current), (1, behind), (2, copying),
             (3, unreachable));
+KEEL_VALUES(Delivery, Delivery::unknown, (0, pending), (1, unsent), (2, unknown), (3, answered));
 KEEL_VALUES(Space, std::nullopt, (0, memory), (1, disk), (2, state));
 
 // Parts of messages.
@@ -56,6 +57,9 @@ KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner)
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
             (294, idempotency));
 KEEL_FIELDS(Numbering, (1, vm), (2, floor), (3, last_number));
+KEEL_FIELDS(CallId, (1, generation), (2, number));
+KEEL_FIELDS(Attempt, (1, delivery), (2, why), (3, status), (4, response), (5, retry_after));
+KEEL_FIELDS(ClockReading, (1, clock), (2, time));
 using SubmitAnswer = decltype(Submitted::answer);
 KEEL_CHOICES(SubmitAnswer, (1, std::string), (2, Error));
 
@@ -75,7 +79,8 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
             (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
-            (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel));
+            (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
+            (280, open_calls), (281, calls_in_doubt), (282, held_for_calls));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
@@ -84,14 +89,14 @@ KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp
 KEEL_FIELDS(OutletReach, (1, outlet), (2, unanswered_for));
 KEEL_FIELDS(HostReport, (1, trouble), (2, leaving), (3, free_disk_bytes), (4, vms), (5, replicas),
             (6, may_hold_still), (7, era), (8, records), (9, runner_fails), (10, dropped), (11, life),
-            (70, disk_stalled), (71, outlets), (72, lacks_lease_store));
+            (70, disk_stalled), (71, outlets), (72, lacks_lease_store), (280, calling_for));
 
 // Messages. One without fields needs no line of its own.
 KEEL_FIELDS(Heartbeat, (1, sent_at), (2, renewals), (3, mine), (4, yours), (5, check_outlet), (6, wanted),
-            (7, beat_key), (70, check_hosts));
+            (7, beat_key), (70, check_hosts), (280, check_http_outlets));
 KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), (5, able),
             (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
-            (71, heard_hosts), (130, delays));
+            (71, heard_hosts), (130, delays), (280, clock));
 KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
 KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
@@ -125,6 +130,8 @@ KEEL_FIELDS(Restarting, (1, name));
 KEEL_FIELDS(Remind, (1, call), (2, name), (3, tries));
 KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
 KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
+KEEL_FIELDS(CallReport, (1, vm), (2, call), (3, sender), (4, sent_before), (5, attempt));
+KEEL_FIELDS(CallReportTaken, (1, vm), (2, call), (3, sender));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
@@ -134,6 +141,6 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
-             (86, PagesFound), (122, Sounding));
+             (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken));
 
 }  // namespace keel

@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "protocol/ports/machine.h"
+#include "vm/call_frames.h"
 #include "vm/runner/patch_check.h"
 #include "vm/runner/system.h"
 
@@ -60,6 +61,7 @@ class DaemonLink {
   void count_input(size_t passed);  // The guest has taken one, ahead of so many older ones.
   void send_swap(uint32_t outlet, std::string_view key, std::optional<std::string_view> expected,
                  std::string_view value);
+  void send_call(const CallFrame& frame, std::string_view head, std::string_view body);
   void send_reply(uint64_t ticket, std::string_view body);
   void send_console(std::string_view text);
   // Tells the daemon, once and if it asked, that the guest is ready for input.

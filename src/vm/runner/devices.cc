@@ -61,7 +61,7 @@ std::optional<int64_t> next_event(Guest& guest, Scheduler& scheduler, uint64_t a
     const auto [outlet, number] = SwapId::unpack(event.number);
     uint64_t& oldest_open = guest.outlets.at(outlet).oldest_open;
     oldest_open = std::max(oldest_open, number + 1);
-  } else {
+  } else if (event.type == KEEL_REQUEST) {
     guest.state.awaited_request = 1;
   }
   input->event.copy(guest.memory.writable(address, input->event.size()), input->event.size());
@@ -117,6 +117,28 @@ int64_t swap(Guest& guest, uint64_t address, uint64_t outlet) {
   return static_cast<int64_t>(SwapId{outlet, numbers.next++}.pack());
 }
 
+// Only for the kernel.
+int64_t call_outlet(Guest& guest, uint64_t address) {
+  if (guest.state.kernel.heap_start == 0 || guest.state.kernel.turn != 0) return -ENOSYS;
+  Memory& memory = guest.memory;
+  CallOrder order;
+  if (!memory.allows(address, sizeof order, PROT_READ)) return -EFAULT;
+  std::memcpy(static_cast<void*>(&order), memory.readable(address, sizeof order).data(), sizeof order);
+  if (order.head_size > limits::kCallHead || order.body_size > limits::kCallBody) return -EMSGSIZE;
+  if (order.frame.outlet >= guest.outlets.size()) return -ENODEV;
+  if (!memory.allows(order.head, order.head_size, PROT_READ) ||
+      !memory.allows(order.body, order.body_size, PROT_READ))
+    return -EFAULT;
+  if (order.frame.step == static_cast<uint32_t>(CallStep::made) && guest.link.holds_swaps() &&
+      order.passes_hold == 0) {
+    guest.state.held_outlets |= uint64_t{1} << order.frame.outlet;
+    return -EAGAIN;
+  }
+  guest.link.send_call(order.frame, memory.readable(order.head, order.head_size),
+                       memory.readable(order.body, order.body_size));
+  return 0;
+}
+
 int64_t transfer(Guest& guest, Scheduler& scheduler, bool write, uint64_t first, uint64_t buffer,
                  uint64_t count) {
   if (first > guest.sizes.disk_pages || count > guest.sizes.disk_pages - first) return -ERANGE;
@@ -159,6 +181,8 @@ std::optional<int64_t> serve_call(Guest& guest, Scheduler& scheduler) {
       return swap(guest, a, 0);
     case KEEL_CALL_SWAP_AT:
       return swap(guest, a, b);
+    case static_cast<uint32_t>(KernelCall::outlet_call):
+      return call_outlet(guest, a);
     case KEEL_CALL_READ:
     case KEEL_CALL_WRITE:
       return transfer(guest, scheduler, call == KEEL_CALL_WRITE, a, b, c);

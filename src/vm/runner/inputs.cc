@@ -49,7 +49,7 @@ std::optional<Inputs::Input> Inputs::end_of_hold() {
 void Inputs::withhold_outcomes(Duration most) { withheld_until_ = processor_time() + most; }
 
 bool Inputs::withholds(std::string_view event) {
-  if (!withheld_until_ || field<uint32_t>(event, offsetof(keel_event, type)) != KEEL_OUTCOME) return false;
+  if (!withheld_until_ || field<uint32_t>(event, offsetof(keel_event, type)) == KEEL_REQUEST) return false;
   if (processor_time() >= *withheld_until_) release_outcomes();
   return withheld_until_.has_value();
 }

@@ -24,7 +24,7 @@ std::string escaped(std::span<const char> bytes, size_t size) {
 }
 
 std::string line_for(const vm::OwedRecord& record) {
-  constexpr std::array kOutcomes{"open", "made", "refused"};
+  constexpr std::array kOutcomes{"open", "made", "refused", "answered", "in_doubt"};
   const vm::OwedNumbers& swap = record.swap;
   const std::string id = "id=" + std::to_string(swap.serial);
   if (record.count != 0) return id + "&unlisted=" + std::to_string(record.count) + '\n';

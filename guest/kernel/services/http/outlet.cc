@@ -1,19 +1,22 @@
 // The server at KEEL_OUTLET_URL.
 //
 // Written means made. The server parses within the program's own write, and the write that completes a new
-// form succeeds only if the host takes the swap. So nothing that the program has written waits here, and its
-// end, however it comes, has nothing to drop.
+// form or call succeeds only if the host takes it. So nothing that the program has written waits here, and
+// its end, however it comes, has nothing to drop.
 #include <boost/url/parse.hpp>
+#include <cstring>
 #include <list>
 
 #include "kernel/clocks.h"
 #include "kernel/process.h"
+#include "kernel/services/http/call_desk.h"
 #include "kernel/services/http/connection.h"
 #include "kernel/services/http/devices.h"
 #include "kernel/services/http/inherited.h"
 #include "kernel/services/http/owed.h"
 #include "kernel/services/http/swap_book.h"
 #include "protocol/program/outlets.h"
+#include "vm/call_frames.h"
 
 namespace keel::kernel {
 namespace {
@@ -22,8 +25,11 @@ constexpr size_t kMostFormBytes = 32 * KiB;  // The largest swap, with every byt
 constexpr size_t kParsedAtOnce = 16 * KiB;
 constexpr size_t kMostUnanswered = size_t{2} * KEEL_MAX_OPEN_SWAPS;  // On one connection.
 
-std::deque<SwapBook> books;  // In the order of the program's outlets.
+std::map<size_t, SwapBook> books;  // By their places in the program's list of outlets.
 std::map<std::string, SwapBook*> books_by_path;
+std::map<std::string, CallDesk> desks;  // By path.
+
+size_t most_body_bytes() { return desks.empty() ? kMostFormBytes : limits::kCallBody; }
 
 // A client may name the whole URL, as it would to a proxy.
 std::string path_of(const std::string& target) {
@@ -35,6 +41,8 @@ std::string path_of(const std::string& target) {
 struct Answer {
   SwapPointer swap;  // Until the response is queued.
   std::optional<owed::Name> gives;
+  std::optional<owed::Name> call;
+  bool unattended = false;  // As the host has been told of that call.
   bool closes = false;
   bool names_connection = false;
   bool head_only = false;
@@ -43,6 +51,17 @@ struct Answer {
   // does not offer to decompress.
   bool takes_two_reads = false;
   uint64_t end = 0;  // Among the connection's bytes.
+
+  void set_unattended(bool now) {
+    if (call && std::exchange(unattended, now) != now) owed::note_attention(*call, !now);
+  }
+
+  // Gives how many bytes it has added.
+  size_t add_to(ByteQueue& queue) const {
+    const size_t before = queue.size();
+    closes || names_connection || head_only ? queue.push(text()) : queue.push(swap->response);
+    return queue.size() - before;
+  }
 
   std::string text() const {
     std::string response = swap->response;
@@ -62,6 +81,10 @@ class Client final : public SocketServer {
       : socket_(std::move(socket)), reaction_(socket_->changed, std::move(on_change)) {
     socket_->server = this;
     room_.on_change = [this](uint32_t) { socket_->wake_writer(); };
+    // The response would have woken a thread that was waiting for it.
+    asleep_.on_change = [this](uint32_t) {
+      for (Answer& answer : unread_) answer.set_unattended(true);
+    };
   }
 
   int64_t take(std::string_view bytes) override {
@@ -83,6 +106,7 @@ class Client final : public SocketServer {
   void note_read(size_t count) override {
     bytes_read_ += count;
     for (; !unread_.empty() && unread_.front().end <= bytes_read_; unread_.pop_front()) {
+      unread_.front().set_unattended(false);
       last_read_ = unread_.front().gives;
       if (last_read_) owed::note_read(*last_read_);
     }
@@ -92,6 +116,9 @@ class Client final : public SocketServer {
   bool advance() {
     if (socket_->peer_closed()) {
       if (last_read_) owed::note_closed_after(*last_read_);
+      for (auto* answers : {&unread_, &unanswered_}) {
+        for (Answer& answer : *answers) answer.set_unattended(true);
+      }
       return false;
     }
     if (!closing_ && socket_->peer_has_finished()) {
@@ -105,10 +132,9 @@ class Client final : public SocketServer {
         decision_.emplace(next.swap->decided, [this] { reaction_.soon(); });
         break;
       }
-      const std::string text = next.text();
-      unsent_.push(text);
+      next.end = bytes_queued_ += next.add_to(unsent_);
       if (next.takes_two_reads) socket_->shorten_next_read();
-      next.end = bytes_queued_ += text.size();
+      if (next.call && !asleep_.is_linked()) owed::all_blocked().add(asleep_);
       next.swap.reset();
       unread_.splice(unread_.end(), unanswered_, unanswered_.begin());
     }
@@ -120,14 +146,20 @@ class Client final : public SocketServer {
 
  private:
   // Gives how many of the bytes it has taken, which is none if they complete a form that must wait. It parses
-  // on a copy, so that such a write, or one that finds no memory, changes nothing.
+  // on a copy, so that such a write, or one that finds no memory, changes nothing. A body is too large to
+  // copy for each part, and is cut back instead.
   size_t take_part(std::string_view bytes) {
     HttpReader<true> reader = reader_;
     reader.add(bytes);
     const Progress progress = reader.read();
+    body_.resize(body_taken_);
+    body_.capacity() < reader.message().body.capacity() && body_.empty() ? body_ = reader.take_body()
+                                                                         : body_ += reader.take_body();
     if (progress == Progress::complete) {
       if (!take_request(reader.message())) return 0;
-      reader_ = HttpReader<true>(kMostFormBytes);
+      reader_ = HttpReader<true>(most_body_bytes());
+      std::string().swap(body_);
+      body_taken_ = 0;
       return bytes.size() - reader.unparsed();
     }
     if (progress != Progress::waiting) {
@@ -136,6 +168,7 @@ class Client final : public SocketServer {
       answer({{.swap = answered("HTTP/1.1 100 Continue\r\n\r\n")}});
     }
     reader_ = std::move(reader);
+    body_taken_ = body_.size();
     return bytes.size();
   }
 
@@ -149,14 +182,26 @@ class Client final : public SocketServer {
     const std::string target = path_of(request.target);
     const size_t query = target.find('?');
     const auto book = books_by_path.find(target);
+    const size_t after_name = target.find_first_of("/?", std::strlen(http_guest::kOutletPath) + 1);
+    const auto desk = desks.find(target.substr(0, after_name));
     if (const auto text = query != std::string::npos && target.substr(0, query) == http_guest::kOutletPath
                               ? answer_about_inherited(request.method, target.substr(query + 1))
                               : std::nullopt) {
       next.swap = answered(*text);
+    } else if (desk != desks.end()) {
+      next.swap = desk->second.call(request, std::string_view(target).substr(desk->first.size()), body_);
+      if (!next.swap) {
+        desk->second.room.add(room_);
+        return false;
+      }
+      if (next.swap->response.empty()) next.call = {desk->second.outlet(), next.swap->number};
+      if (next.swap->is_outcome) next.gives = next.call;
+    } else if (body_.size() > kMostFormBytes) {
+      next.swap = answered(response_text(http::status::payload_too_large, ""));
     } else if (book == books_by_path.end()) {
       next.swap =
           answered(response_text(http::status::not_found, "the program has no outlet at this path\n"));
-    } else if (const auto form = request.method == "POST" ? read_swap_form(request.body) : std::nullopt) {
+    } else if (const auto form = request.method == "POST" ? read_swap_form(body_) : std::nullopt) {
       next.swap = book->second->ask(*form);
       if (!next.swap) {
         book->second->room.add(room_);
@@ -172,9 +217,11 @@ class Client final : public SocketServer {
   }
 
   void refuse(Progress why, const HttpMessage& request) {
-    std::string text = why == Progress::too_large
-                           ? response_text(http::status::payload_too_large, "")
-                           : response_text(http::status::bad_request, "this is not a whole HTTP request\n");
+    // A service could give these statuses too.
+    const std::string_view mark = desks.empty() ? "" : "Keel-Error: invalid\r\n";
+    std::string text = why == Progress::too_large ? response_text(http::status::payload_too_large, "", mark)
+                                                  : response_text(http::status::bad_request,
+                                                                  "this is not a whole HTTP request\n", mark);
     answer({{.swap = answered(std::move(text)), .closes = true, .head_only = request.method == "HEAD"}});
   }
 
@@ -196,11 +243,14 @@ class Client final : public SocketServer {
 
   SocketPointer socket_;
   Reaction reaction_;
-  HttpReader<true> reader_{kMostFormBytes};
+  HttpReader<true> reader_{most_body_bytes()};
+  std::string body_;  // Of the request that it is reading.
+  size_t body_taken_ = 0;
   bool closing_ = false;  // It takes no more requests.
   bool closed_ = false;   // And it has sent its last.
   bool full_ = false;     // The program may have found no room to write, and has yet to be woken.
   Watch room_;            // In a book's queue while a form waits for that.
+  Watch asleep_;
   std::list<Answer> unanswered_;
   std::optional<Reaction> decision_;  // Of the first of those.
   ByteQueue unsent_;
@@ -226,9 +276,16 @@ void serve(SocketPointer socket) {
 }  // namespace
 
 void open_outlet() {
-  for (const std::string& name : outlets_in(launch().environment))
-    books_by_path[std::string(http_guest::kOutletPath) + '/' + name] = &books.emplace_back(books.size());
-  books_by_path[http_guest::kOutletPath] = &books.front();
+  const OutletNames names = outlets_in(launch().environment);
+  for (size_t place = 0; place < names.size(); ++place) {
+    const std::string path = std::string(http_guest::kOutletPath) + '/' + names[place];
+    if (std::ranges::count(http_outlets_in(launch().environment), names[place]) > 0) {
+      desks.try_emplace(path, place, names.size());
+    } else {
+      books_by_path[path] = &books.try_emplace(place, place).first->second;
+    }
+  }
+  if (!books.empty()) books_by_path[http_guest::kOutletPath] = &books.begin()->second;
   listener.emplace(AF_INET, 0);
   listener->bind(loopback(http_guest::kOutletPort));
   listener->listen(SOMAXCONN);
@@ -236,6 +293,14 @@ void open_outlet() {
   owed::start();
 }
 
-void on_outcome(const keel_event& event) { books.at(SwapId::unpack(event.number).outlet).on_outcome(event); }
+void on_outcome(const keel_event& event) {
+  if (event.type == vm::kAnswerEvent) {
+    for (auto& [path, desk] : desks) desk.on_answer(event);
+  } else if (const auto book = books.find(SwapId::unpack(event.number).outlet); book != books.end()) {
+    book->second.on_outcome(event);
+  } else {  // The runner has made it up, to say that a hold has ended.
+    for (auto& [path, desk] : desks) desk.wake_writers(true);
+  }
+}
 
 }  // namespace keel::kernel

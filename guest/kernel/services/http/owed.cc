@@ -8,6 +8,7 @@
 
 #include "kernel/clocks.h"
 #include "kernel/threads.h"
+#include "vm/call_frames.h"
 
 namespace keel::kernel::owed {
 namespace {
@@ -31,6 +32,8 @@ struct Entry : boost::intrusive::list_base_hook<AutoUnlink> {
   Entry* newer = nullptr;
   std::string text;
   Stage stage = Stage::open;
+  bool is_call = false;
+  bool unattended = false;
   bool reader_went_on = false;
   int reader = 0;
   uint64_t readers_process = 0;  // Its serial.
@@ -69,6 +72,20 @@ void tell_older_host() {
   if (std::exchange(said_owed, owed) != owed) call_runner(KernelCall::expects_caller, owed ? 1 : 0);
 }
 
+void tell_host(Name name, CallStep step) {
+  const vm::CallOrder order{{.ticket = name.number, .step = static_cast<uint32_t>(step)}};
+  call_runner(KernelCall::outlet_call, &order);
+}
+
+void note_consumed(const Entry& entry) {
+  if (entry.is_call) tell_host(entry.name(), CallStep::consumed);
+}
+
+void drop_those_set_aside() {
+  for (const auto& [name, entry] : set_aside) note_consumed(entry);
+  set_aside.clear();
+}
+
 Entry* find(Name name) {
   const auto found = entries.find(name);
   return found == entries.end() ? nullptr : &found->second;
@@ -88,6 +105,22 @@ void link(Entry& entry) {
   entry.older = std::exchange(newest, &entry);
   if (entry.older != nullptr) entry.older->newer = &entry;
   publish(table.newest_entry, as_word(&entry.shown));
+}
+
+Entry& add_entry(Name name, std::string_view key, std::string_view value, SwapVerdict verdict,
+                 uint64_t stream_number) {
+  std::string text = std::string(key).append(value.substr(0, kOwedValueBytes));
+  Entry& entry = entries[name];
+  entry.text = std::move(text);
+  entry.shown = {.text = as_word(entry.text.data()),
+                 .swap = {.swap = stream_number,
+                          .number = name.number,
+                          .outlet = name.outlet,
+                          .verdict = static_cast<uint32_t>(verdict),
+                          .key_size = static_cast<uint32_t>(key.size()),
+                          .value_size = static_cast<uint32_t>(value.size())}};
+  link(entry);
+  return entry;
 }
 
 // The entry is destroyed with the result.
@@ -122,7 +155,7 @@ bool take_from_count(Name name) {
 void count_instead_of_listing(bool may_grow) {
   while (decided > (may_grow ? most_decided() : kMostOwedListed)) {
     Entry& entry = (!read.empty() ? read : !doubted.empty() ? doubted : unread).front();
-    if (entry.stage == Stage::unread) remember_counted(entry.name(), may_grow);
+    entry.stage == Stage::unread ? remember_counted(entry.name(), may_grow) : note_consumed(entry);
     vm::Unlisted& unlisted = entry.stage == Stage::unread ? table.unread : table.read;
     unlisted = {unlisted.count + 1, std::max(unlisted.newest_serial, entry.shown.swap.serial)};
     take_out(entry);
@@ -135,10 +168,20 @@ void consume(bool whatever_the_reader_did) {
     if (!whatever_the_reader_did && !entry.reader_went_on) continue;
     const Thread* reader = find_thread(entry.reader);
     auto consumed = take_out(entry);
-    if (!has_taken_term() && reader != nullptr && reader->parked) set_aside.insert(std::move(consumed));
+    if (!has_taken_term() && reader != nullptr && reader->parked) {
+      set_aside.insert(std::move(consumed));
+    } else {
+      note_consumed(consumed.mapped());
+    }
   }
   if (whatever_the_reader_did) table.read = {};
   tell_older_host();
+}
+
+// Its reader has died.
+void owe_again(Entry& entry) {
+  move_to(Stage::unread, entry);
+  if (entry.is_call) note_attention(entry.name(), false);
 }
 
 void owe_those_set_aside(const Process& reader) {
@@ -149,7 +192,7 @@ void owe_those_set_aside(const Process& reader) {
     entry.stage = Stage::open;
     link(entry);
     table.last_serial = serials;
-    move_to(Stage::unread, entry);
+    owe_again(entry);
   }
 }
 
@@ -177,13 +220,14 @@ void on_process_end(const Process& process, Ending ending) {
       Entry& entry = *next++;
       if (entry.readers_process != process.serial) continue;
       entry.reader_went_on = ending == Ending::success || (answers_term && entry.reader_went_on);
-      if (!entry.reader_went_on) move_to(Stage::unread, entry);
+      if (!entry.reader_went_on) owe_again(entry);
     }
   }
 }
 
 void on_all_blocked(bool blocked) {
   if (blocked) consume(!has_taken_term());
+  while (blocked && all_blocked().release_one()) continue;
   publish(table.blocked, blocked ? 1 : 0);
 }
 
@@ -192,14 +236,14 @@ void on_all_blocked(bool blocked) {
 void start() {
   show_table();
   thread_watcher = {.stopped = on_thread_stopped,
-                    .unparked = [] { set_aside.clear(); },
+                    .unparked = drop_those_set_aside,
                     .all_blocked = on_all_blocked,
                     .process_ends = on_process_end};
 }
 
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number) {
   show_table();
-  set_aside.clear();
+  drop_those_set_aside();
   const Name name{outlet, form.number};
   Entry* known = find(name);
   if (known != nullptr && known->stage <= Stage::unread) return;
@@ -207,17 +251,7 @@ void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t st
     has_dropped_a_response = true;
     return move_to(Stage::unread, *known);
   }
-  std::string text = form.key + form.value.substr(0, kOwedValueBytes);
-  Entry& entry = entries[name];
-  entry.text = std::move(text);
-  entry.shown = {.text = as_word(entry.text.data()),
-                 .swap = {.swap = stream_number,
-                          .number = form.number,
-                          .outlet = outlet,
-                          .verdict = static_cast<uint32_t>(verdict),
-                          .key_size = static_cast<uint32_t>(form.key.size()),
-                          .value_size = static_cast<uint32_t>(form.value.size())}};
-  link(entry);
+  Entry& entry = add_entry(name, form.key, form.value, verdict, stream_number);
   if (verdict == SwapVerdict::open) return;
   if (!take_from_count(name)) has_dropped_a_response = true;
   table.last_serial = serials;
@@ -230,7 +264,33 @@ void note_made(Name name, uint64_t stream_number) {
   table.last_serial = serials;
 }
 
-void withdraw(Name name) { take_out(entries.at(name)); }
+void withdraw(Name name) {
+  if (Entry* entry = find(name)) take_out(*entry);
+  tell_older_host();
+}
+
+uint64_t add_call(Name name, std::string_view first_line, std::string_view body) {
+  drop_those_set_aside();
+  add_entry(name, first_line.substr(0, limits::kKey), body, SwapVerdict::open, 0).is_call = true;
+  return serials;
+}
+
+void note_attention(Name name, bool attended) {
+  if (Entry* entry = find(name)) entry->unattended = !attended;
+  tell_host(name, attended ? CallStep::attended : CallStep::unattended);
+}
+
+bool looks_like_a_retry(Name name) {
+  const Entry& retry = entries.at(name);
+  return std::ranges::any_of(entries, [&](const auto& other) {
+    return other.second.unattended && other.first.outlet == name.outlet && other.second.text == retry.text;
+  });
+}
+
+WaitQueue& all_blocked() {
+  static WaitQueue queue;
+  return queue;
+}
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow) {
   Entry* entry = find(name);
@@ -264,6 +324,7 @@ void note_end(Ending ending) {
   if (ending == Ending::failure && !answers_term) owe_those_set_aside(first_process());
   if (answers_term) note_gone_on(current_thread());
   if (answers_term || ending == Ending::success) consume(ending == Ending::success);
+  drop_those_set_aside();
   // An older host keeps no list, so this line is all that tells of it.
   if ((newest != nullptr || said_owed) && call_runner(KernelCall::set_owed_table, &table) != 0)
     note("the program has ended without having had the outcomes of all its swaps");

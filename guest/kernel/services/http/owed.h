@@ -14,6 +14,7 @@
 
 #include "kernel/process.h"
 #include "kernel/services/http/messages.h"
+#include "kernel/waiting.h"
 #include "protocol/ports/owed.h"
 
 namespace keel::kernel::owed {
@@ -27,11 +28,20 @@ struct Name {
 
 void start();
 
-// The program has asked for an outcome, whether or not it has had it before. No other function here can fail.
+// The program has asked for an outcome, whether or not it has had it before. Only this and `add_call` can
+// fail.
 void add(uint32_t outlet, const SwapForm& form, SwapVerdict verdict, uint64_t stream_number = 0);
 // A new swap is added before it is made, so that no checkpoint has the swap alone. One of these two follows.
 void note_made(Name name, uint64_t stream_number);
-void withdraw(Name name);
+void withdraw(Name name);  // If it is owed.
+
+// A call to an HTTP outlet is named by its ticket. The host hears when it has been consumed. Gives its
+// serial.
+uint64_t add_call(Name name, std::string_view first_line, std::string_view body);
+// Tells the host whether the call's caller is still there for its response.
+void note_attention(Name name, bool attended);
+bool looks_like_a_retry(Name name);  // Of a call that is owed and unattended.
+WaitQueue& all_blocked();            // A watch leaves it as it is woken.
 
 void note_decided(Name name, SwapVerdict verdict, bool may_grow);
 void note_read(Name name);  // By the current thread.

@@ -54,6 +54,11 @@ class HttpReader {
   bool has_head() const { return part_ > Part::fields; }
   size_t unparsed() const { return unparsed_.size(); }
   void next_message();
+  // Gives the body so far. It still counts towards the limit.
+  std::string take_body() {
+    body_limit_ -= message_.body.size();
+    return std::exchange(message_.body, {});
+  }
 
  private:
   // What comes next.

@@ -54,6 +54,8 @@ SwapPointer answered(std::string response) {
   return swap;
 }
 
+bool has_spare_memory() { return call_runner(vm::KernelCall::can_back, kSpareMemory) != 0; }
+
 SwapBook::SwapBook(unsigned outlet)
     : outlet_(outlet),
       most_verdicts_(bytes_for(kVerdictShare) / sizeof(Verdict)),
@@ -126,8 +128,7 @@ void SwapBook::on_outcome(const keel_event& event) {
   const auto entry = open_.find(event.number);
   // An earlier program sent it, or the runner has made it up to say that a hold has ended.
   if (entry == open_.end()) return wake_writers(true);
-  // The VM's last memory is for system calls, and for the next swap.
-  const bool may_grow = call_runner(vm::KernelCall::can_back, kSpareMemory) != 0;
+  const bool may_grow = has_spare_memory();
   owed::note_decided({outlet_, entry->second->number}, verdict_of(event.swapped != 0), may_grow);
   std::string response = event.swapped != 0            ? made_text()
                          : keel_too_large(&event) != 0 ? refused_text("too-large")

@@ -28,6 +28,7 @@ struct Swap {
 using SwapPointer = std::shared_ptr<Swap>;
 
 SwapPointer answered(std::string response);
+bool has_spare_memory();  // The VM's last memory is for system calls, and for the next swap.
 
 // A method that throws std::bad_alloc can be called again, and makes no second swap.
 class SwapBook {

@@ -1,0 +1,83 @@
+#include "kernel/services/http/call_desk.h"
+
+#include <cstring>
+
+#include "kernel/services/http/owed.h"
+#include "protocol/program/outlets.h"
+#include "vm/call_frames.h"
+
+namespace keel::kernel {
+namespace {
+
+uint64_t last_ticket = 0;
+
+}  // namespace
+
+CallDesk::CallDesk(unsigned outlet, size_t outlets)
+    : outlet_(outlet),
+      most_open_(open_swaps_each(outlets)),
+      most_open_bytes_(limits::kOpenCallBytes / outlets) {}
+
+SwapPointer CallDesk::call(const HttpMessage& head, std::string_view target, std::string_view body) {
+  if (open_.size() >= most_open_ || open_bytes_ >= most_open_bytes_) return nullptr;
+  const std::string first_line = (head.method + ' ').append(target);
+  std::string text = first_line + '\n';
+  for (const auto& [name, value] : head.fields) text.append(name).append(":").append(value).append("\n");
+  text += '\n';
+
+  const owed::Name name{outlet_, last_ticket + 1};
+  auto swap = std::make_shared<Swap>();
+  swap->number = name.number;
+  swap->is_outcome = head.method != "GET" && head.method != "HEAD";
+  // Nothing may fail once the call is made.
+  std::map<uint64_t, Open> fresh{{name.number, {swap, text.size() + body.size()}}};
+  vm::CallOrder order{{.ticket = name.number, .outlet = outlet_},
+                      as_word(text.data()),
+                      text.size(),
+                      as_word(body.data()),
+                      body.size()};
+  if (swap->is_outcome) order.frame.serial = owed::add_call(name, first_line, body);
+  int64_t result = call_runner(vm::KernelCall::outlet_call, &order);
+  if (result == -EAGAIN && swap->is_outcome && owed::looks_like_a_retry(name)) {
+    order.passes_hold = 1;
+    result = call_runner(vm::KernelCall::outlet_call, &order);
+  }
+  if (result < 0) {
+    owed::withdraw(name);
+    if (result == -EAGAIN) return nullptr;
+    return answered(
+        error_reply(http::status::service_unavailable, "not-sent", "this host cannot make the call"));
+  }
+  ++last_ticket;
+  if (swap->is_outcome) owed::note_made(name, 0);
+  open_bytes_ += text.size() + body.size();
+  open_.merge(fresh);
+  return swap;
+}
+
+void CallDesk::on_answer(const keel_event& event) {
+  vm::AnswerHeader header;
+  std::memcpy(static_cast<void*>(&header), event.client, sizeof header);
+  const auto entry = open_.find(header.ticket);
+  if (entry == open_.end()) return;
+  auto& [swap, bytes, response] = entry->second;
+  response.resize(header.offset);
+  response.reserve(header.total);
+  response.append(event.data, event.size);
+  if (response.size() < header.total) return;
+
+  const auto verdict = static_cast<SwapVerdict>(header.verdict);
+  owed::withdraw({outlet_, verdict == SwapVerdict::open ? header.ticket : header.replaces});
+  owed::note_decided({outlet_, header.ticket}, verdict, has_spare_memory());
+  swap->response = std::move(response);
+  swap->decided.wake();
+  const bool lacked_bytes = std::exchange(open_bytes_, open_bytes_ - bytes) >= most_open_bytes_;
+  open_.erase(entry);
+  wake_writers(lacked_bytes || open_.size() + 1 < most_open_);
+}
+
+void CallDesk::wake_writers(bool all) {
+  while (room.release_one() && all) continue;
+}
+
+}  // namespace keel::kernel

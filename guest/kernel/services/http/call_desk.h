@@ -1,0 +1,37 @@
+// The program's calls to one HTTP outlet. The host judges and sends them (protocol/calls/calls.h). The desk
+// carries each to the host and its response back, and has the outcome owed meanwhile.
+#pragma once
+
+#include "kernel/services/http/swap_book.h"
+
+namespace keel::kernel {
+
+// A method that throws std::bad_alloc can be called again, and makes no second call.
+class CallDesk {
+ public:
+  CallDesk(unsigned outlet, size_t outlets);
+
+  unsigned outlet() const { return outlet_; }
+  // The result's number is the call's ticket. Null if too many are open, or a restart holds new ones back:
+  // wait for `room`.
+  SwapPointer call(const HttpMessage& head, std::string_view target, std::string_view body);
+  void on_answer(const keel_event& event);  // It may be another desk's.
+  void wake_writers(bool all);
+
+  WaitQueue room;  // A watch leaves it as it is woken.
+
+ private:
+  struct Open {
+    SwapPointer swap;
+    size_t bytes = 0;
+    std::string response;  // So far.
+  };
+
+  const unsigned outlet_;
+  const size_t most_open_;
+  const size_t most_open_bytes_;
+  std::map<uint64_t, Open> open_;  // By ticket.
+  size_t open_bytes_ = 0;
+};
+
+}  // namespace keel::kernel

@@ -1,0 +1,55 @@
+# Calls to services that nothing fences
+
+## The problem
+
+A swap is exactly once because its receiver takes a fencing token. Banks' own interfaces take HTTPS and, at best, an idempotency key that they keep for
+a time. So no real bank could be reached. A call also differs from a swap in having no order, and in being up to 1 MiB each way.
+
+## Who judges a retry
+
+| Option | Verdict |
+|---|---|
+| The guest's kernel, as for swap numbers | No. A call in doubt must outlive its program, and a successor's retry must meet it. A kernel also outlives the release that loaded it, so a wrong rule could not be mended. The simulator runs no kernel |
+| The holder, with a second owed list for calls | No. Restarts, holds, acknowledgements, status and the alert would all be written twice |
+| The holder judges, and the kernel's owed table has calls as it has swaps | Chosen. The kernel tells the holder four things: made, unattended, attended and consumed |
+
+"An equal call is refused while the first is owed" cannot be taken to the letter. A loop that posts the same body twice has read the first response, but has
+not blocked, so that outcome is still owed. And 64 callers with equal bodies would be refused at random. So the refusal needs the caller to be gone. One that
+keeps its connection open and never reads counts as gone once all threads have blocked with the response unread. That needs no timer.
+
+Headers do not count in equality. A library's retry may have a new date or trace id, and a false 409 is the safer error.
+
+## Who may send
+
+Committing "about to send" before each attempt would cost a second commit for every call. Instead the checkpoint that has the call also names its
+sender. A successor must then doubt every open call without a key, even one that never left. Only a takeover, or a key that has aged unsent, costs a second commit.
+
+For a planned move, waiting until the attempts had ended would keep the guest stopped for as long as the slowest bank takes. So attempts outlive their
+primary, and their host reports each to whoever holds the VM. The heir treats a report as it does its own attempt. An heir that moves on reports
+in turn. A late report for a call that is already in doubt only informs the operator, since the program has had its 504.
+
+## A key's age
+
+| Option | Verdict |
+|---|---|
+| Wall clocks | No. One clock that is behind resends a key that the bank has forgotten |
+| When the successor's replica stored the checkpoint | No. A replica that lagged would take an old call for new |
+| Readings of each member's monotonic clock, from before the checkpoint | Chosen. They come with heartbeats' answers. A clock is named by the machine's boot, so restarts of daemons lose nothing |
+
+## Responses and the state
+
+1,024 responses of 1 MiB do not fit the state image. So a response stays in the holder's memory until the guest takes it, and then only one that a key
+can fetch again is stored. A stopped VM stores as many as fit, and a move passes on the rest.
+
+## The sender
+
+The cluster's own HTTP client merges repeated headers, has no `HEAD`, needs TLS 1.3 with a client's certificate, and cannot check a lease between its
+handshake and its write. So the sender has its own pool, on the same TLS streams and Beast's parser. It keeps an idle connection for only a second by
+default: a request that meets the server's close is in doubt with no fault at all.
+
+## What went wrong
+
+- The storm's sum of open tickets found a real fault, which every scripted test had passed. Releasing a caller that had gone, before its call was
+  rewritten, dropped its ticket from the index. Its answer then stayed in the state, and was given again after each move.
+- The storm of planned moves first used the nemesis's drain, and found calls in doubt. That fault crashes the host after a random time, without
+  `ok-to-stop`, so the doubts were right. The test now drains as an operator does. The other storm keeps that fault.

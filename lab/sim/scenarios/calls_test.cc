@@ -1,0 +1,419 @@
+// Calls to HTTP outlets. Each script is a schedule that would pay twice, or lose a call, without some rule.
+#include <gmock/gmock.h>
+
+#include "protocol/wire/reasons.h"
+#include "sim/nemesis.h"
+#include "sim/scenarios/scenario.h"
+
+namespace keel::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint32_t kPaid = FakeReceiver::kPaid;
+constexpr uint32_t kConflict = 409;
+constexpr uint32_t kInDoubt = 504;
+
+class Calling : public Scenario {
+ protected:
+  explicit Calling(sim::Setup setup = {.controller = true, .repair_after = 5s}) : Scenario(std::move(setup)) {
+    operate.makes_calls = true;
+  }
+
+  // Gives the order's id.
+  uint32_t call(CallOrder how, std::vector<Host*> through = {}) {
+    return clients.send("vm", {.kind = Order::Kind::call, .outlet = how.pack()}, std::move(through)).order;
+  }
+  uint32_t told(uint32_t order, Duration patience = 10s) {
+    within(patience, [&] { return vm().calls_told.contains(order); });
+    return vm().calls_told.contains(order) ? vm().calls_told.at(order) : 0;
+  }
+  size_t arrivals(uint32_t payment = 0) { return receiver.payment(payment).arrivals.size(); }
+  size_t applied(uint32_t payment = 0) { return receiver.payment(payment).applied; }
+
+  // The receiver has it, and answers only after this long.
+  uint32_t slow_call(CallOrder how, Duration takes = 8s) {
+    const Duration usual = std::exchange(receiver.latency, takes);
+    const uint32_t order = call(how);
+    EXPECT_TRUE(within(kPromised, [&] { return arrivals(how.payment) > 0; }));
+    receiver.latency = usual;
+    return order;
+  }
+
+  template <class T>
+  Result<T> ask(const std::function<void(Callback<T>)>& question) {
+    const auto answer = std::make_shared<std::optional<Result<T>>>();
+    question([answer](Result<T> result) { *answer = std::move(result); });
+    within(10s, [&] { return answer->has_value(); });
+    return answer->value_or(fail(Errc::unknown, "no answer"));
+  }
+  std::vector<ListedCall> listed() {
+    return ask<CallList>([&](auto done) { holder().node().list_calls("vm", std::move(done)); }).value().calls;
+  }
+  Result<> resolve(Resolution as) {
+    const CallId id = listed().at(0).id;
+    return ask<void>([&](const auto& done) { holder().node().resolve_call("vm", id, as, done); });
+  }
+  bool move_to(Host& host) {
+    operate.move("vm", host.name);
+    return within(kPromised, [&] { return running_on() == &host; });
+  }
+
+  FakeReceiver& receiver = world.receiver;
+};
+
+TEST_F(Calling, EveryKindWaitsForItsCheckpoint) {
+  const auto slow = hold(from(A) & (to(B) | to(C)) & a<Append>());
+  const std::array orders{call({.payment = 1}, {&A}), call({.payment = 2, .keyed = true}, {&A}),
+                          call({.payment = 3, .reads = true}, {&A})};
+  wait(100ms);
+  EXPECT_GT(status().open_calls, 0);
+  EXPECT_EQ(arrivals(1) + arrivals(2) + arrivals(3), 0);
+  lift(slow);
+  for (const uint32_t order : orders) EXPECT_EQ(told(order), kPaid);
+}
+
+TEST_F(Calling, AStuckCallHoldsUpNoOther) {
+  const uint32_t stuck = slow_call({});
+  EXPECT_EQ(told(call({.payment = 1}), kPromptly), kPaid);
+  EXPECT_EQ(told(stuck), kPaid);
+}
+
+TEST_F(Calling, TheFirstAnswerIsTheOutcomeWhateverItsStatus) {
+  receiver.turns_away = 429;
+  EXPECT_EQ(told(call({.keyed = true})), 429);
+  EXPECT_EQ(arrivals(), 1);
+}
+
+TEST_F(Calling, ACallThatFindsNoConnectionWaitsEvenBeyondItsKeysLifetime) {
+  receiver.keyed_terms.key_lifetime = 4s;
+  receiver.down = true;
+  const std::array orders{call({}), call({.payment = 1, .keyed = true})};
+  wait(10s);
+  EXPECT_THAT(status().reason, HasSubstr("calls wait for the outlet"));
+  receiver.down = false;
+  for (const uint32_t order : orders) EXPECT_EQ(told(order), kPaid);
+}
+
+TEST_F(Calling, APrimaryThatCannotConnectHandsOverToOneThatCan) {
+  receiver.cut_off = {A.name, B.name};
+  EXPECT_EQ(told(call({})), kPaid);
+  EXPECT_EQ(running_on(), &C);
+  EXPECT_EQ(generation(), 2);
+}
+
+TEST_F(Calling, WithoutKeysABrokenConnectionLeavesItInDoubtUntilResolved) {
+  receiver.answers_to_lose = 1;
+  EXPECT_EQ(told(call({})), kInDoubt);
+  A.crash();
+  EXPECT_EQ(told(call({}, {&B, &C})), kConflict);
+  EXPECT_EQ(status().calls_in_doubt, 1);
+  EXPECT_EQ(arrivals(), 1);
+  EXPECT_TRUE(resolve(Resolution::sent));
+  EXPECT_EQ(status().calls_in_doubt, 0);
+}
+
+TEST_F(Calling, AFailoverResendsOnlyReadsAndCallsWithKeys) {
+  const uint32_t plain = slow_call({.payment = 1});
+  const uint32_t keyed = slow_call({.payment = 2, .keyed = true});
+  const uint32_t read = slow_call({.payment = 3, .reads = true});
+  A.crash();
+  EXPECT_EQ(std::tuple(told(plain), told(keyed), told(read)), std::tuple(kInDoubt, kPaid, kPaid));
+  EXPECT_EQ(std::tuple(arrivals(1), arrivals(2), arrivals(3)), std::tuple(1, 2, 2));
+  EXPECT_EQ(applied(2), 1);
+  EXPECT_EQ(receiver.payment(2).arrivals[1].key.size(), 40);
+}
+
+class ResendAnswered : public Calling, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(With, ResendAnswered, testing::Values(401, 409, 429, 500));
+
+TEST_P(ResendAnswered, IsTriedAgainNoSoonerThanItWasTold) {
+  const uint32_t order = slow_call({.keyed = true});
+  receiver.turns_away = GetParam();
+  receiver.retry_after = 3s;
+  A.crash();
+  EXPECT_EQ(told(order, 6s), 0);
+  receiver.turns_away = 0;
+  EXPECT_EQ(told(order), kPaid);
+  const auto& all = receiver.payment(0).arrivals;
+  ASSERT_GE(all.size(), 3);
+  for (size_t next = 2; next < all.size(); ++next) EXPECT_GE(all[next].at - all[next - 1].at, 3s);
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(Calling, AStatusThatIsDeclaredFinalEndsAResend) {
+  receiver.turns_away = FakeReceiver::kDeclined;
+  receiver.answers_to_lose = 1;
+  EXPECT_EQ(told(call({.keyed = true})), FakeReceiver::kDeclined);
+  EXPECT_EQ(arrivals(), 2);
+}
+
+TEST_F(Calling, AKeysAgeCountsThroughMovesAndFailovers) {
+  receiver.keyed_terms.key_lifetime = 40s;
+  receiver.answers_to_lose = SIZE_MAX;
+  const uint32_t order = call({.keyed = true});
+  wait(6s);
+  ASSERT_TRUE(move_to(D));
+  wait(6s);
+  D.crash();
+  EXPECT_EQ(told(order, 4s), 0);
+  EXPECT_EQ(told(order), kInDoubt);
+  const auto& all = receiver.payment(0).arrivals;
+  EXPECT_EQ(all.back().from, holder().name);
+  EXPECT_LE(world.sim.now() - all.front().at, 20s + kPromptly);
+  EXPECT_EQ(listed().at(0).key, all.front().key);
+}
+
+TEST_F(Calling, AKeyWhoseAgeNoClockCanBoundIsNotSentAgain) {
+  const uint32_t order = slow_call({.keyed = true});
+  for (Host& host : world.hosts) host.lose_power();
+  for (Host& host : world.hosts) host.start();
+  EXPECT_EQ(told(order), kInDoubt);
+  EXPECT_EQ(arrivals(), 1);
+}
+
+TEST_F(Calling, ARepeatWithTheProgramsKeyJoinsTheFirstEvenWithoutKeysAtTheOutlet) {
+  slow_call({.own_key = true, .gives_up = true}, 2s);
+  call({.own_key = true, .gives_up = true});
+  wait(kPromptly);
+  EXPECT_EQ(told(call({.own_key = true})), kPaid);
+  wait(kPromptly);
+  A.crash();
+  EXPECT_EQ(told(call({.own_key = true}, {&B, &C})), kPaid);
+  EXPECT_EQ(arrivals(), 1);
+}
+
+TEST_F(Calling, AKeyWhoseFailureTheProgramHasHadIsSentAnew) {
+  receiver.turns_away = 503;
+  EXPECT_EQ(told(call({.own_key = true})), 503);
+  receiver.turns_away = 0;
+  EXPECT_EQ(told(call({.own_key = true})), kPaid);
+}
+
+TEST_F(Calling, ARepeatOfAKeyInDoubtGoesOnlyIfTheCallWasNotSent) {
+  for (const auto& [payment, resolution, then] :
+       {std::tuple(1U, Resolution::sent, kConflict), {2U, Resolution::not_sent, kPaid}}) {
+    const CallOrder order{.payment = payment, .own_key = true};
+    receiver.turns_away = resolution == Resolution::sent ? 0 : 500;
+    receiver.answers_to_lose = 1;
+    EXPECT_EQ(told(call(order)), kInDoubt);
+    receiver.turns_away = 0;
+    EXPECT_EQ(told(call(order)), kInDoubt);
+    EXPECT_TRUE(resolve(resolution));
+    EXPECT_EQ(told(call(order)), then);
+    EXPECT_EQ(applied(payment), 1);
+  }
+}
+
+TEST_F(Calling, AnEqualCallWithoutAKeyIsRefusedOnlyIfNobodyAwaitsTheFirst) {
+  slow_call({.payment = 1, .keyed = true});
+  EXPECT_EQ(told(call({.payment = 1, .keyed = true})), kPaid);
+  EXPECT_EQ(applied(1), 2);
+
+  const uint32_t left = slow_call({.keyed = true, .gives_up = true}, 1s);
+  EXPECT_EQ(told(call({.keyed = true})), kConflict);
+  ASSERT_EQ(told(left), kPaid);
+  ASSERT_TRUE(move_to(B));
+  EXPECT_EQ(told(call({.keyed = true})), kConflict) << "its outcome is owed";
+  EXPECT_EQ(arrivals(), 1);
+}
+
+TEST_F(Calling, NotSentNeedsWordFromAHostThatFrozeBeforeItsWrite) {
+  receiver.after_permit = [&] { A.freeze(); };
+  EXPECT_EQ(told(call({}, {&B, &C})), kInDoubt);
+  EXPECT_EQ(arrivals(), 0);
+  EXPECT_TRUE(resolve(Resolution::not_sent).error().is(reason::kMayStillSend));
+  receiver.latency = 5s;
+  A.wake();
+  wait(1s);
+  EXPECT_TRUE(resolve(Resolution::not_sent).error().is(reason::kMayStillSend)) << "its attempt has not ended";
+  wait(5s);
+  EXPECT_TRUE(resolve(Resolution::not_sent).error().is(reason::kWasAnswered));
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(Calling, NotSentIsAllowedOnceThatHostIsDeclaredLost) {
+  receiver.after_permit = [&] { A.freeze(); };
+  EXPECT_EQ(told(call({}, {&B, &C})), kInDoubt);
+  A.lose_power();
+  wait(10s);
+  EXPECT_FALSE(resolve(Resolution::not_sent));
+  operate.declare_lost(A);
+  wait(5s);
+  EXPECT_TRUE(resolve(Resolution::not_sent));
+  EXPECT_EQ(told(call({}, {&B, &C})), kPaid);
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(Calling, ALateCopyFromAFrozenHostHasTheSameKey) {
+  receiver.after_permit = [&] { A.freeze(); };
+  EXPECT_EQ(told(call({.keyed = true}, {&B, &C})), kPaid);
+  A.wake();
+  wait(1s);
+  EXPECT_EQ(std::pair(arrivals(), applied()), std::pair(2UL, 1UL));
+}
+
+TEST_F(Calling, AnOutcomeFollowsItsVmThroughSeveralMoves) {
+  receiver.turns_away = 404;
+  const std::array orders{slow_call({}, 20s), slow_call({.payment = 1, .keyed = true}, 20s)};
+  for (Host* next : {&D, &B, &E}) {
+    ASSERT_TRUE(move_to(*next));
+    wait(2s);
+  }
+  const auto ok_to_stop = [&] {
+    return ask<void>([&](const auto& done) { C.control().ok_to_stop({A.name}, done); });
+  };
+  EXPECT_THAT(ok_to_stop().error().message, HasSubstr("keel vm calls"));
+  for (const uint32_t order : orders) EXPECT_EQ(told(order, 20s), 404);
+  EXPECT_EQ(arrivals(0) + arrivals(1), 2);
+  wait(1s);
+  EXPECT_TRUE(ok_to_stop());
+}
+
+TEST_F(Calling, UnsentCallsPassToTheHeirThoughTheOldHolderThenDies) {
+  receiver.down = true;
+  const uint32_t order = call({});
+  wait(1s);
+  ASSERT_TRUE(move_to(B));
+  A.crash();
+  receiver.down = false;
+  EXPECT_EQ(told(order), kPaid);
+}
+
+TEST_F(Calling, AnHeirDoesNotWaitForEverForAnOldHolderThatDies) {
+  const uint32_t plain = slow_call({});
+  const uint32_t keyed = slow_call({.payment = 1, .keyed = true});
+  ASSERT_TRUE(move_to(B));
+  A.crash();
+  EXPECT_EQ(std::pair(told(plain), told(keyed)), std::pair(kInDoubt, kPaid));
+  EXPECT_EQ(arrivals(0) + applied(1), 2);
+}
+
+TEST_F(Calling, AStoppedVmKeepsMoreResponsesThanItsStateHasRoomForThroughAMove) {
+  receiver.response_bytes = 1 * MiB;
+  std::vector<uint32_t> orders;
+  for (uint32_t payment = 0; payment < 6; ++payment) orders.push_back(slow_call({.payment = payment}, 2s));
+  operate.set_running("vm", false);
+  wait(4s);
+  EXPECT_EQ(status().open_calls, 3);
+  operate.move("vm", B.name);
+  wait(4s);
+  ASSERT_EQ(&holder(), &B);
+  operate.set_running("vm", true);
+  for (const uint32_t order : orders) EXPECT_EQ(told(order), kPaid);
+}
+
+TEST_F(Calling, AForcedRecoveryHoldsTheVmAndDoubtsEvenItsUnsentCalls) {
+  receiver.down = true;
+  const uint32_t order = call({.keyed = true});
+  wait(1s);
+  for (Host* host : {&A, &B}) host->wipe();
+  receiver.down = false;
+  wait(2500ms);
+  vm().doomed = true;
+  C.node().force(vm().record(), [](const auto&) {});
+  EXPECT_EQ(told(order, 20s), 0);
+  EXPECT_TRUE(status().held_for_calls);
+  const auto review = [&](bool calls) {
+    return ask<Reviewed>([&](auto done) {
+      holder().control().review_import({.copy = vm().record(), .calls = calls}, std::move(done));
+    });
+  };
+  EXPECT_TRUE(review(false).value().held);
+  EXPECT_FALSE(review(true).value().held);
+  EXPECT_EQ(told(order), kInDoubt);
+  EXPECT_EQ(told(call({.payment = 1})), kPaid);
+  EXPECT_TRUE(answered(settle(), kPromised));
+  EXPECT_EQ(arrivals(), 0);
+}
+
+// KEEL_CALL_SEEDS asks for more of them.
+class CallStorm : public testing::WithParamInterface<int>, public Calling {
+ protected:
+  CallStorm()
+      : Calling({.seed = static_cast<uint64_t>(GetParam()),
+                 .drift = 0.024,
+                 .controller = true,
+                 .repair_after = 5s}) {}
+
+  void weather(const std::vector<Fault>& faults) {
+    Random& random = world.sim.random;
+    Nemesis nemesis(world, clients, operate, {"vm"});
+    for (int round = 0; round < 150 && !world.sim.failed(); ++round) {
+      receiver.latency = random.spread(1ms, 2s);
+      receiver.down = random.chance(0.1);
+      CallOrder next{static_cast<uint32_t>(round), random.chance(0.5), random.chance(0.2), random.chance(0.5),
+                     random.chance(0.2)};
+      if (const CallOrder earlier = made.empty() ? next : random.pick(made).second;
+          earlier.own_key && random.chance(0.5))
+        next = earlier;
+      if (clients.open_count("vm") < 12) made.emplace_back(call(next), next);
+      if (random.chance(0.12))
+        nemesis.strike(random.pick(faults), random.chance(0.5) ? holder() : random.pick(world.hosts),
+                       random.spread(40ms, 4s));
+      wait(random.spread(100us, 400ms));
+    }
+    wait(Host::kStopsWithin);
+    nemesis.relent();
+    receiver.down = false;
+    receiver.flakiness = 0;
+    for (Host& host : world.hosts) operate.end_drain(host);
+    const auto at_rest = [&] {
+      return !clients.first_open() && running_on() != nullptr && status().open_calls == 0 &&
+             vm().open_tickets == 0;
+    };
+    for (int tries = 0; tries < 60 && !world.poll_until(at_rest, 1s); ++tries) operate.revive("vm");
+    ASSERT_TRUE(at_rest()) << status().reason;
+    wait(5s);
+  }
+
+  void check_books() {
+    std::set<std::string> in_doubt;
+    for (const ListedCall& each : listed()) in_doubt.insert(each.request.body);
+    for (const auto& [order, how] : made) {
+      const uint32_t payment = how.payment;
+      SCOPED_TRACE(fmt::format("order {}, payment {}", order, payment));
+      const uint32_t status = told(order);
+      if (how.reads) {
+        EXPECT_TRUE(status == kPaid || how.gives_up);
+        continue;
+      }
+      EXPECT_LE(how.keyed ? applied(payment) : arrivals(payment), 1);
+      const bool is_listed = in_doubt.contains(fmt::to_string(payment));
+      EXPECT_TRUE(is_listed || applied(payment) == 1);
+      EXPECT_TRUE(status == (is_listed ? kInDoubt : kPaid) || (how.gives_up && status == kConflict))
+          << status;
+    }
+  }
+
+  std::vector<std::pair<uint32_t, CallOrder>> made;
+};
+
+int seeds() {
+  const char* given = std::getenv("KEEL_CALL_SEEDS");
+  return given != nullptr ? std::stoi(given) : 40;
+}
+INSTANTIATE_TEST_SUITE_P(Seed, CallStorm, testing::Range(0, seeds()));
+
+TEST_P(CallStorm, EachCallIsAppliedOnceOrListedInDoubt) {
+  using enum Fault;
+  receiver.flakiness = 0.1;
+  weather({crash, power_loss, blackout, freeze, stall, kill_daemon, kill_runner, isolate, one_way, cut_link,
+           bad_network, slow_disk, lease_slow, move, move, drain, stop_start});
+  if (!HasFatalFailure()) check_books();
+}
+
+TEST_P(CallStorm, PlannedMovesLeaveNoneInDoubt) {
+  // The nemesis's own drain may end in a crash.
+  for (Duration at = 0s; at < 8s; at += world.sim.random.between(200ms, 2s)) {
+    Host& host = world.sim.random.pick(world.hosts);
+    world.sim.after(at, [&] { operate.drain(host, world.sim.random.chance(0.5)); });
+    world.sim.after(at + world.sim.random.spread(40ms, 2s), [&] { operate.end_drain(host); });
+  }
+  weather({Fault::move, Fault::move, Fault::cancelled_move, Fault::stop_start});
+  if (!HasFatalFailure()) check_books();
+  EXPECT_EQ(count(EventKind::call_in_doubt), 0);
+}
+
+}  // namespace
+}  // namespace keel::sim

@@ -1,0 +1,107 @@
+#include "config/http_outlet_config.h"
+
+#include <boost/url/parse.hpp>
+
+#include "protocol/calls/call_text.h"
+
+namespace keel {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint16_t kHttpsPort = 443;
+
+double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+Duration read_seconds(const TomlTable& in, std::string_view key, Duration least, Duration most,
+                      std::optional<Duration> fallback = {}) {
+  if (fallback && !in.has(key)) return *fallback;
+  const std::chrono::duration<double> given(in.within<double>(key, in_seconds(least), in_seconds(most)));
+  return std::chrono::round<Duration>(given);
+}
+
+void read_url(const TomlTable& in, HttpOutletConfig& outlet) {
+  const auto text = in.get<std::string>("url");
+  const auto url = boost::urls::parse_uri(text);
+  if (!url || url->scheme_id() != boost::urls::scheme::https || url->has_userinfo() || url->has_query() ||
+      url->has_fragment())
+    return in.reject("url", "must be https://HOST, perhaps with a port and a path, and with nothing else");
+  outlet.authority = url->encoded_host_and_port();
+  const Result<Address> address =
+      parse_address(url->has_port() ? outlet.authority : fmt::format("{}:{}", outlet.authority, kHttpsPort));
+  if (!address || address->port == 0) return in.reject("url", "has no valid host and port");
+  outlet.address = *address;
+  outlet.path = url->encoded_path();
+  if (outlet.path.ends_with('/')) outlet.path.pop_back();
+}
+
+bool may_be_set(const std::string& header) { return is_field_name(header) && !is_hop_field({header}); }
+
+CallTerms read_terms(const TomlTable& in) {
+  CallTerms terms{.key_header = in.get<std::string>("idempotency_header", ""),
+                  .key_lifetime = read_seconds(in, "key_lifetime_s", 1s, 24h * 3650, Duration{}),
+                  .final_statuses = in.get<std::vector<uint32_t>>("final_statuses", {})};
+  if (in.has("idempotency_header") != in.has("key_lifetime_s"))
+    in.reject("idempotency_header", "and key_lifetime_s must be given together");
+  if (in.has("idempotency_header") && !may_be_set(terms.key_header))
+    in.reject("idempotency_header", "must be the name of a header, such as Idempotency-Key");
+  if (in.has("final_statuses") && terms.key_header.empty())
+    in.reject("final_statuses", "is about resends, which need idempotency_header");
+  if (std::ranges::any_of(terms.final_statuses, [](uint32_t status) { return status < 200 || status > 599; }))
+    in.reject("final_statuses", "must be from 200 to 599");
+  return terms;
+}
+
+void read_headers(const TomlTable& in, HttpOutletConfig& outlet) {
+  for (const std::string& name : in.keys()) {
+    const auto is_same = [&](const auto& other) { return CallField{name}.is(other.name); };
+    if (!may_be_set(name) || CallField{name}.is(outlet.terms.key_header))
+      in.reject(name, "is no header that an outlet can set");
+    if (std::ranges::any_of(outlet.headers, is_same)) in.reject(name, "is given twice");
+    HttpOutletConfig::Header header{name};
+    if (in.is_table(name)) {
+      header.file = in.table(name).get<fs::path>("file");
+    } else {
+      header.value = in.get<std::string>(name);
+    }
+    if (!is_field_value(header.value)) in.reject(name, "must be one line of text");
+    outlet.headers.push_back(std::move(header));
+  }
+}
+
+}  // namespace
+
+HttpOutletConfig read_http_outlet(const TomlTable& in) {
+  HttpOutletConfig outlet{.ca = in.find<fs::path>("ca"),
+                          .certificate = in.find<fs::path>("certificate"),
+                          .key = in.find<fs::path>("key"),
+                          .terms = read_terms(in)};
+  if (in.has("certificate") != in.has("key")) in.reject("certificate", "and key must be given together");
+  read_url(in, outlet);
+  read_headers(in.table("headers"), outlet);
+  outlet.timeout = read_seconds(in, "timeout_s", 100ms, 1h, outlet.timeout);
+  outlet.idle = read_seconds(in, "idle_s", 0s, 1h, outlet.idle);
+  return outlet;
+}
+
+std::string to_toml(const HttpOutletConfig& outlet) {
+  std::string out = fmt::format("kind = \"http\"\nurl = {}\ntimeout_s = {}\nidle_s = {}\n",
+                                toml_quote("https://" + outlet.authority + outlet.path),
+                                in_seconds(outlet.timeout), in_seconds(outlet.idle));
+  for (const auto& [key, file] :
+       {std::pair{"ca", outlet.ca}, {"certificate", outlet.certificate}, {"key", outlet.key}}) {
+    if (file) out += fmt::format("{} = {}\n", key, toml_quote(file->native()));
+  }
+  if (const CallTerms& terms = outlet.terms; !terms.key_header.empty()) {
+    out += fmt::format("idempotency_header = {}\nkey_lifetime_s = {}\nfinal_statuses = [{}]\n",
+                       toml_quote(terms.key_header), in_seconds(terms.key_lifetime),
+                       fmt::join(terms.final_statuses, ", "));
+  }
+  for (const auto& [name, value, file] : outlet.headers) {
+    out += fmt::format("headers.{} = {}\n", toml_quote(name),
+                       file ? fmt::format("{{ file = {} }}", toml_quote(file->native())) : toml_quote(value));
+  }
+  return out;
+}
+
+}  // namespace keel

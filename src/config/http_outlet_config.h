@@ -1,0 +1,29 @@
+// An outlet of `kind = "http"`. docs/calls.md describes each key.
+#pragma once
+
+#include "config/toml_reader.h"
+#include "protocol/ports/call_outlet.h"
+
+namespace keel {
+
+struct HttpOutletConfig {
+  struct Header {
+    std::string name;
+    std::string value;
+    std::optional<std::filesystem::path> file;  // Has the value, which is then a credential.
+  };
+
+  Address address;
+  std::string authority;  // This and the path are as the URL has them, less a slash at its end.
+  std::string path;
+  std::optional<std::filesystem::path> ca, certificate, key;
+  std::vector<Header> headers;
+  CallTerms terms;
+  Duration timeout = 60s;
+  Duration idle = 1s;
+};
+
+HttpOutletConfig read_http_outlet(const TomlTable& in);
+std::string to_toml(const HttpOutletConfig& outlet);  // Without the table's heading.
+
+}  // namespace keel

@@ -1,0 +1,49 @@
+#include "host/https_services.h"
+
+namespace keel::host {
+
+Result<> HttpsServices::load(const HostConfig& config) {
+  ByName loaded;
+  Result<> result;
+  for (const auto& [name, outlet] : config.http_outlets) {
+    Result<HttpsService> service = HttpsService::load(outlet);
+    if (!service) result = reword(service.error(), "outlet {}: {}", name, service.error().message);
+    if (auto usable = service ? std::make_shared<const HttpsService>(std::move(*service)) : find(name))
+      loaded[name] = std::move(usable);
+  }
+  const std::lock_guard lock(mutex_);
+  services_.swap(loaded);
+  return result;
+}
+
+Result<> HttpsServices::reload(const HostConfig& running) {
+  const Result<HostConfig> config = load_host_config(running.file);
+  if (!config) return pass_on(config);
+  for (const auto& [name, outlet] : config->http_outlets) {
+    if (running.outlets.contains(name)) return fail(Errc::invalid, "outlet {}: its kind cannot change", name);
+  }
+  const Result<> loaded = load(*config);
+  if (loaded && !std::ranges::equal(std::views::keys(config->outlets), std::views::keys(running.outlets)))
+    return fail(Errc::invalid,
+                "only HTTP outlets were read again: to add or remove another, restart the daemon");
+  return loaded;
+}
+
+std::shared_ptr<const HttpsService> HttpsServices::find(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = services_.find(name);
+  return found == services_.end() ? nullptr : found->second;
+}
+
+HttpsServices::ByName HttpsServices::all() const {
+  const std::lock_guard lock(mutex_);
+  return services_;
+}
+
+OutletNames HttpsServices::names() const {
+  OutletNames names;
+  for (const auto& [name, service] : all()) names.push_back(name);
+  return names;
+}
+
+}  // namespace keel::host

@@ -1,0 +1,28 @@
+// The services of a host's HTTP outlets, as its configuration and their files last had them. For any thread.
+#pragma once
+
+#include <mutex>
+
+#include "config/host_config.h"
+#include "outlet/https_service.h"
+
+namespace keel::host {
+
+class HttpsServices {
+ public:
+  using ByName = std::map<std::string, std::shared_ptr<const HttpsService>>;
+
+  // An outlet whose files cannot be used stays as it was, and gives the error.
+  Result<> load(const HostConfig& config);
+  Result<> reload(const HostConfig& running);  // From its file.
+
+  std::shared_ptr<const HttpsService> find(const std::string& name) const;
+  ByName all() const;
+  OutletNames names() const;
+
+ private:
+  mutable std::mutex mutex_;
+  ByName services_;
+};
+
+}  // namespace keel::host

@@ -1,0 +1,24 @@
+// An HTTP outlet's service, with its files read: all that is added to a call on its way out, and taken from
+// its response on the way back.
+#pragma once
+
+#include "config/http_outlet_config.h"
+#include "net/tls.h"
+
+namespace keel {
+
+// It never changes, so any thread may use it.
+struct HttpsService {
+  // No error shows a credential.
+  static Result<HttpsService> load(const HttpOutletConfig& config);
+
+  std::string head_of(const CallRequest& request) const;
+  void hide_credentials(std::string& response) const;  // It keeps its length.
+
+  HttpOutletConfig config;
+  Tls tls;
+  std::vector<CallField> fields;
+  std::vector<std::string> credentials;
+};
+
+}  // namespace keel

@@ -1,0 +1,113 @@
+#include "outlet/response_reader.h"
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <charconv>
+#include <ctime>
+#include <optional>
+
+#include "protocol/calls/call_text.h"
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+namespace http = boost::beast::http;
+using Response = http::response<http::string_body>;
+
+constexpr std::chrono::seconds kLongestRetryAfter = 24h * 365;
+
+std::optional<time_t> read_date(const std::string& text) {
+  tm parts{};
+  if (strptime(text.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &parts) == nullptr) return std::nullopt;
+  return timegm(&parts);
+}
+
+// A date is by the service's clock, which its own Date shows.
+Duration retry_after(const Response& response) {
+  const std::string text(response[http::field::retry_after]);
+  int64_t seconds = 0;
+  if (const auto date = read_date(text)) {
+    seconds = *date - read_date(response[http::field::date]).value_or(std::time(nullptr));
+  } else {
+    std::from_chars(text.data(), text.data() + text.size(), seconds);
+  }
+  return std::clamp(std::chrono::seconds(seconds), 0s, kLongestRetryAfter);
+}
+
+// A response without a body keeps the length that a GET would have got.
+std::string text_of(const Response& response, bool bodiless) {
+  std::string text =
+      fmt::format("HTTP/1.1 {} {}\r\n", response.result_int(), std::string_view(response.reason()));
+  for (const auto& each : response) {
+    const CallField field{each.name_string(), each.value()};
+    if (field.is("Keel-Error") || (is_hop_field(field) && !(bodiless && field.is("Content-Length"))))
+      continue;
+    text.append(field.name).append(": ").append(field.value).append("\r\n");
+  }
+  if (!bodiless) text += fmt::format("Content-Length: {}\r\n", response.body().size());
+  return std::move(text.append("\r\n").append(response.body()));
+}
+
+}  // namespace
+
+struct ResponseReader::State {
+  void begin() {
+    parser.emplace();
+    parser->header_limit(limits::kCallHead);
+    parser->body_limit(limits::kCallBody);
+    parser->skip(head_only);
+  }
+
+  Attempt result(boost::beast::error_code error) const {
+    const Response& response = parser->get();
+    if (error == http::error::body_limit)
+      return {.delivery = Delivery::answered, .status = response.result_int()};
+    if (error) return {Delivery::unknown, "the service's response cannot be read: " + error.message()};
+    const uint32_t status = response.result_int();
+    return {.delivery = Delivery::answered,
+            .status = status,
+            .response = Bytes(text_of(response, head_only || status == 204 || status == 304)),
+            .retry_after = status / 100 == 2 ? Duration{} : retry_after(response)};
+  }
+
+  bool head_only = false;
+  std::optional<http::response_parser<http::string_body>> parser;
+  std::string unparsed;
+  size_t head_bytes = 0;
+};
+
+ResponseReader::ResponseReader(bool head_only) : state_(new State{head_only}) { state_->begin(); }
+
+ResponseReader::~ResponseReader() = default;
+
+Attempt ResponseReader::add(std::string_view bytes) {
+  auto& [head_only, parser, unparsed, head_bytes] = *state_;
+  std::string_view rest = unparsed += bytes;
+  boost::beast::error_code error;
+  while (!rest.empty() && !error && !parser->is_done()) {
+    const bool in_head = !parser->is_header_done();
+    const size_t taken = parser->put(boost::asio::const_buffer(rest.data(), rest.size()), error);
+    rest.remove_prefix(taken);
+    if (in_head) head_bytes += taken;
+    if (parser->is_done() && parser->get().result_int() / 100 == 1) state_->begin();
+  }
+  unparsed.erase(0, unparsed.size() - rest.size());
+  // Beast's own limit counts only what one `put` sees, and nothing of a chunk's line or the trailers.
+  if (head_bytes > limits::kCallHead ||
+      (error == http::error::need_more && unparsed.size() > limits::kCallHead))
+    error = http::error::header_limit;
+  if (error == http::error::need_more || (!error && !parser->is_done())) return {};
+  return state_->result(error);
+}
+
+Attempt ResponseReader::end() {
+  if (state_->parser->is_header_done() && state_->parser->need_eof()) return state_->result({});
+  return {Delivery::unknown, "the service closed the connection before it had answered"};
+}
+
+bool ResponseReader::keeps_connection() const {
+  return state_->parser->is_done() && state_->parser->keep_alive() && state_->unparsed.empty();
+}
+
+}  // namespace keel

@@ -1,0 +1,25 @@
+// Reads a service's response to one call, and writes it anew for the program: whole, with a length, and with
+// nothing about the connection.
+#pragma once
+
+#include "base/result.h"
+#include "protocol/wire/calls.h"
+
+namespace keel {
+
+class ResponseReader {
+ public:
+  explicit ResponseReader(bool head_only);
+  ~ResponseReader();
+
+  // Each gives a pending attempt until the response is whole, too large or broken.
+  Attempt add(std::string_view bytes);
+  Attempt end();  // The service has closed the connection.
+  bool keeps_connection() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace keel

@@ -1,0 +1,113 @@
+// A VM's calls as its state has them, and the ways to find one.
+#pragma once
+
+#include <set>
+
+#include "protocol/devices/journal.h"
+#include "protocol/wire/calls.h"
+
+namespace keel {
+
+enum class CallStage : uint8_t { open, answered, in_doubt };
+
+// A holder that has been allowed to send a call.
+struct CallSender {
+  Generation generation;
+  HostId host;
+};
+
+// A request of the present program whose answer the kernel has yet to take.
+struct Caller {
+  uint64_t ticket = 0;
+  uint64_t replaces = 0;  // As in CallAnswer.
+};
+
+struct Call {
+  CallId id;
+  std::string outlet;
+  CallStage stage = CallStage::open;
+  bool has_effect = true;  // False for GET and HEAD, and for what only carries an answer of Keel's own.
+  uint64_t digest = 0;
+
+  std::string key;
+  bool key_is_programs = false;
+  std::string key_header;  // This and the next are the outlet's terms as the call was made.
+  Duration key_lifetime{};
+
+  std::vector<CallSender> senders;  // Only the last may still begin an attempt.
+  Duration first_allowed{};         // By the CallClock. No attempt that may have arrived is older.
+  bool maybe_sent = false;          // By any but the last sender.
+  bool report_follows = false;      // That one has handed the VM over, and will say how its attempt ended.
+
+  std::vector<Caller> callers;
+  // Of the latest request for it.
+  uint64_t ticket = 0;  // 0 once its program has ended.
+  uint64_t debt = 0;    // Its id on the owed list (devices/debts.h), or 0 once it is not owed.
+  bool unattended = false;
+
+  uint32_t status = 0;  // Of the service's answer, if there was one.
+  std::string why;      // It is in doubt.
+};
+
+class CallBook {
+ public:
+  explicit CallBook(Journal& journal) : journal_(journal) { recall(); }
+  void recall();  // After the state has been replaced.
+
+  const std::map<CallId, Call>& all() const { return index_.calls; }
+  const Call* find(CallId id) const;
+  const Call* with_ticket(uint64_t ticket) const;
+  const Call* with_key(const std::string& outlet, const std::string& key) const;
+  // One that may have been made, and whose outcome nobody has had or is waiting for.
+  const Call* unheard_of(uint64_t digest) const;
+  // Both are empty once they have been dropped, and valid until the book changes.
+  std::string_view request(CallId id) const;
+  std::string_view response(CallId id) const;
+
+  size_t callers() const { return index_.callers; }
+  size_t in_doubt() const { return index_.in_doubt; }
+  const std::set<CallId>& owed() const { return index_.owed; }  // Answered, with no caller.
+  bool has_room(const std::string& outlet, size_t outlets) const;
+  bool has_room_for_response(size_t size) const;
+
+  void put(Call call) { put(std::move(call), std::nullopt, std::nullopt); }
+  // A text that is not given stays as it is, and an empty one is dropped.
+  void put(Call call, std::optional<std::string> request, std::optional<std::string> response);
+  void erase(CallId id);
+  // Forgets the oldest answered calls that are over the limits, those that are not owed first.
+  void trim();
+
+ private:
+  struct Usage {
+    size_t calls = 0;
+    size_t bytes = 0;
+  };
+  struct Index {
+    std::map<CallId, Call> calls;
+    std::map<uint64_t, CallId> by_ticket;
+    std::map<std::pair<std::string, std::string>, CallId> by_key;
+    std::set<std::pair<uint64_t, CallId>> unheard;
+    std::set<CallId> owed, owed_with_response, remembered;
+    std::map<std::string, Usage> unanswered;  // By outlet.
+    size_t callers = 0;
+    size_t in_doubt = 0;
+    size_t response_bytes = 0;
+  };
+
+  std::string_view text(extension::Kind kind, CallId id) const;
+  void set_text(extension::Kind kind, CallId id, std::string value);
+  void count(const Call& call, bool present);
+
+  Journal& journal_;
+  Index index_;
+};
+
+// A VM that may have made calls of which its state knows nothing neither runs nor sends, until an operator
+// has accepted that.
+namespace call_hold {
+bool is_needed(const DeviceState& state);
+bool in(const DeviceState& state);
+device::Extension as_event(bool held);
+}  // namespace call_hold
+
+}  // namespace keel

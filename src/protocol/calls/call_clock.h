@@ -1,0 +1,37 @@
+// Bounds the age of a VM's calls across its holders, with no wall clock.
+//
+// The state has an anchor: a time of this clock, and for each member a reading of its monotonic clock from
+// before that time. A later holder that can read any of those clocks knows how much time has passed at most.
+// The clocks' rates differ by far less than the half of a key's lifetime that is left unused.
+#pragma once
+
+#include "protocol/context.h"
+#include "protocol/devices/journal.h"
+
+namespace keel {
+
+class CallClock {
+ public:
+  CallClock(Context& context, const VmRecord& record, Journal& journal)
+      : context_(context), record_(record), journal_(journal) {}
+
+  bool is_set() const { return zero_.has_value(); }
+  // From the anchor. False if each of its clocks has been reset, or is of a host that has not answered.
+  bool try_to_set();
+  void start_afresh() { zero_ = context_.now(); }  // No earlier time of it may be used after this.
+
+  // The rest need it to be set.
+  Time host_time(Duration time) const { return zero_.value() + time; }
+  Duration stamp();  // The time now, for the state. It records an anchor if that needs one.
+  void follow_members();
+
+ private:
+  Context& context_;
+  const VmRecord& record_;
+  Journal& journal_;
+  std::optional<Time> zero_;
+  Time anchored_at_ = kLongAgo;
+  std::vector<uint64_t> anchored_clocks_;  // Those whose readings were fresh.
+};
+
+}  // namespace keel

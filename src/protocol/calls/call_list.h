@@ -1,0 +1,29 @@
+// A VM's calls, as an operator sees them.
+#pragma once
+
+#include <vector>
+
+#include "protocol/ports/call_outlet.h"
+
+namespace keel {
+
+struct ListedCall {
+  CallId id;
+  std::string outlet;
+  bool in_doubt = false;  // Or else it is open.
+  std::string key;
+  CallRequest request;
+  std::vector<HostId> senders;
+  uint32_t status = 0;  // The last that the service gave, or 0.
+  std::string why;      // It is in doubt, or has yet to end.
+};
+
+struct CallList {
+  std::vector<ListedCall> calls;
+  bool held = false;  // See call_hold.
+};
+
+// What an operator has found out from the service.
+enum class Resolution : uint8_t { sent, not_sent };
+
+}  // namespace keel

@@ -1,0 +1,150 @@
+#include "protocol/calls/call_text.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <ranges>
+
+#include "base/hash.h"
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+constexpr const char* kUsualKeyHeader = "Idempotency-Key";
+// A proxy and the server behind it may each decode a path.
+constexpr int kMostDecodings = 3;
+
+char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
+
+// Removes the separator too.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view part = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), part.size() + 1));
+  return part;
+}
+
+template <class Number>
+bool read_whole(std::string_view digits, Number& number, int base = 10) {
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, base);
+  return error == std::errc{} && end == digits.end();
+}
+
+std::string decoded(std::string_view path) {
+  std::string out;
+  for (size_t at = 0; at < path.size(); ++at) {
+    uint8_t byte = 0;
+    const bool escaped =
+        path[at] == '%' && at + 2 < path.size() && read_whole(path.substr(at + 1, 2), byte, 16);
+    out += escaped ? static_cast<char>(byte) : path[at];
+    if (escaped) at += 2;
+  }
+  return out;
+}
+
+// Some servers take a backslash for a slash, and end a segment at a semicolon or a zero byte.
+bool climbs(std::string_view target) {
+  std::string path(target.substr(0, target.find('?')));
+  for (int round = 0; round < kMostDecodings; ++round) path = decoded(path);
+  const auto ends_segment = [](char c) { return c <= ' ' || c == '\\' || c == ';' || c == '?' || c == '#'; };
+  std::ranges::replace_if(path, ends_segment, '/');
+  return (path + '/').find("/../") != std::string::npos;
+}
+
+bool is_target(std::string_view target) {
+  return (target.empty() || target.starts_with('/') || target.starts_with('?')) &&
+         std::ranges::all_of(target, [](char c) { return c >= '!' && c <= '~' && c != '#'; });
+}
+
+}  // namespace
+
+bool CallField::is(std::string_view other) const { return std::ranges::equal(name, other, {}, lower, lower); }
+
+bool is_field_name(std::string_view name) {
+  return !name.empty() && std::ranges::all_of(name, [](char c) {
+    return (lower(c) >= 'a' && lower(c) <= 'z') || (c >= '0' && c <= '9') ||
+           std::string_view("!#$%&'*+-.^_`|~").find(c) != std::string_view::npos;
+  });
+}
+
+bool is_field_value(std::string_view value) {
+  return std::ranges::none_of(value, [](unsigned char c) { return (c < ' ' && c != '\t') || c == 0x7f; });
+}
+
+bool is_hop_field(const CallField& field) {
+  static constexpr std::array<std::string_view, 11> kNames{
+      "Connection", "Content-Length",      "Expect",           "Host",
+      "Keep-Alive", "Proxy-Authorization", "Proxy-Connection", "TE",
+      "Trailer",    "Transfer-Encoding",   "Upgrade"};
+  return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+}
+
+Result<CallRequest> parse_call(std::string_view text) {
+  std::string_view line = take_until(text, '\n');
+  CallRequest request{.method = std::string(take_until(line, ' '))};
+  request.target = line;
+  // One would send the credentials back, and the other would leave the outlet.
+  if (const CallField method{request.method};
+      !is_field_name(method.name) || method.is("TRACE") || method.is("CONNECT"))
+    return fail(Errc::invalid, "an outlet does not take this method");
+  if (!is_target(request.target))
+    return fail(Errc::invalid, "a path and its query are printable ASCII, with no space and no #");
+  if (climbs(request.target)) return fail(Errc::invalid, "a path must not have .. as a segment");
+  while (!(line = take_until(text, '\n')).empty()) {
+    CallField field{std::string(take_until(line, ':'))};
+    field.value = line;
+    if (!is_field_name(field.name) || !is_field_value(field.value))
+      return fail(Errc::invalid, "a header has a character that HTTP does not allow");
+    if (!is_hop_field(field)) request.fields.push_back(std::move(field));
+  }
+  request.body = text;
+  return request;
+}
+
+Result<std::string> key_in(const CallRequest& request, const std::string& key_header) {
+  for (const std::string_view name : {key_header.c_str(), kUsualKeyHeader}) {
+    std::string key;
+    for (const CallField& field : request.fields) {
+      if (!field.is(name) || field.value.empty()) continue;
+      if (field.value.size() > limits::kCallKey || (!key.empty() && key != field.value))
+        return fail(Errc::invalid, "a call has one {}, of at most {} bytes", name, limits::kCallKey);
+      key = field.value;
+    }
+    if (!key.empty()) return key;
+  }
+  return "";
+}
+
+void put_key(CallRequest& request, const std::string& key_header, const std::string& key) {
+  std::erase_if(request.fields, [&](const CallField& field) { return field.is(key_header); });
+  request.fields.push_back({key_header, key});
+}
+
+uint64_t digest_of(const std::string& outlet, const CallRequest& request) {
+  return hash64(request.body, hash64(fmt::format("{} {} {}", outlet, request.method, request.target)));
+}
+
+std::string to_string(CallId id) { return fmt::format("{}.{}", id.generation, id.number); }
+
+Result<CallId> parse_call_id(std::string_view text) {
+  CallId id;
+  if (read_whole(take_until(text, '.'), id.generation.value) && read_whole(text, id.number)) return id;
+  return fail(Errc::invalid, "a call's id is two numbers with a dot between, such as 3.17");
+}
+
+Bytes error_response(CallError error, std::string_view why) {
+  static constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kErrors{
+      {{"400 Bad Request", "invalid"},
+       {"503 Service Unavailable", "not-sent"},
+       {"409 Conflict", "duplicate"},
+       {"422 Unprocessable Entity", "key-reused"},
+       {"409 Conflict", "already-made"},
+       {"504 Gateway Timeout", "in-doubt"},
+       {"502 Bad Gateway", "too-large"}}};
+  const auto [status, name] = kErrors.at(static_cast<size_t>(error));
+  return Bytes(fmt::format(
+      "HTTP/1.1 {}\r\nKeel-Error: {}\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\r\n{}\n", status,
+      name, why.size() + 1, why));
+}
+
+}  // namespace keel

@@ -1,0 +1,38 @@
+// The text of calls: a guest's request, which is not trusted, and the responses that Keel gives by itself.
+#pragma once
+
+#include "base/result.h"
+#include "protocol/ports/call_outlet.h"
+
+namespace keel {
+
+bool is_field_name(std::string_view name);
+bool is_field_value(std::string_view value);
+// Whether it is about one connection or the framing, and so is for whoever writes a message to choose.
+bool is_hop_field(const CallField& field);
+
+// Of GuestCall::request. It drops the hop's fields, and refuses a target that could leave the outlet's path.
+Result<CallRequest> parse_call(std::string_view text);
+// The program's own key, or an empty text. `key_header` is the outlet's, if it has one.
+Result<std::string> key_in(const CallRequest& request, const std::string& key_header);
+void put_key(CallRequest& request, const std::string& key_header, const std::string& key);
+// Fields do not count, since a library's retry may have a new date or trace id.
+uint64_t digest_of(const std::string& outlet, const CallRequest& request);
+
+std::string to_string(CallId id);  // Such as "3.17".
+Result<CallId> parse_call_id(std::string_view text);
+
+enum class CallError : uint8_t {
+  // Nothing was sent for this request.
+  invalid,
+  not_sent,
+  duplicate,
+  key_reused,
+  already_made,
+  // The call is in doubt, unless it only reads.
+  in_doubt,
+  too_large,
+};
+Bytes error_response(CallError error, std::string_view why);
+
+}  // namespace keel

@@ -1,0 +1,61 @@
+#include "protocol/calls/left_calls.h"
+
+#include "protocol/context.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kLongestWait = 500ms;
+constexpr Duration kBetweenLooks = 1s;
+
+}  // namespace
+
+void LeftCalls::add(const std::string& vm_name, CallReport report, std::shared_ptr<Flight> flight) {
+  if (left_.empty()) next_look_ = context_.now() + kBetweenLooks;
+  const std::tuple name{report.vm, report.call, report.sender};
+  flight->on_end = life_.guard([this, name] {
+    const auto found = left_.find(name);
+    if (found == left_.end()) return;
+    found->second.since = context_.now();
+    send(found->second);
+  });
+  left_[name] = {vm_name, std::move(report), std::move(flight), context_.now()};
+}
+
+void LeftCalls::tick() {
+  for (auto& [name, left] : left_) {
+    if (context_.now() >= left.due) send(left);
+  }
+  if (!left_.empty() && context_.now() >= next_look_) look_for_holders();
+}
+
+// A report of an attempt that is pending keeps the holder waiting for it.
+void LeftCalls::send(Left& left) {
+  const Time now = context_.now();
+  left.report.attempt = left.flight->attempt;
+  const bool is_urgent = left.report.attempt.delivery != Delivery::pending;
+  left.due = now + (is_urgent ? std::min(now - left.since, kLongestWait) : kLongestWait);
+  if (const VmRecord* record = context_.directory.find(left.vm_name))
+    context_.send(record->holder, left.report);
+}
+
+// Nobody tells a host of a VM in which it has no part any more.
+void LeftCalls::look_for_holders() {
+  next_look_ = context_.now() + kBetweenLooks;
+  std::map<VmId, std::string> names;
+  for (const auto& [name, left] : left_) names[left.report.vm] = left.vm_name;
+  for (const auto& [vm, name] : names) {
+    context_.directory.read(name, life_.guard([this, vm = vm](const Result<VmRecord>& record) {
+      if (record ? record->id != vm || record->goal.deleted : record.error().code == Errc::not_found)
+        std::erase_if(left_, [vm](const auto& each) { return each.second.report.vm == vm; });
+    }));
+  }
+}
+
+std::vector<std::string> LeftCalls::vms() const {
+  std::set<std::string> names;
+  for (const auto& [name, left] : left_) names.insert(left.vm_name);
+  return {names.begin(), names.end()};
+}
+
+}  // namespace keel

@@ -1,0 +1,61 @@
+// An outlet that takes whole HTTP requests, and that nothing fences.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/wire/calls.h"
+
+namespace keel {
+
+struct CallField {
+  std::string name;
+  std::string value;
+
+  bool is(std::string_view other) const;
+  bool operator==(const CallField&) const = default;
+};
+
+// Its parts are safe to put into a request's head (calls/call_text.h).
+struct CallRequest {
+  std::string method;
+  std::string target;  // What follows the outlet's own path.
+  std::vector<CallField> fields;
+  std::string body;
+
+  bool only_reads() const { return method == "GET" || method == "HEAD"; }
+};
+
+// What the operator has declared of the service.
+struct CallTerms {
+  std::string key_header;  // Empty if it has no keys.
+  Duration key_lifetime{};
+  std::vector<uint32_t> final_statuses;  // Besides 2xx, those that are a call's outcome even after a resend.
+
+  bool operator==(const CallTerms&) const = default;
+};
+
+// A request may begin to leave only before both of these times. Any thread may ask.
+struct Permit {
+  std::shared_ptr<const std::atomic<Time>> lease;
+  Time key_expires = Time::max();
+
+  bool holds(Time now) const { return now < lease->load() && now < key_expires; }
+};
+
+class CallOutlet {
+ public:
+  virtual ~CallOutlet() = default;
+
+  virtual const CallTerms& terms() const = 0;
+  // Makes one attempt, which waits for no other, and ends in a bounded time. It asks the permit once it has a
+  // connection, just before it writes.
+  virtual void send(CallRequest request, Permit permit, std::function<void(Attempt)> done) = 0;
+  // Whether this host can connect to the service. It sends no request.
+  virtual void ping(Callback<> done) = 0;
+};
+
+}  // namespace keel
