@@ -25,6 +25,7 @@ The warning has a cost. If the claimant dies before it resumes, the first primar
 | A claimant's reads hang | It gave up after 8 s, and might win again | After 1 s it invites the other backup. The first version also left disks that were merely slow, so now the writes must have been prompt |
 | One backup is over 700 ms away | Answers and grants counted for 700 ms from the question, so none was ever fresh. Fixing the watchdog alone was not enough, as the backup had been marked out and never counted again | They count from their arrival, if a lease could span the round trip. The failover comes, but takes five such round trips |
 | A primary's own VMs fill its link | Its soundings take turns with 16 logs, and the idle backups' with none | The backups' time is multiplied by the holder's turns. Comparing bytes delivered was rejected: on the fullest links no checkpoint arrives within the time allowed |
+| The network is suddenly slow for all | From a round trip of 1 s, the holder stopped renewing, as its answers were overdue. When the jam cleared, the backups' answers came before its next heartbeat | A backup to which both others answer as late does not claim, nor for 400 ms after. `SuddenCongestion` tries round trips of up to 4 s |
 
 ## One account
 Seven functions each chose an heir from the peers' raw answers, with four timers of their own. `health.cc` now gathers one account, and `succession.cc`, which has no clock or I/O, has a table of complaints and one `choose_heir`.

@@ -373,6 +373,24 @@ TEST_F(Sickness, LinksThatAreAllSlowMoveNothing) {
   EXPECT_EQ(generation(), 1);
 }
 
+// The parameter is the delay each way, in ms. It comes without warning, when leases are at their shortest.
+class SuddenCongestion : public Sickness, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Each, SuddenCongestion,
+                         testing::Values(50, 140, 200, 300, 400, 500, 600, 900, 2000));
+
+TEST_P(SuddenCongestion, MovesNothing) {
+  const Weather usual = world.network.weather;
+  for (const Duration lasting : {700ms, 1300ms, 2000ms, 8000ms}) {
+    wait(40s);
+    world.network.weather.delay = GetParam() * 1ms;
+    for (const Duration end = world.sim.now() + lasting; world.sim.now() < end; wait(100ms)) settle({&A});
+    world.network.weather = usual;
+    EXPECT_TRUE(answered(settle({&A}), 10s));
+    wait(3s);
+    ASSERT_EQ(count(EventKind::resumed), 0) << to_ms(lasting);
+  }
+}
+
 TEST_F(Sickness, DataThatStopsForAllMovesNothing) {
   for (Duration outage = 100ms; outage < 700ms; outage += 100ms, wait(1s)) {
     const auto stopped = hold(on_data_lane());

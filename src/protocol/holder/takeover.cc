@@ -139,7 +139,7 @@ bool Takeover::source_lost() const {
 
 void Takeover::adopt() {
   membership_.foresee_relief();
-  group_.adopt();
+  feeds_at_ = context_.now() + timing::kTick;
   enter(Step::settle);
 }
 
@@ -160,6 +160,9 @@ bool Takeover::reads_hang() const {
 }
 
 void Takeover::settle() {
+  // A warning goes by another connection than the checkpoints, which must not overtake it.
+  if (feeds_at_ && context_.now() < *feeds_at_ && !group_.proposal_is_durable()) return;
+  if (std::exchange(feeds_at_, std::nullopt)) group_.adopt();
   if (!group_.settled()) {
     membership_.propose_relief();
     // A later takeover would not wait for the grants of a member that has left.

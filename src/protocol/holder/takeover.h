@@ -56,6 +56,7 @@ class Takeover {
   std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
   Time leases_end_ = Time::max();
   Time progress_at_;
+  std::optional<Time> feeds_at_;  // At the latest, the log that it has chosen.
   std::optional<Time> alone_since_;
   std::optional<Duration> settled_after_;  // How long a majority took to have the log.
   HostId source_;

@@ -5,6 +5,8 @@ namespace {
 
 // The other backup's grant may end a heartbeat later, so at first ask on every tick.
 constexpr Duration kEager = 2 * timing::kHeartbeat;
+// Once the network is prompt again, a holder that is well renews its lease within this time.
+constexpr Duration kToRecover = 4 * timing::kHeartbeat;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void Watchdog::on_asked(const HostId& by, const VmRecord& record) {
 
 void Watchdog::on(const HostId& from, const AskAnswer& answer) {
   const Time now = context_.now();
+  if (now - answer.asked_at > timing::kSilence) late_at_[from] = now;
   if (!since_ || answer.asked_at < *since_ || answer.asked_at > now) return;
   // A distant host counts, as long as a lease from it would.
   if (now - answer.asked_at > timing::held(timing::kLongestLease)) return;
@@ -97,6 +100,25 @@ std::vector<HostId> Watchdog::awaited(const VmRecord& record) const {
   return awaited_members(record.members, std::bind_front(&Watchdog::standing, this));
 }
 
+bool Watchdog::answers_late(const Member& member) const {
+  const auto late = late_at_.find(member.host);
+  return late != late_at_.end() && context_.now() - late->second < kToRecover;
+}
+
+// A holder whose answers are overdue stops renewing, as it cannot tell whose fault that is. If this host's
+// are as late, from the holder and the other backup alike, it would do no better.
+bool Watchdog::shares_holders_trouble(const VmRecord& record) const {
+  const Peer& holder = context_.peers[record.holder];
+  const bool is_on_its_way =
+      context_.now() - holder.heard_at < kEager && answer_from(record.holder) == nullptr;
+  return record.holder != context_.self() && holder.life == record.holder_life &&
+         record.member_on(record.holder) != nullptr &&
+         std::ranges::all_of(record.members, [&](const Member& member) {
+           return member.host == context_.self() || answers_late(member) ||
+                  (member.host == record.holder && is_on_its_way);
+         });
+}
+
 bool Watchdog::should_claim(const VmRecord& record) {
   const AskAnswer* own = answer_of({context_.self(), local_.id()});
   if (own == nullptr || !own->holder_silent || !holder_silent()) {
@@ -129,7 +151,11 @@ bool Watchdog::should_claim(const VmRecord& record) {
   }
   const Time now = context_.now();
   if (!quorum_since_) quorum_since_ = now;
-  return now - *quorum_since_ >= better * timing::kClaimStagger + (unheard ? timing::kTick : Duration{});
+  // When a jam clears, the holder's late answers may be just behind the other backup's.
+  const bool jammed = std::ranges::any_of(record.members, std::bind_front(&Watchdog::answers_late, this));
+  const Duration for_others = jammed ? timing::kRetry : unheard ? timing::kTick : Duration{};
+  return now - *quorum_since_ >= better * timing::kClaimStagger + for_others &&
+         !shares_holders_trouble(record);
 }
 
 }  // namespace keel

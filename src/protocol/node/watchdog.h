@@ -36,6 +36,8 @@ class Watchdog {
   };
 
   Time deadline() const;
+  bool answers_late(const Member& member) const;
+  bool shares_holders_trouble(const VmRecord& record) const;
   const AskAnswer* answer_from(const HostId& host) const;
   const AskAnswer* answer_of(const Member& member) const;
   Standing standing(const Member& member) const;
@@ -48,6 +50,7 @@ class Watchdog {
   Time asked_at_ = kLongAgo;
   bool asked_back_ = false;  // Since the last tick.
   std::map<HostId, Answer> answers_;
+  std::map<HostId, Time> late_at_;  // When each host last gave an answer that had taken long.
   std::optional<Time> quorum_since_;
 };
 
