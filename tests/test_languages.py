@@ -37,7 +37,7 @@ GO_SUITES = {
 def output(*command, cwd=None):
     done = subprocess.run(list(map(str, command)), cwd=cwd, env=os.environ | {"CGO_ENABLED": "0"},
                           stdout=subprocess.PIPE, text=True, timeout=600)
-    assert done.returncode == 0, done.stdout[-5000:]
+    assert done.returncode == 0, done.stdout.partition("--- FAIL")[0][-5000:]  # Go goes on after a failure.
     return done.stdout
 
 

@@ -125,7 +125,7 @@ def test_a_script_with_pipelines_prints_what_it_would_on_linux(tmp_path):
 @pytest.mark.parametrize("fill", [gunicorn, nginx, tomcat])
 def test_a_service_keeps_its_books_through_a_move_a_crash_and_a_restart(cluster, tmp_path, fill):
     c, image, confirmed = cluster, make_image(fill, tmp_path), []
-    c.keel("vm", "create", "shop", image=image, memory=384, timeout=110)
+    c.keel("vm", "create", "shop", image=image, memory=384, start_within=300, timeout=110)
 
     def ask(path, client="auditor"):
         answer = c.call("PUT", f"/v1/vms/shop/inbox/{client}/{next(c.numbers)}?path={path}", timeout=120)
@@ -138,7 +138,7 @@ def test_a_service_keeps_its_books_through_a_move_a_crash_and_a_restart(cluster,
 
     def restart(*_):
         c.wait_until_protected("shop")
-        c.keel("vm", "restart", "shop", image=image, timeout=110)
+        c.keel("vm", "restart", "shop", image=image, start_within=300, timeout=110)
 
     with repeating(pay, 3):
         for fault in move, fail_over, restart, move:
