@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "vm/runner/owed.h"
+
 namespace keel::vm {
 namespace {
 
@@ -47,9 +49,7 @@ bool Scheduler::serving() const {
 }
 
 // While its few threads wait for the bank, a service keeps other requests waiting for them.
-bool Scheduler::may_have_queue() const {
-  return is_service() && std::ranges::any_of(guest_.outlets, &SwapNumbers::open);
-}
+bool Scheduler::may_have_queue() const { return read_owing(guest_).newest != 0; }
 
 size_t Scheduler::epoch_limit() const {
   return serving()
