@@ -1,0 +1,1 @@
+"""The benchmark of the gateway and HTTP outlets."""
