@@ -13,9 +13,11 @@ from typing import Any
 
 import psycopg2  # type: ignore[import]
 
+from harness import network
 from harness.cluster import wait_for
 
 EXAMPLE = Path(__file__).parents[2] / "examples/clearing"
+NOBODY = 65534
 
 
 def make_certificate(name: str, certificate: Path, key: Path) -> None:
@@ -25,25 +27,32 @@ def make_certificate(name: str, certificate: Path, key: Path) -> None:
                     "-keyout", key, "-out", certificate], check=True, capture_output=True)
 
 
+def as_ordinary_user(folder: str) -> list[str]:
+    """Begins a command that owns the folder and is not root, as PostgreSQL demands."""
+    if network.permitted():  # A private network has no user but root.
+        return ["unshare", f"--map-user={NOBODY}", f"--map-group={NOBODY}"]
+    if os.geteuid() != 0:
+        return []
+    os.chown(folder, NOBODY, NOBODY)
+    return ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+
+
 @contextmanager
-def postgres(folder: Path) -> Iterator[str]:
-    """Gives the connection string. The server has only a socket in a private folder."""
+def postgres(log: Path) -> Iterator[str]:
+    """Gives the connection string. The data and the only socket are in a private folder with a short path."""
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"), key=lambda path: int(path.parent.name))
-    # In a private network everybody is root, and PostgreSQL wants an ordinary user with no capabilities.
-    as_user = ["unshare", "--map-user=65534", "--map-group=65534"] if os.geteuid() == 0 else []
-    as_user += ["setpriv", "--pdeathsig", "QUIT"]
-    subprocess.run([*as_user, programs / "initdb", "--no-sync", "--auth=trust", "--username=bank",
-                    "--encoding=UTF8", "--locale=C", folder], check=True, stdout=subprocess.DEVNULL)
-    # A socket's path has room for about 100 bytes, which `folder` may have used up.
-    with tempfile.TemporaryDirectory(prefix="pg") as sockets, open(folder / "output.log", "w") as log:
-        with subprocess.Popen([*as_user, programs / "postgres", "-D", folder, "-k", sockets, "-h", "",
+    with tempfile.TemporaryDirectory(prefix="pg") as folder, open(log, "w") as output:
+        as_user = [*as_ordinary_user(folder), "setpriv", "--pdeathsig", "QUIT"]
+        subprocess.run([*as_user, programs / "initdb", "--no-sync", "--auth=trust", "--username=bank",
+                        "--encoding=UTF8", "--locale=C", "data"], cwd=folder, check=True, stdout=output)
+        with subprocess.Popen([*as_user, programs / "postgres", "-D", "data", "-k", folder, "-h", "",
                                "-c", "shared_buffers=32MB", "-c", "dynamic_shared_memory_type=mmap"],
-                              stderr=log, start_new_session=True) as server:
+                              cwd=folder, stderr=output, start_new_session=True) as server:
             try:
-                ready = [str(programs / "pg_isready"), "-q", "-h", sockets, "-U", "bank", "-d", "postgres"]
+                ready = [str(programs / "pg_isready"), "-q", "-h", folder, "-U", "bank", "-d", "postgres"]
                 wait_for(lambda: server.poll() or subprocess.run(ready).returncode == 0, "PostgreSQL", 120)
-                assert server.poll() is None, Path(log.name).read_text()
-                yield f"host={sockets} user=bank dbname=postgres"
+                assert server.poll() is None, log.read_text()
+                yield f"host={folder} user=bank dbname=postgres"
             finally:
                 server.send_signal(signal.SIGQUIT)
 
@@ -53,7 +62,7 @@ class HttpsBank:
     @contextmanager
     def start(cls, folder: Path, keys: bool = True, address: str = "127.0.0.1") -> Iterator["HttpsBank"]:
         folder.mkdir()
-        with tempfile.TemporaryDirectory(dir=folder) as data, postgres(Path(data)) as database:
+        with postgres(folder / "postgres.log") as database:
             bank = cls(folder, database, keys, address)
             bank.serve()
             try:
