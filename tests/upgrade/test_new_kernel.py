@@ -1,11 +1,29 @@
 """Until the level is raised, a service with this release's kernel can run on a host of 0.4.0."""
 
-from harness import BUILD
+import pytest
+
+from harness import BUILD, CommandFailed
+from test_files import PYTHON, console, python_root
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import ask
 from test_restart import start
 from upgrade.servers import H1, H2
 from upgrade.test_rolling import PLACES, Operator, site  # noqa: F401
+
+FORKER = """
+import os, socket
+listener = socket.create_server(("", 8080))
+modules = ["_sqlite3", "_json"]
+while True:
+    with listener.accept()[0] as caller:
+        caller.recv(9999)
+        try:
+            said = b"forked" if os.fork() else os._exit(0)
+        except OSError:
+            said = b"refused"
+        __import__(modules.pop())  # Each maps a library.
+        caller.sendall(b"HTTP/1.0 200 OK\\r\\n\\r\\n" + said)
+"""
 
 
 def test_an_older_host_makes_its_swaps_and_forgets_nothing_that_it_is_owed(site, tmp_path):  # noqa: F811
@@ -30,3 +48,17 @@ def test_an_older_host_makes_its_swaps_and_forgets_nothing_that_it_is_owed(site,
     assert ask(c, "vm", "/post?0") == "2"
     listing = c.get("/v1/vms/vm/swaps", via=[H2])["swaps"]
     assert [(swap["number"], swap["outcome"]) for swap in listing] == [(1, "made"), (2, "made")]
+
+
+def test_a_program_with_a_root_gets_no_processes_and_so_runs_on_an_older_host(site, tmp_path):  # noqa: F811
+    c = site.cluster
+    Operator(site).install(H2, BUILD)
+    options = ["--root", python_root(tmp_path / "root"), "--program", PYTHON, "--memory", 128, "--http", 8080,
+               *PLACES, "--", "-c", FORKER]
+    with pytest.raises(CommandFailed, match="a user or a working folder only after|only Keel sets"):
+        c.keel("vm", "create", "other", "--env", "KEEL_USER=1:1", *options)
+    c.keel("vm", "create", "vm", *options)
+    assert c.wait_until_protected("vm")["primary"] == H2
+    assert ask(c, "vm", "/") == "refused" and "`keel host raise-level`" in console(c, "vm")
+    c.keel("vm", "move", "vm", to=H1, timeout=120)
+    assert ask(c, "vm", "/") == "refused" and c.vm("vm")["primary"] == H1
