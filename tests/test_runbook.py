@@ -491,7 +491,6 @@ def test_a_host_that_will_never_return(site):
 
 
 def test_a_site_that_is_lost(tmp_path):
-    section = "A site that is lost"
     with open_site(tmp_path, sites=("north", "south", "west")) as site:
         site.start()
         cluster, others = site.cluster, ["h1", "h2", "h4", "h5"]
@@ -505,13 +504,13 @@ def test_a_site_that_is_lost(tmp_path):
         with Teller(cluster, "teller", via=others) as teller:
             site.destroy("h3", "lease3")
             teller.wait_for_progress()
-            shown = site.follow(section)
+            shown = site.follow("A site that is lost")
             assert re.search(r"west +down +0/1", shown) and "two replicas in one site" in shown
             assert not cluster.vm("teller", via=others)["protected"]
-            site.follow(section, 1)
+            site.follow("A site that is lost", 1)
             await_protection_in("north", "south")
             site.follow("Replacing a lease store member")
-            site.follow(section, 2)
+            site.follow("A site that is lost", 2)
             await_protection_in("north", "south", "west")
             teller.wait_for_progress()
         assert tally(cluster, teller).exactly_once()
