@@ -15,6 +15,9 @@ constexpr Duration kSettling = 30ms;
 constexpr double kMostGrowth = 4;
 constexpr int kWakeUpsInMean = 16;
 constexpr Duration kLatestWakeUp = 5ms;  // A later one is a stall, and says little about the next.
+// Larger windows and epochs make a host's own loops later still, so a window gains at most this much,
+// and an epoch half of it.
+constexpr uint64_t kMostForWakeUps = 512 * KiB;
 
 }  // namespace
 
@@ -75,8 +78,11 @@ void Window::note_store(Duration stored, Time now) {
 }
 
 Duration Window::wire_aim() const {
+  Duration wake_ups = kWakeUps * wake_up_;
+  if (const uint64_t bytes = bytes_in(wake_ups); bytes > kMostForWakeUps)
+    wake_ups = wake_ups * kMostForWakeUps / bytes;
   // TCP spreads a message over a round trip or so.
-  return round_trip() + std::min(round_trip(), kNear) + std::max<Duration>(kWireQueue, kWakeUps * wake_up_);
+  return round_trip() + std::min(round_trip(), kNear) + std::max(kWireQueue, wake_ups);
 }
 
 Duration Window::store_aim() const {
@@ -91,7 +97,8 @@ uint64_t Window::bytes(Time now) const {
 
 uint64_t Window::epoch_bytes(Time now) const {
   const Duration quickest = round_trip() + quickest_sync_;
-  const uint64_t by_speed = bytes_in(kEpochTime + quickest + kWakeUps * wake_up_);
+  const uint64_t by_speed =
+      bytes_in(kEpochTime + quickest) + std::min(bytes_in(kWakeUps * wake_up_), kMostForWakeUps / 2);
   // A narrow link keeps the smallest epochs until several of them fit.
   const uint64_t by_size = std::max(bytes(now) / 2, 2 * kLeastBytes) - kLeastBytes;
   return std::min(std::max<uint64_t>(by_speed, kCheapEpoch), by_size);
