@@ -1,5 +1,7 @@
 # Flow control
 
+The sizes of the windows have since changed: see [short-queues.md](short-queues.md).
+
 The problem: under overload Keel collapsed. Each VM could have 32 MiB queued at each follower, whatever the other VMs had there. A disk
 serves its queue in order, so promises, takeovers and quiet VMs waited behind all of it. The timers then took the delay for a fault, and
 answered with hand-overs and copies. A backup that was much slower than its peers was left behind, and a takeover then waited for it.
