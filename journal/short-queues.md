@@ -29,6 +29,9 @@ The prototype had three faults, which set the design:
 
 A VM's own window, the floor of 1 MiB and its second aim of 40 ms are gone. The pace for outputs and the budget are new.
 
+With the finished code, on busy links and a machine so busy that all three runs did a third of the work: the median was 16 ms, 24 without priority (11 ms for a turn, not 1),
+and 37 without the pace for outputs (23 ms in the guest, not 5).
+
 ## How a window follows its answers
 The first version (0a98aaa) grew at any timely answer, and shrank once all had been late for 7 ms. It gave 8 / 26, but only 41% of the work against 46%.
 `tc` showed links that were idle a quarter of the time, yet had queues of 3 ms: windows swung together, and a queue at a host's uplink also held back the answers that keep its downlink busy.
@@ -59,7 +62,7 @@ Six writers on four cores, beside eight spinning processes. The machine's speed 
 | Epochs grow by that time too | 1.0, 0.75 | 0.56, 0.72 |
 
 The window alone was not enough, since each hold of a guest costs it another wait for a processor. A host that its own VMs saturate has late ticks too, and larger windows make them later,
-so the allowance is at most 512 KiB. A sender does not allow for a receiver that is short of processors. Its window then stays small, and its guests keep to that backup's pace.
+so the allowance is at most 512 KiB: 24 writers then waited 29 / 190, and 45 / 244 with no limit. With no allowance at all their median was 10 ms. A sender does not allow for a receiver that is short of processors. Its window then stays small, and its guests keep to that backup's pace.
 
 ## The size of an epoch
 At 1 ms of the path's speed, six writers that were not held back cut 969 checkpoints a second against 496, on 2.0 cores against 1.7. So an epoch holds 2 ms, and a VM has two or three uncommitted.
@@ -69,10 +72,14 @@ At 1 ms of the path's speed, six writers that were not held back cut 969 checkpo
 [forgiven](a-very-slow-backup-silenced-a-guest.md). That rule is there for answers, so it now applies only while an input has gone unanswered for that long. The outage is 0.5 s, and
 `AWriterDoesNotOutrunASlowBackupThatHasNoSpare` passes, at 0.7 s where it took 4.5.
 
+## A late last epoch
+`test_an_export_has_one_instant_of_a_vm_that_overwrites_itself` once found a new checkpoint in an idle VM. Most likely the guest had been cut between its reply and its wait, and the few steps in between were cut 5 s later.
+The overdraft ended at the reply, which made that common. It now lasts for the 100 µs that an output lingers, and a guest that is cut there all the same and then waits with no deadline is cut again within 25 ms.
+
 ## Forwarded requests
 They all shared one ordered flow, so 1 MB replies of one VM held another's payments for 2.1 s. With a flow for each VM's name the worst wait was 0.24 s.
 
 ## Open
-- Holding a guest's other epochs while any replica lacks 1 MiB took the p99 of 24 writers that were short of processors from 138 to 28 ms, and from 680 to 184, in two very noisy pairs of runs. With 512 KiB, busy links did a tenth less work.
+- Holding a guest's other epochs while any replica lacks 1 MiB took the p99 of 24 writers that were short of processors from 138 to 28 ms, from 680 to 184, and from 190 to 92, in three very noisy pairs of runs. With 512 KiB, busy links did a tenth less work.
   It is not built, because a backup that pauses would then stop the guest's writes at once.
 - Exports have no rate limit, and processors are shared only by Linux's scheduler.

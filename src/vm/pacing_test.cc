@@ -147,8 +147,10 @@ TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   start({.memory = 128 * MiB});
   ask("nothing");
   size_t largest = 0;
-  vm->on_epoch = [&](const Epoch& epoch) {
-    largest = std::max(largest, epoch.changes.size() / (epoch.inputs_taken > 0 ? Pace::kOverdraft : 1));
+  // The request's overdraft goes to the next epoch if a timer cuts the first.
+  vm->on_epoch = [&, took_input = false](const Epoch& epoch) mutable {
+    const bool overdrawn = std::exchange(took_input, epoch.inputs_taken > 0) || took_input;
+    largest = std::max(largest, epoch.changes.size() / (overdrawn ? Pace::kOverdraft : 1));
   };
   vm->applying = false;
   vm->window = 3;

@@ -52,7 +52,9 @@ bool Scheduler::serving() const {
 bool Scheduler::may_have_queue() const { return read_owing(guest_).newest != 0; }
 
 size_t Scheduler::epoch_limit() const {
-  return serving()
+  // A guest that was cut at its answer, and not once it waits, would need a further epoch for its last steps.
+  const bool finishing = counted_.inputs > 0 && counted_.output_bytes > 0 && output_ != Output::hurried;
+  return finishing || serving()
              ? std::min(std::max(pages_before_input_, epoch_pages_) + (Pace::kOverdraft - 1) * epoch_pages_,
                         kMaxEpochPages)
              : epoch_pages_;
@@ -122,6 +124,7 @@ Pace Scheduler::look_around(Time now) {
     output_ = Output::lingering;
     output_at_ = now;
   }
+  if (output_ == Output::lingering && now >= output_at_ + kLinger) output_ = Output::hurried;
   return pace;
 }
 
@@ -149,7 +152,9 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     }
 
     uint32_t reasons = kWakeFinish | (cut_wanted ? kWakePace : kWakeNothing);
-    const bool dozing = parked && !cut_wanted && epoch_quiet();
+    // A guest that has answered and only waits should be at rest, and not change again seconds later.
+    const bool comes_to_rest = follows_output_ && deadline == kNever;
+    const bool dozing = parked && !cut_wanted && epoch_quiet() && !comes_to_rest;
     Time wake = cut_wanted ? Time::max() : dozing ? quiet_ends_ : due;
     if (parked) {
       reasons |= inputs != kNoInput ? kWakeInput : kWakeNothing;
@@ -164,6 +169,7 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
       continue;
     }
     guest_.cpu.no_interrupt_before(wake);
+    if (parked && !has_run()) follows_output_ = false;
     if (parked) guest_.show_vitals();
     if (parked) link.falls_asleep(now);
     link.sleep(seen, reasons, wake);
@@ -204,7 +210,7 @@ void Scheduler::cut(Time now) {
   cut_ended_ = done;
   cuts_took_ = {cuts_took_[1], done - now};
   cut_due_ = Time::max();
-  output_ = Output::none;
+  follows_output_ = std::exchange(output_, Output::none) != Output::none;
   if (large || guest_.uses_much_memory()) trim_due_ = done + kTrimAfter;
 }
 

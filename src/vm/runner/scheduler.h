@@ -64,7 +64,8 @@ class Scheduler {
   Time quiet_ends_;
   Duration held_{};  // In this epoch, because it was full.
   Output output_ = Output::none;
-  Time output_at_;  // The first of this epoch.
+  bool follows_output_ = false;  // The last epoch had one, and was cut while the guest still ran.
+  Time output_at_;               // The first of this epoch.
   // Each input is taken to call for one output. A wrong count costs only time.
   size_t unanswered_ = 0;
   DaemonLink::Uncut counted_;
