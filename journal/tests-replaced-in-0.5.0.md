@@ -43,3 +43,27 @@ The set-ups of `queued-command-runs-after-later-ones` and `two-applies-leave-the
 - A service with the kernel of 0.2.0 keeps its wrong 200 until it is restarted. The test is that the level cannot be raised before.
 
 The test of every fault against an etcd outlet timed out beside other tests on a crowded machine, and now has cores of its own. Its limits, load and seed are unchanged.
+
+## A second check, of later changes
+A model that had written none of them read the changes to old tests from 3c82d77 to cb0afc5. It ran nothing, and no person has repeated the check. No test file was deleted.
+
+| Weaker at first | What then passed | What was done about it |
+|---|---|---|
+| `test_a_frozen_primary_changes_nothing_when_it_wakes`. The old test was wrong: a primary must pass a claim that a backup gave up | A primary that hands over to itself for any reason | Excuse it only if a backup logged `claim_lost` with "the holder was heard again", the hand-over says "a claim that no host followed up", and h1 ends as primary, one generation after that claim |
+| `CallStorm.PlannedMovesLeaveNoneInDoubt`. Its first fault was wrong, since it ended in a crash that waited for nothing | A daemon that leaves calls in doubt after SIGTERM. No host stops any more | In half of the drains call `leave()`, wait as the daemon does, and then `stop()`, crash and start the host. In the others crash it once `ok_to_stop` agrees. Keep the seeds and assertions |
+| Tests that run together keep their files in RAM | A fault that needs a sync to take time, or a real file system's direct writes and holes. This changed the timing of fault tests after failures | Require `scripts/test --in-turn` to pass before a release |
+| `Pacing.BurstBecomesSmallEpochsAndWaitsForThePace`. The overdraft is by design | 1,200 KiB in any epoch that takes an input, since the margin was multiplied too | Allow one such epoch, of 300 + 3 × 256 KiB at most |
+| `NeverRunsANumberAgainEvenAfterItsClientIsRemoved` runs only in the journal | In pages: the first owner's repeat after a removal, a second removal that succeeds, and a removal with a request open | Run it in pages too, with 1,024 more requests |
+| The simulator's keyed requests, which replace half of the plain ones in every third seed | Any `too_old` | Excuse only the one whose reason is `kOnlyTry` |
+| `WindowTest.KeepsALinksQueueShortAndForgetsAFastOneBeforeTheNextBurst` | A forgotten window of any size below twice the first | Also require at least `kFirstWindow` |
+
+| As strict | Why |
+|---|---|
+| `CatchUp.AReplicaThatMissedAFewPagesCopiesOnlyThose`, from 4 pages to 5 | The limit is the count of pages that one request changes, and the reply now has its own. It gains no margin |
+| `NotAdopted.IsRebuiltByCopy` | The set-up now ensures what it had assumed. No assertion changed |
+| The other tests of the inbox | They keep their limits in the journal and also run in pages, whose larger bounds are by design. Two check more |
+| The other tests of windows, slack and shared paths | They pin the new aims. Two limits are tighter |
+| The event loop's tests | Helping is gone, and each of its properties is checked of a leader |
+| Images, roots and the comparison with Linux | Scripts and users that were refused now run, and the tests check that. The line on a crashed process is Keel's own |
+| The API, calls, imports, upgrades, languages, the runbook and three mutations | They follow new routes, formats and moved code, or add steps |
+| Six scenarios and one case of a reused name | They were expected to fail, and must now pass unchanged |

@@ -59,12 +59,16 @@ def test_a_frozen_primary_changes_nothing_when_it_wakes(cluster, freeze_s, lease
 
     noticed = {event["kind"] for event in cluster.events(host="h1", generation=first["generation"])
                if event["time_ns"] > frozen_ns}
-    # A backup may give up its claim as h1 wakes. h1 then takes a new generation itself, past that claim's.
-    heirs = {event["host"] for event in cluster.events(kind="claimed")
-             if event["generation"] > first["generation"]}
     did_end, was_replaced = bool(noticed & {"paused", "deposed"}), vm["generation"] > first["generation"]
     assert lease_ends in (None, did_end) and replaced in (None, was_replaced)
-    assert was_replaced == ("deposed" in noticed or (heirs == {"h1"} and "handing_over" in noticed))
+    if was_replaced and "deposed" not in noticed:
+        # A backup gave up its claim as h1 woke, so h1 had to take a generation past that claim's.
+        given_up = cluster.events(kind="claim_lost", detail="the holder was heard again")
+        [passing] = cluster.events(kind="handing_over")
+        assert "a claim that no host followed up" in passing["detail"]
+        assert (vm["primary"], vm["generation"]) == ("h1", max(claim["generation"] for claim in given_up) + 1)
+    else:
+        assert was_replaced == ("deposed" in noticed)
     if replaced:
         assert vm["primary"] != "h1" and vm["generation"] == first["generation"] + 1
 

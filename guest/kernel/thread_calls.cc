@@ -54,7 +54,7 @@ int64_t wait_after_vfork(int child_id) {
 
 int64_t check_new_process(uint64_t flags) {
   Memory* memory = current_process().memory.get();
-  if (memory == nullptr) return refuse("a new process in a VM without a root");
+  if (memory == nullptr) return refuse("fork in a VM without a root");
   if ((flags & ~kProcessFlags) != 0 || (flags & CSIGNAL) >= NSIG)
     return refuse("clone with a namespace, a pidfd, or tables that processes share", EINVAL);
   return all_processes().size() >= kMostThreads ? -EAGAIN : memory->prepare_for_child();

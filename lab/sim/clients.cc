@@ -1,6 +1,7 @@
 #include "sim/clients.h"
 
 #include "base/codec.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::sim {
 namespace {
@@ -79,7 +80,7 @@ void Clients::hear(Request& request, const Result<Answer>& answer) {
   if (!answer) {
     if (answer.error().code == Errc::unknown || did_nothing(answer.error().code)) return;
     // Only this try's number is too old.
-    if (request.submission.idempotency && answer.error().code == Errc::too_old) return;
+    if (request.submission.idempotency && answer.error().is(reason::kOnlyTry)) return;
     if (!excused_.contains(request.submission.vm)) {
       sim.fail("order {} was refused: {}", request.order, answer.error().message);
     }

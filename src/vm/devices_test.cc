@@ -179,7 +179,7 @@ TEST_P(Devices, FloodsOfOutputComeInBoundedEpochsAndNoneIsLost) {
 TEST_P(Devices, OtherSystemCallsGetEnosysAndOneLine) {
   EXPECT_EQ(ask("syscall", SYS_fork), -ENOSYS);
   EXPECT_EQ(ask("syscall", SYS_fork), -ENOSYS);
-  EXPECT_EQ(vm->console, "keel: refused fork: not available to guests\n");
+  EXPECT_EQ(vm->console, "keel: refused fork in a VM without a root: not available to guests\n");
 }
 
 TEST_P(Devices, EachRefusedPathIsShownAsText) {

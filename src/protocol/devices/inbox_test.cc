@@ -24,11 +24,6 @@ class InboxTest : public testing::TestWithParam<bool>, protected TestInbox {
   }
 };
 
-class InboxInJournal : public testing::Test, protected TestInbox {
- protected:
-  InboxInJournal() : TestInbox(false) {}
-};
-
 TEST_P(InboxTest, RunsARequestOnceAndAnswersEveryTryOnlyAfterTheCommit) {
   const Slot first = send(1);
   const Slot before_run = send(1);
@@ -51,24 +46,23 @@ TEST_P(InboxTest, RefusesANumberReusedForAnotherBody) {
   EXPECT_EQ(runs, 1);
 }
 
-TEST_F(InboxInJournal, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
-  for (uint64_t number = 0; number <= limits::kRememberedReplies; ++number) {
-    send(number);
-    run();
-  }
+TEST_P(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
+  const uint64_t batch = GetParam() ? 1024 : 0;  // Pages drop their replies in batches.
+  const uint64_t last = limits::kRememberedReplies + batch;
+  for (uint64_t number = 0; number <= last; ++number) ask(kEast, "client", number);
   const Slot forgotten = send(0);
-  const Slot remembered = send(1);
+  const Slot remembered = send(batch + 1);
   commit();
   EXPECT_EQ(forgotten->value().error().code, Errc::too_old);
-  EXPECT_EQ(remembered->value(), "run 2");
+  EXPECT_EQ(remembered->value(), fmt::format("run {}", batch + 2));
   ASSERT_TRUE(remove("client"));
   EXPECT_EQ(remove("client").error().code, Errc::not_found);
   reload();
   for (const char* owner : {kEast, kWest}) {
-    for (const uint64_t number : {uint64_t{0}, limits::kRememberedReplies})
+    for (const uint64_t number : {uint64_t{0}, last})
       EXPECT_EQ(ask(owner, "client", number), "too_old");
   }
-  send_as(kWest, "client", limits::kRememberedReplies + 1);
+  send_as(kWest, "client", last + 1);
   EXPECT_EQ(queue.size(), 1);
   EXPECT_EQ(remove("client").error().code, Errc::conflict);
 }
