@@ -46,3 +46,26 @@ The gateway does not trust the kernel's framing, as a guest can overwrite its ke
 Beast's own server would have left `src/net` alone, but would have been a second one to keep right, and without handshakes on other threads. The existing server
 got about 60 lines: the fields in their order, a head that the handler writes, and callers with no identity. A certificate is asked for by the TLS server name, so that browsers show
 no dialog elsewhere, and is judged by the request's `Host`, so that naming another server gains nothing.
+
+## Room that had just grown
+
+`keel vm expose` first gives a VM room for keys. A key that came in the next few milliseconds was refused as if the room were full: in four of five runs on busy cores. The first
+guess was that the table learned its size late, which was true and did not cure it. The holder's replica also takes a new size only at its next tick. A key now waits while the record has more room than the replica.
+
+## Figures
+
+These are only for finding the way. Three hosts, etcd and the clients shared four cores of a machine that was busy with other work, the disks were RAM, and each of three
+alternating runs of `harness.gateway_bench` took a second. They are medians in milliseconds, for one client at the primary's host.
+
+| Request | Inbox | Gateway | With a key |
+|---|---|---|---|
+| 100 bytes, echoed | 1.14, 1.07, 1.35 | 1.42, 1.30, 1.16 | 1.33, 1.26, 1.31 |
+| 60,000 bytes | 4.8, 3.8, 5.2 | 6.5, 4.6, 5.7 | |
+| 1 MiB | | 49, 47, 56 | 50, 58, 68 |
+| A payment: a swap for the inbox, and a call for the gateway | 2.4, 3.1, 4.6 | | 3.1, 4.9, 6.5 |
+
+In a quieter minute, one run gave 0.696 for the inbox and 0.691 for the gateway, and with 64 clients 9,260 and 9,405 requests a second. So the gateway's own share is within the noise.
+The gateway and a call together added 0.8 to 1.9 ms, against a goal of 1, and 64 callers of a 200 ms service made 236 to 267 calls a second, against 300. Both need a quiet machine and longer runs.
+
+The extra for 60,000 bytes may come from awaiting the reply, which the benchmark's inbox client does not do. That was not profiled. A large request was at first copied three times
+in the guest's kernel, and is now copied once. The machine was too uneven to say what that gained.
