@@ -13,8 +13,9 @@ constexpr Duration kKeepApplied = 5s;
 void Replica::on(const HostId& from, const Append& append) {
   if (!admit(from, append.route)) return;
   const auto intact = [&](const Checkpoint& checkpoint) { return checkpoint.intact(meta_.sizes); };
-  const auto damaged = from == context_.self() ? append.checkpoints.end()
-                                               : std::ranges::find_if_not(append.checkpoints, intact);
+  const auto damaged = from == context_.self() || fits(append.reach, meta_.sizes)
+                           ? append.checkpoints.end()
+                           : std::ranges::find_if_not(append.checkpoints, intact);
   if (damaged != append.checkpoints.end()) {
     const CheckpointNumber number = append.previous.number + 1 + (damaged - append.checkpoints.begin());
     ask_for_record(from);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <span>
+
 #include "base/changes.h"
 #include "base/hash.h"
 #include "base/ids.h"
@@ -37,5 +40,9 @@ struct Checkpoint {
 
   bool intact(const ImageSizes& sizes) const;
 };
+
+// The least sizes for which all are intact. Nothing if there are none such.
+std::optional<ImageSizes> reach_of(std::span<const Checkpoint> checkpoints);
+bool fits(const std::optional<ImageSizes>& reach, const ImageSizes& sizes);
 
 }  // namespace keel

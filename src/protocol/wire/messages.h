@@ -195,6 +195,8 @@ struct Append {
   CheckpointNumber committed = 0;
   CheckpointNumber keep_after = 0;  // Another replica may yet need the later ones from this one.
   CheckpointNumber hurry = 0;       // Not 0: an output waits for this checkpoint, and so for all of these.
+  // Not sent. If `decode_message` found all the checkpoints intact: the least sizes that they fit.
+  std::optional<ImageSizes> reach;
 };
 
 struct Appended {

@@ -44,6 +44,12 @@ std::vector<Bytes> encode_message(const Message& message) {
   return std::move(writer).pieces();
 }
 
-Result<Message> decode_message(Bytes bytes) { return protobuf::decode<Message>(std::move(bytes)); }
+Result<Message> decode_message(Bytes bytes) {
+  Result<Message> message = protobuf::decode<Message>(std::move(bytes));
+  // Here the bytes are still in the cache, and the core is spared.
+  if (auto* append = message ? std::get_if<Append>(&*message) : nullptr)
+    append->reach = reach_of(append->checkpoints);
+  return message;
+}
 
 }  // namespace keel

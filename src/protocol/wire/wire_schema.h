@@ -110,6 +110,8 @@ KEEL_FIELDS(Fetch, (1, route), (2, claimant), (3, log));
 KEEL_FIELDS(Prepare, (1, route), (70, claim));
 KEEL_FIELDS(Prepared, (1, route));
 KEEL_FIELDS(Handover, (1, record), (2, released), (3, committed), (4, lives));
+template <>
+inline constexpr size_t protobuf::kNumberedFields<Append> = boost::pfr::tuple_size_v<Append> - 1;
 KEEL_FIELDS(Append, (1, route), (2, round), (3, adopted), (4, previous), (5, checkpoints), (6, committed),
             (7, keep_after), (250, hurry));
 KEEL_FIELDS(Appended, (1, route), (2, durable), (3, applied), (4, stamped), (250, stored));
