@@ -40,6 +40,7 @@ struct HttpRequest {
   std::function<bool()> caller_has_left = [] { return false; };
   // For any thread. Until the answer, a caller that is out of reach for kCloseWatch counts as having left.
   std::function<void()> watch_caller = [] {};
+  Executor executor;             // Its connection's.
   std::weak_ptr<void> place;     // What HttpServerOptions::admit gave.
   std::optional<Error> refusal;  // For the handler's use: its verdict, while that waits to be sent.
 };

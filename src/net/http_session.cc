@@ -219,6 +219,7 @@ std::optional<HttpSession::Refusal> HttpSession::admit(uint64_t large_body) {
 void HttpSession::handle() {
   if (const auto refusal = admit(0)) return refuse(*refusal, true);
   request_.body = std::move(reader_.message().body);
+  request_.executor = executor_;
   request_.place = place_.value_or(nullptr);
   request_.unread_for = since_last_arrival(stream_.socket().descriptor());
   request_.caller_has_left = [line = line_] { return line->closed(); };

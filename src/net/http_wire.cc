@@ -1,7 +1,6 @@
 #include "net/http_wire.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/pct_string_view.hpp>
@@ -97,7 +96,11 @@ class HttpReader::ParserOf final : public Parser, http::basic_parser<kRequest> {
 
   void on_field_impl(http::field, string_view name, string_view value, error_code&) override {
     if (keeps_fields_ && !this->is_header_done()) message_.fields.emplace_back(name, value);
-    std::string& field = message_.headers[boost::to_lower_copy(std::string(name), std::locale::classic())];
+    std::string lower(name);
+    for (char& letter : lower) {
+      if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
+    }
+    std::string& field = message_.headers[std::move(lower)];
     if (!field.empty()) field += ", ";
     field += value;
   }

@@ -59,6 +59,9 @@ void RunnerLink::notify(Wake reason) {
     control_.waiting_for.compare_exchange_strong(waiting_for, kWakeNothing);
     process_.interrupt();
   } else {
+    // One call until it sleeps again. It may be about to, having seen the count above, so that rises again.
+    control_.waiting_for.compare_exchange_strong(waiting_for, kWakeNothing);
+    ++control_.updates;
     syscall(SYS_futex, &control_.updates, FUTEX_WAKE, 1);
   }
 }

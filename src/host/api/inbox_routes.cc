@@ -62,6 +62,13 @@ Submission submission_by(const Exchange& exchange, const std::string& client) {
           .issued_ns = caller.issued_ns};
 }
 
+HttpResponse response_with(Answer answer, std::string primary_address) {
+  HttpResponse response{.body = std::move(answer.reply), .content_type = "application/octet-stream"};
+  response.headers[kPrimaryHeader] = std::move(answer.primary.value);
+  if (!primary_address.empty()) response.headers[kPrimaryAddressHeader] = std::move(primary_address);
+  return response;
+}
+
 // On the connection's thread, which leaves as little as it can to the core.
 void submit(const Services& services, const Exchange& exchange) {
   const PathNames& names = exchange.names();
@@ -86,18 +93,18 @@ void submit(const Services& services, const Exchange& exchange) {
   if (const Result<> read = read_headers(exchange.request().headers, submission); !read)
     return exchange.refuse(read.error());
   exchange.drop_content();
-  auto reply = [&services, exchange, began](Result<Answer> answer) {
-    if (!answer) {
-      services.metrics.inbox_failed(answer.error().code);
-      return exchange.refuse(answer.error());
-    }
-    HttpResponse response{.body = std::move(answer->reply), .content_type = "application/octet-stream"};
-    response.headers[kPrimaryHeader] = answer->primary.value;
-    if (const HostRecord* primary = services.addresses.find(answer->primary)) {
-      response.headers[kPrimaryAddressHeader] = primary->api_address;
-    }
-    exchange.respond(std::move(response));
-    services.metrics.inbox_answered(steady_now() - began);
+  auto reply = [&services, exchange = exchange, began,
+                back = exchange.request().executor](Result<Answer> answer) mutable {
+    const HostRecord* primary = answer ? services.addresses.find(answer->primary) : nullptr;
+    run_soon(back, [&services, exchange = std::move(exchange), began, answer = std::move(answer),
+                    address = primary != nullptr ? primary->api_address : ""]() mutable {
+      if (!answer) {
+        services.metrics.inbox_failed(answer.error().code);
+        return exchange.refuse(answer.error());
+      }
+      exchange.respond(response_with(std::move(*answer), std::move(address)));
+      services.metrics.inbox_answered(steady_now() - began);
+    });
   };
   services.on_core([&services, submission = std::move(submission), reply = std::move(reply),
                     has_left = exchange.request().caller_has_left]() mutable {
