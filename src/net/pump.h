@@ -8,6 +8,7 @@
 
 #include "base/lifetime.h"
 #include "net/io_thread.h"
+#include "net/timer.h"
 #include "net/tls_stream.h"
 #include "protocol/wire/wire.h"
 
@@ -72,6 +73,10 @@ class Pump {
 
   bool at_home() const { return !away_; }
   bool may_go_out() const { return at_home() && lane_ == Lane::data; }
+  // Going out and home again costs four hand-offs, so it stays out between large messages that follow
+  // closely.
+  void note_heavy_work() { heavy_at_ = steady_now(); }
+  bool should_go_home() const { return !at_home() && steady_now() - heavy_at_ > kStay; }
   void go_out();
   void go_home();
   void yield();
@@ -84,6 +89,7 @@ class Pump {
 
  private:
   friend class PumpStation;
+  static constexpr Duration kStay = 20ms;
 
   void run_at_home(std::function<void()> task);
   void leave_bulk_thread(std::function<void()> next);
@@ -91,6 +97,7 @@ class Pump {
   const Lane lane_;
   const Ended ended_;
   PumpStation::BulkThread* away_ = nullptr;  // Only the home thread changes it, while it has the pump.
+  Time heavy_at_ = kLongAgo;
   Lifetime lifetime_;
 };
 

@@ -15,16 +15,20 @@ Receiver::Receiver(PumpStation& station, std::unique_ptr<TlsStream> stream, Lane
 void Receiver::run() {
   if (station_.core_is_behind()) return at_home() ? await_core() : go_home();
   for (size_t read = 0; read < kHeavy;) {
-    if (frames_.awaited() > kHeavy && may_go_out()) return go_out();
+    if (frames_.awaited() > kHeavy) {
+      note_heavy_work();
+      if (may_go_out()) return go_out();
+    }
     const auto got = read_some();
     if (!got) return end(got.error());
     if (*got == 0) {
-      if (!at_home() && frames_.awaited() == 0) return go_home();
+      if (frames_.awaited() == 0 && should_go_home()) return go_home();
       return stream_->socket().when_readable([this] { run(); });
     }
     read += *got;
   }
   narrow_receive_window(stream_->socket().descriptor());
+  note_heavy_work();
   may_go_out() ? go_out() : yield();
 }
 

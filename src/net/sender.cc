@@ -35,6 +35,7 @@ size_t Sender::queued_bytes() const {
 }
 
 void Sender::came_home() {
+  watched_while_out_ = false;
   watch_for_close();
   run();
 }
@@ -48,6 +49,18 @@ void Sender::watch_for_close() {
   });
 }
 
+// Only an end makes the socket readable, and that is seen to at home. A sender that runs finds it by itself.
+void Sender::watch_while_out() {
+  if (std::exchange(watched_while_out_, true)) return;
+  stream_->socket().when_readable([this] {
+    watched_while_out_ = false;
+    std::unique_lock lock(mutex_);
+    if (std::exchange(running_, true)) return;
+    lock.unlock();
+    go_home();
+  });
+}
+
 void Sender::run() {
   for (size_t written = 0;;) {
     const auto flushed = stream_->flush();
@@ -58,10 +71,12 @@ void Sender::run() {
     }
     std::unique_lock lock(mutex_);
     const size_t queued = queue_.bytes();
-    if (queued == 0 && at_home()) {
+    if (queued == 0 && !should_go_home()) {
       running_ = false;
+      if (!at_home()) watch_while_out();
       return;
     }
+    if (queued > kHeavy) note_heavy_work();
     const bool leave = queued > kHeavy && may_go_out();
     const auto frames = queue_.take(leave || written >= kHeavy ? 0 : batch_);
     lock.unlock();

@@ -21,12 +21,14 @@ class Sender final : public Pump {
   void run() override;
   void came_home() override;
   void watch_for_close();
+  void watch_while_out();
   void write(const std::vector<Frame>& frames);
 
   mutable std::mutex mutex_;  // Guards the next two.
   FrameQueue queue_;
   bool running_ = true;
   size_t batch_ = kHeavy;
+  bool watched_while_out_ = false;
 };
 
 }  // namespace keel
