@@ -154,6 +154,22 @@ TEST_F(Peers, ARestartedOrMovedPeerIsReachedAgain) {
   EXPECT_TRUE(gets_through());
 }
 
+TEST_F(Peers, APumpThatRestsOnItsBulkThreadCanLoseItsPeerOrBeRetired) {
+  for (const bool restarts : {true, false}) {
+    ASSERT_TRUE(gets_through());
+    a.network->send(b->id, append(100, 0, MiB));
+    ASSERT_TRUE(run_until([&] {
+      return std::ranges::any_of(b->got,
+                                 [](const auto& got) { return std::holds_alternative<Append>(got.second); });
+    }));
+    restarts ? void(b.emplace(authority, "b", Address{"127.0.0.2", 0})) : a.network->remove_peer(b->id);
+    ASSERT_TRUE(run_until(
+        [&] { return a.network->counters().connections + b->network->counters().connections == 0; }));
+    a.network->set_peer(b->id, b->network->address());
+  }
+  EXPECT_TRUE(gets_through());
+}
+
 // By the end TCP has backed off to 3 s, and would be silent for another second.
 TEST_F(Peers, TrafficResumesOnANewConnectionAfterASilentPartition) {
   ASSERT_TRUE(gets_through());

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "protocol/wire/wire.h"
+
 namespace keel {
 namespace {
 
@@ -60,6 +62,22 @@ TEST(Checkpoint, AFalseSizeOrBlockIsNotIntactEvenWithItsChecksum) {
     EXPECT_FALSE(checkpoint.intact(kSizes));
   }
   EXPECT_FALSE(good.intact({100, 2}));
+}
+
+TEST(Checkpoint, DecodingAnAppendFindsItsReachAndTakesNoSendersWordForIt) {
+  const auto reach_on_arrival = [](const Append& append) {
+    std::string bytes;
+    for (const Bytes& piece : encode_message(append)) bytes += piece.view();
+    return std::get<Append>(decode_message(Bytes(bytes)).value()).reach;
+  };
+  Append append{.checkpoints = {Checkpoint::pack(kPosition, patches(Space::disk, noise(), 3), {}),
+                                Checkpoint::seal(kPosition, patches(Space::memory, noise(), 7), {})},
+                .reach = ImageSizes{1, 1}};
+  EXPECT_TRUE(fits(reach_on_arrival(append), {7, 3}));
+  EXPECT_FALSE(fits(reach_on_arrival(append), {6, 3}));
+  EXPECT_FALSE(fits(reach_on_arrival(append), {7, 2}));
+  append.checkpoints[1].checksum ^= 1;
+  EXPECT_FALSE(reach_on_arrival(append));
 }
 
 }  // namespace
