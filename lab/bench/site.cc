@@ -47,6 +47,7 @@ Result<size_t> learn_hosts(Site& site) {
 Result<Site> Site::start(const Workload& workload, cluster::LocalOptions where) {
   where.hosts = workload.hosts;
   where.racks = workload.racks;
+  where.poll_us = workload.poll_us;
   where.sites = workload.sites;
   where.site_delay_ms = workload.site_delay_ms;
   auto local = cluster::LocalCluster::start(where);

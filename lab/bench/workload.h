@@ -152,6 +152,7 @@ struct Workload {
   uint32_t racks = 0;
   uint32_t sites = 0;
   double site_delay_ms = 0;
+  std::optional<uint64_t> poll_us;
   double rate_scale = 1;
 
   double reply_median_ms = 0;

@@ -152,6 +152,7 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   spec.shared.memory_mib = spec.shared.disk_mib = kCapacityMib;
   spec.shared.log_mib = std::min(spec.shared.log_mib, kSharedLogMib / shape.hosts);
   spec.shared.repair_after_s = options.repair_after_s;
+  spec.shared.poll_us = options.poll_us;
   spec.shared.stand_ins = !options.no_stand_ins;
   return spec;
 }

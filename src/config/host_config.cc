@@ -138,9 +138,10 @@ std::string to_toml(const HostConfig& config) {
     out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
   for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
-  if (config.memory_mib || config.disk_mib) out += "\n[capacity]\n";
+  if (config.memory_mib || config.disk_mib || config.poll_us) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
   if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
+  if (config.poll_us) out += fmt::format("poll_us = {}\n", *config.poll_us);
   out += fmt::format("\n[repair]\nafter_s = {}\ncopy_mib_per_s = {}\n", config.repair_after_s,
                      config.copy_mib_per_s);
   if (!config.stand_ins) out += "stand_ins = false\n";
@@ -163,6 +164,7 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   const TomlTable repair = root.table("repair");
   config.memory_mib = read_mib(capacity, "memory_mib");
   config.disk_mib = read_mib(capacity, "disk_mib");
+  if (capacity.has("poll_us")) config.poll_us = capacity.within<uint64_t>("poll_us", 0, 100'000, 0);
   config.copy_mib_per_s = repair.within<uint64_t>("copy_mib_per_s", 1, 1'000'000, config.copy_mib_per_s);
   config.repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, config.repair_after_s);
   if (repair.has("stand_ins")) config.stand_ins = repair.get<bool>("stand_ins");

@@ -47,6 +47,10 @@ struct HostConfig {
   // What placement may promise to VMs. By default, most of the machine's memory and of `data_dir`'s disk.
   std::optional<uint64_t> memory_mib;
   std::optional<uint64_t> disk_mib;
+  // How long the core polls before it sleeps. 2000 takes a third off the median wait, but is off because it
+  // fills a processor from a few hundred instructions a second. Set it where one is to spare. See
+  // journal/one-thread-while-quiet.md.
+  std::optional<uint64_t> poll_us;
   uint64_t copy_mib_per_s = 400;
   double repair_after_s = 30;
   bool stand_ins = true;

@@ -149,6 +149,7 @@ class Daemon : Observer {
     spdlog::info("{} on rack {} serves the API at {}", config_.name, config_.rack, config_.api_address);
     await_signal();
     tick();
+    if (config_.poll_us) core_.poll_for(std::chrono::microseconds(*config_.poll_us));
     core_.run();
     return ended_.map([this] { return ending_; });
   }
