@@ -43,6 +43,9 @@ class ThreadedStore final : public DiskStore {
     pass(&Store::cut, std::move(done), vm, last_kept);
   }
   void remove(VmId vm, Done done) override { pass(&Store::remove, std::move(done), vm); }
+  void hurry(VmId vm, CheckpointNumber through) override {
+    boost::asio::post(thread_.executor(), [this, vm, through] { store_->hurry(vm, through); });
+  }
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override {
     pass(&Store::apply, std::move(done), vm, checkpoint);
   }

@@ -203,11 +203,14 @@ class PosixFile final : public File {
   // Left to itself, ext4 finds blocks only when it writes the pages back, and sets none aside for the tree
   // that maps them. A full disk would then fail a sync, which loses data, and not a write, which can wait.
   Result<> allocate(uint64_t first, uint64_t end) {
-    const std::lock_guard lock(allocating_);
-    if (allocated_.size() < end) allocated_.resize(end);
-    const auto from = allocated_.begin() + static_cast<ptrdiff_t>(first);
-    const auto to = allocated_.begin() + static_cast<ptrdiff_t>(end);
-    if (std::find(from, to, false) == to) return {};
+    const auto known = [&] {
+      if (allocated_.size() < end) allocated_.resize(end);
+      return std::ranges::subrange(allocated_.begin() + static_cast<ptrdiff_t>(first),
+                                   allocated_.begin() + static_cast<ptrdiff_t>(end));
+    };
+    std::unique_lock lock(allocating_);
+    if (std::ranges::all_of(known(), [](bool has) { return has; })) return {};
+    lock.unlock();  // Every write takes it, and none is to wait while the file grows elsewhere.
     const auto offset = static_cast<off_t>(first * kBlockSize);
     const auto size = static_cast<off_t>((end - first) * kBlockSize);
     if (TEMP_FAILURE_RETRY(fallocate(*fd_, FALLOC_FL_KEEP_SIZE, offset, size)) != 0) {
@@ -215,7 +218,9 @@ class PosixFile final : public File {
       // A full XFS refuses even blocks that the file already has.
       if (!has_blocks(offset, size)) return refused;
     }
-    std::fill(from, to, true);
+    lock.lock();
+    const auto blocks = known();
+    std::fill(blocks.begin(), blocks.end(), true);
     return {};
   }
 

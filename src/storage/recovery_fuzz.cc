@@ -64,7 +64,9 @@ void plant(FileSystem& files, uint8_t mode, std::string_view input) {
   char* const payload = frame.data() + sizeof(FrameHead);
   Vault(nullptr, std::make_shared<Nonces>(root.segment_size()), key)
       .crypt(sizeof(FrameHead), {payload, input.size()}, payload);
-  finish_frame(frame, 0, records, {}, {.sequence = 1}, kSalt);
+  frame.resize(round_up_to_block(frame.size() + records.ByteSizeLong()));
+  finish_frame(frame, 0, records, {}, {.sequence = 1, .payload_size = static_cast<uint32_t>(input.size())},
+               kSalt);
   put(files, kDataName, frame);
   if (mode != 2) return;
   for (const char* name : {kDataName, kAcknowledgedName, kRootNames[0]}) put(files, name, input);

@@ -28,7 +28,7 @@ class Workers {
   // Crew::background run one at a time in the order given, and so do their callbacks. The others keep no
   // order.
   virtual void run(Crew crew, Task task, Task then) = 0;
-  virtual Time now() = 0;
+  virtual Time now() = 0;  // Tasks may call this too.
   // Runs `then` on the core after `delay`.
   virtual void after(Duration delay, Task then) = 0;
   // Runs the tasks, perhaps side by side, and returns when all have ended. It is used only while opening,

@@ -16,6 +16,7 @@ class AuditedStore final : public Store {
   void append(VmId vm, const Checkpoint& checkpoint, Done done) override;
   void cut(VmId vm, CheckpointNumber last_kept, Done done) override;
   void remove(VmId vm, Done done) override;
+  void hurry(VmId vm, CheckpointNumber through) override { store_.hurry(vm, through); }
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override;
   void begin_copy(VmId vm, Position start, Done done) override;
   void write_pages(VmId vm, Bytes changes, Done done) override;

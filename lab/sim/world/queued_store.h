@@ -30,6 +30,7 @@ class QueuedStore final : public Store {
     inner_.cut(vm, last_kept, synced(0, std::move(done)));
   }
   void remove(VmId vm, Done done) override { inner_.remove(vm, synced(0, std::move(done))); }
+  void hurry(VmId vm, CheckpointNumber through) override { inner_.hurry(vm, through); }
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override;
   void read_state(VmId vm, Callback<Bytes> done) override { inner_.read_state(vm, std::move(done)); }
   void read_pages(VmId vm, Space space, std::vector<uint32_t> pages, Callback<Bytes> done) override {

@@ -96,6 +96,9 @@ class Store {
   virtual void append(VmId vm, const Checkpoint& checkpoint, Done done) = 0;
   virtual void cut(VmId vm, CheckpointNumber last_kept, Done done) = 0;
   virtual void remove(VmId vm, Done done) = 0;  // A later `save` creates the replica anew.
+  // An output waits for the VM's appends up to this one, whether they have been made or are about to be. They
+  // go ahead of other VMs' calls.
+  virtual void hurry(VmId vm, CheckpointNumber through) = 0;
 
   // Writes the next durable, committed checkpoint to the images. After `done`, readers of the files see
   // it. A crash may undo that, and then the checkpoint is back in the recovered log.

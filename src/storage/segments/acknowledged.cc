@@ -40,10 +40,12 @@ Result<> Acknowledged::add(const FrameHead& head, std::string echo) {
   for (const auto& [sequence, own] : echoes_) {
     if (sequence < next_) mark.echoes += own;
   }
-  // The zeros cover older echoes, which may name a key that is gone.
-  KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
-  // No bytes of a frame tell damage from a tear. Only a mark that was written after it, and kept, does.
-  return file_.sync();
+  return pool_.attempt(kBlockSize, [&]() -> Result<> {
+    // The zeros cover older echoes, which may name a key that is gone.
+    KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
+    // No bytes of a frame tell damage from a tear. Only a mark that was written after it, and kept, does.
+    return file_.sync();
+  });
 }
 
 }  // namespace keel::storage::segments

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "storage/segments/layout.h"
+#include "storage/segments/pool.h"
 
 namespace keel::storage::segments {
 
@@ -20,13 +21,15 @@ Mark decode_acknowledged(std::string_view bytes, uint64_t salt);
 // For any thread.
 class Acknowledged {
  public:
-  Acknowledged(File& file, uint64_t next, uint64_t salt) : file_(file), next_(next), salt_(salt) {}
+  Acknowledged(Pool& pool, File& file, uint64_t next, uint64_t salt)
+      : pool_(pool), file_(file), next_(next), salt_(salt) {}
 
   // Takes note of a durable frame. Once this has succeeded for a frame and for all before it, the file covers
   // them durably. It may be repeated after a failure.
   Result<> add(const FrameHead& head, std::string echo);
 
  private:
+  Pool& pool_;
   File& file_;
   std::mutex mutex_;
   uint64_t next_;

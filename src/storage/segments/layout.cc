@@ -1,5 +1,6 @@
 #include "storage/segments/layout.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "storage/snapshot_files.h"
@@ -177,17 +178,18 @@ Result<std::optional<FoundRoot>> read_copy(FileSystem& files, size_t copy, bool&
 
 }  // namespace
 
-std::string finish_frame(std::string& frame, uint64_t address, const stored::Frame& records,
+std::string finish_frame(std::span<char> frame, uint64_t address, const stored::Frame& records,
                          std::string_view echoes, FrameHead head, uint64_t salt) {
-  head.payload_size = frame.size() - sizeof head;
   std::string own = records.SerializeAsString();
-  frame.append(own).append(echoes);
-  head.records_size = frame.size() - sizeof head - head.payload_size;
-  head.body_sum = hash64(std::string_view(frame).substr(sizeof head));
+  head.records_size = own.size() + echoes.size();
+  KEEL_ASSERT(frame.size() == head.frame_size());
+  char* const body = frame.data() + sizeof head;
+  char* const end = std::ranges::copy(echoes, std::ranges::copy(own, body + head.payload_size).out).out;
+  std::fill(end, frame.data() + frame.size(), 0);
+  head.body_sum = hash64({body, end});
   head.head_sum = sum_of(head, salt);
   std::memcpy(frame.data(), &head, sizeof head);
-  frame.resize(head.frame_size());
-  return encode_echo(address, frame, std::move(own));
+  return encode_echo(address, bytes_of(head), std::move(own));
 }
 
 std::string encode_echo(uint64_t address, std::string_view frame, std::string records) {

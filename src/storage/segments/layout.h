@@ -26,12 +26,12 @@ struct FrameHead {
   uint64_t frame_size() const { return round_up_to_block(sizeof(FrameHead) + payload_size + records_size); }
 };
 
-// Completes a frame that so far has room for its header, and its payloads. It adds the sizes and
+// Completes a frame that has its full size, and so far only its payloads. It adds the size of the records and
 // the checksums to `head`.
 //
 // It returns the frame's echo, which tells a start what the frame said even if it is lost. Echoes are stored
 // once their frames are acknowledged. Any number of them in a row are a stored::Frame.
-std::string finish_frame(std::string& frame, uint64_t address, const stored::Frame& records,
+std::string finish_frame(std::span<char> frame, uint64_t address, const stored::Frame& records,
                          std::string_view echoes, FrameHead head, uint64_t salt);
 std::string encode_echo(uint64_t address, std::string_view frame, std::string records);
 // Each reads from the start of `bytes`, and gives nothing unless that part is intact.

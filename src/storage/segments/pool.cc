@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kAskReadersAgain = 10ms;
 constexpr Duration kFindSharedAgain = 2s;
 constexpr uint64_t kWrittenAhead = 2;
+constexpr uint64_t kZerosShare = 4;  // Zeros are in no hurry, so they go in this share of a write.
 // The store leaves this share of what it could have, up to this much, to its roots and to other programs.
 constexpr uint64_t kLeftShare = 32;
 constexpr uint64_t kMostLeft = 256 * MiB;
@@ -162,18 +163,18 @@ void Pool::fill_with_zeros(uint64_t done) {
     adjust();
     return on_room_();
   }
-  const uint64_t size = std::min(zeros_size_, segment_size() - done);
-  // A small write into a large folio that is left in the cache would dirty all of it.
-  const auto evict = [this, at = start + done, size] {
+  const uint64_t size = std::min(round_up_to_block(write_size() / kZerosShare), segment_size() - done);
+  const auto fill = [this, at = start + done, size] {
+    const auto written = write(at, std::string(size, '\0'));
+    // A small write into a large folio that is left in the cache would dirty all of it.
     open_.data->evict(at, size);
-    return Result<>{};
+    return written.map([](Written zeros) { return zeros.was_shared; });
   };
-  write(
-      start + done, [size](std::string& bytes) { bytes.assign(size, '\0'); }, evict,
-      [this, done, size](Written) {
-        zeros_written_ += size;
-        fill_with_zeros(done + size);
-      });
+  disk_.run(Crew::log, fill, [this, done, size](bool was_shared) {
+    if (was_shared) find_shared();
+    zeros_written_ += size;
+    fill_with_zeros(done + size);
+  });
 }
 
 void Pool::add_free(uint64_t number) { (is_shared(number) ? shared_and_free_ : open_.free).insert(number); }
@@ -251,25 +252,29 @@ Result<> Pool::health() {
   return health_;
 }
 
-void Pool::write(uint64_t address, std::function<void(std::string&)> make,
-                 std::function<Result<>()> after_sync, std::function<void(Written)> then) {
-  auto task = [this, address, make = std::move(make), after = std::move(after_sync)]() -> Result<Written> {
-    KEEL_TRY(health());
-    thread_local std::string bytes;  // A new one would cost a fault for each page.
-    const bool shared = address % segment_size() == 0 && !open_.data->shared(address, segment_size()).empty();
-    make(bytes);
-    auto result = open_.data->write_durably(address, bytes);
-    if (result && after) result = after();
-    if (!result && result.error().code != Errc::busy) {
-      const std::lock_guard lock(mutex_);
-      health_ = result;
-    }
-    return result.map([&] { return Written{address, witness(bytes), shared}; });
-  };
-  disk_.run(Crew::log, std::move(task), [this, then = std::move(then)](Written written) {
-    if (written.was_shared) find_shared();
-    then(written);
-  });
+Result<> Pool::attempt(size_t bytes, const std::function<Result<>()>& write) {
+  KEEL_TRY(health());
+  const size_t ahead = under_way_.fetch_add(bytes);
+  const Time began = disk_.now();
+  Result<> result = write();
+  under_way_ -= bytes;
+  if (result) write_size_.took(disk_.now() - began, bytes, ahead);
+  if (!result && result.error().code != Errc::busy) {
+    const std::lock_guard lock(mutex_);
+    health_ = result;
+  }
+  return result;
+}
+
+Result<Pool::Written> Pool::write(uint64_t address, std::string_view bytes) {
+  const bool shared = address % segment_size() == 0 && !open_.data->shared(address, segment_size()).empty();
+  KEEL_TRY(attempt(bytes.size(), [&] { return open_.data->write_durably(address, bytes); }));
+  return Written{address, witness(bytes), shared};
+}
+
+void Pool::note(Written written) {
+  used().at(written.address / segment_size()).note_write(written.address, written.sum);
+  if (written.was_shared) find_shared();
 }
 
 }  // namespace keel::storage::segments

@@ -8,6 +8,7 @@
 
 #include "storage/disk.h"
 #include "storage/segments/settings.h"
+#include "storage/segments/write_size.h"
 
 namespace keel::storage::segments {
 
@@ -46,7 +47,6 @@ class Pool {
         open_(std::move(open)),
         settings_(settings),
         limit_(settings.limit / open_.segment_size),
-        zeros_size_(settings.write / 4),
         on_room_(std::move(on_room)) {
     if (format() == kFormatVersion && !open_.purged) raise_format();
   }
@@ -99,18 +99,21 @@ class Pool {
   // Frees them once `era`, and each one given before it, has ended.
   void retire(const std::vector<uint64_t>& numbers, std::weak_ptr<const void> era);
 
-  // Writes and syncs what `make` puts in its argument, beside any other writes. `after_sync` runs on the same
-  // worker. The owner tells the segment of each write, in the order of their addresses.
+  // The most to write at once, since a commit may find it ahead.
+  size_t write_size() const { return write_size_.get(); }
+
   struct Written {
     uint64_t address = 0;
     uint64_t sum = 0;
     bool was_shared = false;  // Known only of a segment's first write.
   };
-  void write(uint64_t address, std::function<void(std::string&)> make, std::function<Result<>()> after_sync,
-             std::function<void(Written)> then);
-  void note(Written written) {
-    used().at(written.address / segment_size()).note_write(written.address, written.sum);
-  }
+  // For any worker. Writes whole blocks durably, beside any other writes.
+  Result<Written> write(uint64_t address, std::string_view bytes);
+  // For any worker. Every durable write of the log and of sweeps goes through this, to be timed, and so that
+  // none follows one that has failed.
+  Result<> attempt(size_t bytes, const std::function<Result<>()>& write);
+  // The owner of a segment tells of each write, in the order of their addresses.
+  void note(Written written);
 
   uint64_t zeros_written() const { return zeros_written_; }
 
@@ -135,7 +138,6 @@ class Pool {
   OpenPool open_;
   const Settings& settings_;
   const uint64_t limit_;
-  const uint64_t zeros_size_;  // Of each write of zeros, which a commit may find ahead of it.
   const std::function<void()> on_room_;
   std::set<uint64_t> unwritten_;     // Those of the free segments that are new to the file.
   std::optional<uint64_t> filling_;  // Being filled with zeros, and free again after that.
@@ -154,6 +156,8 @@ class Pool {
   bool looking_ = false;
   bool borrowing_ = false;
   uint64_t zeros_written_ = 0;
+  WriteSize write_size_{settings_.write};
+  std::atomic<size_t> under_way_ = 0;  // The bytes that workers are writing.
   std::mutex mutex_;
   Result<> health_;  // For the workers, under `mutex_`: a write already queued must not follow a failed one.
 };

@@ -35,7 +35,7 @@ void Replica::log(const std::shared_ptr<Life>& life, Record record, Done done) {
   if (const auto* append = std::get_if<AppendRecord>(&record)) {
     const Checkpoint& checkpoint = append->entry.checkpoint;
     entry.body = {checkpoint.guest, checkpoint.devices};
-    entry.in_one_piece = checkpoint.unpacked_size != 0;
+    entry.packed = checkpoint.unpacked_size != 0;
   }
   entry.enter = [this, vault = life->vault, size = entry.left(),
                  record = std::move(record)](const Extents& body) {

@@ -84,6 +84,11 @@ class SegmentStore final : public DiskStore {
     });
   }
 
+  void hurry(VmId vm, CheckpointNumber through) override {
+    const auto found = replicas_.find(vm);
+    if (found != replicas_.end() && found->second.exists()) writer_.hurry(vm, through);
+  }
+
   void apply(VmId vm, const Checkpoint& checkpoint, Done done) override {
     replica(vm).apply(checkpoint, std::move(done));
   }

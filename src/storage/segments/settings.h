@@ -18,7 +18,8 @@ struct Settings {
   size_t segment = 4 * MiB;
   // The most payload in one write.
   size_t write = 512 * KiB;
-  // The most frames in flight. With `write`, it bounds what a commit can find ahead of it.
+  // The most frames in flight, and as many again for outputs. With `write`, it bounds what a commit can find
+  // ahead of it.
   size_t frames = 2;
   // While frames are smaller than this on average, their segments are first filled with zeros.
   size_t small_frame = 32 * KiB;

@@ -170,6 +170,9 @@ void Sweeper::go_on() {
     more_to_gain_ = true;
     pool_.borrow();
   }
+  // The store may come to be full only after the sweep has ended, and with no more logged.
+  if (full() && std::exchange(gain_unknown_, false))
+    more_to_gain_ = more_to_gain_ || (pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
   const bool short_of_room = pool_.used().size() > target_ || full();
   if (logged >= period_ || memory_ > settings_.memory / 2 || counts_are_old_ ||
@@ -298,7 +301,7 @@ void Sweeper::step() {
   const bool frugal = pool_.room() < std::min(owed_, still_needed());
   disk_.run(
       Crew::background,
-      [this, size = writer_.write_size(), frugal] { return round_->sweep->step(size, frugal); },
+      [this, size = pool_.write_size(), frugal] { return round_->sweep->step(size, frugal); },
       [this](Sweep::Step step) { stepped(std::move(step)); });
 }
 
@@ -311,8 +314,11 @@ void Sweeper::stepped(Sweep::Step step) {
   if (!step.bytes.empty()) {
     round.writing = true;
     written_bytes_ += step.bytes.size();
-    pool_.write(
-        step.address, [own = std::exchange(step.bytes, {})](std::string& bytes) { bytes = own; }, {},
+    disk_.run(
+        Crew::log,
+        [this, address = step.address, bytes = std::exchange(step.bytes, {})] {
+          return pool_.write(address, bytes);
+        },
         [this, &round](Pool::Written written) {
           pool_.note(written);
           round.writing = false;
@@ -379,7 +385,7 @@ void Sweeper::finish() {
     pool_.retire(round_->freed, ended);
     round_.reset();
     take_stock();
-    more_to_gain_ = more_to_gain_ || (full() && pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
+    gain_unknown_ = true;
     pool_.shrink_to(target_ + target_ / kSweepsInLap + kept_ + kAhead);
     writer_.go_on();
     go_on();

@@ -99,6 +99,7 @@ class Sweeper {
   uint64_t swept_at_ = 0;        // How much had been logged when the last sweep began.
   bool counts_are_old_ = false;  // Much that the last sweep counted may be dead.
   bool more_to_gain_ = true;     // Another sweep may free more.
+  bool gain_unknown_ = false;    // Nobody has yet asked the last counts whether it would.
 
   bool purge_recorded_ = pool_.purged();
 

@@ -204,7 +204,9 @@ TEST_F(OldKey, GoesWhereverThePowerIsCut) {
     cut = files->stopped();
     reopen_after_power_loss();
     apply_logs();
-    if (recovered.replicas.size() == 2) ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+    if (recovered.replicas.size() == 2) {
+      ASSERT_TRUE(completes([&](auto done) { store->remove(kVm, done); }));
+    }
     expect_no_trace(sought, 1);
   }
 }

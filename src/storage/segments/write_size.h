@@ -3,36 +3,29 @@
 // nothing.
 #pragma once
 
-#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <optional>
 
 #include "base/time.h"
 
 namespace keel::storage::segments {
 
+// For any thread.
 class WriteSize {
  public:
   explicit WriteSize(size_t most) : most_(most), size_(most) {}
 
   size_t get() const { return size_; }
 
-  // It halves after a late write, and doubles after one with time to spare.
-  void took(Duration time) {
-    quickest_ = std::min(quickest_, time);
-    const Duration allowed = kAllowed + 2 * quickest_;
-    const size_t least = most_ / kLeastShare;
-    // Smaller writes have not helped, so this is what any sync takes now.
-    if (time > allowed && size_ == least) quickest_ = time;
-    if (time > allowed) size_ = std::max(least, size_ / 2);
-    if (time < allowed / 2) size_ = std::min(most_, size_ * 2);
-  }
+  // Learns from a durable write, which found `ahead` bytes of others under way.
+  void took(Duration time, size_t bytes, size_t ahead);
 
  private:
-  static constexpr Duration kAllowed = 20ms;  // Beyond what a sync takes in any case.
-  static constexpr size_t kLeastShare = 8;
-
   const size_t most_;
-  size_t size_;
-  Duration quickest_ = 1h;
+  std::mutex mutex_;
+  std::atomic<size_t> size_;
+  std::optional<Duration> sync_;  // What a small write usually takes when it is alone.
 };
 
 }  // namespace keel::storage::segments

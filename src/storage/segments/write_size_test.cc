@@ -1,28 +1,47 @@
 #include "storage/segments/write_size.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/bytes.h"
 
 namespace keel::storage::segments {
 namespace {
 
-// Two writes are in flight. Returns the largest size once it has settled.
+// As the log writes: two frames at once, and then their mark. Returns the largest size once it has settled.
 size_t settle_on(WriteSize& size, Duration sync, size_t bytes_per_s) {
+  const auto write = [&](size_t bytes, size_t ahead) {
+    size.took(sync + Duration(1s) * (bytes + ahead) / bytes_per_s, bytes, ahead);
+  };
   size_t largest = 0;
-  for (int count = 0; count < 100; ++count) {
-    size.took(sync + Duration(2s) * size.get() / bytes_per_s);
-    largest = count < 50 ? 0 : std::max(largest, size.get());
+  for (int count = 0; count < 50; ++count) {
+    const size_t bytes = size.get();
+    write(bytes, 0);
+    write(bytes, bytes);
+    write(4 * KiB, 0);
+    largest = count < 25 ? 0 : std::max(largest, size.get());
   }
   return largest;
 }
 
+auto between(size_t least, size_t most) { return testing::AllOf(testing::Ge(least), testing::Le(most)); }
+
 TEST(WriteSize, ShrinksOnlyWhileThatMakesWritesQuicker) {
   WriteSize size(512 * KiB);
   EXPECT_EQ(settle_on(size, 200us, GiB), 512 * KiB);
-  EXPECT_EQ(settle_on(size, 200us, 16 * MiB), 128 * KiB);
+  EXPECT_THAT(settle_on(size, 200us, 120 * MiB), between(180 * KiB, 260 * KiB));
+  EXPECT_THAT(settle_on(size, 200us, 16 * MiB), between(32 * KiB, 48 * KiB));
   EXPECT_EQ(settle_on(size, 200us, GiB), 512 * KiB);
-  EXPECT_EQ(settle_on(size, 100ms, GiB), 512 * KiB);
+  for (const Duration sync : {3ms, 100ms}) EXPECT_EQ(settle_on(size, sync, GiB), 512 * KiB);
+}
+
+TEST(WriteSize, OneStallCostsLittle) {
+  WriteSize size(512 * KiB);
+  settle_on(size, 200us, GiB);
+  size.took(10s, 512 * KiB, 0);
+  EXPECT_EQ(size.get(), 256 * KiB);
+  size.took(10s, 4 * KiB, 0);
+  size.took(20ms, 256 * KiB, 0);
+  EXPECT_EQ(size.get(), 128 * KiB) << "the stall passed for the time of every sync";
 }
 
 }  // namespace

@@ -2,12 +2,18 @@
 
 #include <algorithm>
 
+#include "storage/try.h"
+
 namespace keel::storage::segments {
 namespace {
 
 constexpr uint64_t kNonceBound = 9;
 // Echoes that would take more than this share of a segment are left out, so that a frame always has room.
 constexpr uint64_t kEchoesShare = 8;
+// A VM that has more than this to write has bulk.
+constexpr uint64_t kLittle = 2 * kBlockSize;
+
+bool has_bulk(const LogQueue::Line* line) { return line->size > kLittle; }
 
 // No less than the record takes in a frame, if the rest of its body is one more extent.
 uint64_t record_bound(const Writer::Entry& entry) {
@@ -18,20 +24,13 @@ uint64_t record_bound(const Writer::Entry& entry) {
 }  // namespace
 
 void Writer::add(VmId vm, Entry entry) {
-  queues_[vm].push_back(std::move(entry));
+  queue_.add(vm, std::move(entry));
   go_on();
 }
 
-std::vector<std::function<void()>> Writer::abandon(VmId vm) {
-  std::vector<std::function<void()>> abandoned;
-  for (Entry& entry : std::exchange(queues_[vm], {})) {
-    if (entry.record.has_remove()) {
-      queues_[vm].push_back(std::move(entry));
-    } else {
-      abandoned.push_back(std::move(entry.done));
-    }
-  }
-  return abandoned;
+void Writer::hurry(VmId vm, CheckpointNumber through) {
+  queue_.hurry(vm, through);
+  if (!queue_.lines().empty()) go_on();
 }
 
 std::set<uint64_t> Writer::segments_in_use() const {
@@ -41,7 +40,7 @@ std::set<uint64_t> Writer::segments_in_use() const {
       for (const Extent& extent : entry.placed) numbers.insert(extent.address / pool_.segment_size());
     }
   };
-  for (const auto& [vm, queue] : queues_) add_all(queue);
+  for (const LogQueue::Line* line : queue_.lines()) add_all(line->entries);
   for (const Frame& frame : in_flight_) {
     add_all(frame.finished);
     numbers.insert(frame.address / pool_.segment_size());
@@ -54,7 +53,7 @@ std::set<uint64_t> Writer::segments_in_use() const {
 void Writer::go_on() {
   if (acknowledging_) return;
   if (in_flight_.empty()) return begin_frames();
-  if (in_flight_.size() == settings_.frames || std::exchange(gathering_, true)) return;
+  if (std::exchange(gathering_, true)) return;
   disk_.after({}, [this] {
     gathering_ = false;
     begin_frames();
@@ -73,7 +72,7 @@ void Writer::resume() {
 }
 
 void Writer::begin_frames() {
-  while (!paused_ && in_flight_.size() < settings_.frames && begin_frame()) {
+  while (!paused_ && (begin_frame(Kind::hurried) || begin_frame(Kind::plain))) {
   }
   if (waiting_) hooks_.on_change();
 }
@@ -84,18 +83,29 @@ bool Writer::must_leave_segment() const {
          !pool_.tainted_and_free() && hooks_.may_take_segment() && hooks_.has_room({}, pool_.segment_size());
 }
 
-bool Writer::begin_frame() {
+// Each kind has its own number of frames in flight, so neither can keep the other out. But entries that are
+// small and in no hurry are not worth a frame beyond the usual number.
+bool Writer::may_begin(Kind kind, std::span<LogQueue::Line* const> lines) const {
+  if (std::cmp_equal(std::ranges::count(in_flight_, kind, &Frame::kind), settings_.frames)) return false;
+  if (kind == Kind::hurried) return !lines.empty() && lines.front()->hurried_size;
+  const auto needs_plain = [](const LogQueue::Line* line) { return has_bulk(line) && !line->hurried_size; };
+  return in_flight_.size() < settings_.frames || std::ranges::any_of(lines, needs_plain);
+}
+
+bool Writer::begin_frame(Kind kind) {
+  const auto lines = queue_.in_order(pool_.write_size());
+  if (!may_begin(kind, lines)) return false;
   const uint64_t size = pool_.segment_size();
-  waiting_ = false;
+  if (kind == Kind::plain) waiting_ = false;  // Only this kind looks at every line.
   if (open_.echoes.size() > size / kEchoesShare) open_.echoes.clear();
   const bool leaving = must_leave_segment();
-  if (leaving || (fill(next_.address, (size - next_.address % size) % size) && frame_.empty())) {
+  if (leaving || (fill(kind, lines, next_.address, (size - next_.address % size) % size) && frame_.empty())) {
     if (!hooks_.may_take_segment()) {
       waiting_ = true;
       return false;
     }
     const uint64_t number = pool_.next(true);
-    fill(number * size, size);
+    fill(kind, lines, number * size, size);
     if (frame_.empty() && !leaving) return false;
     pool_.take(number);
     in_stretch_ = false;
@@ -107,47 +117,46 @@ bool Writer::begin_frame() {
 }
 
 // Says whether more would have gone into a larger frame.
-bool Writer::fill(uint64_t address, uint64_t room) {
-  frame_ = {.address = address,
+bool Writer::fill(Kind kind, std::span<LogQueue::Line* const> lines, uint64_t address, uint64_t room) {
+  frame_ = {.kind = kind,
+            .address = address,
             .left = room - std::min(room, sizeof(FrameHead) + kNonceBound + open_.echoes.size())};
-  std::erase_if(queues_, [](const auto& queue) { return queue.second.empty(); });
-  // The shortest queues go first, and leave what they do not need of their shares to the rest.
-  std::vector<std::pair<uint64_t, VmId>> by_size;
-  by_size.reserve(queues_.size());
-  for (const auto& [vm, queue] : queues_) {
-    uint64_t size = 0;
-    for (auto entry = queue.begin(); entry != queue.end() && size < write_size(); ++entry)
-      size += entry->left();
-    by_size.emplace_back(size, vm);
-  }
-  std::ranges::sort(by_size);
+  const uint64_t most = std::max(pool_.write_size(), kMaxPatchSize);
   bool more = false;
-  for (size_t others = by_size.size(); const auto& [size, vm] : by_size) {
-    const uint64_t unused = write_size() - std::min(write_size(), frame_.payload_size);
-    more = fill_from(vm, queues_.at(vm), std::max(kBlockSize, unused / others--)) || more;
+  for (LogQueue::Line* line : lines) {
+    uint64_t share = most - std::min(most, frame_.payload_size);
+    if (kind == Kind::hurried && has_bulk(line)) {
+      if (!line->hurried_size) continue;
+      share = std::min(share, *line->hurried_size);
+    }
+    more = fill_from(*line, share) || more;
   }
+  // A slow disk makes all frames small, and has no time for zeros.
+  if (more && frame_.payload_size + kMaxPatchSize > most) frames_in_segment_ = 0;
   return more;
 }
 
-bool Writer::fill_from(VmId vm, std::deque<Entry>& queue, uint64_t share) {
-  for (bool first = true; !queue.empty(); queue.pop_front(), first = false) {
-    Entry& entry = queue.front();
-    if (entry.left() > 0 && !hooks_.has_room(vm, entry.left())) {
+bool Writer::fill_from(LogQueue::Line& line, uint64_t share) {
+  for (bool first = true; !line.entries.empty(); line.entries.pop_front(), first = false) {
+    Entry& entry = line.entries.front();
+    if (entry.left() > 0 && !hooks_.has_room(line.vm, entry.left())) {
       waiting_ = true;
       return false;
     }
+    if (entry.left() > 0 && share == 0) return true;
     const uint64_t bound = record_bound(entry);
     if (bound > frame_.left) return true;
-    const bool in_one_piece = entry.in_one_piece && entry.left() <= pool_.segment_size() / 2;
+    const bool in_one_piece = entry.packed && entry.left() <= pool_.segment_size() / 2;
     if (in_one_piece && first) share = std::max(share, entry.left());
-    const uint64_t size = std::min({entry.left(), share, frame_.left - bound});
+    const uint64_t size = entry.fitting(std::min(share, frame_.left - bound));
     if (size < entry.left() && in_one_piece) return true;
     place(entry, size);
+    queue_.charge(line, size);
     share -= size;
     if (entry.left() > 0) return true;
 
     frame_.left -= bound;
-    stored::Record& record = *frame_.records.add_records() = entry.record;
+    stored::Record& record = *frame_.records.add_records() = std::move(entry.record);
     add_extents(*record.mutable_body(), entry.placed);
     frame_.finished.push_back(std::move(entry));
   }
@@ -170,14 +179,20 @@ void Writer::place(Entry& entry, uint64_t size) {
   }
 }
 
-void Writer::encode(Frame& frame, const FrameHead& head, std::string& bytes) const {
+// On a worker.
+Result<Pool::Written> Writer::store(Frame& frame, const FrameHead& head) {
+  thread_local std::string buffer;  // A new one would cost a fault for each page, and growing clears it.
+  buffer.resize(std::max(buffer.size(), frame.size));
   size_t at = sizeof(FrameHead);
-  bytes.resize(at + frame.payload_size);
   for (const Piece& piece : frame.pieces) {
-    piece.vault->crypt(frame.address + at, piece.bytes.view(), bytes.data() + at);
+    piece.vault->crypt(frame.address + at, piece.bytes.view(), buffer.data() + at);
     at += piece.bytes.size();
   }
-  frame.echo = finish_frame(bytes, frame.address, frame.records, frame.echoes, head, open_.salt);
+  frame.echo =
+      finish_frame({buffer.data(), frame.size}, frame.address, frame.records, frame.echoes, head, open_.salt);
+  auto written = pool_.write(frame.address, {buffer.data(), frame.size});
+  if (written) KEEL_TRY(acknowledged_.add(head, frame.echo));
+  return written;
 }
 
 void Writer::write() {
@@ -188,14 +203,13 @@ void Writer::write() {
     pool_.taint(frame.address / pool_.segment_size());
   frame.size = round_up_to_block(sizeof(FrameHead) + frame.payload_size + frame.records.ByteSizeLong() +
                                  frame.echoes.size());
-  const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run};
+  const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run,
+                       static_cast<uint32_t>(frame.payload_size)};
   next_ = {next_.sequence + 1, frame.address + frame.size, open_.run};
   ++frames_in_segment_;
-  pool_.write(
-      frame.address, [this, &frame, head](std::string& bytes) { encode(frame, head, bytes); },
-      [this, &frame, head] { return acknowledged_.add(head, frame.echo); },
-      [this, &frame, began = disk_.now()](Pool::Written written) {
-        write_size_.took(disk_.now() - began);
+  disk_.run(
+      Crew::log, [this, &frame, head] { return store(frame, head); },
+      [this, &frame](Pool::Written written) {
         frame.written = written;
         acknowledge();
       });

@@ -3,9 +3,8 @@
 #pragma once
 
 #include "storage/segments/acknowledged.h"
-#include "storage/segments/layout.h"
+#include "storage/segments/log_queue.h"
 #include "storage/segments/pool.h"
-#include "storage/segments/write_size.h"
 
 namespace keel::storage::segments {
 
@@ -24,23 +23,11 @@ struct OpenLog {
   std::string echoes;     // Of the acknowledged frames, those that no frame has yet.
 };
 
-// For the core thread. Each VM's records keep their order. A frame gives each VM an equal share, so a large
-// body goes out in many frames, with its record in the last, and holds no other VM up.
+// For the core thread. A large body goes out in many frames, with its record in the last, and holds no other
+// VM up. What an output waits for goes in a hurried frame, which takes no bulk along and waits for no turn.
 class Writer {
  public:
-  struct Entry {
-    stored::Record record;
-    std::array<Bytes, 2> body;
-    std::shared_ptr<const Vault> vault;
-    bool in_one_piece = false;  // If it can be.
-    // Once the frame is durable, `enter` runs for all of its entries, and then `done`.
-    std::function<void(const Extents& body)> enter;
-    std::function<void()> done;
-    Extents placed;
-    uint64_t placed_size = 0;
-
-    uint64_t left() const { return body[0].size() + body[1].size() - placed_size; }
-  };
+  using Entry = LogQueue::Entry;
 
   struct Hooks {
     std::function<bool(VmId vm, uint64_t bytes)> has_room;  // For the rest of a body.
@@ -52,8 +39,9 @@ class Writer {
       : disk_(disk), pool_(pool), open_(std::move(open)), settings_(settings), hooks_(std::move(hooks)) {}
 
   void add(VmId vm, Entry entry);
+  void hurry(VmId vm, CheckpointNumber through);
   // Takes back all of the VM's entries that no frame has finished, except removals, and returns their `done`.
-  std::vector<std::function<void()>> abandon(VmId vm);
+  std::vector<std::function<void()>> abandon(VmId vm) { return queue_.abandon(vm); }
   void go_on();
   // Between these it begins no frame, and the next one begins a stretch.
   void pause();
@@ -63,7 +51,6 @@ class Writer {
   uint64_t salt() const { return open_.salt; }
   uint64_t logged() const { return open_.replayed + logged_; }
   uint64_t written_bytes() const { return logged_; }
-  size_t write_size() const { return write_size_.get(); }
   bool waiting() const { return waiting_; }
   // The segments that it is writing, or that hold part of a body whose record is not yet durable.
   std::set<uint64_t> segments_in_use() const;
@@ -74,7 +61,10 @@ class Writer {
     std::shared_ptr<const Vault> vault;
   };
 
+  enum class Kind : uint8_t { plain, hurried };
+
   struct Frame {
+    Kind kind = Kind::plain;
     uint64_t address = 0;
     uint64_t payload_size = 0;
     uint64_t size = 0;
@@ -91,11 +81,12 @@ class Writer {
 
   void begin_frames();
   bool must_leave_segment() const;
-  bool begin_frame();
-  bool fill(uint64_t address, uint64_t room);
-  bool fill_from(VmId vm, std::deque<Entry>& queue, uint64_t share);
+  bool may_begin(Kind kind, std::span<LogQueue::Line* const> lines) const;
+  bool begin_frame(Kind kind);
+  bool fill(Kind kind, std::span<LogQueue::Line* const> lines, uint64_t address, uint64_t room);
+  bool fill_from(LogQueue::Line& line, uint64_t share);
   void place(Entry& entry, uint64_t size);
-  void encode(Frame& frame, const FrameHead& head, std::string& bytes) const;
+  Result<Pool::Written> store(Frame& frame, const FrameHead& head);
   void write();
   void acknowledge();
 
@@ -104,13 +95,12 @@ class Writer {
   OpenLog open_;
   const Settings& settings_;
   const Hooks hooks_;
-  Acknowledged acknowledged_{*open_.acknowledged, open_.end.sequence, open_.salt};
-  std::map<VmId, std::deque<Entry>> queues_;
-  Frame frame_;                  // The one being filled.
-  std::deque<Frame> in_flight_;  // A worker reads each until it is durable.
-  LogEnd next_ = open_.end;      // After those.
-  WriteSize write_size_{settings_.write};
-  uint64_t frames_in_segment_ = 0;
+  Acknowledged acknowledged_{pool_, *open_.acknowledged, open_.end.sequence, open_.salt};
+  LogQueue queue_{settings_.frames * settings_.write};
+  Frame frame_;                     // The one being filled.
+  std::deque<Frame> in_flight_;     // A worker reads each until it is durable.
+  LogEnd next_ = open_.end;         // After those.
+  uint64_t frames_in_segment_ = 0;  // Since the last that was as large as it could be.
   bool in_stretch_ = false;
   uint64_t first_new_ = next_.sequence;  // The echo of an earlier frame may be of format 2.
   uint64_t first_unechoed_ = 0;
