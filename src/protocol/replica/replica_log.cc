@@ -21,6 +21,7 @@ void Replica::on(const HostId& from, const Append& append) {
     ask_for_record(from);
     return context_.send(from, Rejected{append.route, append.round, shape(), number});
   }
+  if (append.hurry != 0) context_.ports.store.hurry(meta_.vm, append.hurry);
   if (!takes_log() || !extend(append)) {
     context_.send(from, Rejected{append.route, append.round, shape()});
     return;
