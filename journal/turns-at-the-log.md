@@ -1,0 +1,35 @@
+# Turns at the log
+
+## The problem
+
+On a disk that is the limit, an output waited for a free place among two frames in flight, and then went out beside other VMs' bulk. Those frames were sized to 20 ms.
+Shortened runs of busy-disks.toml and brownout.toml had p99 waits of 135 and 60 ms, on four cores of a shared machine.
+
+## The design
+
+| Change | Why |
+|---|---|
+| Hurried frames have places of their own in flight | An output waits for no turn, and bulk keeps its own places, so it needs no rule against starving |
+| Fair queueing by bytes, in place of equal shares of each frame | With 60 busy replicas a share was 8 KiB, so about every second page lay in two frames. The index kept such a page in memory, and a sweep wrote it again. The same count of bytes is the budget for hurrying |
+| Writes are sized to 3 ms plus two syncs | The time of a sync is now the mean of small writes that were alone. The quickest write ever seen would hold a noisy disk at the least size. Writes are timed on their worker, so a busy loop does not count |
+| No zeros while frames are full | A slow disk makes every frame small, which would pass for a quiet log and double its bytes |
+| The file grows outside the lock that every write takes | Allocating a segment took 3 ms on tmpfs. The kernel's own lock on the file remains |
+
+The price is padding: a frame of whole pages leaves most of its last block empty, which is an eighth of a frame of 32 KiB.
+The changes were not timed one by one.
+
+## What went wrong
+
+`OverwritingNeverStopsInAStoreThatIsFourFifthsFull` stalled, by a fault that was there before. A store asked whether another sweep would gain only in the instant when one ended, and only if it was full then.
+It now asks when it is first full after each sweep.
+
+## Direct writes were not built
+
+A throwaway program timed 256 KiB writes and reads of four pages on ext4, once, on the shared machine. The figures are µs of CPU for a block.
+
+| Cached write | Direct write | Read from the cache | Read from the disk |
+|---|---|---|---|
+| 2.1, and 0.2 to evict it | 1.5 | 0.9 | 14.8 |
+
+Cleaning reads about 0.4 blocks for each one logged, and reads the oldest. So while a store fits in memory, direct writes would save 0.8 µs and cost 5, unless a cache of our own held all of it.
+A store that is far larger than memory may gain, and was not measured.
