@@ -1,13 +1,13 @@
 #include "storage/segments/vault.h"
 
 #include <endian.h>
-#include <openssl/evp.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "os/ciphers.h"
 #include "storage/sure_reads.h"
 #include "storage/try.h"
 
@@ -16,7 +16,43 @@ namespace {
 
 std::string key_name(uint64_t id) { return fmt::format("{}{}", kKeyPrefix, id); }
 
-const unsigned char* as_bytes(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
+constexpr size_t kCipherBlock = 16;
+constexpr uint64_t kCounterSpan = kCipherBlock << 32;  // The library counts only in the lowest 32 bits.
+
+// AES-128 in counter mode. The counter is the nonce, and then the number of the block. For one thread.
+class CounterMode {
+ public:
+  void set_key(const Key& key) {
+    IMB_AES_KEYEXP_128(manager_, key.data(), keys_.data(), unused_keys_.data());
+  }
+
+  void run(uint64_t nonce, uint64_t block, std::string_view bytes, char* out) {
+    if (bytes.empty()) return;
+    const std::array<uint64_t, 2> counter{nonce, htobe64(block)};
+    IMB_JOB& job = *IMB_GET_NEXT_JOB(manager_.get());
+    job.cipher_mode = IMB_CIPHER_CNTR;
+    job.cipher_direction = IMB_DIR_ENCRYPT;
+    job.chain_order = IMB_ORDER_CIPHER_HASH;
+    job.hash_alg = IMB_AUTH_NULL;
+    job.enc_keys = keys_.data();
+    job.key_len_in_bytes = sizeof(Key);
+    job.iv = reinterpret_cast<const uint8_t*>(counter.data());
+    job.iv_len_in_bytes = sizeof counter;
+    job.src = reinterpret_cast<const uint8_t*>(bytes.data());
+    job.dst = reinterpret_cast<uint8_t*>(out);
+    job.cipher_start_src_offset_in_bytes = 0;
+    job.msg_len_to_cipher_in_bytes = bytes.size();
+    // A job of this mode waits for no others to share its lanes.
+    KEEL_ASSERT(IMB_SUBMIT_JOB(manager_.get()) == &job && job.status == IMB_STATUS_COMPLETED);
+  }
+
+ private:
+  using RoundKeys = std::array<char, 15 * kCipherBlock>;
+
+  const CipherManager manager_ = new_cipher_manager();
+  alignas(kCipherBlock) RoundKeys keys_{};
+  alignas(kCipherBlock) RoundKeys unused_keys_{};  // For decryption in other modes.
+};
 
 // Format 2 has only the key. What is missing reads as 0, which is right for its ids.
 struct KeyFile {
@@ -84,7 +120,8 @@ Result<> Vault::mend_key(FileSystem& files, uint64_t id) const {
 void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
   while (!bytes.empty()) {
     const auto [nonce, end] = nonces_->at(address);
-    const std::string_view part = bytes.substr(0, end - address);
+    const std::string_view part =
+        bytes.substr(0, std::min(end - address, kCounterSpan - address % kCounterSpan));
     crypt({address, nonce}, part, out);
     address += part.size();
     out += part.size();
@@ -92,26 +129,18 @@ void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
   }
 }
 
-// AES-128 in counter mode. The counter is the nonce, and then the place in the file.
 void Vault::crypt(Stretch from, std::string_view bytes, char* out) const {
-  constexpr size_t kCipherBlock = 16;
-  thread_local const auto context = [] {
-    std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> made(EVP_CIPHER_CTX_new(),
-                                                                         EVP_CIPHER_CTX_free);
-    KEEL_ASSERT(EVP_EncryptInit_ex2(made.get(), EVP_aes_128_ctr(), nullptr, nullptr, nullptr) == 1);
-    return made;
-  }();
-  const auto run = [](const void* from, size_t size, void* to) {
-    int done = 0;
-    KEEL_ASSERT(EVP_EncryptUpdate(context.get(), static_cast<unsigned char*>(to), &done, as_bytes(from),
-                                  static_cast<int>(size)) == 1);
-  };
-  const std::array<uint64_t, 2> counter{from.nonce, htobe64(from.address / kCipherBlock)};
-  KEEL_ASSERT(EVP_EncryptInit_ex2(context.get(), nullptr, as_bytes(key_.data()), as_bytes(counter.data()),
-                                  nullptr) == 1);
-  std::array<char, kCipherBlock> skipped{};
-  run(skipped.data(), from.address % kCipherBlock, skipped.data());
-  run(bytes.data(), bytes.size(), out);
+  thread_local CounterMode cipher;
+  cipher.set_key(key_);
+  uint64_t block = from.address / kCipherBlock;
+  if (const size_t skipped = from.address % kCipherBlock) {
+    std::array<char, kCipherBlock> first{};
+    const size_t size = bytes.copy(first.data() + skipped, kCipherBlock - skipped);
+    cipher.run(from.nonce, block++, {first.data(), first.size()}, first.data());
+    out = std::copy_n(first.data() + skipped, size, out);
+    bytes.remove_prefix(size);
+  }
+  cipher.run(from.nonce, block, bytes, out);
 }
 
 void Vault::prefetch(std::span<const Extent> extents) const {

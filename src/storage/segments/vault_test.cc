@@ -1,5 +1,7 @@
 // What somebody who has copies of the disk can learn.
+#include <endian.h>
 #include <gmock/gmock.h>
+#include <openssl/evp.h>
 
 #include "storage/segments/survey.h"
 #include "storage/snapshot_files.h"
@@ -9,6 +11,38 @@ namespace keel::storage {
 namespace {
 
 using namespace segments;
+
+// Earlier releases wrote their stores with OpenSSL.
+TEST(Vault, GivesTheKeystreamOfOpenSslFromAnyAddress) {
+  const Key key{1, 2, 3};
+  constexpr uint64_t kNonce = 0x0123456789abcdef;
+  constexpr size_t kSize = 4 * kBlockSize;
+  // The counter's lower 8, 16 and 32 bits run over in the middle.
+  for (const uint64_t middle : {kSize, MiB, 64 * GiB}) {
+    const uint64_t start = middle - kSize / 2;
+    const std::array<uint64_t, 2> counter{kNonce, htobe64(start / 16)};
+    std::string expected(kSize, '\0');
+    auto* const bytes = reinterpret_cast<unsigned char*>(expected.data());
+    const std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context(EVP_CIPHER_CTX_new(),
+                                                                             EVP_CIPHER_CTX_free);
+    int done = 0;
+    ASSERT_TRUE(EVP_EncryptInit_ex2(context.get(), EVP_aes_128_ctr(),
+                                    reinterpret_cast<const unsigned char*>(key.data()),
+                                    reinterpret_cast<const unsigned char*>(counter.data()), nullptr));
+    ASSERT_TRUE(EVP_EncryptUpdate(context.get(), bytes, &done, bytes, kSize));
+
+    const auto nonces = std::make_shared<Nonces>(3 * GiB);
+    nonces->begin({start, kNonce});
+    const Vault vault(nullptr, nonces, key);
+    for (size_t offset = 0; offset < kSize; offset += 37) {
+      for (const size_t most : {size_t{1}, size_t{20}, kBlockSize, kSize}) {
+        std::string actual(std::min(most, kSize - offset), '\0');
+        vault.crypt(start + offset, actual, actual.data());
+        ASSERT_TRUE(actual == expected.substr(offset, most)) << middle << " " << offset << " " << most;
+      }
+    }
+  }
+}
 
 // Every page holds the same letter, so the same keystream gives the same bytes on the disk.
 class Keystreams : public testing::Test, public TestHost {
