@@ -47,9 +47,20 @@ The cluster's own HTTP client merges repeated headers, has no `HEAD`, needs TLS 
 handshake and its write. So the sender has its own pool, on the same TLS streams and Beast's parser. It keeps an idle connection for only a second by
 default: a request that meets the server's close is in doubt with no fault at all.
 
+## Figures
+
+From one run on a busy machine, with four cores for the hosts, a Python client and a Python receiver, and disks in RAM. They only show the way.
+
+| | |
+|---|---|
+| Median of a request with no call, and with a small one | 1.8 ms, 2.0 ms |
+| With 1 MiB each way | 40 ms |
+| 64 callers of a receiver that takes 200 ms, 1,920 equal calls, handshakes included | 280 a second, of at most 320. None was refused |
+
 ## What went wrong
 
 - The storm's sum of open tickets found a real fault, which every scripted test had passed. Releasing a caller that had gone, before its call was
   rewritten, dropped its ticket from the index. Its answer then stayed in the state, and was given again after each move.
 - The storm of planned moves first used the nemesis's drain, and found calls in doubt. That fault crashes the host after a random time, without
-  `ok-to-stop`, so the doubts were right. The test now drains as an operator does. The other storm keeps that fault.
+  `ok-to-stop`, so the doubts were right. The test now drains as an operator does. Another stops hosts, after the daemon's own wait or once `ok-to-stop` agrees.
+  The storm of failures keeps that fault.

@@ -156,7 +156,7 @@ def a_service_crashes_before_it_reads_an_outcome(c):
 def a_service_without_keys_breaks_a_connection(c):
     output(GO, "build", "-o", c.directory / "relay", SOURCES / "relay.go")
     with Receiver(c, c.directory) as receiver:
-        relay = Relay(receiver.add_outlets(), c.directory / "relay")
+        relay = Relay(c, c.directory / "relay", receiver=receiver.add_outlets())
         relay.call(relay.place(BREAK))
 
 

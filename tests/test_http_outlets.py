@@ -25,8 +25,8 @@ NUMBERS = itertools.count()
 
 
 class Relay(Service):
-    def __init__(self, receiver, program, *options):
-        super().__init__(receiver.cluster, program, "--memory", 128, "--concurrency", 64,
+    def __init__(self, cluster, program, *options, receiver=None):
+        super().__init__(cluster, program, "--memory", 128, "--concurrency", 64,
                          *(options or ["--outlet", "plain", "--outlet", "keyed"]))
         self.receiver = receiver
 
@@ -76,7 +76,7 @@ def receiver(c, tmp_path_factory):
 
 @pytest.fixture
 def relay(c, receiver, program):
-    started = Relay(receiver, program)
+    started = Relay(c, program, receiver=receiver)
     yield started
     keel(c, "vm", "delete", started.name, "--accept-loss")
 
@@ -166,7 +166,7 @@ def test_an_outlet_may_have_tls_1_2_a_client_certificate_and_lasting_connections
         strict.tls.verify_mode = ssl.CERT_REQUIRED
         reconfigure(c, strict.table("strict", f'certificate = "{tmp_path}/client.pem"\n'
                                               f'key = "{tmp_path}/client.key"\nidle_s = 600'))
-        relay = Relay(strict, program, "--outlet", "default", "--outlet", "strict")
+        relay = Relay(c, program, "--outlet", "default", "--outlet", "strict", receiver=strict)
         place = relay.place(outlet="strict")
         with ThreadPoolExecutor() as pool:
             waiting = pool.submit(relay.call, place)

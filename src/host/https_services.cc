@@ -22,7 +22,7 @@ Result<> HttpsServices::reload(const HostConfig& running) {
   for (const auto& [name, outlet] : config->http_outlets) {
     if (running.outlets.contains(name)) return fail(Errc::invalid, "outlet {}: its kind cannot change", name);
   }
-  const Result<> loaded = load(*config);
+  Result<> loaded = load(*config);
   if (loaded && !std::ranges::equal(std::views::keys(config->outlets), std::views::keys(running.outlets)))
     return fail(Errc::invalid,
                 "only HTTP outlets were read again: to add or remove another, restart the daemon");

@@ -336,7 +336,8 @@ class CallStorm : public testing::WithParamInterface<int>, public Calling {
                  .controller = true,
                  .repair_after = 5s}) {}
 
-  void weather(const std::vector<Fault>& faults) {
+  void weather(
+      const std::vector<Fault>& faults, const std::function<bool()>& is_over = [] { return true; }) {
     Random& random = world.sim.random;
     Nemesis nemesis(world, clients, operate, {"vm"});
     for (int round = 0; round < 150 && !world.sim.failed(); ++round) {
@@ -359,7 +360,7 @@ class CallStorm : public testing::WithParamInterface<int>, public Calling {
     receiver.flakiness = 0;
     for (Host& host : world.hosts) operate.end_drain(host);
     const auto at_rest = [&] {
-      return !clients.first_open() && running_on() != nullptr && status().open_calls == 0 &&
+      return is_over() && !clients.first_open() && running_on() != nullptr && status().open_calls == 0 &&
              vm().open_tickets == 0;
     };
     for (int tries = 0; tries < 60 && !world.poll_until(at_rest, 1s); ++tries) operate.revive("vm");
@@ -386,6 +387,56 @@ class CallStorm : public testing::WithParamInterface<int>, public Calling {
     }
   }
 
+  void once_true(const std::function<bool()>& condition, const Action& then) {
+    condition() ? then() : world.sim.after(timing::kTick, [=, this] { once_true(condition, then); });
+  }
+
+  bool has_left(Host& host) {
+    const VmRecord& record = vm().record();
+    return host.node().report().vms.empty() && record.holder != host.name && record.goal.primary != host.name;
+  }
+
+  void power_cycle(Host& host) {
+    host.lose_power();
+    host.start();
+    ++stops;
+    once_true([this] { return world.fully_protected(vm()); },
+              [this, &host] {
+                operate.end_drain(host);
+                stop_hosts_in_turn();
+              });
+  }
+
+  // As a daemon does at SIGTERM.
+  void shut_down(Host& host) {
+    host.node().leave();
+    once_true([this, &host] { return has_left(host) && host.node().report().calling_for.empty(); },
+              [this, &host] {
+                host.node().stop();
+                world.sim.after(world.sim.random.spread(1ms, 100ms), [this, &host] { power_cycle(host); });
+              });
+  }
+
+  void cut_power_once_allowed(Host& host) {
+    operate.drain(host, false);
+    const auto again = [this, &host] {
+      world.sim.after(timing::kRetry, [this, &host] { cut_power_once_allowed(host); });
+    };
+    if (!has_left(host)) return again();
+    world.any_host().control().ok_to_stop({host.name}, [this, &host, again](const Result<>& allowed) {
+      allowed ? world.sim.after(1us, [this, &host] { power_cycle(host); }) : again();
+    });
+  }
+
+  void stop_hosts_in_turn() {
+    if (stops == kStops) return;
+    world.sim.after(world.sim.random.spread(50ms, 1s), [this] {
+      (stops + GetParam()) % 2 == 0 ? shut_down(holder()) : cut_power_once_allowed(holder());
+    });
+  }
+
+  static constexpr int kStops = 4;
+  int stops = 0;
   std::vector<std::pair<uint32_t, CallOrder>> made;
 };
 
@@ -411,6 +462,14 @@ TEST_P(CallStorm, PlannedMovesLeaveNoneInDoubt) {
     world.sim.after(at + world.sim.random.spread(40ms, 2s), [&] { operate.end_drain(host); });
   }
   weather({Fault::move, Fault::move, Fault::cancelled_move, Fault::stop_start});
+  if (!HasFatalFailure()) check_books();
+  EXPECT_EQ(count(EventKind::call_in_doubt), 0);
+}
+
+TEST_P(CallStorm, PlannedStopsOfHostsLeaveNoneInDoubt) {
+  stop_hosts_in_turn();
+  weather({Fault::move, Fault::move, Fault::cancelled_move, Fault::stop_start},
+          [this] { return stops == kStops; });
   if (!HasFatalFailure()) check_books();
   EXPECT_EQ(count(EventKind::call_in_doubt), 0);
 }
