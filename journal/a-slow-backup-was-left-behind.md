@@ -23,7 +23,7 @@ On real processes and a busy machine, with 300 blocks a second and 0.5 MiB/s, tw
 
 **Why it was undone.** In real runs by the tester `links`, a model, clients' waits beside such a backup rose from 3.2 s to between 4.2 and 4.8 s.
 
-**Test,** expected to fail. `AWriterDoesNotOutrunASlowBackupThatHasNoSpare`.
+**Test.** `AWriterDoesNotOutrunASlowBackupThatHasNoSpare`, which failed until [outputs had slack of their own](short-queues.md#a-slow-backup).
 
 ## What is left
 At the edge, as in the fourth and fifth rows, a failover was still slower than with no limit, which in turn lets answers take over 3 s.

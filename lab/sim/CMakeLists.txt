@@ -25,7 +25,7 @@ add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/
 # Known issues, and so expected to fail.
 foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForACopy
               ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
-              AWriterDoesNotOutrunASlowBackupThatHasNoSpare AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown
+              AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown
               AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank
               APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
   add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})

@@ -146,12 +146,8 @@ TEST_P(Pacing, GuestThatMostlySleepsIsCutSeldomButIsCut) {
 TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   start({.memory = 128 * MiB});
   ask("nothing");
-  size_t largest = 0;
-  // The request's overdraft goes to the next epoch if a timer cuts the first.
-  vm->on_epoch = [&, took_input = false](const Epoch& epoch) mutable {
-    const bool overdrawn = std::exchange(took_input, epoch.inputs_taken > 0) || took_input;
-    largest = std::max(largest, epoch.changes.size() / (overdrawn ? Pace::kOverdraft : 1));
-  };
+  std::vector<size_t> sizes;
+  vm->on_epoch = [&](const Epoch& epoch) { sizes.push_back(epoch.changes.size()); };
   vm->applying = false;
   vm->window = 3;
   vm->epoch_bytes = 256 * KiB;
@@ -161,7 +157,9 @@ TEST_P(Pacing, BurstBecomesSmallEpochsAndWaitsForThePace) {
   vm->run_for(200ms);
   EXPECT_EQ(vm->pending.size(), 3);
   EXPECT_EQ(state_of(vm->runner_pid()), "S");
-  EXPECT_LE(largest, 300 * KiB);
+  std::ranges::sort(sizes, std::greater());
+  EXPECT_LE(sizes.at(0), 1068 * KiB);  // With the request's overdraft.
+  EXPECT_LE(sizes.at(1), 300 * KiB);
   vm->applying = true;
   vm->apply_pending();
   EXPECT_EQ(vm->await_reply(ticket), "0");

@@ -41,7 +41,8 @@ class WindowTest : public testing::Test {
 TEST_F(WindowTest, KeepsALinksQueueShortAndForgetsAFastOneBeforeTheNextBurst) {
   EXPECT_NEAR(burst({.link = 1000 * KiB}) / 1024.0, 1600, 150);
   EXPECT_GE(window.epoch_bytes(now), 512 * KiB);
-  EXPECT_LT(window.bytes(now += 3s), 2 * kFirstWindow);
+  const Duration round_trip = Way{}.round_trip + 1us;  // Of the first message, of 1 KiB.
+  EXPECT_EQ(window.bytes(now += 3s), kFirstWindow * (kWireQueue + 2 * round_trip) / kWireQueue);
   EXPECT_NEAR(burst({.link = 30 * KiB}) / 1024.0, 48, 5);
   EXPECT_EQ(window.epoch_bytes(now), kLeastBytes);
 }

@@ -199,7 +199,8 @@ void Scheduler::cut(Time now) {
   const size_t pages = epoch_size();
   const uint64_t bytes_before = guest_.link.bytes_cut();
   // Its inputs have had their overdraft, or a whole epoch, and have turned out to be long jobs.
-  if (!is_service() && output_ == Output::none && (counted_.inputs == 0 || pages >= epoch_limit()))
+  if (!is_service() && output_ == Output::none &&
+      (counted_.inputs == 0 || pages > std::max(pages_before_input_, epoch_pages_)))
     unanswered_ = 0;
   guest_.cut(false);
   counted_ = {};
