@@ -82,4 +82,6 @@ They all shared one ordered flow, so 1 MB replies of one VM held another's payme
 ## Open
 - Holding a guest's other epochs while any replica lacks 1 MiB took the p99 of 24 writers that were short of processors from 138 to 28 ms, from 680 to 184, and from 190 to 92, in three very noisy pairs of runs. With 512 KiB, busy links did a tenth less work.
   It is not built, because a backup that pauses would then stop the guest's writes at once.
+- Busy links on hosts that are also short of processors do less work than before: 31% against 43% on four busy cores, with a wait of 20 / 106 against 78 / 282. A short queue runs dry while its sender waits for a processor.
+- Busy disks and the brownout were not timed with priority in the store, and nothing was timed on a real disk.
 - Exports have no rate limit, and processors are shared only by Linux's scheduler.
