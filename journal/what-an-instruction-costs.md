@@ -50,6 +50,8 @@ With the first four, the cipher, [one thread while quiet](one-thread-while-quiet
 That build took 27,000 a second on three hosts with 6.1 and 23 ms. It used 10.8 of the twelve processors with the bank and the generator, or 0.4 ms for an instruction, and
 the busiest core thread ran for two thirds of the time. At 30,000 on six hosts the twelve were full, and the p99 was 2 s.
 
+The other five changes have no figure. They were timed only while other work left the cluster a third of its processors, and both versions then fell behind.
+
 ## The cipher
 | Option | |
 |---|---|

@@ -137,9 +137,8 @@ class EventLoop::State {
 
   void work() {
     for (int round = 0; round < kRounds && has_work(); ++round) {
-      // By index, since a task may add to it.
-      for (size_t index = 0; index < served_.size(); ++index)
-        served_[index]->take_turn();  // NOLINT(*-convert)
+      // NOLINTNEXTLINE(modernize-loop-convert): a task may add to it.
+      for (size_t index = 0; index < served_.size(); ++index) served_[index]->take_turn();
     }
     // An operation that ended at once, or was cancelled, does not show on the reactor's descriptor.
     for (State* loop : served_) {
