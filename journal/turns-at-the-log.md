@@ -16,12 +16,26 @@ Shortened runs of busy-disks.toml and brownout.toml had p99 waits of 135 and 60 
 | The file grows outside the lock that every write takes | Allocating a segment took 3 ms on tmpfs. The kernel's own lock on the file remains |
 
 The price is padding: a frame of whole pages leaves most of its last block empty, which is an eighth of a frame of 32 KiB.
-The changes were not timed one by one.
+
+The gain has not been shown, and the changes were not timed one by one. The only run after them, of the shortened busy-disks.toml, was on twelve cores at a load average near 120.
+It had a p99 of 100 ms and did 48% of the work, against 47% before, and it included the shorter queues between hosts.
 
 ## What went wrong
 
 `OverwritingNeverStopsInAStoreThatIsFourFifthsFull` stalled, by a fault that was there before. A store asked whether another sweep would gain only in the instant when one ended, and only if it was full then.
 It now asks when it is first full after each sweep.
+
+## The cipher
+
+AES-128-CTR, in µs for bytes that are in the processor's cache, the best of five rounds:
+
+| Library | 4 KiB | 64 KiB |
+|---|---|---|
+| OpenSSL 3.0 | 0.61 | 7.4 |
+| libgcrypt 1.10 | 0.27 | 4.3 |
+| libipsec-mb 1.3, with its key already expanded (in use) | 0.14 | 1.8 |
+
+Each thread that reads or writes the store pays 200 KB and 0.8 ms once, and every running VM has such a thread. A test compares the keystream with OpenSSL's.
 
 ## Direct writes were not built
 
