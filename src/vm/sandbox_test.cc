@@ -93,7 +93,7 @@ TEST_P(Sandbox, GuestCannotOpenFilesOrSocketsNorSignalOrTrace) {
   for (const Call& call : forbidden_calls()) {
     const std::string result = vm->call(fmt::format("syscall {}", fmt::join(call, " ")));
     if (call[0] == SYS_prctl) {
-      // The guest's kernel keeps that flag itself. Passing the call on would have killed the runner.
+      // The guest's kernel keeps that setting itself. Passing the call on would have killed the runner.
       EXPECT_EQ(result, "0");
     } else {
       EXPECT_THAT(std::stoi(result), testing::AnyOf(-ENOSYS, -EBADF, -ESRCH)) << "call " << call[0];

@@ -59,8 +59,7 @@ TEST_P(InboxTest, NeverRunsANumberAgainEvenAfterItsClientIsRemoved) {
   EXPECT_EQ(remove("client").error().code, Errc::not_found);
   reload();
   for (const char* owner : {kEast, kWest}) {
-    for (const uint64_t number : {uint64_t{0}, last})
-      EXPECT_EQ(ask(owner, "client", number), "too_old");
+    for (const uint64_t number : {uint64_t{0}, last}) EXPECT_EQ(ask(owner, "client", number), "too_old");
   }
   send_as(kWest, "client", last + 1);
   EXPECT_EQ(queue.size(), 1);
