@@ -341,6 +341,7 @@ paths:
               schema:
                 type: object
                 properties: {vm: {type: string}, id: {type: string}, resolved: {enum: [sent, not-sent]}}
+        "409": {$ref: "#/components/responses/Error", description: "It is not in doubt, or cannot be resolved in that way"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/swaps:
     parameters: *vm

@@ -159,6 +159,7 @@ OWN_CALLS = {
     "revoke": ("/v1/revocations?holder=client:gone", b""),
     "abandonRequests": ("/v1/vms/teller/abandon?client=a", b""),
     "acknowledgeSwaps": ("/v1/vms/teller/swaps?acknowledge=0", b""),
+    "resolveCall": ("/v1/vms/teller/calls?resolve=1.1&as=sent", b""),
     "declareLoss": ("/v1/hosts/h4/lost?as_of=1", b""),
     "planDiscard": (f"/v1/vms/teller/discard?id={1:016x}", b""),
     "discardReplicas": (f"/v1/vms/teller/discard?id={1:016x}", b""),
