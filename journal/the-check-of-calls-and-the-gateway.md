@@ -34,7 +34,7 @@ Except in runs of planned moves, the receiver broke 0.4% of its answers, which c
 - Gateways' responses, with keys too, push an inbox client's replies out of the VM's memory of replies. One got 410 after about 2,400 replies of its own, where its share is 8,192.
   Nothing ran again. The manual now says that gateways share that memory.
 - The first judge failed four runs for those 410s, because it lacked the documented limit of 16 MiB for a whole VM. It now allows a 410 after an estimated 15.5 MiB of later replies,
-  and the same records pass. Nobody else had checked that correction when this was written.
+  and the same records pass. Another model read that correction against the manual, and agreed.
 - Python that forks for each request served 1 to 20 requests a second to four clients. The same service in C served 20 to 70.
 
 ## Not covered

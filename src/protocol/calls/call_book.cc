@@ -77,6 +77,7 @@ std::string_view CallBook::request(CallId id) const { return text(extension::kCa
 std::string_view CallBook::response(CallId id) const { return text(extension::kCallResponse, id); }
 
 bool CallBook::has_room(const std::string& outlet, size_t outlets) const {
+  if (index_.owed.size() >= limits::kOwedCalls) return false;
   Usage total;
   for (const auto& [name, usage] : index_.unanswered) {
     if (name == outlet &&
@@ -136,7 +137,6 @@ void CallBook::erase(CallId id) {
 void CallBook::trim() {
   while (index_.remembered.size() > (has_room_for_response(0) ? limits::kRememberedCalls : 0))
     erase(*index_.remembered.begin());
-  while (index_.owed.size() > limits::kOwedCalls) erase(*index_.owed.begin());
   while (!has_room_for_response(0) && !index_.owed_with_response.empty())
     put(*find(*index_.owed_with_response.begin()), std::nullopt, "");
 }

@@ -74,7 +74,8 @@ class CallBook {
   // A text that is not given stays as it is, and an empty one is dropped.
   void put(Call call, std::optional<std::string> request, std::optional<std::string> response);
   void erase(CallId id);
-  // Forgets the oldest answered calls that are over the limits, those that are not owed first.
+  // Forgets the oldest answered calls that are over the limits. An owed one loses only its response, since
+  // its retry must still be recognised.
   void trim();
 
  private:

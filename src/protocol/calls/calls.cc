@@ -132,7 +132,9 @@ void Calls::made(GuestCall news) {
                     to_string(equal->id)));
   }
   if (!book_.has_room(name, outlets.size()))
-    return refuse(ticket, CallError::not_sent, "too many of the VM's calls are open or in doubt");
+    return refuse(
+        ticket, CallError::not_sent,
+        "too many of the VM's calls are open, in doubt or owed: see `keel vm calls` and `keel vm swaps`");
   add(std::move(call), std::move(news.request));
 }
 

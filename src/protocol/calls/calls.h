@@ -5,8 +5,7 @@
 //   A call that only reads needs no sender, but waits for its checkpoint all the same.
 // - Once an attempt may have arrived, another is made only with the same key, in the first half of its life.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
-// - A call that has an effect stays in the book until its outcome is consumed, acknowledged or resolved, or
-//   limits::kOwedCalls later ones are owed.
+// - A call that has an effect stays in the book until its outcome is consumed, acknowledged or resolved.
 //
 // The times here decide only when to try again, and when to say that an outcome is unknown.
 #pragma once

@@ -1,0 +1,35 @@
+#include "protocol/calls/call_book.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/limits.h"
+
+namespace keel {
+namespace {
+
+TEST(CallBook, RefusesNewCallsAndForgetsNoneThatIsOwed) {
+  Journal journal = Journal::load({}).value();
+  CallBook book(journal);
+  const auto owe = [&](uint64_t number) {
+    book.put({.id = {Generation{1}, number},
+              .outlet = "bank",
+              .stage = CallStage::answered,
+              .digest = number,
+              .debt = number,
+              .unattended = true});
+    book.trim();
+  };
+  for (uint64_t number = 1; number < limits::kOwedCalls; ++number) owe(number);
+  EXPECT_TRUE(book.has_room("bank", 1));
+
+  owe(limits::kOwedCalls);
+  EXPECT_FALSE(book.has_room("bank", 1));
+  owe(limits::kOwedCalls + 1);  // It was open already.
+  ASSERT_NE(book.unheard_of(1), nullptr);
+
+  for (const uint64_t number : {1, 2}) book.erase({Generation{1}, number});
+  EXPECT_TRUE(book.has_room("bank", 1));
+}
+
+}  // namespace
+}  // namespace keel
