@@ -82,6 +82,30 @@ TEST_F(Damage, AForcedRecoveryWaitsForAFresherReplicaThatIsBeingMended) {
   expect_resumes_with(confirmed);
 }
 
+TEST_F(Damage, AClaimantMendsItsFresherLogBeforeItTrustsASuspect) {
+  const auto old = A.disk.files->copy();
+  const auto behind = drop(to(B) & a<Append>());
+  world.leases.cut_off = {A.name, B.name};
+  world.leases.rule = [&](const HostId& writer, const Entry&) {
+    return writer == C.name ? Fate::pass : Fate::drop;
+  };
+  const Request& confirmed = settle({&A});
+  ASSERT_TRUE(answered(confirmed, kPromptly));
+  A.put_back(old, true);
+  const auto unmended = hold(a<PagesFound>());
+  rot_a_page(C, vm().record().id);
+  ASSERT_EQ(await(EventKind::claimed), &C);
+
+  world.leases.rule = nullptr;
+  world.leases.heal();
+  A.start();
+  wait(5s);
+  EXPECT_EQ(count(EventKind::fetching), 0);
+  lift(behind);
+  lift(unmended);
+  expect_resumes_with(confirmed);
+}
+
 // Whether the hosts also restart, which leaves their images at different checkpoints.
 class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {
  protected:

@@ -5,15 +5,6 @@ namespace {
 
 constexpr int kLonePatience = 8;
 
-// Damage has taken its log, or it needs a copy although no holder has begun one, which would have dropped
-// that.
-bool is_damaged(const Promise& promise) {
-  const LogShape& log = promise.log;
-  if (log.lost) return true;
-  return log.needs_copy && !log.filling && !log.run_ends.empty() &&
-         log.run_ends.back().number == promise.freshness.last;
-}
-
 }  // namespace
 
 Takeover::Takeover(Context& context, Replica& local, Group& group, Membership& membership, Warmup& warmup,
@@ -76,7 +67,8 @@ bool Takeover::is_freshest_of_quorum(const Freshness& freshness) const {
            const Follower* follower = group_.follower(member);
            if (follower == nullptr || follower->promise->freshness <= freshness)
              return group_.standing(member);
-           return is_damaged(*follower->promise) ? Standing::gone : Standing::absent;
+           // Damaged pages can be mended, and a suspect may be old as well. So only a lost log is given up.
+           return follower->promise->log.lost ? Standing::gone : Standing::absent;
          });
 }
 

@@ -1,0 +1,16 @@
+# A damaged replica is not gone
+
+**Problem.** Seed 9186449 lost 16 commits. The primary's disk was put back, the one backup that had them found a bad page, and the third replica was behind.
+A takeover counted a fresher replica with damaged pages as the one disk that may fail, and therefore believed the suspect. Release 0.4.0 has the same rule.
+
+| Option | Result |
+|---|---|
+| A claimant does not give up its own log while it may mend it | The seed passed. But in a script the claimant gave up after a second, and the next one lost the commits |
+| A promise says whether its replica is still being mended | Not built. It would still lose them after a minute of mending, so a right answer would rest on a timer |
+| Only a replica whose log is lost counts as gone | Chosen. It deletes a rule |
+
+The cost is a pause: a VM with a suspect, and a fresher replica that cannot be mended, now waits for an operator.
+`Damage.AClaimantMendsItsFresherLogBeforeItTrustsASuspect` has the schedule.
+
+The 200,000 seeds from 9000001 had five other failures before this change, none of them a loss, and none is mended. In 9049040, 9076128, 9093272 and 9166696 a VM beside a sick link was silent for over 3 s.
+In 9132478 the simulator's client named a VM that had just been replaced, and was refused.
