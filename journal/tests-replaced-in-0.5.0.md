@@ -67,3 +67,7 @@ A model that had written none of them read the changes to old tests from 3c82d77
 | Images, roots and the comparison with Linux | Scripts and users that were refused now run, and the tests check that. The line on a crashed process is Keel's own |
 | The API, calls, imports, upgrades, languages, the runbook and three mutations | They follow new routes, formats and moved code, or add steps |
 | Six scenarios and one case of a reused name | They were expected to fail, and must now pass unchanged |
+
+## CPython's bounds on epoll
+`test_cpythons_tests_pass_through_moves` failed once because an `epoll_wait` with events ready took over 10 ms. A move, or a wait for a commit, may take longer than that, and smaller epochs probably make such a wait likelier.
+The moving VM now checks all of those tests' results without their clock. `test_epoll_keeps_its_bounds_on_time_in_a_vm_that_stays` runs them with their bounds unchanged.

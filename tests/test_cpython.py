@@ -2,10 +2,13 @@
 
 import re
 import shutil
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from harness import CommandFailed, wait_for
+import pytest
+
+from harness import BUILD, CommandFailed, wait_for
 from test_files import PYTHON, console, install
 
 SUITES = ["epoll", "io", "os", "poll", "select", "threading"]
@@ -27,13 +30,19 @@ def cases(suite):
     for one in suite:
         yield from cases(one) if isinstance(one, unittest.TestSuite) else [one]
 
-found = cases(unittest.defaultTestLoader.loadTestsFromNames(["test.test_" + name for name in {SUITES}]))
+found = cases(unittest.defaultTestLoader.loadTestsFromNames(["test.test_" + name for name in sys.argv[1:]]))
 kept = [case for case in found if case.id().rpartition(".")[2] not in {list(LEFT_OUT)}]
 sys.exit(not unittest.TextTestRunner().run(unittest.TestSuite(kept)).wasSuccessful())
 """
+# Those of epoll also want some calls to end within 10 ms, and a move may take longer.
+UNTIMED = """
+import types, test.test_epoll
+test.test_epoll.time = types.SimpleNamespace(monotonic=lambda: 0)
+"""
 
 
-def test_cpythons_tests_pass_through_moves(cluster, tmp_path):
+@pytest.fixture
+def root(tmp_path):
     library = Path("/usr/lib") / PYTHON.name
     root = install(tmp_path / "root", PYTHON, *library.glob("lib-dynload/*.so"),
                    "/lib/x86_64-linux-gnu/libgcc_s.so.1")
@@ -43,8 +52,19 @@ def test_cpythons_tests_pass_through_moves(cluster, tmp_path):
         (root / folder).mkdir(exist_ok=True)
     (root / "etc/hosts").write_text("127.0.0.1 localhost\n")
     (root / "etc/passwd").write_text("root:x:0:0::/:\n")
+    return root
+
+
+def test_epoll_keeps_its_bounds_on_time_in_a_vm_that_stays(root):
+    done = subprocess.run([BUILD / "bin/keel", "run", "--root", root, "--program", PYTHON, "--memory", "512",
+                           "--", "-c", MAIN, "epoll"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                          stderr=subprocess.STDOUT, text=True, timeout=300)
+    assert done.returncode == 0 and "Ran 10 tests" in done.stdout, done.stdout
+
+
+def test_cpythons_tests_pass_through_moves(cluster, root):
     cluster.keel("vm", "create", "py", "--root", root, "--program", PYTHON, "--memory", 512, "--hosts",
-                 "h1,h2,h3", "--up-after", 0, "--", "-c", MAIN)
+                 "h1,h2,h3", "--up-after", 0, "--", "-c", UNTIMED + MAIN, *SUITES)
     moves = []
 
     def move_unless_it_has_ended():
