@@ -71,3 +71,5 @@ A model that had written none of them read the changes to old tests from 3c82d77
 ## CPython's bounds on epoll
 `test_cpythons_tests_pass_through_moves` failed once because an `epoll_wait` with events ready took over 10 ms. A move, or a wait for a commit, may take longer than that, and smaller epochs probably make such a wait likelier.
 The moving VM now checks all of those tests' results without their clock. `test_epoll_keeps_its_bounds_on_time_in_a_vm_that_stays` runs them with their bounds unchanged.
+Another model found that not quite as strict: a call that is slow only during or after a move now passes. It found the other mended tests as strict, except that
+`Pacing.BurstBecomesSmallEpochsAndWaitsForThePace` does not require its one large epoch to be the one with the input.
