@@ -10,7 +10,8 @@ A takeover counted a fresher replica with damaged pages as the one disk that may
 | Only a replica whose log is lost counts as gone | Chosen. It deletes a rule |
 
 The cost is a pause: a VM with a suspect, and a fresher replica that cannot be mended, now waits for an operator.
-A model that read the change found that `vm recover` then refuses while all three answer, since no lost commit is reported. That is a known issue, with no test yet.
+A model that read the change found that `vm recover` then refused while all three answered. Its plan now sees that state in the hosts' reports. A takeover could have reported it instead,
+but would have had to stay for the operator, and so would not have noticed that the suspect was cleared.
 `Damage.AClaimantMendsItsFresherLogBeforeItTrustsASuspect` has the schedule.
 
 The 200,000 seeds from 9000001 had five other failures before this change, none of them a loss, and none is mended. In 9049040, 9076128, 9093272 and 9166696 a VM beside a sick link was silent for over 3 s.

@@ -106,6 +106,42 @@ TEST_F(Damage, AClaimantMendsItsFresherLogBeforeItTrustsASuspect) {
   expect_resumes_with(confirmed);
 }
 
+TEST_F(Damage, AnOperatorCanGiveUpAFresherLogThatASuspectWaitsFor) {
+  const auto plan = [&] {
+    return plan_salvage(
+        vm().record(),
+        {{A.name, A.node().report()}, {B.name, B.node().report()}, {C.name, C.node().report()}});
+  };
+  const auto old = A.disk.files->copy();
+  const auto behind = drop(to(B) & a<Append>());
+  world.leases.cut_off = {A.name, B.name};
+  world.leases.rule = [&](const HostId& writer, const Entry&) {
+    return writer == C.name ? Fate::pass : Fate::drop;
+  };
+  ASSERT_TRUE(answered(settle({&A}), kPromptly));
+  A.put_back(old, true);
+  drop(a<PagesFound>());
+  rot_a_page(C, vm().record().id);
+  ASSERT_EQ(await(EventKind::claimed), &C);
+  world.leases.rule = nullptr;
+  world.leases.heal();
+  lift(behind);
+  A.start();
+  wait(5s);
+  ASSERT_FALSE(plan());
+  EXPECT_NE(plan().error().message.find("is mending it"), std::string::npos) << plan().error().message;
+
+  wait(1min);
+  const Result<Salvage> found = plan();
+  ASSERT_TRUE(found) << found.error().message;
+  EXPECT_TRUE(found->given_up.contains(C.name));
+  Host& survivor = found->survivor == A.name ? A : B;
+  vm().doomed = true;
+  survivor.node().force(
+      vm().record(), [](const auto&) {}, found->holder_is_stuck);
+  EXPECT_EQ(await(EventKind::settled, 30s), &survivor);
+}
+
 // Whether the hosts also restart, which leaves their images at different checkpoints.
 class DamagedLeaves : public Damage, public testing::WithParamInterface<bool> {
  protected:

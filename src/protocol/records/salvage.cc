@@ -42,6 +42,32 @@ CheckpointNumber lost_commit(const VmRecord& record, const std::map<HostId, Host
   return replica == nullptr ? 0 : replica->lost_commit;
 }
 
+// Every member answers, and yet no takeover can end: the freshest log is damaged, and a suspect cannot show
+// that the others have every commit.
+bool awaits_damaged_log(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
+  std::pair<Generation, CheckpointNumber> whole;
+  std::pair<Generation, CheckpointNumber> damaged;
+  bool suspected = false;
+  const auto is_taken_over = [&](const VmStatus& held) {
+    return held.id == record.id && held.state != VmState::starting;
+  };
+  for (const Member& member : record.members) {
+    const auto report = reports.find(member.host);
+    if (report == reports.end() || std::ranges::any_of(report->second.vms, is_taken_over)) return false;
+    const ReplicaStatus* replica = replica_in(report->second, record.id);
+    if (replica == nullptr) return false;
+    auto& freshest = replica->copying ? damaged : whole;
+    freshest = std::max(freshest, {replica->stamp, replica->vouches_for});
+    suspected = suspected || (replica->suspect && !replica->copying);
+  }
+  return suspected && damaged > whole;
+}
+
+bool is_suspect(const HostReport& report, VmId vm) {
+  const ReplicaStatus* replica = replica_in(report, vm);
+  return replica != nullptr && replica->suspect;
+}
+
 // A forced recovery would give up its log, although every page may yet be found.
 Result<> check_none_is_mending(const VmRecord& record, const std::map<HostId, HostReport>& reports,
                                const ReplicaStatus& chosen) {
@@ -72,15 +98,18 @@ bool may_have_forked(const VmRecord& record, const HostId& host, const ReplicaSt
 
 Result<Salvage> plan_salvage(const VmRecord& record, const std::map<HostId, HostReport>& reports) {
   const CheckpointNumber lost = lost_commit(record, reports);
-  Salvage plan{.holder_is_stuck = lost != 0};
+  const bool awaits_damaged = awaits_damaged_log(record, reports);
+  Salvage plan{.holder_is_stuck = lost != 0 || awaits_damaged};
   for (const Member& member : record.members) {
     std::string why = defect(member, record.id, reports);
     if (why.empty() && lost != 0) why = fmt::format("it lacks checkpoint {}, which was committed", lost);
+    if (why.empty() && awaits_damaged && is_suspect(reports.at(member.host), record.id))
+      why = "its disk may be an old copy, and the freshest replica is damaged";
     if (!why.empty()) plan.given_up[member.host] = why;
   }
   const auto is_held = [&](const auto& report) { return holds_majority(report.second, record); };
   if (2 * plan.given_up.size() < record.members.size() ||
-      (lost == 0 && std::ranges::any_of(reports, is_held))) {
+      (!plan.holder_is_stuck && std::ranges::any_of(reports, is_held))) {
     return fail(Errc::conflict, "a majority of the replicas of {} answer, so it needs no force", record.name);
   }
   for (const auto& [host, report] : reports) {
