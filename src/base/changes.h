@@ -23,12 +23,14 @@ struct ImageSizes {
   uint32_t disk_pages = 0;
   uint32_t key_pages = 0;  // The room for idempotency keys and their replies.
 
-  // The state image has the devices' journal, a shelf for executables (devices/shelf.h), the inbox's tables
-  // (devices/table.h) and the room for keys. Only the first two are used below the seventh level.
+  // The state image has the devices' journal, a shelf for executables (devices/shelf.h), the console's older
+  // text, the inbox's tables (devices/table.h) and the room for keys. Only the first two are used below the
+  // seventh level.
   static constexpr uint32_t kStatePages = 64 * MiB / kPageSize;
   static constexpr uint32_t kShelfPages = 192 * MiB / kPageSize;
+  static constexpr uint32_t kConsolePages = 16 * MiB / kPageSize;
   static constexpr uint32_t kInboxPages = 256 * MiB / kPageSize;
-  static constexpr uint32_t kFirstKeyPage = kStatePages + kShelfPages + kInboxPages;
+  static constexpr uint32_t kFirstKeyPage = kStatePages + kShelfPages + kConsolePages + kInboxPages;
 
   uint32_t pages(Space space) const {
     return std::array{memory_pages, disk_pages, kFirstKeyPage + key_pages}[static_cast<size_t>(space)];

@@ -30,6 +30,14 @@ struct OutletConfig {
   }
 };
 
+// For the files that a log shipper reads.
+struct ConsoleFilesConfig {
+  std::filesystem::path dir;
+  uint64_t room_mib = 1024;
+  double repeat_s = 60;  // A VM's next primary writes again what was written this lately.
+  double keep_s = 3600;  // For so long, a VM's files outlast its replica.
+};
+
 struct HostConfig {
   HostId name;
   std::string site;  // Empty if it names none.
@@ -56,6 +64,9 @@ struct HostConfig {
   bool stand_ins = true;
   uint64_t log_mib = storage::segments::Settings::kDefaultLeast / MiB;
   uint64_t scrub_mib_per_s = storage::Options::kDefaultScrub / MiB;
+  // It is off because the files hold guests' text unencrypted, outside `data_dir`. Set it where a shipper
+  // reads them. See journal/console.md.
+  std::optional<ConsoleFilesConfig> console;
   std::optional<Address> gateway_address;
   std::optional<std::filesystem::path> gateway_certificate, gateway_key;  // By default, the host's own.
   std::filesystem::path file;                                             // That it was read from.

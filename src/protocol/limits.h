@@ -55,6 +55,10 @@ inline constexpr size_t kRememberedCallBytes = 4 * MiB;  // Of the responses of 
 
 inline constexpr size_t kConsole = 64 * KiB;  // Kept for each VM, and the most in one epoch.
 
+// Of one copy of files, into a VM or out of it.
+inline constexpr size_t kCopyBytes = 256 * MiB;
+inline constexpr size_t kCopyEntries = 20'000;
+
 // Names appear in paths, URLs, labels and certificates, so they need no escaping anywhere.
 inline constexpr std::string_view kNameRule =
     "1 to 63 ASCII letters, digits, dots, dashes or underscores, starting with a letter or digit";

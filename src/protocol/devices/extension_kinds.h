@@ -51,6 +51,10 @@ enum Kind : uint32_t {
   kCallResponse = 282,
   kCallClock = 283,
   kCallHold = 284,
+
+  // The console.
+  kConsolePages = 370,  // An older holder must not meet it.
+  kConsoleNotes = 371,
 };
 
 }  // namespace keel::extension

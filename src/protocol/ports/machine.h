@@ -150,6 +150,8 @@ class Machine {
   virtual void list_owed() {}
   // What a service can read at its outlet's URL, by rising serial. Only the first 1,025 are shown.
   virtual void show_inherited(std::span<const InheritedSwap> /*swaps*/) {}
+  // Gives the guest's kernel the pieces of a copy of files, after those of any earlier one.
+  virtual void deliver_files(const std::vector<Bytes>& /*pieces*/) {}
 };
 
 struct SwapNumbers {

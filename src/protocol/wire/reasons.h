@@ -72,6 +72,12 @@ inline constexpr Reason kMayStillSend{
     "may_still_send"};  // An earlier primary has not shown that it has ceased.
 inline constexpr Reason kWasAnswered{"was_answered"};
 
+// Copying files. A copy into a VM may also get kAlreadyRestarting or kOldKernel.
+inline constexpr Reason kNoSuchPath{"no_such_path"};
+inline constexpr Reason kWrongFileType{"wrong_file_type"};  // A folder where a file must be, or the reverse.
+inline constexpr Reason kNoRoom{"no_room"};                 // On the VM's disk, or in its memory.
+inline constexpr Reason kNotRunning{"not_running"};
+
 // The lease store.
 inline constexpr Reason kStoreInService{"store_in_service"};  // It needs no rebuilding.
 
