@@ -205,6 +205,28 @@ TEST_F(Calling, ARepeatOfAKeyInDoubtGoesOnlyIfTheCallWasNotSent) {
   }
 }
 
+TEST_F(Calling, CallsThatWereResolvedAsSentNeverShutOutNewOnes) {
+  constexpr uint32_t kAtOnce = 64;
+  constexpr uint32_t kAll = limits::kOwedCalls + kAtOnce;
+  receiver.answers_to_lose = kAll + 1;
+  EXPECT_EQ(told(call({.payment = kAll, .own_key = true})), kInDoubt);
+  for (uint32_t next = 0; next < kAll;) {
+    for (uint32_t i = 0; i < kAtOnce; ++i) call({.payment = next++, .own_key = true}, {&A});
+    ASSERT_TRUE(world.poll_until([&] { return status().calls_in_doubt == kAtOnce + 1; }, 10s));
+    const std::vector<ListedCall> calls = listed();
+    for (const ListedCall& each : calls | std::views::drop(1))
+      A.node().resolve_call("vm", each.id, Resolution::sent, [](const Result<>& done) { EXPECT_TRUE(done); });
+  }
+  EXPECT_TRUE(resolve(Resolution::sent));
+  ASSERT_TRUE(move_to(B));
+  EXPECT_EQ(told(call({.payment = kAll + 1, .own_key = true})), kPaid);
+  // The oldest call was resolved last.
+  for (const uint32_t payment : {kAll, 2 * kAtOnce, kAll - 1}) {
+    EXPECT_EQ(told(call({.payment = payment, .own_key = true})), kConflict);
+    EXPECT_EQ(arrivals(payment), 1);
+  }
+}
+
 TEST_F(Calling, AnEqualCallWithoutAKeyIsRefusedOnlyIfNobodyAwaitsTheFirst) {
   slow_call({.payment = 1, .keyed = true});
   EXPECT_EQ(told(call({.payment = 1, .keyed = true})), kPaid);

@@ -13,13 +13,15 @@ KEEL_FIELDS(Caller, (1, ticket), (2, replaces));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
-            (18, why), (19, id));
+            (18, why), (19, id), (20, resolved));
 
 namespace {
 
 // Beyond what a program may have open, this leaves room for earlier programs' calls and for those in doubt.
 constexpr size_t kUnansweredCalls = 4 * limits::kOpenSwaps;
 constexpr size_t kUnansweredBytes = 2 * limits::kOpenCallBytes;
+// Their operator has answered for them, so they hold up nothing.
+constexpr size_t kResolvedCalls = 16384;
 
 auto calls_in(const DeviceState& state) {
   return std::ranges::subrange(state.extensions.lower_bound({extension::kCall, ""}),
@@ -107,6 +109,7 @@ void CallBook::count(const Call& call, bool present) {
     add(usage.calls, 1);
     return add(usage.bytes, request(id).size());
   }
+  if (call.resolved != 0) return set_member(index_.resolved, {call.resolved, id}, present);
   const size_t size = response(id).size();
   add(index_.response_bytes, size);
   if (!call.callers.empty()) return;
@@ -135,6 +138,7 @@ void CallBook::erase(CallId id) {
 }
 
 void CallBook::trim() {
+  while (index_.resolved.size() > kResolvedCalls) erase(index_.resolved.begin()->second);
   while (index_.remembered.size() > (has_room_for_response(0) ? limits::kRememberedCalls : 0))
     erase(*index_.remembered.begin());
   while (!has_room_for_response(0) && !index_.owed_with_response.empty())

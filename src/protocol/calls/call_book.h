@@ -45,8 +45,9 @@ struct Call {
   uint64_t debt = 0;    // Its id on the owed list (devices/debts.h), or 0 once it is not owed.
   bool unattended = false;
 
-  uint32_t status = 0;  // Of the service's answer, if there was one.
-  std::string why;      // It is in doubt.
+  uint32_t status = 0;    // Of the service's answer, if there was one.
+  std::string why;        // It is in doubt.
+  uint64_t resolved = 0;  // Not 0 once an operator has found that it was sent. Rises with each such call.
 };
 
 class CallBook {
@@ -67,6 +68,7 @@ class CallBook {
   size_t callers() const { return index_.callers; }
   size_t in_doubt() const { return index_.in_doubt; }
   const std::set<CallId>& owed() const { return index_.owed; }  // Answered, with no caller.
+  uint64_t last_resolved() const { return index_.resolved.empty() ? 0 : index_.resolved.rbegin()->first; }
   bool has_room(const std::string& outlet, size_t outlets) const;
   bool has_room_for_response(size_t size) const;
 
@@ -87,7 +89,7 @@ class CallBook {
     std::map<CallId, Call> calls;
     std::map<uint64_t, CallId> by_ticket;
     std::map<std::pair<std::string, std::string>, CallId> by_key;
-    std::set<std::pair<uint64_t, CallId>> unheard;
+    std::set<std::pair<uint64_t, CallId>> unheard, resolved;
     std::set<CallId> owed, owed_with_response, remembered;
     std::map<std::string, Usage> unanswered;  // By outlet.
     size_t callers = 0;

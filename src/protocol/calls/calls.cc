@@ -119,7 +119,8 @@ void Calls::made(GuestCall news) {
   }
   if (const Call* first = call.key_is_programs ? book_.with_key(name, call.key) : nullptr) {
     if (first->digest == call.digest) return join(*first, news);
-    if (first->stage != CallStage::answered || first->debt != 0 || !first->callers.empty())
+    if (first->stage != CallStage::answered || first->debt != 0 || first->resolved != 0 ||
+        !first->callers.empty())
       return refuse(ticket, CallError::key_reused,
                     "another call has this key, with another method, path or body");
     book_.erase(first->id);  // Whether a key may be used again is for the service to say.

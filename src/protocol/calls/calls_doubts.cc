@@ -132,9 +132,11 @@ Result<> Calls::resolve(CallId id, Resolution resolution) {
   call.senders.clear();
   call.why.clear();
   call.status = 0;
-  call.debt = UINT64_MAX;
+  call.debt = 0;
   call.unattended = false;
-  file_answered(std::move(call));
+  call.resolved = book_.last_resolved() + 1;
+  book_.put(std::move(call), "", std::nullopt);
+  book_.trim();
   return {};
 }
 
