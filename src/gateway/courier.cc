@@ -3,6 +3,7 @@
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/senders.h"
 
 namespace keel::gateway {
 namespace {
@@ -18,7 +19,7 @@ constexpr Duration kBetweenTries = 50ms;
 Courier::Courier(Ports ports, const HostId& host, BootId life, uint64_t first_number)
     : ports_(std::move(ports)),
       life_(life),
-      owner_("host:" + host.value),
+      owner_(std::string(senders::kGateway) + host.value),
       client_("gateway-" + to_hex(life.value)),
       next_number_(first_number) {}
 

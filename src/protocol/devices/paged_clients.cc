@@ -4,6 +4,7 @@
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/notes.h"
 #include "protocol/limits.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -52,6 +53,12 @@ std::string reply_key(const RequestKey& key) {
   bytes.reserve(sizeof key.number + key.client.size());
   bytes.append(bytes_of(key.number)).append(key.client);
   return bytes;
+}
+
+// Keel's own senders await the replies that they need. So however many they are, one share does for them all.
+// They stay separate owners, or a retired name of one would leave its floor to another with lower numbers.
+PagedClients::ShareId share_id(std::string_view owner) {
+  return hash64(senders::is_keels(owner) ? senders::kGateway : owner);
 }
 
 std::string share_key(PagedClients::ShareId id) { return kBeforeShare + std::string(bytes_of(id)); }
@@ -116,7 +123,7 @@ void PagedClients::move_in() {
       add_name(name);
     } else {
       note_changed(known_names_[client.name].value.emplace(std::move(name)));
-      known_shares_.try_emplace(hash64(client.owner));
+      known_shares_.try_emplace(share_id(client.owner));
     }
   }
   state.replies.each([&](const RequestKey& key, const Replies::Reply& reply) {
@@ -289,7 +296,7 @@ void PagedClients::bring_in(const std::string& name, const std::string& owner) {
 }
 
 void PagedClients::pass_from_owner(Name& name) {
-  if (name.client.replies > 0) name.former.push_back({replies_.end(), hash64(name.client.owner)});
+  if (name.client.replies > 0) name.former.push_back({replies_.end(), share_id(name.client.owner)});
   note_changed(name);
   settle_soon();
 }
@@ -319,7 +326,7 @@ void PagedClients::remove(const std::string& name) {
 
 PagedClients::ShareId PagedClients::share_of(const Name& name, uint64_t position) {
   const auto former = std::ranges::upper_bound(name.former, position, {}, &Former::until);
-  return former != name.former.end() ? former->share : hash64(name.client.owner);
+  return former != name.former.end() ? former->share : share_id(name.client.owner);
 }
 
 void PagedClients::file(const RequestKey& key, Likeness likeness, const std::optional<std::string>& reply) {
@@ -333,13 +340,13 @@ void PagedClients::file(const RequestKey& key, Likeness likeness, const std::opt
   const auto known = known_names_.find(key.client);
   if (!was_counted || known == known_names_.end()) return;
   std::optional<Name>& name = known->second.value;
-  if (!name || !known_shares_.contains(hash64(name->client.owner))) return;
-  count(*name, hash64(name->client.owner), key.number, text.size());
+  if (!name || !known_shares_.contains(share_id(name->client.owner))) return;
+  count(*name, share_id(name->client.owner), key.number, text.size());
   totals_.counted = replies_.end();
 }
 
 void PagedClients::prepare_to_file(const std::string& name) {
-  if (const Client* client = find(name)) look_up(hash64(client->owner));
+  if (const Client* client = find(name)) look_up(share_id(client->owner));
 }
 
 int64_t PagedClients::spare_bytes() const {

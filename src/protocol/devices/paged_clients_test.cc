@@ -66,6 +66,16 @@ TEST_F(InPages, TheMoveKeepsAllWhetherOrNotItsCheckpointSurvives) {
   EXPECT_TRUE(needs_seventh_level(journal.state()));
 }
 
+TEST_F(InPages, TheGatewaysOfAllHostsTakeOneShare) {
+  const std::string first = ask(kEast, "patient", 1);
+  for (size_t host = 0; host < 3 * limits::kReplyShares; ++host) {
+    pay(fmt::format("host:h{}", host), fmt::format("gateway-{}", host), limits::kRememberedReplies);
+    reload();
+  }
+  EXPECT_EQ(ask(kEast, "patient", 1), first);
+  EXPECT_EQ(ask("host:h0", "gateway-0", 1), "too_old");
+}
+
 TEST_F(InPages, NoRequestRunsTwiceOrChangesItsReplyThroughCrashes) {
   std::mt19937_64 random(1);
   std::vector<std::pair<RequestKey, std::string>> told;
