@@ -37,10 +37,10 @@ class Progress {
 
   void show(const std::string& text);
   static std::string bar(double share);
-  static void silence() { silent_ = true; }  // For good.
+  static void silence() { silent_ = true; }  // For this thread, for good.
 
  private:
-  static inline bool silent_ = false;
+  static inline thread_local bool silent_ = false;
   std::chrono::steady_clock::time_point quiet_until_ =
       std::chrono::steady_clock::now() + std::chrono::milliseconds(300);
   std::string shown_;

@@ -138,6 +138,7 @@ std::string to_toml(const HostConfig& config) {
     out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
   for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
+  if (config.backup) out += "\n" + to_toml(*config.backup);
   if (config.memory_mib || config.disk_mib || config.poll_us) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
   if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
@@ -172,6 +173,7 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   config.log_mib = storage.within<uint64_t>("log_mib", 16, 65'536, config.log_mib);
   storage.within<uint64_t>("bulk_mib", 32, 1'048'576, 32);  // Earlier releases wrote it into every file.
   config.scrub_mib_per_s = storage.within<uint64_t>("scrub_mib_per_s", 1, 10'000, config.scrub_mib_per_s);
+  if (root.has("backup")) config.backup = read_backup(root.table("backup"));
 }
 
 void read_gateway_certificate(const TomlTable& root, HostConfig& config) {

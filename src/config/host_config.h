@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "config/backup_config.h"
 #include "config/http_outlet_config.h"
 #include "config/toml_reader.h"
 #include "net/tls.h"
@@ -67,6 +68,7 @@ struct HostConfig {
   // It is off because the files hold guests' text unencrypted, outside `data_dir`. Set it where a shipper
   // reads them. See journal/console.md.
   std::optional<ConsoleFilesConfig> console;
+  std::optional<BackupConfig> backup;
   std::optional<Address> gateway_address;
   std::optional<std::filesystem::path> gateway_certificate, gateway_key;  // By default, the host's own.
   std::filesystem::path file;                                             // That it was read from.

@@ -21,6 +21,8 @@ struct ReviewRequest {
   GivenDecisions decisions;
   LiveOriginal live_original = LiveOriginal::unsaid;
   bool calls = false;  // It may repeat any call to an HTTP outlet.
+  bool withdrawn =
+      false;  // The original can make no more of those, so `replace` need only fence its streams.
 };
 
 struct Reviewed {

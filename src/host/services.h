@@ -15,6 +15,7 @@ class Hostnames;
 
 namespace keel::host {
 
+class Backups;
 class Gatherings;
 class HttpsServices;
 
@@ -51,6 +52,7 @@ struct Services {
 
   const std::map<std::string, Tls>& outlet_trust;  // These two are for any thread.
   const HttpsServices& https;
+  Backups* backups = nullptr;  // For the core thread. Null if the host makes none.
 
   void on_core(std::function<void()> job) const { run_soon(core, std::move(job)); }
   void on_worker(std::function<void()> job) const { run_soon(worker, std::move(job)); }

@@ -87,6 +87,7 @@ class Node {
 
   // About this host.
   HostReport report(const std::string& only_vm = {}) const;
+  std::vector<ImageProgress> image_progress() const;
   std::vector<Sighting> sightings(const Submission& submission) const;  // From when it was the VM's primary.
   // Makes this host the first holder. `done` runs once the record exists; the VM runs when it has three
   // members, which needs nothing more from the caller.

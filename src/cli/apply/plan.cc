@@ -303,7 +303,7 @@ Result<Plan> make_plan(Crew& crew, const std::vector<Declaration>& declarations,
   }
   if (!prune.empty()) {
     const Result<Json> chosen =
-        Selector::parse(prune).and_then([&](const Selector& selector) { return selector.filter(*listing); });
+        Selector::parse(prune).and_then([&](const Selector& selector) { return filter(selector, *listing); });
     if (!chosen) return pass_on(chosen);
     for (const Json& vm : chosen->at("vms")) {
       if (others.erase(vm.at("name")) > 0) plan.steps.push_back({.name = vm.at("name"), .now = vm});

@@ -27,6 +27,7 @@ enum Kind : uint32_t {
   // Copies.
   kAncestor = 10,  // One for each, by id.
   kUnstarted = 11,
+  kDrill = 350,  // An older holder must not meet it.
 
   // The inbox.
   kTag = 20,

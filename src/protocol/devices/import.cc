@@ -12,7 +12,7 @@ namespace {
 
 bool is_of_seventh_level(uint32_t kind) {
   return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten ||
-         kind == extension::kCallHold;
+         kind == extension::kCallHold || kind == extension::kDrill;
 }
 
 }  // namespace
@@ -45,6 +45,11 @@ Result<DeviceState> imported_state(const ImportEnd& end) {
   state.import = {end.parts, false};
   state.unchecked = false;
   state.halted = "the external service has yet to say what its original did; see `keel vm accept`";
+  if (end.drill) lineage::make_drill(state);
+  if (lineage::is_drill(state)) {
+    state.origin.reset();
+    state.halted.clear();
+  }
   return state;
 }
 

@@ -13,6 +13,7 @@ struct ImportEnd {
   Bytes state;              // The export's state image.
   device::Origin original;  // Its name, id and generation, if the importer gives them.
   GivenDecisions decisions;
+  bool drill = false;  // See lineage::is_drill.
 };
 
 // The export's inbox, console and swaps, as the copy has them.

@@ -90,6 +90,12 @@ bool awaits_start(const DeviceState& state) { return state.extensions.contains({
 
 device::Extension started() { return {extension::kUnstarted}; }
 
+void make_drill(DeviceState& state) {
+  state.apply(device::Extension{extension::kDrill, "", protobuf::encode(Unstarted{})});
+}
+
+bool is_drill(const DeviceState& state) { return state.extensions.contains({extension::kDrill, ""}); }
+
 bool as_imported(const DeviceState& state) {
   return awaits_start(state) && state.extensions.at({extension::kUnstarted, ""}) == unstarted_value(state);
 }

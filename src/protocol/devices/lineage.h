@@ -29,4 +29,9 @@ device::Extension started();
 // It has been neither started nor given another program.
 bool as_imported(const DeviceState& state);
 
+// A drill is a copy whose guest may run, but which awaits its start for ever. So it needs no hold, and nobody
+// asks a service about its original. Its own copies are drills too.
+void make_drill(DeviceState& state);
+bool is_drill(const DeviceState& state);
+
 }  // namespace keel::lineage

@@ -23,7 +23,7 @@ tl::unexpected<Error> has_run() {
 bool Primary::has_started() {
   const DeviceState& state = journal_.state();
   if (!lineage::awaits_start(state)) return true;
-  if (!group_.record().goal.run || state.origin) return false;
+  if (!group_.record().goal.run || state.origin || lineage::is_drill(state)) return false;
   journal_.record(lineage::started());
   return true;
 }
@@ -59,6 +59,7 @@ void Primary::end_import(uint64_t parts, std::vector<DeviceEvent> events, Callba
     inbox_.imported();
     debts_.recall();
     calls_->resume_after_loss(true);
+    if (lineage::is_drill(journal_.state())) journal_.record(call_hold::as_event(false));
     resume_restart();
     streams_.start_from_state();
     cut({});

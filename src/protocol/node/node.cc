@@ -169,6 +169,13 @@ Era Node::era() const { return parts_->context.leases.seal().value_or(Seal{}).er
 
 HostReport Node::report(const std::string& only_vm) const { return parts_->report(only_vm); }
 
+std::vector<ImageProgress> Node::image_progress() const {
+  std::vector<ImageProgress> all;
+  all.reserve(parts_->vms.size());
+  for (const auto& [id, vm] : parts_->vms) all.push_back(vm->replica().image_progress());
+  return all;
+}
+
 void NewVm::record_program() {
   if (!recorded.empty()) return;
   Journal journal;

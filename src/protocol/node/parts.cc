@@ -229,6 +229,7 @@ void Node::Parts::receive(const HostId& from, Message message) {
   std::visit(Overloaded{
                  [&](OneOf<Heartbeat, HeartbeatAnswer, Sounding> auto& m) { heartbeats.on(from, m); },
                  [](Beat&) {},  // Only the pulse takes one, from a datagram.
+                 [](OneOf<BackupOrders, BackupReports> auto&) {},  // The daemon takes these.
                  [&](DataProbe&) { context.send(from, DataEcho{}); },
                  [&](DataEcho&) { context.peers[from].probed_since.reset(); },
                  [&](Ask& m) { on_ask(from, m); },
@@ -303,6 +304,7 @@ HostReport Node::Parts::report(const std::string& only_vm) const {
   }
   report.life = context.life;
   report.calling_for = context.left_calls.vms();
+  context.ports.observer.add_to(report);
   return report;
 }
 

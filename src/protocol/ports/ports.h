@@ -46,6 +46,9 @@ class Observer {
   virtual void committed(size_t bytes, Duration took) = 0;
   virtual void waited(const WaitStages& /*stages*/) {}
   virtual void service_failed(ServiceError /*error*/) {}
+  // For backups: a replica is giving this committed checkpoint to its images.
+  virtual void applying(VmId /*vm*/, Position /*previous*/, const Checkpoint& /*checkpoint*/) {}
+  virtual void add_to(HostReport& /*report*/) {}  // What only the world knows.
 };
 
 struct Ports {

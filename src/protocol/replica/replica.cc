@@ -181,6 +181,16 @@ ReplicaStatus Replica::status() const {
   return status;
 }
 
+ImageProgress Replica::image_progress() const {
+  return {.vm = meta_.vm,
+          .name = meta_.name,
+          .sizes = meta_.sizes,
+          .applied = applied_,
+          .applying = log_.position(applying_),
+          .settled = votes() && images_will_hold() > 0,
+          .edition = {id(), cuts_}};
+}
+
 void Replica::note(EventKind kind, Generation generation, std::string detail) const {
   context_.ports.observer.event({kind, meta_.name, meta_.vm, id(), generation, std::move(detail)});
 }

@@ -86,6 +86,7 @@ class Replica {
   // How long the oldest unfinished write to the log has waited.
   Duration backlog(Time now) const { return writes_.empty() ? Duration{} : now - writes_.front().started; }
   ReplicaStatus status() const;
+  ImageProgress image_progress() const;
   // For its status: this host's takeover cannot find this checkpoint. 0 for none.
   void note_lost_commit(CheckpointNumber number) { lost_commit_ = number; }
 

@@ -131,6 +131,7 @@ void Replica::apply_committed() {
   while (takes_log() && applying_ < last) {
     const Checkpoint& checkpoint = log_.at(++applying_);
     if (on_applying) on_applying(checkpoint);
+    context_.ports.observer.applying(meta_.vm, log_.position(applying_ - 1), checkpoint);
     context_.ports.store.apply(meta_.vm, checkpoint,
                                applies_.guard([this, checkpoint] { on_applied(checkpoint); }));
   }

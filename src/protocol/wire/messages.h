@@ -358,10 +358,11 @@ struct Surveyed {
   Bytes as_received;  // What a relay sends on, so that the report keeps the fields of later versions.
 };
 
-using Message = std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise,
-                             Refusal, Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected,
-                             CopyBegin, CopyCompare, CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce,
-                             Submit, Submitted, Survey, Surveyed, Beat, Restarting, Witness, Remind, Missing,
-                             Declined, PagesWanted, PagesFound, Sounding, CallReport, CallReportTaken>;
+using Message =
+    std::variant<Heartbeat, HeartbeatAnswer, DataProbe, DataEcho, Ask, AskAnswer, Fence, Promise, Refusal,
+                 Fetch, Prepare, Prepared, Handover, Append, Appended, Rejected, CopyBegin, CopyCompare,
+                 CopySums, CopyPages, CopyEnd, CopyDone, Where, Announce, Submit, Submitted, Survey, Surveyed,
+                 Beat, Restarting, Witness, Remind, Missing, Declined, PagesWanted, PagesFound, Sounding,
+                 CallReport, CallReportTaken, BackupOrders, BackupReports>;
 
 }  // namespace keel

@@ -11,6 +11,7 @@
 #include "protocol/records/life_record.h"
 #include "protocol/records/record.h"
 #include "protocol/records/seating.h"
+#include "protocol/wire/backups.h"
 
 namespace keel {
 
@@ -134,6 +135,9 @@ struct VmStatus {
   uint64_t open_calls = 0;
   uint64_t calls_in_doubt = 0;
   bool held_for_calls = false;  // It waits for an operator to accept that it may repeat some.
+  bool drill = false;           // It was restored only to be looked at, and nothing of its reaches an outlet.
+  std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
+  bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
 };
 
 // How much a replica's log is worth in a takeover.
@@ -172,6 +176,17 @@ struct ReplicaStatus {
   CheckpointNumber lost_commit = 0;
 
   Freshness freshness() const { return {stamp, vouches_for, !copying}; }
+};
+
+// A replica's images, for whoever reads them while checkpoints are being applied.
+struct ImageProgress {
+  VmId vm;
+  std::string name;
+  ImageSizes sizes;
+  CheckpointNumber applied = 0;  // A read that begins now finds this checkpoint or a later one,
+  Position applying;             // and one that has ended found none after this.
+  bool settled = false;          // Or else they are being copied or mended, and a read proves nothing.
+  std::pair<ReplicaId, uint64_t> edition;  // It changes with any copy.
 };
 
 // Whether the replica holds data of a VM that `record` does not account for. `record` is the one under the

@@ -74,13 +74,16 @@ KEEL_FIELDS(StreamStatus, (1, outlet), (2, issued), (3, answered), (4, checked),
 KEEL_FIELDS(LatestReplies, (1, count), (2, errors), (3, by_keel), (4, since_error));
 KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms), (4, cpu_share),
             (5, bytes_per_s), (6, errors_per_s), (7, latest));
+KEEL_FIELDS(BackupHead, (1, number), (2, base), (3, position), (4, time_ms));
+KEEL_FIELDS(BackupStatus, (1, sender), (2, head), (3, lag), (4, trouble));
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
             (17, usage), (25, restarting), (30, queued_requests), (31, stuck_requests), (32, old_kernel),
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
             (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
-            (280, open_calls), (281, calls_in_doubt), (282, held_for_calls));
+            (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
+            (352, worth_backing_up));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
@@ -134,6 +137,10 @@ KEEL_FIELDS(Missing, (1, call), (2, tries), (250, name));
 KEEL_FIELDS(Declined, (1, call));  // 150 and 151 gave the right count.
 KEEL_FIELDS(CallReport, (1, vm), (2, call), (3, sender), (4, sent_before), (5, attempt));
 KEEL_FIELDS(CallReportTaken, (1, vm), (2, call), (3, sender));
+KEEL_FIELDS(BackupOrder, (1, vm), (2, generation), (3, sender), (4, head), (5, stale_base), (6, revision));
+KEEL_FIELDS(BackupOrders, (1, orders));
+KEEL_FIELDS(BackupReport, (1, vm), (2, sends), (3, knows_after), (4, head), (5, trouble));
+KEEL_FIELDS(BackupReports, (1, reports));
 KEEL_FIELDS(Survey, (1, call), (2, only_vm), (3, asker), (4, others), (5, when_held));
 KEEL_FIELDS(Surveyed, (1, call), (2, report), (3, asker), (4, host));
 
@@ -143,6 +150,7 @@ KEEL_CHOICES(Message, (1, Heartbeat), (2, HeartbeatAnswer), (3, DataProbe), (4, 
              (18, CopyCompare), (19, CopySums), (20, CopyPages), (21, CopyEnd), (22, CopyDone), (23, Where),
              (24, Announce), (25, Submit), (26, Submitted), (27, Survey), (28, Surveyed), (40, Beat),
              (60, Restarting), (65, Witness), (70, Remind), (71, Missing), (72, Declined), (85, PagesWanted),
-             (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken));
+             (86, PagesFound), (122, Sounding), (280, CallReport), (281, CallReportTaken),
+             (350, BackupOrders), (351, BackupReports));
 
 }  // namespace keel
