@@ -11,7 +11,7 @@ from pathlib import Path
 
 # From the bottom up. A folder may include its own files, and those of the folders before it.
 ORDER = """include src/base src/protocol src/control
-    src/os src/storage src/vm src/files guest src/net src/etcd src/backup src/config src/client src/outlet
+    src/os src/net src/storage src/vm src/files guest src/etcd src/backup src/config src/client src/outlet
     src/setup src/gateway src/host src/bank src/cli examples
     lab/guests lab/storage_bench lab/sim lab/cluster lab/bench lab/cli tests""".split()
 # The simulator replays these from a seed, so they get time, messages, storage and chance from their callers.

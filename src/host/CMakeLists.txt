@@ -11,7 +11,7 @@ keel_library(keel_host_common
 keel_library(keel_host
   SOURCES
     beat_network.cc signed_beat.cc supervisor.cc
-    api/cluster_routes.cc api/deadline.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
+    api/cluster_routes.cc api/forward.cc api/inbox_routes.cc api/monitoring_routes.cc
     api/overview.cc api/page_routes.cc api/placement_call.cc api/program_routes.cc api/replica_routes.cc api/router.cc
     api/host_call.cc audit/action.cc audit/copies.cc audit/hand_over.cc audit/trail.cc bank_notices.cc revoker.cc
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc

@@ -10,6 +10,7 @@
 #include "host/signed_beat.h"
 #include "net/io_thread.h"
 #include "net/timer.h"
+#include "os/descriptor.h"
 
 namespace keel::host {
 namespace {
@@ -78,8 +79,8 @@ class UdpBeats final : public BeatNetwork {
     try {
       const Address& address = options_.listen;
       local_ = *resolver_.resolve(address.host, std::to_string(address.port)).begin();
-      socket_ = udp::socket(thread_.executor(), local_);
-      socket_.non_blocking(true);
+      // Asio would wake for each datagram on a socket of its own.
+      socket_ = Descriptor(udp::socket(thread_.executor(), local_).release());
     } catch (const boost::system::system_error& error) {
       spdlog::warn("a failover will take a second, as UDP is not available at {}: {}", options_.listen,
                    error.code().message());
@@ -113,11 +114,11 @@ class UdpBeats final : public BeatNetwork {
     receive();
     const Time now = steady_now();
     const Pulse::Ticked ticked = pulse_.tick(now);
-    boost::system::error_code lost;
     for (const auto& [host, beat] : ticked.beats) {
       if (const auto peer = peers_.find(host); peer != peers_.end()) {
         const std::string datagram = sign_beat(options_.self, beat, peer->second.own_key);
-        socket_.send_to(boost::asio::buffer(datagram), peer->second.endpoint, 0, lost);
+        const udp::endpoint& to = peer->second.endpoint;
+        ::sendto(*socket_, datagram.data(), datagram.size(), MSG_DONTWAIT, to.data(), to.size());
       }
     }
     if (ticked.news) options_.on_news();
@@ -127,10 +128,10 @@ class UdpBeats final : public BeatNetwork {
 
   void receive() {
     std::array<char, kMostBytes> buffer{};
-    boost::system::error_code none;
     for (int count = 0; count < kMostReads; ++count) {
-      const std::string_view datagram(buffer.data(), socket_.receive(boost::asio::buffer(buffer), 0, none));
-      if (none) return;
+      const ssize_t size = ::recv(*socket_, buffer.data(), buffer.size(), MSG_DONTWAIT);
+      if (size < 0) return;
+      const std::string_view datagram(buffer.data(), size);
       const auto peer = peers_.find(sender_of(datagram));
       if (peer == peers_.end()) continue;
       if (const auto beat = verify_beat(datagram, peer->second.key))
@@ -161,7 +162,7 @@ class UdpBeats final : public BeatNetwork {
   IoThread thread_{"keel-pulse"};
   udp::resolver resolver_{thread_.executor()};
   udp::endpoint local_;
-  udp::socket socket_{thread_.executor()};
+  Descriptor socket_;
   Timer ticker_{thread_.executor()};
   std::map<HostId, Peer> peers_;
   std::optional<int> supervisor_;

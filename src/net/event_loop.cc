@@ -1,10 +1,10 @@
 #include "net/event_loop.h"
 
-#include <poll.h>
-
 #include <algorithm>
 #include <atomic>
-#include <boost/asio/post.hpp>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/container/small_vector.hpp>
 #include <condition_variable>
 #include <mutex>
@@ -13,7 +13,7 @@
 #include <utility>
 #include <vector>
 
-#include "net/reactor.h"
+#include "net/poller.h"
 #include "net/timer.h"
 
 namespace keel {
@@ -39,6 +39,86 @@ constexpr Duration kUsualPoll = 100us;
 constexpr int kPollsInLongIdle = 16;
 // A yield this long means that others need the processor. A sleeper would have got it back sooner.
 constexpr Duration kContended = 1ms;
+
+// The longest that a turn's further handlers put off waking the loops that it has posted to.
+constexpr Duration kLongestHush = 200us;
+
+// How other threads wake a loop's.
+struct Sleeper {
+  void wake() {
+    if (asleep && asleep.exchange(false)) bell.ring();
+  }
+
+  Poller::Bell bell;
+  std::atomic<bool> asleep = false;
+};
+
+// While it exists, its thread gathers wake-ups. One then serves all that a turn gives a loop, which would
+// otherwise be asleep again by the next task.
+class Hush {
+ public:
+  explicit Hush(bool gathers) : outer_(std::exchange(current(), gathers ? this : nullptr)) {}
+  Hush(const Hush&) = delete;
+  ~Hush() {
+    wake_all();
+    current() = outer_;
+  }
+
+  static void wake_soon(const std::shared_ptr<Sleeper>& sleeper) {
+    if (!sleeper->asleep) return;
+    Hush* const hush = current();
+    if (hush == nullptr) return sleeper->wake();
+    if (hush->owed_.empty()) hush->since_ = steady_now();
+    if (std::ranges::count(hush->owed_, sleeper) == 0) hush->owed_.push_back(sleeper);
+  }
+
+  void wake_overdue() {
+    if (!owed_.empty() && steady_now() - since_ > kLongestHush) wake_all();
+  }
+
+ private:
+  static Hush*& current() {
+    thread_local Hush* hush = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+    return hush;
+  }
+
+  void wake_all() {
+    for (const auto& sleeper : owed_) sleeper->wake();
+    owed_.clear();
+  }
+
+  Hush* const outer_;
+  boost::container::small_vector<std::shared_ptr<Sleeper>, 8> owed_;
+  Time since_;
+};
+
+// For what is rare: signals, look-ups and Asio's own timers. A thread that starts with the first of them
+// waits for them, and posts their handlers to the loop.
+class AsioContext : public asio::io_context {
+ public:
+  // The timer makes it open its descriptors now, so that only the constructor can find none left.
+  AsioContext() : io_context(1) { const asio::steady_timer first(get_executor()); }
+
+  asio::io_context& started() {
+    std::call_once(starting_, [this] {
+      thread_ = std::thread([this] { run(); });
+      ::pthread_setname_np(thread_.native_handle(), "keel-asio");
+    });
+    return *this;
+  }
+
+  void end() {
+    std::call_once(starting_, [] {});
+    stop();
+    if (thread_.joinable()) thread_.join();
+    shutdown();
+  }
+
+ private:
+  asio::executor_work_guard<executor_type> work_{get_executor()};
+  std::once_flag starting_;
+  std::thread thread_;
+};
 
 // The loop whose handler this thread is running.
 const EventLoop::State*& inside() {
@@ -83,11 +163,12 @@ class EventLoop::State {
   // What a task or a handler owns may post as it is destroyed, and may need the context's services.
   ~State() {
     running_.clear();
-    reactor_.shutdown();
-    while (!tasks_.empty()) std::exchange(tasks_, std::vector<Task>()).clear();
+    asio_.end();
+    while (poller_.drop_handlers() || !tasks_.empty()) std::exchange(tasks_, std::vector<Task>()).clear();
   }
 
-  asio::io_context& context() { return reactor_; }
+  asio::io_context& context() { return asio_.started(); }
+  Poller& poller() { return poller_; }
   void poll_for(Duration longest) { poll_ = longest; }
 
   void run() {
@@ -108,31 +189,29 @@ class EventLoop::State {
 
   void stop() {
     stopped_ = true;
-    wake();
+    sleeper_->wake();
   }
 
   void post(Task task) {
     std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
-    if (tasks_.size() > 1) return;
-    has_tasks_ = true;
+    if (tasks_.size() == 1) has_tasks_ = true;
     lock.unlock();
-    wake();
+    Hush::wake_soon(sleeper_);
   }
 
   void call(const std::function<void()>& function) {
-    enter([&] {
-      run_tasks();
+    enter([&](Hush& hush) {
+      run_tasks(hush);
       function();
     });
-    post(Task([] {}, std::allocator<void>()));  // So that `work` looks for what they have ended.
   }
 
  private:
-  enum class Sleep : uint8_t { none, in_reactor, on_descriptor };
+  bool is_due() const { return has_tasks_ || poller_.has_events(); }
 
   bool has_work() const {
-    return std::ranges::any_of(served_, [](const State* loop) { return loop->has_tasks_ || loop->stopped_; });
+    return std::ranges::any_of(served_, [](const State* loop) { return loop->is_due() || loop->stopped_; });
   }
 
   void work() {
@@ -140,18 +219,16 @@ class EventLoop::State {
       // NOLINTNEXTLINE(modernize-loop-convert): a task may add to it.
       for (size_t index = 0; index < served_.size(); ++index) served_[index]->take_turn();
     }
-    // An operation that ended at once, or was cancelled, does not show on the reactor's descriptor.
-    for (State* loop : served_) {
-      if (std::exchange(loop->has_run_, false)) loop->reactor_.poll();
-    }
   }
 
   void take_turn() {
-    if (!has_tasks_) return;
+    if (!is_due()) return;
     const Time began = steady_now();
-    enter([this] { run_tasks(); });
+    enter([this](Hush& hush) {
+      run_tasks(hush);
+      run_events(hush);
+    });
     busy_ += steady_now() - began;
-    has_run_ = true;
   }
 
   template <class Function>
@@ -161,12 +238,14 @@ class EventLoop::State {
     const std::lock_guard turn(turn_);
     next.unlock();
     const State* const outer = std::exchange(inside(), this);
-    function();
+    Hush hush(works_ != Works::alone);  // The others' handlers may wait for what they have posted.
+    function(hush);
     inside() = outer;
   }
 
   // Those that they post wait for another round.
-  void run_tasks() {
+  void run_tasks(Hush& hush) {
+    if (!has_tasks_) return;
     std::unique_lock lock(mutex_);
     if (stopped_) return;
     running_.swap(tasks_);
@@ -175,22 +254,27 @@ class EventLoop::State {
     for (Task& task : running_) {
       if (stopped_) return;
       task();
+      hush.wake_overdue();
     }
     running_.clear();
   }
 
+  void run_events(Hush& hush) {
+    while (!stopped_ && poller_.has_events()) {
+      if (const Poller::Handler handler = poller_.next()) handler();
+      hush.wake_overdue();
+    }
+  }
+
   // Until there may be work.
   void wait(Spell& spell) {
-    if (has_work()) {
-      if (served_.size() > 1) look(0);
-      return;
-    }
+    if (has_work()) return poller_.collect(0);
     const Time from = steady_now();
     bool contended = false;
     Time now = from;
     while (2 * usual_idle_ < poll_ && now - from < poll_ && !contended && !has_work()) {
       std::this_thread::yield();
-      look(0);
+      poller_.collect(0);
       const Time before = std::exchange(now, steady_now());
       contended = now - before > kContended;
     }
@@ -203,28 +287,10 @@ class EventLoop::State {
   }
 
   void sleep() {
-    const Sleep how = served_.size() == 1 ? Sleep::in_reactor : Sleep::on_descriptor;
-    for (State* loop : served_) loop->sleep_ = how;
-    if (!has_work()) how == Sleep::in_reactor ? void(reactor_.run_one()) : look(-1);
-    for (State* loop : served_) loop->sleep_ = Sleep::none;
-  }
-
-  // Makes tasks of what has happened to sockets and timers.
-  void look(int timeout_ms) {
-    boost::container::small_vector<pollfd, 8> watched;
-    for (const State* loop : served_)
-      watched.push_back({.fd = loop->reactor_.descriptor(), .events = POLLIN});
-    ::poll(watched.data(), watched.size(), timeout_ms);
-    for (size_t index = 0; index < watched.size(); ++index) {
-      if (watched[index].revents != 0) served_[index]->reactor_.poll();
-    }
-  }
-
-  void wake() {
-    if (sleep_ == Sleep::none || reactor_.get_executor().running_in_this_thread()) return;
-    const Sleep was = sleep_.exchange(Sleep::none);
-    if (was == Sleep::in_reactor) asio::post(reactor_.get_executor(), [] {});
-    if (was == Sleep::on_descriptor) reactor_.interrupt();
+    if (has_work()) return;
+    for (State* loop : served_) loop->sleeper_->asleep = true;
+    if (!has_work()) poller_.collect(-1);
+    for (State* loop : served_) loop->sleeper_->asleep = false;
   }
 
   bool take_lead() {
@@ -244,9 +310,14 @@ class EventLoop::State {
     leader->members_.push_back(this);
     with_leader_ = true;
     busy_ = {};
-    leader->post(Task([leader, this] { leader->served_.push_back(this); }, std::allocator<void>()));
+    leader->post(Task([leader, this] { leader->serve(this); }, std::allocator<void>()));
     sent_back_.wait(lock, [this] { return !with_leader_; });
     return true;
+  }
+
+  void serve(State* member) {
+    served_.push_back(member);
+    poller_.adopt(member->poller_);
   }
 
   void review(double load) {
@@ -277,14 +348,16 @@ class EventLoop::State {
 
   void release(State* member) {
     std::erase(members_, member);
+    poller_.release(member->poller_);
     member->with_leader_ = false;
     member->sent_back_.notify_one();
   }
 
   const Works works_;
-  Reactor reactor_;
+  const std::shared_ptr<Sleeper> sleeper_ = std::make_shared<Sleeper>();  // The thread that serves it.
+  Poller poller_{sleeper_->bell};
+  AsioContext asio_;
   std::atomic<bool> stopped_ = false;
-  std::atomic<Sleep> sleep_ = Sleep::none;  // Of the thread that serves it.
 
   std::mutex mutex_;
   std::vector<Task> tasks_;
@@ -296,7 +369,6 @@ class EventLoop::State {
 
   // For the thread that serves it.
   Duration busy_{};  // In the leader's present spell.
-  bool has_run_ = false;
 
   // For its own thread.
   std::vector<State*> served_{this};
@@ -329,6 +401,11 @@ struct LoopExecutor {
 };
 
 }  // namespace
+
+Poller* poller_of(const Executor& executor) {
+  if (executor.target_type() != typeid(LoopExecutor)) return nullptr;
+  return &executor.target<LoopExecutor>()->loop->poller();
+}
 
 EventLoop::EventLoop(Works works) : state_(std::make_unique<State>(works)) {}
 

@@ -17,8 +17,7 @@ class EventLoop {
  public:
   enum class Works : uint8_t {
     alone,  // Only the thread in `run` runs its handlers, and they may block.
-    // No handler of the team blocks, or waits for a loop of the team to end. Nor does one use Asio's
-    // resolver, whose thread cannot wake the leader: names.h has a look-up that can.
+    // No handler of the team blocks, or waits for a loop of the team to end.
     in_team,
     as_leader,  // In the team. Of several that run at once, the first leads.
   };

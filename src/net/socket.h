@@ -19,6 +19,7 @@ class Socket {
   Executor executor() const;
   void set_option(int level, int name, int value) const;
 
+  // A wait replaces one of its kind that has not ended.
   void when_readable(std::function<void()> ready);
   void when_writable(std::function<void()> ready);
 

@@ -2,8 +2,10 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <optional>
 
 #include "base/lifetime.h"
+#include "net/poller.h"
 
 namespace keel {
 
@@ -11,24 +13,39 @@ void run_soon(const Executor& executor, std::function<void()> task) {
   boost::asio::post(executor, std::move(task));
 }
 
+// An EventLoop has its own timers. Commands and tests use an io_context.
 struct Timer::State {
-  boost::asio::steady_timer timer;
-  Lifetime lifetime;
+  struct InContext {
+    boost::asio::steady_timer timer;
+    Lifetime lifetime;
+  };
+
+  std::optional<Poller::Alarm> in_loop;
+  std::unique_ptr<InContext> in_context;
 };
 
-Timer::Timer(const Executor& executor) : state_(new State{boost::asio::steady_timer(executor), {}}) {}
+Timer::Timer(const Executor& executor) : state_(std::make_unique<State>()) {
+  if (Poller* poller = poller_of(executor)) {
+    state_->in_loop.emplace(*poller);
+  } else {
+    state_->in_context.reset(new State::InContext{boost::asio::steady_timer(executor), {}});
+  }
+}
 
 Timer::~Timer() = default;
 
 void Timer::at(Time time, std::function<void()> task) {
-  state_->lifetime.renew();
-  state_->timer.expires_at(time);
-  state_->timer.async_wait(state_->lifetime.guard([task = std::move(task)](auto /*error*/) { task(); }));
+  if (state_->in_loop) return state_->in_loop->set(time, std::move(task));
+  auto& [timer, lifetime] = *state_->in_context;
+  lifetime.renew();
+  timer.expires_at(time);
+  timer.async_wait(lifetime.guard([task = std::move(task)](auto /*error*/) { task(); }));
 }
 
 void Timer::cancel() {
-  state_->lifetime.renew();
-  state_->timer.cancel();
+  if (state_->in_loop) return state_->in_loop->cancel();
+  state_->in_context->lifetime.renew();
+  state_->in_context->timer.cancel();
 }
 
 }  // namespace keel

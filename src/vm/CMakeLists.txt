@@ -26,7 +26,7 @@ file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${calls}")
 keel_library(keel_vm
   SOURCES address_space.cc epoch_reader.cc executable.cc loaded_arguments.cc loader.cc machines.cc process.cc image_server.cc ring.cc
           runner_link.cc tracker.cc
-  DEPS keel_base Threads::Threads)
+  DEPS keel_net Threads::Threads)
 target_include_directories(keel_vm PUBLIC ${PROJECT_SOURCE_DIR}/include)
 add_dependencies(keel_vm keel-runner)
 keel_embed(keel_vm keel-vdso keel_vdso_image)

@@ -5,15 +5,15 @@
 #include <sys/auxv.h>
 #include <unistd.h>
 
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <list>
 #include <map>
 #include <system_error>
 
 #include "base/lifetime.h"
+#include "net/socket.h"
+#include "net/timer.h"
 #include "os/descriptor.h"
 #include "protocol/program/program.h"
 #include "vm/image_server.h"
@@ -56,7 +56,6 @@ class RunnerMachine final : public Machine {
                .on_failure = [](const Error&) {},
                .trial = std::move(trial),
                .disk = std::move(disk)},
-        doorbell_(shared.core),
         finish_timer_(shared.core) {
     if (auto launched = launch(); !launched) {
       stop();
@@ -135,10 +134,9 @@ class RunnerMachine final : public Machine {
   void finish() override {
     if (!link_ || std::exchange(finishing_, true)) return;
     link_->finish();
-    finish_timer_.expires_after(kFinishTimeout);
-    finish_timer_.async_wait(lifetime_.guard([this](boost::system::error_code error) {
-      if (!error) give_up({Errc::io, "the runner did not stop when asked"});
-    }));
+    finish_timer_.after(kFinishTimeout, [this] {
+      give_up({Errc::io, "the runner did not stop when asked"});
+    });
   }
 
  private:
@@ -148,7 +146,7 @@ class RunnerMachine final : public Machine {
     if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) {
       return fail(Errc::io, "cannot make a pipe for a runner: {}", std::generic_category().message(errno));
     }
-    doorbell_.assign(ends[0]);
+    doorbell_.emplace(shared_.core, ends[0]);
     (*inheritance)[kDoorbellFd] = ends[1];
     const Setup setup{.sizes = start_.sizes,
                       .daemon_pid = getpid(),
@@ -181,11 +179,13 @@ class RunnerMachine final : public Machine {
   }
 
   void listen() {
-    doorbell_.async_read_some(asio::buffer(rings_),
-                              lifetime_.guard([this](boost::system::error_code error, size_t) {
-                                runner_gone_ = error.failed();
-                                on_progress(link_->read(kCoreBudget));
-                              }));
+    doorbell_->when_readable([this] {
+      std::array<char, 256> rings;
+      const ssize_t got = ::read(doorbell_->descriptor(), rings.data(), rings.size());
+      if (got < 0 && errno == EAGAIN) return listen();
+      runner_gone_ = got <= 0;
+      on_progress(link_->read(kCoreBudget));
+    });
   }
 
   void note_start() {
@@ -246,7 +246,7 @@ class RunnerMachine final : public Machine {
     finish_timer_.cancel();
     if (!link_) return;
     link_->process().kill();
-    doorbell_.close();
+    doorbell_.reset();
     asio::post(shared_.reaper,
                [link = std::move(link_), images = std::move(images_)] { link->process().reap(); });
   }
@@ -255,9 +255,8 @@ class RunnerMachine final : public Machine {
   MachineStart start_;
   std::shared_ptr<RunnerLink> link_;  // Null once the guest runs no more.
   std::shared_ptr<ImageServer> images_;
-  asio::posix::stream_descriptor doorbell_;
-  asio::steady_timer finish_timer_;
-  std::array<char, 256> rings_{};
+  std::optional<Socket> doorbell_;
+  Timer finish_timer_;
   uint64_t epochs_ = 0;
   uint64_t bytes_ = 0;
   uint64_t allowed_epochs_ = 0;

@@ -4,12 +4,9 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "net/executor.h"
+#include "net/run_after.h"
 
 namespace keel::host {
-
-// Runs `task` on the executor after `delay`, unless the executor stops first.
-void run_after(const Executor& executor, Duration delay, std::function<void()> task);
 
 // A callback that runs `done` once: with its answer, or with `late` if none has come within `limit`.
 template <class T>
