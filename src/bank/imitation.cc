@@ -1,7 +1,6 @@
 #include "bank/imitation.h"
 
 #include <algorithm>
-#include <boost/asio/steady_timer.hpp>
 
 namespace keel::bank {
 namespace {
@@ -37,19 +36,13 @@ Result<> Imitation::admit(std::function<void()> request) {
   return {};
 }
 
-HttpRespond Imitation::spoil(HttpRespond respond) {
-  if (std::bernoulli_distribution(behaviour_.lose_reply)(random_)) {
-    return [unused = std::move(respond)](const HttpResponse&) {};
-  }
-  if (behaviour_.reply_median_ms == 0) return respond;
+std::optional<Duration> Imitation::draw_delay() {
+  if (std::bernoulli_distribution(behaviour_.lose_reply)(random_)) return std::nullopt;
+  if (behaviour_.reply_median_ms == 0) return Duration{};
 
   const double sigma = std::log(behaviour_.reply_p99_ms / behaviour_.reply_median_ms) / kNormalP99;
   const double ms = behaviour_.reply_median_ms * std::exp(sigma * std::normal_distribution()(random_));
-  const auto delay = std::chrono::round<Duration>(std::min(1ms * ms, 1ms * 100 * behaviour_.reply_p99_ms));
-  return [executor = executor_, delay, respond = std::move(respond)](HttpResponse response) {
-    const auto timer = std::make_shared<boost::asio::steady_timer>(executor, delay);
-    timer->async_wait([timer, respond, response = std::move(response)](auto) { respond(response); });
-  };
+  return std::chrono::round<Duration>(std::min(1ms * ms, 1ms * 100 * behaviour_.reply_p99_ms));
 }
 
 }  // namespace keel::bank

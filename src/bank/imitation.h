@@ -3,8 +3,6 @@
 #include <random>
 
 #include "bank/client.h"
-
-#include "net/http_server.h"
 #include "net/timer.h"
 
 namespace keel::bank {
@@ -12,22 +10,21 @@ namespace keel::bank {
 // The ways in which a real bank is slow or unreliable, for rehearsals. On the executor's thread.
 class Imitation {
  public:
-  explicit Imitation(const Executor& executor) : executor_(executor), stall_end_(executor) {}
+  explicit Imitation(const Executor& executor) : stall_end_(executor) {}
 
   void behave(const Behaviour& behaviour);
   void stall(Duration length);
 
   // Runs `request` now, or after the stall. Errc::busy if too many are held.
   Result<> admit(std::function<void()> request);
-  // Wraps the answer to a batch so that it is late or lost. The result may be called from any thread.
-  HttpRespond spoil(HttpRespond respond);
+  // How late the answer to the next batch is. Nothing if it is lost.
+  std::optional<Duration> draw_delay();
 
  private:
   void release();
 
   Behaviour behaviour_;
   std::mt19937_64 random_;
-  Executor executor_;
   Timer stall_end_;
   bool stalled_ = false;
   std::vector<std::function<void()>> held_;

@@ -2,6 +2,7 @@
 // docs/bank-protocol.md is the specification.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -61,7 +62,7 @@ class Ledger {
 
   std::function<void(AuditEntry)> record_;
   // One hash table would stop for tens of milliseconds to grow, and a tree misses the cache at each level.
-  std::vector<std::unordered_map<std::string, std::string>> values_{kTables};
+  std::vector<boost::unordered_flat_map<std::string, std::string>> values_{kTables};
   std::unordered_map<std::string, Stream> streams_;
   std::map<std::string, std::multimap<uint64_t, Early>> early_;  // By stream, then by first number.
 };

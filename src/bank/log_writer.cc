@@ -29,6 +29,7 @@ class Writer final : public LogWriter {
     if (last) write_again(*last);
     write_frame({});
     thread_ = std::thread([this] { run(); });
+    ::pthread_setname_np(thread_.native_handle(), "bank-log");
   }
 
   ~Writer() override {
@@ -41,19 +42,20 @@ class Writer final : public LogWriter {
     thread_.join();
   }
 
-  void append(const AuditEntry& entry) override { appended_ += encode(entry); }
+  void append(const AuditEntry& entry) override { appended_.put(entry); }
 
   void sync(Done done) override {
+    std::string entries = take_appended();
     std::unique_lock held(mutex_);
-    if (appended_.empty() && backlog_ == 0) {
+    if (entries.empty() && backlog_ == 0) {
       held.unlock();
       return done();
     }
-    enqueue(std::move(held), {std::exchange(appended_, {}), std::move(done)});
+    enqueue(std::move(held), {std::move(entries), std::move(done)});
   }
 
   void publish(Done done) override {
-    enqueue(std::unique_lock(mutex_), {std::exchange(appended_, {}), std::move(done), true});
+    enqueue(std::unique_lock(mutex_), {take_appended(), std::move(done), true});
   }
 
   size_t backlog_bytes() const override {
@@ -67,6 +69,8 @@ class Writer final : public LogWriter {
     Done done;
     bool publish = false;
   };
+
+  std::string take_appended() { return std::exchange(appended_, {}).flat(); }
 
   void enqueue(std::unique_lock<std::mutex> held, Job job) {
     backlog_ += job.entries.size();
@@ -142,7 +146,7 @@ class Writer final : public LogWriter {
 
   const File lock_;
   const size_t segment_size_;
-  std::string appended_;  // The caller's thread only.
+  Encoder appended_;  // The caller's thread only.
 
   // The writer's thread only.
   SegmentFile segment_;

@@ -19,7 +19,7 @@
 namespace keel::bank {
 namespace {
 
-constexpr unsigned kMostConnectionThreads = 3;
+constexpr unsigned kMostConnectionThreads = 4;
 constexpr int kExitFailure = 1;
 constexpr int kExitUsage = 2;
 constexpr Duration kFollowPeriod = 100ms;

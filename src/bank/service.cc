@@ -10,6 +10,8 @@
 #include "base/lifetime.h"
 #include "client/number.h"
 #include "host/revocation_file.h"
+#include "net/http_server.h"
+#include "net/run_after.h"
 
 namespace keel::bank {
 namespace {
@@ -103,28 +105,40 @@ class HttpService final : public Service {
     Identity caller;
     std::string stream;
     Result<Send> send;
+    Executor connection;
     HttpRespond respond;
+    Result<std::vector<Outcome>> outcomes;
   };
 
-  // On the connection's thread, since reading a batch takes longer than deciding it.
+  // Reading a batch and writing its answer take longer than deciding it, so the connection's thread does
+  // both.
   void take_send(HttpRequest request, const HttpRespond& respond) {
-    const auto call = std::make_shared<SendCall>(SendCall{
-        std::move(request.caller), std::move(request.path[2]), parse(request.body, read_send), respond});
+    const auto call =
+        std::make_shared<SendCall>(SendCall{std::move(request.caller), std::move(request.path[2]),
+                                            parse(request.body, read_send), request.executor, respond});
     boost::asio::post(executor_, lifetime_.guard([this, call] {
       revoked_.check(call->caller)
-          .and_then([&] { return imitation_.admit([this, call] { serve_send(*call); }); })
+          .and_then([&] { return imitation_.admit([this, call] { serve_send(call); }); })
           .map_error([&](const Error& error) { call->respond(error_response(error)); });
     }));
   }
 
-  void serve_send(SendCall& call) {
-    const Result<> fit = check_backlog().and_then([&] { return call.send.map([](const Send&) {}); });
-    if (!fit) return call.respond(error_response(fit.error()));
-    ledger_.send(call.stream, call.send->token, std::move(call.send->batch), steady_now(),
-                 [this, respond = std::move(call.respond)](const Result<std::vector<Outcome>>& outcomes) {
-                   answer_when_durable(outcomes ? imitation_.spoil(respond) : respond,
-                                       to_response(outcomes, write_outcomes));
+  void serve_send(const std::shared_ptr<SendCall>& call) {
+    const Result<> fit = check_backlog().and_then([&] { return call->send.map([](const Send&) {}); });
+    if (!fit) return call->respond(error_response(fit.error()));
+    ledger_.send(call->stream, call->send->token, std::move(call->send->batch), steady_now(),
+                 [this, call](Result<std::vector<Outcome>> outcomes) {
+                   const std::optional<Duration> delay = outcomes ? imitation_.draw_delay() : Duration{};
+                   call->outcomes = std::move(outcomes);
+                   log_->sync([call, delay] {
+                     if (delay) answer_send(call, *delay);
+                   });
                  });
+  }
+
+  static void answer_send(const std::shared_ptr<SendCall>& call, Duration delay) {
+    const auto answer = [call] { call->respond(to_response(call->outcomes, write_outcomes)); };
+    delay == Duration{} ? run_soon(call->connection, answer) : run_after(call->connection, delay, answer);
   }
 
   Result<> check_backlog() const {
