@@ -1,25 +1,58 @@
 #include "bench/generator.h"
 
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "net/io_thread.h"
+#include "os/scheduling.h"
 
 namespace keel::bench {
 namespace {
 
 constexpr double kMostKeptOpen = 256;  // By one thread, to one host.
 
-// Enough for a batch, or for 30 ms of its highest rate, to find connections open.
-double expected_in_flight(const Workload& workload, const Rates& rates, VmIndex vm) {
+constexpr double kRateOfAThread = 4000;  // Keeps it about a third busy, so that it is seldom late.
+
+// The most requests a second that a VM is sent.
+double highest_rate(const Workload& workload, const Rates& rates, VmIndex vm) {
   const InstructionLoad& load = workload.classes[workload.class_of(vm)].instructions;
-  double peak =
+  const double peak =
       std::ranges::max(rates.of(vm, RateKind::instructions).steps, {}, &load::Rate::Step::per_s).per_s;
-  if (load.arrival == Arrival::on_off && load.off_s > 0) peak *= (load.on_s + load.off_s) / load.on_s;
-  return 0.03 * peak * load.chain + (load.arrival == Arrival::batch ? load.batch.max : 0);
+  return load.arrival == Arrival::on_off && load.off_s > 0 ? peak * (load.on_s + load.off_s) / load.on_s
+                                                           : peak;
+}
+
+// Enough for a batch, or for 30 ms of that rate, to find connections open.
+double expected_in_flight(const Workload& workload, VmIndex vm, double rate) {
+  const InstructionLoad& load = workload.classes[workload.class_of(vm)].instructions;
+  return 0.03 * rate * load.chain + (load.arrival == Arrival::batch ? load.batch.max : 0);
+}
+
+// An outage's probes and handshakes need a few, however low the rate is.
+size_t count_threads(const std::vector<double>& rates) {
+  const size_t processors = std::thread::hardware_concurrency();
+  const auto wanted =
+      static_cast<size_t>(std::ceil(std::reduce(rates.begin(), rates.end()) / kRateOfAThread));
+  const size_t count = std::clamp(wanted, std::min<size_t>(processors / 4, 8), processors / 2);
+  return std::clamp<size_t>(count, 1, rates.size());
 }
 
 }  // namespace
+
+std::vector<size_t> share_out(const std::vector<double>& rates, size_t threads) {
+  std::vector<size_t> order(rates.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](size_t vm) { return rates[vm]; });
+  std::vector<std::pair<double, size_t>> loads(threads);  // The rate, and then the count of VMs.
+  std::vector<size_t> thread_of(rates.size());
+  for (const size_t vm : order) {
+    const auto least = std::ranges::min_element(loads);
+    *least = {least->first + rates[vm], least->second + 1};
+    thread_of[vm] = least - loads.begin();
+  }
+  return thread_of;
+}
 
 struct Generator::Thread {
   Thread(const Tls& tls, const Profile& profile, std::map<std::string, size_t> expected)
@@ -32,11 +65,15 @@ struct Generator::Thread {
 Generator::Generator(const Workload& workload, const Profile& profile, const Tls& tls,
                      std::vector<VmRoute> routes) {
   const Rates rates(workload);
-  const size_t count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, std::min(8U, workload.vms()));
+  std::vector<double> highest;
+  for (VmIndex vm = 0; vm < workload.vms(); ++vm) highest.push_back(highest_rate(workload, rates, vm));
+  const size_t count = count_threads(highest);
+  thread_of_ = share_out(highest, count);
   while (threads_.size() < count) {
     std::map<std::string, double> in_flight;
-    for (VmIndex vm = threads_.size(); vm < workload.vms(); vm += count) {
-      in_flight[routes[vm].primary] += expected_in_flight(workload, rates, vm);
+    for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
+      if (thread_of_[vm] == threads_.size())
+        in_flight[routes[vm].primary] += expected_in_flight(workload, vm, highest[vm]);
     }
     std::map<std::string, size_t> expected;
     for (const auto& [host, sum] : in_flight)
@@ -45,20 +82,23 @@ Generator::Generator(const Workload& workload, const Profile& profile, const Tls
   }
 
   for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
-    Thread& thread = *threads_[vm % count];
+    Thread& thread = *threads_[thread_of_[vm]];
     drivers_.push_back(std::make_unique<VmDriver>(
         thread.io.executor(), thread.connections, Arrivals(workload, rates, vm),
         workload.classes[workload.class_of(vm)].instructions.chain, std::move(routes[vm]), tally_));
   }
   for (const auto& thread : threads_) {
-    run_soon(thread->io.executor(), [&connections = thread->connections] { connections.warm(); });
+    run_soon(thread->io.executor(), [&connections = thread->connections] {
+      ask_for_slice(0, kShortSlice);
+      connections.warm();
+    });
   }
 }
 
 Generator::~Generator() { stop(); }
 
 void Generator::with(VmIndex vm, std::function<void(VmDriver&)> action) {
-  run_soon(threads_[vm % threads_.size()]->io.executor(),
+  run_soon(threads_[thread_of_[vm]]->io.executor(),
            [&driver = *drivers_[vm], action = std::move(action)] { action(driver); });
 }
 

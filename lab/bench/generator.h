@@ -8,6 +8,9 @@
 
 namespace keel::bench {
 
+// Gives each VM a thread, so that the threads have about equal rates.
+std::vector<size_t> share_out(const std::vector<double>& rates, size_t threads);
+
 class Generator {
  public:
   Generator(const Workload& workload, const Profile& profile, const Tls& tls, std::vector<VmRoute> routes);
@@ -39,6 +42,7 @@ class Generator {
 
   Tally tally_;
   std::vector<std::unique_ptr<Thread>> threads_;
+  std::vector<size_t> thread_of_;  // By VM.
   std::vector<std::unique_ptr<VmDriver>> drivers_;
 };
 

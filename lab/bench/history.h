@@ -98,11 +98,17 @@ struct LeaseCount {
   uint64_t requests = 0;
 };
 
+struct BusyThread {
+  std::string name;
+  double share = 0;  // Of the time, on a processor.
+};
+
 // Over the duration.
 struct Traffic {
   uint64_t blocks = 0;  // That the guests' background work wrote.
   uint64_t checkpoints = 0;
-  std::vector<Seconds> mean_wait;  // For each of kWaitStages. Empty if the hosts timed none.
+  std::vector<Seconds> mean_wait;   // For each of kWaitStages. Empty if the hosts timed none.
+  std::vector<BusyThread> busiest;  // Of each name.
 };
 
 struct History {

@@ -91,18 +91,21 @@ void Meter::mark(Mark& into) {
     into.costs.net_bytes = costs().net_bytes;
     if (!site_.local) into.costs = costs();
   });
-  if (!site_.local) return;
   run_soon(thread_.executor(), [this, &into] {
-    const cluster::Usage usage = site_.local->usage();
-    into.costs = {to_seconds(usage.cpu), into.costs.net_bytes, usage.disk_bytes, usage.overhead_bytes};
+    if (site_.local) {
+      const cluster::Usage usage = site_.local->usage();
+      into.costs = {to_seconds(usage.cpu), into.costs.net_bytes, usage.disk_bytes, usage.overhead_bytes};
+    }
+    into.threads = ThreadTimes(site_);
   });
 }
 
 void Meter::finish(History& history) {
   while (rounds_ > 0) std::this_thread::sleep_for(10ms);
   thread_.stop();
-  const auto& [costs_before, before] = at_begin_;
-  const auto& [costs, total] = at_end_;
+  const auto& [costs_before, before, threads_before] = at_begin_;
+  const auto& [costs, total, threads] = at_end_;
+  history.traffic.busiest = threads.busiest_since(threads_before);
   history.costs = {costs.cpu_seconds - costs_before.cpu_seconds, costs.net_bytes - costs_before.net_bytes,
                    costs.disk_bytes - costs_before.disk_bytes, costs.overhead_bytes};
   history.traffic.checkpoints = static_cast<uint64_t>(std::max(total.checkpoints - before.checkpoints, 0.0));

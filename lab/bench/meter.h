@@ -5,6 +5,7 @@
 
 #include "bench/clocks.h"
 #include "bench/site.h"
+#include "bench/threads.h"
 #include "net/io_thread.h"
 #include "protocol/ports/wait_stages.h"
 
@@ -40,6 +41,7 @@ class Meter {
   struct Mark {
     Costs costs;
     Counters total;
+    ThreadTimes threads;
   };
 
   void read_then(std::function<void()> done);

@@ -227,6 +227,8 @@ Report judge(const History& history, bool with_series) {
   add_recovery(report, recovery);
   report["by_fault"] = by_fault(recovery, latencies);
   add_costs(report, history);
+  report["busiest_thread"] = Report::object();
+  for (const auto& [name, share] : history.traffic.busiest) report["busiest_thread"][name] = rounded(share);
   report["send_lag_p99_ms"] = percentile_ms(latencies.send_lags, 0.99);
   report["held_back"] = latencies.held_back;
   report["setup_s"] = rounded(history.setup);

@@ -313,6 +313,17 @@ TEST_F(ReportTest, SplitsTheMeanWaitAndPricesABlock) {
   EXPECT_EQ(all["cpu_us_per_block"], 20);
 }
 
+TEST_F(ReportTest, WarnsWhenTheBenchItselfIsTheLimit) {
+  settle(2, 1, 1.004);
+  history.traffic.busiest = {{"keeld", 0.95}, {"bench-load", 0.5}};
+  EXPECT_EQ(report()["busiest_thread"]["keeld"], 0.95);
+  EXPECT_THAT(report_text(report()), testing::Not(testing::HasSubstr("Warnings")));
+  history.traffic.busiest = {{"bank-net", 0.9}, {"bench-load", 0.85}};
+  history.vms[2].instructions.back().lag = 0.003;
+  for (const char* warning : {"bank hardly kept up", "generator hardly kept up", "generator was late"})
+    EXPECT_THAT(report_text(report()), testing::HasSubstr(warning));
+}
+
 TEST_F(ReportTest, AHoldOnAFigureThatWasNotMeasuredFails) {
   settle(2, 1, 1.004);
   ASSERT_TRUE(report()["passed"]);

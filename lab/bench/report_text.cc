@@ -28,12 +28,29 @@ std::string hold_line(const Report& hold) {
                                key == kLowerLimitKey ? "least" : "most", figure(hold["limit"]), verdict));
 }
 
+// Signs that the waits are the bench's own, and say little of the cluster.
+std::string warnings(const Report& report) {
+  constexpr double kSaturated = 0.8;
+  std::string text;
+  for (const auto& [name, share] : report["busiest_thread"].items()) {
+    const bool is_bank = name == "keel-bank" || name.starts_with("bank-");
+    if ((is_bank || name == "bench-load") && share >= kSaturated)
+      text += fmt::format("  the {} hardly kept up: see busiest_thread.{}\n", is_bank ? "bank" : "generator",
+                          name);
+  }
+  const Report& lag = report["send_lag_p99_ms"];
+  const Report& wait = report["all_p99_ms"];
+  if (lag.is_number() && wait.is_number() && 2 * lag.get<double>() > wait.get<double>())
+    text += "  the generator was late: send_lag_p99_ms is over half of all_p99_ms\n";
+  return text.empty() ? "" : "Warnings\n" + text;
+}
+
 }  // namespace
 
 std::string report_text(const Report& report) {
   std::string text = fmt::format("{} (seed {})\n", report["name"].get<std::string>(), figure(report["seed"]));
   for (const auto& [key, value] : report.items()) {
-    if (key == "class_p99_ms" || key == "mean_wait_ms") {
+    if (key == "class_p99_ms" || key == "mean_wait_ms" || key == "busiest_thread") {
       for (const auto& [name, of_class] : value.items())
         text += line(fmt::format("{}.{}", key, name), figure(of_class));
     } else if (std::ranges::count(kHoldKeys, key) > 0 || key == "blocks_per_s") {
@@ -44,6 +61,7 @@ std::string report_text(const Report& report) {
     text += spread_line("failover_s." + phase, spread);
   text += spread_line("move_gap_s", report["move_gap_s"]);
 
+  text += warnings(report);
   if (!report["holds"].empty()) text += "Limits\n";
   for (const Report& hold : report["holds"]) text += hold_line(hold);
   if (!report["findings"].empty()) text += "Findings\n";

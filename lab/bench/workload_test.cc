@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "bench/generator.h"
 #include "bench/schedule.h"
 
 namespace keel::bench {
@@ -164,6 +165,11 @@ TEST(Schedule, FollowsFromTheSeed) {
   EXPECT_NE(arrival_times(workload, 1), first);
   ++workload.seed;
   EXPECT_NE(arrival_times(workload), first);
+}
+
+TEST(Generator, ABusyVmHasAThreadToItselfAndIdleOnesAreSpread) {
+  EXPECT_THAT(share_out({10, 500, 20, 15, 5}, 3), testing::ElementsAre(2, 0, 1, 2, 1));
+  EXPECT_THAT(share_out({0, 0, 0, 0}, 2), testing::ElementsAre(0, 1, 0, 1));
 }
 
 }  // namespace
