@@ -73,3 +73,5 @@ A model that had written none of them read the changes to old tests from 3c82d77
 The moving VM now checks all of those tests' results without their clock. `test_epoll_keeps_its_bounds_on_time_in_a_vm_that_stays` runs them with their bounds unchanged.
 Another model found that not quite as strict: a call that is slow only during or after a move now passes. It found the other mended tests as strict, except that
 `Pacing.BurstBecomesSmallEpochsAndWaitsForThePace` does not require its one large epoch to be the one with the input.
+A bound of 10 ms is a timed test even in a VM that stays, so `test_epoll_does_not_wait_when_it_has_events` replaced that one. It allows half of the call's timeout of 1 s,
+which still catches a call that waits, and no longer one that is only slow.

@@ -34,11 +34,13 @@ found = cases(unittest.defaultTestLoader.loadTestsFromNames(["test.test_" + name
 kept = [case for case in found if case.id().rpartition(".")[2] not in {list(LEFT_OUT)}]
 sys.exit(not unittest.TextTestRunner().run(unittest.TestSuite(kept)).wasSuccessful())
 """
-# Those of epoll also want some calls to end within 10 ms, and a move may take longer.
-UNTIMED = """
-import types, test.test_epoll
-test.test_epoll.time = types.SimpleNamespace(monotonic=lambda: 0)
+# Those of epoll want a call that has events not to wait for its timeout of 1 s. They allow it 10 ms, for
+# which a busy machine can stop any process. By this slower clock they allow half of the timeout.
+SLOW_CLOCK = """
+import time, types, test.test_epoll
+test.test_epoll.time = types.SimpleNamespace(monotonic=lambda: time.monotonic() / 50)
 """
+UNTIMED = SLOW_CLOCK.replace("/ 50", "* 0")  # A move has no such bound.
 
 
 @pytest.fixture
@@ -55,10 +57,10 @@ def root(tmp_path):
     return root
 
 
-def test_epoll_keeps_its_bounds_on_time_in_a_vm_that_stays(root):
+def test_epoll_does_not_wait_when_it_has_events(root):
     done = subprocess.run([BUILD / "bin/keel", "run", "--root", root, "--program", PYTHON, "--memory", "512",
-                           "--", "-c", MAIN, "epoll"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
-                          stderr=subprocess.STDOUT, text=True, timeout=300)
+                           "--", "-c", SLOW_CLOCK + MAIN, "epoll"], stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=300)
     assert done.returncode == 0 and "Ran 10 tests" in done.stdout, done.stdout
 
 
