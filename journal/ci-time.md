@@ -60,5 +60,11 @@ I guessed that running the stages in turn, with eight workers, would be safe. Th
 So the tests that run together now keep their files in RAM. None of them could tell whether a sync reached a disk, since a kill leaves the page cache as it is. The unit tests, the independent check and the benches stay on the disk.
 
 ## Stand-ins
-Only 18 files had them on. Now all have, except the 24 in `WITHOUT_STAND_INS`. Most of those were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
+Only 18 files had them on. Then all had but 24, and now all tests have but the 28 marked `no_stand_ins`. Those files were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
 or a certain host to have or run it. The others passed, but a stand-in can take the place of the very replica that they put behind, damage or restore, and they would then show less.
+
+## A failure that left no name
+One run on a slow machine failed one end-to-end test, and only the end of its log was kept. The tests' folders were compared with those of a good run, by their audit logs, events and durations.
+None had ended early or timed out, so it was probably a test's last assertion, or a test with no cluster. The same commit then passed all of them, beside other heavy work.
+CPython's own tests were suspected, but on Linux all except those of interrupted writes outlast pauses of 150 ms. Its bound of 10 ms on epoll cannot, and was replaced. The failure is still unexplained.
+`scripts/test` now repeats each failure at its end.

@@ -15,11 +15,6 @@ pytest_plugins = ["schedule"]
 
 ISOLATED = network.leave_the_machines_network()
 WORKLOADS = Path(__file__).parent / "workloads"
-# These script what each of a VM's three hosts has, or look at a VM while one of them is away. A stand-in
-# would take that host's place within a second. All other files have the default settings.
-WITHOUT_STAND_INS = {f"test_{name}" for name in """alerts cli clones data_dir dev dev_disks disks drain
-    fencing growth known_failures moves old_disks old_lease_store operations operator_decisions page quorum
-    reboots repair restart rolling sick_hosts split_old_store""".split()}
 
 
 def pytest_addoption(parser):
@@ -32,6 +27,9 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "network_faults: cuts or slows links, which needs user namespaces")
+    config.addinivalue_line(
+        "markers", "no_stand_ins: scripts what each of a VM's three hosts has, or looks at it while one is "
+        "away. A stand-in would take that host's place within a second")
 
 
 def pytest_runtest_setup(item):
@@ -40,7 +38,7 @@ def pytest_runtest_setup(item):
 
 
 def has_stand_ins(request):
-    return request.config.getoption("stand_ins") or request.path.stem not in WITHOUT_STAND_INS
+    return request.config.getoption("stand_ins") or not request.node.get_closest_marker("no_stand_ins")
 
 
 @contextmanager
@@ -75,9 +73,9 @@ def cluster(start_cluster):
 
 
 @pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory, request):
+def shared_cluster(tmp_path_factory):
     """The same, for all of a file's tests that break nothing."""
-    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster", has_stand_ins(request)) as cluster:
+    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
         yield cluster
 
 

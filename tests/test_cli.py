@@ -260,6 +260,7 @@ def test_events_are_merged_and_followed(shared_cluster):
     assert len(text(c, "events", "--last", 3).splitlines()) == 3
 
 
+@pytest.mark.no_stand_ins
 def test_status_says_what_is_down_and_exit_codes_tell_no_quorum(cluster):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     cluster.dev("pause", "h3")

@@ -25,6 +25,7 @@ def wait_until_one_yields(cluster, *names):
 
 @pytest.mark.parametrize("host, old, first_to_end", [
     ("h2", False, "partition"), ("h2", True, "clone"), ("h1", False, "partition"), ("h1", False, "clone")])
+@pytest.mark.no_stand_ins
 def test_a_clone_across_a_partition_has_no_vote(cluster, host, old, first_to_end):
     with Load.start(cluster, ["h1", "h2"], ["h3"]) as load:
         snapshot = cluster.dev("snapshot", host)["snapshot"] if old else None
@@ -60,6 +61,7 @@ def test_a_second_daemon_for_a_host_that_is_well_is_refused(cluster, host, wipe)
 
 
 @pytest.mark.parametrize("host", ["h1", "h2"])
+@pytest.mark.no_stand_ins
 def test_a_frozen_host_that_a_clone_has_replaced_exits_when_it_wakes(cluster, host):
     with Load.start(cluster, ["h3"], [host, "h4"]) as load:
         cluster.dev("pause", host)
@@ -74,7 +76,7 @@ def test_a_frozen_host_that_a_clone_has_replaced_exits_when_it_wakes(cluster, ho
 
 
 def test_a_host_whose_address_is_given_another_name_does_not_find_itself(start_cluster):
-    cluster = start_cluster(hosts=3, stand_ins=True)
+    cluster = start_cluster(hosts=3)
     config = Path(cluster.servers["h3"]["data"]).parent / "keeld.toml"
     cluster.dev("kill", "h3")
     # The resolver reads this as the same address.
@@ -83,6 +85,7 @@ def test_a_host_whose_address_is_given_another_name_does_not_find_itself(start_c
     assert cluster.get("/readyz", via=["h3"], patience=10)
 
 
+@pytest.mark.no_stand_ins
 def test_a_host_is_no_witness_for_what_its_clone_committed(cluster):
     """The original comes back with its RAM, and its disk is as it left it."""
     with Load.start(cluster, ["h1", "h3"]) as load:

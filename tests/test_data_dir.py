@@ -132,7 +132,7 @@ def test_busy_hosts_whose_folders_are_swapped_for_copies_wait_for_their_own(clus
 
 def fill_most_of_a_volume(start_cluster):
     """Leaves h1 less free room than its store takes."""
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     on_h1 = restart_with_mounts(cluster, "h1", "rm data/*; mount -t tmpfs -o size=200m keel data; "
                                                "keeld init-disk --config keeld.toml")
     cluster.create_vm("vm", guest="probe", memory_mib=8, disk_mib=16, hosts=MEMBERS)
@@ -176,7 +176,7 @@ def test_a_host_does_not_exit_with_the_only_copy_of_its_files(cluster):
 
 @pytest.mark.parametrize("closed", ["<&-", ">&- 2>&-"])
 def test_a_host_with_a_standard_stream_closed_runs_guests(start_cluster, closed):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     restart_with(cluster, "h2", closed)
     cluster.create_vm("vm", guest="probe", memory_mib=8, hosts=MEMBERS)
     cluster.send("vm", "scribble 0 100 1 4096 1")

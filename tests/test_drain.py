@@ -73,6 +73,7 @@ def test_a_rolling_restart_fails_no_request(cluster, drain_first):
     assert tally(cluster, *tellers).exactly_once()
 
 
+@pytest.mark.no_stand_ins
 def test_ok_to_stop_refuses_when_a_vm_would_lose_its_majority(cluster):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     assert cluster.keel("host", "ok-to-stop", "h1", "h4")["ok"]
@@ -156,7 +157,7 @@ def test_a_controller_that_is_removed_gives_way(cluster):
 
 
 def test_a_waiting_drain_does_not_undo_an_uncordon(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)  # So the replica has nowhere to go.
+    cluster = start_cluster(hosts=3, racks=3)  # So the replica has nowhere to go.
     cluster.create_vm("vm")
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.keel, "host", "drain", "h3", replicas=True, timeout=20)

@@ -36,6 +36,7 @@ def assert_replicas_agree(cluster, hosts):
 @pytest.mark.parametrize("freeze_s, lease_ends, replaced", [
     (0.4, False, False), (0.85, None, None), (0.95, True, None), (1.05, True, None), (1.2, True, None),
     (None, True, True), (10, True, True)])
+@pytest.mark.no_stand_ins
 def test_a_frozen_primary_changes_nothing_when_it_wakes(cluster, freeze_s, lease_ends, replaced):
     members = ["h1", "h2", "h3"]
     first = cluster.create_vm("teller", hosts=members)
@@ -93,6 +94,7 @@ def offer(cluster, host, number, body):
 
 
 @pytest.mark.network_faults
+@pytest.mark.no_stand_ins
 def test_a_woken_primary_that_really_writes_is_refused_by_both_replicas_and_the_bank(cluster):
     def outside_world():
         replicas = [replica(cluster, host) for host in ("h2", "h3")]

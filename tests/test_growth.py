@@ -10,6 +10,7 @@ TENANT = BUILD / "guests/tenant"
 BLOCKS_IN_A_MIB = 256
 
 
+@pytest.mark.no_stand_ins
 def test_the_old_program_keeps_its_sizes_and_the_next_has_the_new_ones_on_every_replica(cluster, tmp_path):
     c = cluster
     c.create_vm("vm", guest="tenant", memory_mib=16, disk_mib=1, hosts=["h1", "h2", "h3"])

@@ -23,6 +23,7 @@ def assert_paused_for(cluster, absent, via):
 
 @pytest.mark.parametrize("old, behind, cut_from_store, age_s", [
     ("h2", "h3", True, 3), ("h3", "h2", True, 0.3), ("h2", "h3", False, 0.3), ("h3", "h2", False, 3)])
+@pytest.mark.no_stand_ins
 def test_a_backups_old_disk_and_a_laggard_wait_for_the_primary(cluster, old, behind, cut_from_store, age_s):
     with Load.start(cluster) as load:
         cuts = [cluster.dev("partition", behind, from_="h1")["fault"]]
@@ -39,6 +40,7 @@ def test_a_backups_old_disk_and_a_laggard_wait_for_the_primary(cluster, old, beh
         cluster.dev("restart", "h1")
 
 
+@pytest.mark.no_stand_ins
 def test_the_primarys_old_disk_and_a_laggard_wait_for_the_third(cluster):
     with Load.start(cluster) as load:
         lag = cluster.dev("partition", "h3", from_="h1")["fault"]
@@ -55,6 +57,7 @@ def test_the_primarys_old_disk_and_a_laggard_wait_for_the_third(cluster):
 
 
 @pytest.mark.parametrize("old", ["h1", "h2"])
+@pytest.mark.no_stand_ins
 def test_an_old_disk_is_harmless_when_every_host_reboots(cluster, old):
     with Load.start(cluster) as load:
         cluster.dev("partition", "h3", from_="h1")
@@ -65,6 +68,7 @@ def test_an_old_disk_is_harmless_when_every_host_reboots(cluster, old):
         cluster.dev("heal")
 
 
+@pytest.mark.no_stand_ins
 def test_a_disk_that_goes_back_under_a_host_that_stays_up_is_not_vouched_for(cluster):
     """What the daemon has left in RAM is of the newer disk."""
     with Load.start(cluster) as load:
@@ -84,6 +88,7 @@ def test_a_disk_that_goes_back_under_a_host_that_stays_up_is_not_vouched_for(clu
         cluster.dev("restart", "h1")
 
 
+@pytest.mark.no_stand_ins
 def test_a_disk_from_before_a_failover_forgets_no_promise(cluster):
     """The old primary wakes to a backup that is back in its generation."""
     with Load.start(cluster, ["h3"], ["h1"]) as load:
@@ -114,7 +119,7 @@ def undo_a_reply_on_two_disks(cluster, after_s):
 
 
 def test_two_disks_that_go_back_by_a_moment_beside_a_laggard_wait_for_consent(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     confirmed = undo_a_reply_on_two_disks(cluster, after_s=1)
     cluster.wait_for_vm("vm", lambda vm: "no replica that answers has it" in vm["reason"])
     cluster.dev("kill", *cluster.hosts)  # No restart forgets it.
@@ -153,7 +158,7 @@ def bring_a_good_disk_back_after_an_old_one(cluster, tmp_path):
 
 @pytest.mark.parametrize("frozen", ["never", "for a while", "for good"])
 def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cluster, tmp_path, frozen):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     confirmed = bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
     plan = cluster.get("/v1/vms/vm/recover", via=["h1"])
     assert plan["survivor"] == "h1"
@@ -180,7 +185,7 @@ def test_a_good_disk_that_comes_back_after_an_old_one_is_recovered_from(start_cl
 
 
 def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluster, tmp_path):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     ana = issue(cluster, "ana", operator=True)
     bring_a_good_disk_back_after_an_old_one(cluster, tmp_path)
     seen = cluster.get("/v1/vms/vm/recover", via=["h1"])
@@ -198,7 +203,7 @@ def test_a_worse_plan_that_another_operator_was_shown_is_no_consent(start_cluste
 
 def test_two_disks_that_go_back_unseen_pay_nothing_twice(start_cluster):
     """With the lease store down too, only the bank can show that this was no power cut."""
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     cluster.create_vm("vm", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h3", "lease-store")
     assert cluster.send("vm", "settle first paid") == "settled 1"
@@ -213,7 +218,7 @@ def test_two_disks_that_go_back_unseen_pay_nothing_twice(start_cluster):
 
 
 def test_two_disks_that_go_back_by_some_seconds_beside_a_laggard_are_noticed(start_cluster):
-    cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
+    cluster = start_cluster(hosts=3, racks=3)
     cluster.create_vm("vm", guest="counter", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h3")
     snapshots = {host: cluster.dev("snapshot", host)["snapshot"] for host in ("h1", "h2")}

@@ -53,6 +53,7 @@ def assert_a_failover_works(cluster, load):
 
 
 @pytest.mark.parametrize("late, by_etcd", [(["h3"], False), (["h3", "h4", "h5"], False), (["h3"], True)])
+@pytest.mark.no_stand_ins
 def test_a_store_from_before_two_replacements_waits_for_a_rebuild(start_cluster, late, by_etcd):
     cluster = start_cluster(hosts=5, lease_members=3, repair_after=1)
     with Load.start(cluster) as load:
@@ -80,6 +81,7 @@ def empty(cluster, how):
 
 
 @pytest.mark.parametrize("how, hosts_are", [("delete", "rebooted after"), ("wipe", "off"), ("delete", "off")])
+@pytest.mark.no_stand_ins
 def test_an_emptied_store_keeps_and_reports_the_replicas(cluster, how, hosts_are):
     with Load.start(cluster) as load:
         ids = [vm["id"] for vm in load.wait_until_protected()]
@@ -100,6 +102,7 @@ def test_an_emptied_store_keeps_and_reports_the_replicas(cluster, how, hosts_are
 
 
 @pytest.mark.parametrize("how", ["files", "etcd", "delete", "wipe"])
+@pytest.mark.no_stand_ins
 def test_hosts_that_run_through_the_loss_of_the_store_go_on_and_rebuild_it(cluster, how):
     with Load.start(cluster) as load:
         snapshot = cluster.dev("snapshot", "lease-store")["snapshot"]
@@ -121,6 +124,7 @@ def test_hosts_that_run_through_the_loss_of_the_store_go_on_and_rebuild_it(clust
         assert_a_failover_works(cluster, load)
 
 
+@pytest.mark.no_stand_ins
 def test_a_mark_in_an_old_store_lets_no_stale_pair_take_over(cluster):
     """The store says that h3 is out, from a time when h1 and h2 did hold every commit."""
     with Load.start(cluster) as load:
@@ -150,7 +154,7 @@ def test_an_emptied_lease_store_keeps_the_level_that_its_hosts_knew(cluster):
 
 @pytest.mark.network_faults
 def test_a_rebuild_that_one_host_cannot_join_pauses_nothing(start_cluster):
-    cluster = start_cluster(stand_ins=True)
+    cluster = start_cluster()
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     wait_for(lambda: "h4" in cluster.get("/v1/hosts/h1/peers")["peers"], "h1 to hear of h4")
     cluster.dev("partition", "h4", from_=["lease-store"])

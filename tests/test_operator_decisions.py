@@ -34,6 +34,7 @@ def delete_record(cluster, vm):
     subprocess.run([*History(cluster).etcdctl, "del", f"/keel/vms/{vm}"], check=True)
 
 
+@pytest.mark.no_stand_ins
 def test_after_a_power_cut_vms_wait_for_a_missing_host_until_it_is_declared_lost(start_cluster):
     cluster = start_cluster(hosts=5, racks=5, repair_after=600)
     cluster.create_vm("teller", hosts=ON)
@@ -71,6 +72,7 @@ def test_after_a_power_cut_vms_wait_for_a_missing_host_until_it_is_declared_lost
     assert {one["host"] for one in vm["replicas"]} == {"h2", "h3", "h4"}
 
 
+@pytest.mark.no_stand_ins
 def test_an_accepted_plan_does_not_outlast_the_hosts_return(start_cluster):
     cluster = start_cluster(repair_after=600)
     cluster.create_vm("teller", hosts=ON)

@@ -8,6 +8,8 @@ import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import pytest
+
 from harness import Teller
 from test_operator_decisions import delete_record
 
@@ -47,6 +49,7 @@ def browse(cluster, host, folder, *options, edit=lambda overview: overview):
     return " ".join(re.sub("<[^>]*>", " ", page).split())
 
 
+@pytest.mark.no_stand_ins
 def test_the_page_shows_a_failover_protection_and_latency(cluster, tmp_path):
     cluster.create_vm("moved", hosts=["h1", "h2", "h3"])
     for number in range(5):
@@ -77,6 +80,7 @@ def test_the_page_puts_the_worst_of_4000_vms_first_and_shows_text_as_text(cluste
     assert re.search(r"because vm3999 halted h200 1 [h\d, ]+&lt;b&gt;as typed&lt;/b&gt; vm0 running", page)
 
 
+@pytest.mark.no_stand_ins
 def test_the_page_shows_suspects_and_replicas_that_no_record_explains(cluster, tmp_path):
     cluster.create_vm("waiting", hosts=["h1", "h2", "h3"])
     vm_id = cluster.create_vm("forgotten", hosts=["h2", "h3", "h4"])["id"]

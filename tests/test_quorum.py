@@ -21,6 +21,7 @@ def applied(cluster):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.no_stand_ins
 def test_a_primary_without_a_majority_pauses_says_why_and_resumes(cluster, fault):
     cluster.create_vm("teller", hosts=MEMBERS)
     with Teller(cluster, "teller", via=["h1"]) as teller:
@@ -82,6 +83,7 @@ def test_without_the_lease_store_vms_go_on_and_nothing_fails_over(cluster):
         ["partition", "h2", "--from", "h1", "--one-way"],
         ["partition", "h1", "--from", "h2", "--one-way"])),
 ], ids=" ".join)
+@pytest.mark.no_stand_ins
 def test_losing_one_backup_stalls_no_output_and_causes_no_failover(cluster, fault):
     first = cluster.create_vm("teller", hosts=MEMBERS)
     with Teller(cluster, "teller", via=["h1"], patience=5) as teller:

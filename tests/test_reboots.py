@@ -26,6 +26,7 @@ def test_a_reboot_of_every_host(cluster):
 
 
 @pytest.mark.parametrize("away", ["h1", "h3"])
+@pytest.mark.no_stand_ins
 def test_a_second_member_reboots_while_a_first_is_away(cluster, away):
     with Load.start(cluster) as load:
         cluster.dev("kill", away)

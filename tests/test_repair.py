@@ -70,6 +70,7 @@ def test_a_host_that_returns_within_the_grace_period_keeps_its_replicas(cluster)
 
 
 @pytest.mark.parametrize("rewrites", [1, 80], ids=["from the log", "by comparing pages"])
+@pytest.mark.no_stand_ins
 def test_a_replica_that_missed_a_hundredth_of_the_pages_gets_about_that_much(cluster, rewrites):
     cluster.create_vm("probe", "probe", memory_mib=128, hosts=["h1", "h2", "h3"])
     pages = int(cluster.send("probe", "pages"))

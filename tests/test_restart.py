@@ -258,6 +258,7 @@ def overwrite_with(source):
                                    overwrite_with("int pause(void); int main(void) { for (;;) pause(); }")],
                          ids=["unexecutable", "exits", "hangs"])
 @pytest.mark.network_faults
+@pytest.mark.no_stand_ins
 def test_a_host_that_cannot_run_the_guest_passes_it_on(cluster, tmp_path, spoil):
     spoil(own_runner(cluster, "h2", tmp_path))
     cluster.create_vm("vm", "starter", hosts=["h1", "h2", "h3"])

@@ -112,7 +112,7 @@ def next_read_hung(thread):
 
 
 def test_a_primary_whose_reads_hang_lets_go(start_cluster):
-    cluster = start_cluster(hosts=3, stand_ins=True)
+    cluster = start_cluster(hosts=3)
     cluster.create_vm("reader", guest="probe", memory_mib=16, disk_mib=1, hosts=MEMBERS)
     cluster.send("reader", "scribble 0 512 1 4096 1")
     digest = cluster.send("reader", "digest 0 512")

@@ -21,6 +21,7 @@ def rebuild(cluster, **options):
 
 
 @pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.no_stand_ins
 def test_two_members_that_never_learnt_of_their_replacement_resume_nothing(start_cluster, restarted):
     cluster = start_cluster(hosts=5, lease_members=3, repair_after=1)
     stale, current = ["h2", "h3"], ["h1", "h4", "h5"]
@@ -51,6 +52,7 @@ def test_two_members_that_never_learnt_of_their_replacement_resume_nothing(start
 
 
 @pytest.mark.parametrize("reaches_the_store", [False, True])
+@pytest.mark.no_stand_ins
 def test_a_cut_off_hosts_old_record_leaves_a_namesake_running(cluster, reaches_the_store):
     cluster.create_vm("vm", hosts=["h1", "h2", "h3"])
     cluster.dev("delete-records")
