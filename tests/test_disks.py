@@ -194,7 +194,7 @@ def test_a_new_cluster_stores_nothing_in_the_older_format(start_cluster):
     for host in MEMBERS:
         cluster.get("/readyz", via=[host])
         root = Path(cluster.servers[host]["data"]) / "root-a"
-        assert root.read_bytes()[:16] == b"KEELROOT" + struct.pack("<Q", 3)
+        assert root.read_bytes()[:16] == b"KEELROOT" + struct.pack("<Q", 4)
 
 
 def test_only_the_owner_can_read_a_hosts_data(cluster):
@@ -261,7 +261,8 @@ def test_a_full_disk_refuses_new_vms_loses_nothing_and_recovers(start_cluster, f
     cluster.create_vm("new")
 
 
-def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_cluster):
+@pytest.mark.parametrize("twins", ["lost", "kept"])
+def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_cluster, twins):
     cluster = start_cluster(hosts=3, racks=3, stand_ins=True)
     cluster.create_vm("vm", guest="counter", hosts=MEMBERS)
     cluster.dev("kill", "h3")
@@ -270,16 +271,23 @@ def test_a_frame_that_is_damaged_in_the_instant_of_a_power_cut_is_missed(start_c
     folder = Path(cluster.servers["h2"]["data"])
     before = (folder / "data").read_bytes()
     cluster.send("vm", "count")
+    replicas = cluster.get("/v1/vms/vm", via=["h1"])["replicas"] if twins == "kept" else []
     cluster.dev("kill", "h2")
     cluster.dev("kill", "h1")
     with (folder / "data").open("r+b") as data:
         for offset in changed_blocks(before, data.read()):
             data.seek(offset)
             data.write(b"rot" * 20)
+    if twins == "lost":
+        os.truncate(folder / "acknowledged", 4096)
     cluster.dev("restart", "h2")
     wait_for(lambda: len(cluster.events(kind="host_ready", host="h2")) == 2, "h2 to start")
     renewed = cluster.events(kind="disk_renewed", host="h2")[1:]  # The first was when it was empty.
-    assert renewed or cluster.events(kind="replica_damaged", host="h2")
+    if not renewed and not cluster.events(kind="replica_damaged", host="h2"):
+        assert twins == "kept"
+        [acknowledged] = [one["durable"] for one in replicas if one["host"] == "h2"]
+        [replica] = cluster.get("/v1/hosts/h2/report", via=["h2"])["replicas"]
+        assert replica["last"]["number"] >= acknowledged and not replica["copying"]
 
 
 def test_a_create_goes_elsewhere_if_its_hosts_disk_has_just_hung(start_cluster):

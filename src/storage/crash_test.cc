@@ -50,6 +50,8 @@ struct ModelVm {
 
 enum class Variant : uint8_t {
   newest_format,
+  without_twins,
+  upgraded_to_twins,  // From format 2, at any moments, with hurried frames and much rot.
   older_format,
   upgraded_and_unreadable,  // The level rises at any moment, and blocks become unreadable where they would
                             // rot.
@@ -59,6 +61,7 @@ class CrashRun {
  public:
   CrashRun(uint64_t seed, Variant variant) : host_(seed), random_(seed * 31 + 5), variant_(variant) {
     if (variant != Variant::newest_format) host_.level = kFirstLevel;
+    if (variant == Variant::without_twins) host_.level = kLevelOfReleases;
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
     host_.options.settings.longest_chain = 1 + random_() % 8;
     host_.options.settings.frames = 1 + random_() % 4;
@@ -90,6 +93,8 @@ class CrashRun {
       if (chance(300)) host_.files->fail_next_sync();
       if (variant_ == Variant::upgraded_and_unreadable && chance(200))
         host_.store->allow_level(kLevelOfReleases);
+      if (variant_ == Variant::upgraded_to_twins && chance(40))
+        host_.store->allow_level(chance(2) ? kLevelOfReleases : kSeventhLevel);
       if (chance(20)) host_.files->set_full(chance(4));
       call(vms_[random_() % kVms]);
       for (size_t steps = random_() % 16; steps > 0; --steps) host_.step(chance(10) ? 1min : 10ms);
@@ -107,7 +112,7 @@ class CrashRun {
   bool stop() {
     host_.close();
     const bool unreadable = variant_ == Variant::upgraded_and_unreadable;
-    const bool rot = chance(unreadable ? 3 : 12);
+    const bool rot = chance(unreadable || variant_ == Variant::upgraded_to_twins ? 3 : 12);
     if (rot) unreadable ? host_.files->spoil_any(segments::kDataName) : host_.files->rot(segments::kDataName);
     chance(3) ? host_.files->restart() : host_.files->lose_power();
     return rot;
@@ -161,6 +166,7 @@ class CrashRun {
       const Position position{Generation{random_() % 1000}, next.last() + 1};
       next.log.push_back(
           next.images(next.last()).mutate(random_, position, random_() % (chance(4) ? 30 : 4)));
+      if (variant_ == Variant::upgraded_to_twins && !chance(4)) store.hurry(vm.id, position.number);
       store.append(vm.id, next.log.back(), logged(vm, next));
     } else {
       apply_some(vm);
@@ -263,6 +269,8 @@ void run_seeds(Variant variant) {
 }
 
 TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_format); }
+TEST(Crash, SoItDoesWithoutTwins) { run_seeds(Variant::without_twins); }
+TEST(Crash, SoItDoesThroughAnUpgradeToTwins) { run_seeds(Variant::upgraded_to_twins); }
 TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }
 TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "storage/try.h"
+
 namespace keel::storage {
 
 Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
@@ -25,6 +27,12 @@ Result<bool> File::read_what_is_left(uint64_t offset, std::span<char> out) {
 Result<> File::write_whole_blocks(std::string bytes) {
   bytes.resize(round_up_to_block(bytes.size()));
   return write(0, bytes);
+}
+
+Result<> File::write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile) {
+  KEEL_TRY(write(offset, bytes));
+  KEEL_TRY(meanwhile());
+  return sync();
 }
 
 void FileSystem::pause(Duration time) { std::this_thread::sleep_for(time); }

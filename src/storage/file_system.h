@@ -3,6 +3,7 @@
 // are Errc::io, except that a read gives Errc::corrupt if the device cannot read one of its blocks.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -42,6 +43,10 @@ class File {
   virtual Result<> write_durably(uint64_t offset, std::string_view bytes) {
     return write(offset, bytes).and_then([this] { return sync(); });
   }
+  // The same, and it calls `meanwhile` once the bytes are on their way. If that syncs another file, the
+  // device makes both durable at once.
+  using Work = std::function<Result<>()>;
+  virtual Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile);
 
   virtual Result<uint64_t> size() = 0;
   virtual Result<> resize(uint64_t size) = 0;

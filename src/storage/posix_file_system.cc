@@ -110,6 +110,16 @@ class PosixFile final : public File {
     return syncing_.with_one(*fd_, path_, [&](int fd) { return write_all(fd, offset, bytes); });
   }
 
+  Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile) override {
+    return syncing_.with_one(*fd_, path_, [&](int fd) -> Result<> {
+      KEEL_TRY(write(offset, {&bytes, 1}));
+      // All of the file, or the sync would still have the rest to write.
+      KEEL_TRY(synced(sync_file_range(fd, 0, 0, SYNC_FILE_RANGE_WRITE)));
+      KEEL_TRY(meanwhile());
+      return synced(fdatasync(fd));
+    });
+  }
+
   Result<uint64_t> size() override {
     struct stat status {};
     if (fstat(*fd_, &status) != 0) return os_error(Errc::io, "stat", path_);

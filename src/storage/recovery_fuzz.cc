@@ -67,6 +67,8 @@ void plant(FileSystem& files, uint8_t mode, std::string_view input) {
   frame.resize(round_up_to_block(frame.size() + records.ByteSizeLong()));
   finish_frame(frame, 0, records, {}, {.sequence = 1, .payload_size = static_cast<uint32_t>(input.size())},
                kSalt);
+  // The input says where the frame of this twin belongs.
+  if (records.has_address()) return put(files, kAcknowledgedName, std::string(Twins::kStart, '\0') + frame);
   put(files, kDataName, frame);
   if (mode != 2) return;
   for (const char* name : {kDataName, kAcknowledgedName, kRootNames[0]}) put(files, name, input);

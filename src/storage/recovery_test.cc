@@ -65,7 +65,7 @@ class SeededHosts : public testing::Test {
 };
 using FailedSync = SeededHosts;
 using FramesInFlight = SeededHosts;
-using MixedAges = SeededHosts;
+class MixedAges : public SeededHosts, public testing::WithParamInterface<bool> {};  // Whether to hurry.
 
 TEST_F(FramesInFlight, OneThatOutlivedItsPredecessorIsCutAndNeverComesBack) {
   size_t cut = 0;
@@ -311,7 +311,7 @@ TEST_F(Recovery, LaterFramesProveDamageWhenTheMarkIsOld) {
 }
 
 // As `cp -r` leaves them while the host runs, or an operator who puts back only some.
-TEST_F(MixedAges, FilesOfDifferentMomentsAreReportedOrMakeOneMoment) {
+TEST_P(MixedAges, FilesOfDifferentMomentsAreReportedOrMakeOneMoment) {
   size_t reported = 0;
   for_each_seed(300, [&](TestHost& host, uint64_t seed) {
     std::mt19937_64 random(seed);
@@ -322,6 +322,7 @@ TEST_F(MixedAges, FilesOfDifferentMomentsAreReportedOrMakeOneMoment) {
         models.push_back(models.back());
         const Checkpoint next = models.back().mutate(random, {Generation{1}, models.size() - 1}, 6);
         host.settle();
+        if (GetParam()) host.store->hurry(kVm, next.position.number);
         host.store->append(kVm, next, [&host, next] { host.store->apply(kVm, next, [] {}); });
         for (size_t steps = random() % 40; steps > 0; --steps) host.step();
       }
@@ -345,6 +346,7 @@ TEST_F(MixedAges, FilesOfDifferentMomentsAreReportedOrMakeOneMoment) {
   });
   EXPECT_GT(reported, 100);
 }
+INSTANTIATE_TEST_SUITE_P(Hurried, MixedAges, testing::Bool());
 
 TEST_F(Recovery, AnyMissingFileIsReportedOrHarmless) {
   const CheckpointNumber last = fill_log(0);
@@ -426,15 +428,15 @@ TEST_F(Recovery, EitherCopyOfTheRootIsEnough) {
 
 TEST_F(Recovery, AnotherFormatVersionIsRefusedAndLeftAlone) {
   close();
-  const std::string body = "whatever version 4 holds";
-  const std::array<uint64_t, 3> fields{4, body.size(), hash64(body, 4)};
+  const std::string body = "whatever version 5 holds";
+  const std::array<uint64_t, 3> fields{5, body.size(), hash64(body, 5)};
   const std::string newer =
       "KEELROOT" + std::string(reinterpret_cast<const char*>(&fields), sizeof fields) + body;
   overwrite(kRootNames[0], 0, newer);
   files->stop_after(0);
   const auto opened = try_open();
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, HasSubstr("format version 4"));
+  EXPECT_THAT(opened.error().message, HasSubstr("format version 5"));
   EXPECT_FALSE(files->stopped());
 }
 

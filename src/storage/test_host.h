@@ -82,7 +82,7 @@ class TestHost {
 
   std::shared_ptr<FakeFileSystem> files;
   Options options{.scrub_bytes_per_s = 0};
-  Version level = kLevelOfReleases;  // Allowed at each start.
+  Version level = kSeventhLevel;  // Allowed at each start.
   std::vector<std::string> failures;
   Recovered recovered;
   std::unique_ptr<DiskStore> store;

@@ -41,6 +41,13 @@ class WatchedFile final : public File {
     });
   }
 
+  Result<> write_durably_during(uint64_t offset, std::string_view bytes, const Work& meanwhile) override {
+    watch_->before_write(offset, offset + bytes.size());
+    return noting_failure(file_->write_durably_during(offset, bytes, meanwhile)).map([&] {
+      watch_->after_write(offset, bytes, offset + bytes.size());
+    });
+  }
+
   Result<uint64_t> size() override { return file_->size(); }
 
   Result<> resize(uint64_t size) override {

@@ -30,8 +30,9 @@ Mark decode_acknowledged(std::string_view bytes, uint64_t salt) {
           std::string(decode_mark(mark(2), hash64(echoes, salt)) == size ? echoes : "")};
 }
 
-Result<> Acknowledged::add(const FrameHead& head, std::string echo) {
+Result<> Acknowledged::add(const FrameHead& head, std::string echo, bool has_twin) {
   const std::lock_guard lock(mutex_);
+  if (!has_twin) unproven_.insert(head.sequence);
   echoes_.erase(echoes_.begin(), echoes_.lower_bound(head.acknowledged));
   echoes_[head.sequence] = std::move(echo);
   if (head.sequence > next_) return {};
@@ -40,12 +41,15 @@ Result<> Acknowledged::add(const FrameHead& head, std::string echo) {
   for (const auto& [sequence, own] : echoes_) {
     if (sequence < next_) mark.echoes += own;
   }
-  return pool_.attempt(kBlockSize, [&]() -> Result<> {
-    // The zeros cover older echoes, which may name a key that is gone.
-    KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
-    // No bytes of a frame tell damage from a tear. Only a mark that was written after it, and kept, does.
-    return file_.sync();
-  });
+  // The zeros cover older echoes, which may name a key that is gone.
+  KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
+  const auto uncovered = unproven_.lower_bound(next_);
+  if (uncovered == unproven_.begin()) return {};
+  // No bytes of a single frame tell damage from a tear. Only a mark that was written after it, and kept,
+  // does.
+  KEEL_TRY(pool_.attempt(kBlockSize, [this] { return file_.sync(); }));
+  unproven_.erase(unproven_.begin(), uncovered);
+  return {};
 }
 
 }  // namespace keel::storage::segments

@@ -10,7 +10,8 @@
 namespace keel::storage::segments {
 
 // The file holds the number twice, so that a write that is cut short leaves the new one or the old. Then come
-// the echoes of the newest frames, which no later frame has yet, if they fit in its one block.
+// the echoes of the newest frames, which no later frame has yet, if they fit in its first block. Twins
+// lie after that.
 struct Mark {
   uint64_t next = 0;  // 0 if neither is intact.
   std::string echoes;
@@ -25,8 +26,8 @@ class Acknowledged {
       : pool_(pool), file_(file), next_(next), salt_(salt) {}
 
   // Takes note of a durable frame. Once this has succeeded for a frame and for all before it, the file covers
-  // them durably. It may be repeated after a failure.
-  Result<> add(const FrameHead& head, std::string echo);
+  // them, and durably so for those that have no twin. It may be repeated after a failure.
+  Result<> add(const FrameHead& head, std::string echo, bool has_twin);
 
  private:
   Pool& pool_;
@@ -34,6 +35,7 @@ class Acknowledged {
   std::mutex mutex_;
   uint64_t next_;
   const uint64_t salt_;
+  std::set<uint64_t> unproven_;             // Durable frames with neither a twin nor a durable mark.
   std::map<uint64_t, std::string> echoes_;  // Of the durable frames, those that are in no durable frame.
 };
 

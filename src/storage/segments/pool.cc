@@ -40,8 +40,11 @@ void Pool::take(uint64_t number) {
   adjust();
 }
 
-void Pool::raise_format() {
-  open_.format = kFormatVersion;
+void Pool::raise_format(uint32_t to) {
+  if (std::exchange(open_.format, to) == kFormatWithoutNonces) taint_all();
+}
+
+void Pool::taint_all() {
   for (const auto& [number, segment] : open_.used) taint(number);
   for (const Retired& old : retiring_) tainted_.insert(old.numbers.begin(), old.numbers.end());
   std::ranges::set_difference(open_.free, unwritten_, std::inserter(tainted_, tainted_.end()));
@@ -266,9 +269,11 @@ Result<> Pool::attempt(size_t bytes, const std::function<Result<>()>& write) {
   return result;
 }
 
-Result<Pool::Written> Pool::write(uint64_t address, std::string_view bytes) {
+Result<Pool::Written> Pool::write(uint64_t address, std::string_view bytes, std::optional<Twin> twin) {
   const bool shared = address % segment_size() == 0 && !open_.data->shared(address, segment_size()).empty();
-  KEEL_TRY(attempt(bytes.size(), [&] { return open_.data->write_durably(address, bytes); }));
+  const File::Work once = [&] { return open_.data->write_durably(address, bytes); };
+  const auto twice = [&] { return twin->file->write_durably_during(twin->offset, bytes, once); };
+  KEEL_TRY(twin ? attempt(2 * bytes.size(), twice) : attempt(bytes.size(), once));
   return Written{address, witness(bytes), shared};
 }
 

@@ -48,7 +48,7 @@ class Pool {
         settings_(settings),
         limit_(settings.limit / open_.segment_size),
         on_room_(std::move(on_room)) {
-    if (format() == kFormatVersion && !open_.purged) raise_format();
+    if (format() != kFormatWithoutNonces && !open_.purged) taint_all();
   }
 
   std::shared_ptr<const Vault> vault(const Key& key) const {
@@ -59,7 +59,7 @@ class Pool {
   std::map<uint64_t, Segment>& used() { return open_.used; }
 
   uint32_t format() const { return open_.format; }
-  void raise_format();
+  void raise_format(uint32_t to);
   const Nonces& nonces() const { return *open_.nonces; }
   // Must come before a process's first write to a segment that it has taken, or goes on in. Returns the
   // nonce.
@@ -69,7 +69,7 @@ class Pool {
   // been free and filled with zeros. Only the end of this purge is recorded, and a start begins it again.
   const std::set<uint64_t>& tainted() const { return tainted_; }
   void taint(uint64_t number) { tainted_.insert(number); }
-  bool purged() const { return format() == kFormatVersion && tainted_.empty(); }
+  bool purged() const { return format() != kFormatWithoutNonces && tainted_.empty(); }
   std::optional<uint64_t> tainted_and_free() const;
 
   // A copy of the file has its blocks too, and the disk has too little room for both. It is not worth
@@ -107,8 +107,12 @@ class Pool {
     uint64_t sum = 0;
     bool was_shared = false;  // Known only of a segment's first write.
   };
+  struct Twin {
+    File* file = nullptr;
+    uint64_t offset = 0;
+  };
   // For any worker. Writes whole blocks durably, beside any other writes.
-  Result<Written> write(uint64_t address, std::string_view bytes);
+  Result<Written> write(uint64_t address, std::string_view bytes, std::optional<Twin> twin = {});
   // For any worker. Every durable write of the log and of sweeps goes through this, to be timed, and so that
   // none follows one that has failed.
   Result<> attempt(size_t bytes, const std::function<Result<>()>& write);
@@ -124,6 +128,7 @@ class Pool {
   };
 
   uint64_t to_be_had() const;
+  void taint_all();
   void adjust();
   void grow();
   void begin_filling(uint64_t number);

@@ -52,11 +52,14 @@ class SegmentStore final : public DiskStore {
 
   // The release before must refuse the store, and not take its new frames for damage. So the root goes first.
   void allow_level(Version level) override {
-    if (level < kLevelOfReleases || pool_.format() == kFormatVersion) return;
-    writer_.pause();
-    pool_.raise_format();
-    sweeper_.raise_format([this] {
-      writer_.resume();
+    const uint32_t format = level >= kSeventhLevel ? kFormatVersion : kFormatWithoutTwins;
+    if (level < kLevelOfReleases || pool_.format() >= format) return;
+    const bool gains_nonces = pool_.format() == kFormatWithoutNonces;
+    if (gains_nonces) writer_.pause();
+    pool_.raise_format(format);
+    sweeper_.raise_format([this, format, gains_nonces] {
+      writer_.take_format(format);
+      if (gains_nonces) writer_.resume();
       sweeper_.go_on();
     });
   }

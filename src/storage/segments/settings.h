@@ -9,8 +9,9 @@ namespace keel::storage::segments {
 
 inline constexpr const char* kDataName = "data";
 
-inline constexpr uint32_t kFormatVersion = 3;
-// A store has this one until its cluster's level allows the newer, so that its host can go back a release.
+inline constexpr uint32_t kFormatVersion = 4;
+// A store has these until its cluster's level allows a newer, so that its host can go back a release.
+inline constexpr uint32_t kFormatWithoutTwins = 3;
 inline constexpr uint32_t kFormatWithoutNonces = 2;
 
 struct Settings {

@@ -22,6 +22,14 @@ Result<Checkpoint> load(const Vault& vault, const Unread& unread, const ImageSiz
   return checkpoint;
 }
 
+// Once the mark covers the log. A twin that could not be read now must not come back at a later start.
+Result<> drop_twins(File& file) {
+  const auto size = file.size();
+  KEEL_TRY(size);
+  if (*size <= Twins::kStart) return {};
+  return file.resize(Twins::kStart).and_then([&] { return file.sync(); });
+}
+
 class Starter {
  public:
   Starter(FileSystem& files, Workers& workers, const Settings& settings, uint64_t random, Survey survey)
@@ -41,6 +49,7 @@ class Starter {
     auto data = files_.open(kDataName, Access::write);
     KEEL_TRY(data);
     survey_.pool.data = std::move(*data);
+    KEEL_TRY(restore_from_twins());
     if (survey_.damage.empty()) {
       // The host will now vote with them, although their syncs may have failed or never been made. After a
       // failed one a frame is in a cache alone, where another sync need not find it. No other unsynced write
@@ -57,6 +66,7 @@ class Starter {
     for (const FoundFrame& frame : survey_.unsure) mark.echoes += frame.echo;
     KEEL_TRY((*acknowledged)->write_whole_blocks(encode_acknowledged(mark, salt_)));
     KEEL_TRY((*acknowledged)->sync());
+    KEEL_TRY(drop_twins(**acknowledged));
     KEEL_TRY(files_.sync());
     return Started{std::move(survey_.contents),
                    std::move(survey_.pool),
@@ -72,6 +82,14 @@ class Starter {
     File& data = *survey_.pool.data;
     for (const FoundFrame& frame : frames) KEEL_TRY(data.write(frame.address, frame.bytes.view()));
     return data.sync();
+  }
+
+  Result<> restore_from_twins() {
+    if (survey_.restored.empty()) return {};
+    const uint64_t size = survey_.pool.segment_size;
+    for (const FoundFrame& frame : survey_.restored)
+      KEEL_TRY(survey_.pool.data->reserve(frame.address / size * size, size));
+    return rewrite(survey_.restored);
   }
 
   bool in_mended_frame(const Extents& body) const {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kLargestSegment = 1 * GiB;
 constexpr uint64_t kSegmentsInTask = 64;
+// In segments. It bounds what a twin can make a start allocate.
+constexpr uint64_t kMostUndoneGrowth = 4096;
 
 class Surveyor {
  public:
@@ -47,6 +49,12 @@ class Surveyor {
     bool last_readable = true;
 
     std::string_view view() const { return {bytes.data(), bytes.size()}; }
+  };
+
+  struct Twin {
+    FrameHead head;
+    uint64_t address = 0;  // Of its frame.
+    Bytes bytes;
   };
 
   void damaged(std::string why) {
@@ -211,6 +219,39 @@ class Surveyor {
     return true;
   }
 
+  void hear_twins(const Bytes& file) {
+    for (uint64_t offset = Twins::kStart; offset < file.size(); offset += kBlockSize) {
+      const Bytes rest = file.slice(offset);
+      const auto head = decode_head(rest.view(), root_.salt());
+      if (!head) continue;
+      reached_ = std::max(reached_, head->acknowledged);
+      const auto frame = decode_records(*head, rest.view());
+      if (!frame || !frame->has_address()) continue;
+      hear_echoes(*frame);
+      twins_.push_back({*head, frame->address(), rest.slice(0, head->frame_size())});
+    }
+  }
+
+  // A crash may have undone the growth of the file. But if the root has other bytes there, it is too old.
+  bool has_its_place(const Twin& twin) const {
+    if (twin.address % size_ + twin.bytes.size() > size_) return false;
+    if (twin.address % size_ != 0) return twin.address == survey_.end.address;
+    const auto used = survey_.pool.used.find(twin.address / size_);
+    if (used != survey_.pool.used.end()) return used->second.first_sum == witness(twin.bytes.view());
+    return twin.address < data_size_ + kMostUndoneGrowth * size_;
+  }
+
+  // Takes the next frame from its twin, if there is one.
+  bool take_twin() {
+    const auto twin = std::ranges::find_if(twins_, [this](const Twin& one) { return is_next(one.head); });
+    if (twin == twins_.end()) return false;
+    if (!has_its_place(*twin))
+      damaged(fmt::format("the twin of frame {} is of another age than the root", twin->head.sequence));
+    if (!survey_.damage.empty() || !take_frame(twin->address, twin->bytes)) return false;
+    survey_.restored.push_back({twin->address, twin->bytes});
+    return true;
+  }
+
   // Takes the next frame from its echo, if there is one.
   Result<bool> take_echo() {
     const auto echo = echoes_.extract(survey_.end.sequence);
@@ -286,10 +327,11 @@ class Surveyor {
       const Mark mark = decode_acknowledged(file->view(), root_.salt());
       reached_ = std::max(reached_, mark.next);
       if (stored::Frame frame; frame.ParseFromString(mark.echoes)) hear_echoes(frame);
+      hear_twins(*file);
     }
     for (Result<bool> mended = true; *mended;) {
       KEEL_TRY(follow_intact_frames(starting_with));
-      KEEL_TRY(mended = take_echo());
+      if (!take_twin()) KEEL_TRY(mended = take_echo());
     }
 
     // The next frame is not there. That is a torn tail unless something proves that it was once durable.
@@ -308,6 +350,7 @@ class Surveyor {
   std::unique_ptr<File> data_;
   uint64_t data_size_ = 0;
   std::vector<Head> heads_;
+  std::vector<Twin> twins_;                         // Those that are intact.
   uint64_t reached_ = 0;                            // Every frame before this one was acknowledged.
   std::map<uint64_t, stored::Frame::Echo> echoes_;  // Of frames that are yet to be taken, by sequence.
 };

@@ -33,6 +33,7 @@ struct Survey {
   uint64_t replayed = 0;
   std::vector<stored::Record> records;  // Of the root and of the log.
   std::deque<FoundFrame> unsure;        // The last frames, which no later one proves to be durable.
+  std::deque<FoundFrame> restored;      // Taken from their twins, and yet to be written in their own places.
   std::deque<FoundFrame> mended;        // Known from their echoes. Some of their payloads may be wrong.
   std::string damage;                   // Found now, and of no one replica.
 };

@@ -55,9 +55,9 @@ Sweeper::Sweeper(Disk& disk, Pool& pool, Writer& writer, Contents& contents, con
 
 void Sweeper::raise_format(std::function<void()> done) {
   purge_recorded_ = pool_.purged();
-  const auto save = [this, purged = purge_recorded_] {
+  const auto save = [this, purged = purge_recorded_, format = pool_.format()] {
     saved_root_.set_purged(purged);
-    return write_root(disk_.files(), saved_root_, saved_format_ = kFormatVersion);
+    return write_root(disk_.files(), saved_root_, saved_format_ = format);
   };
   disk_.run(Crew::background, save, std::move(done));
 }

@@ -166,7 +166,7 @@ TEST_F(Keystreams, TheOlderFormatStaysUntilTheLevelRisesAndIsThenReadInPlace) {
   store->allow_level(kLevelOfReleases);
   write(1);
   restart_from(files->copy());
-  EXPECT_EQ(format(), kFormatVersion);
+  EXPECT_EQ(format(), kFormatWithoutTwins);
   EXPECT_EQ(read_files(*store), model);
   EXPECT_EQ(reused_over_laps(), 0);
   EXPECT_EQ(read_files(*store), model);

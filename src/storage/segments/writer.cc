@@ -8,6 +8,9 @@ namespace keel::storage::segments {
 namespace {
 
 constexpr uint64_t kNonceBound = 9;
+constexpr uint64_t kAddressBound = 12;
+// A twin takes up to this share of the largest write, which is sized by the disk's speed.
+constexpr uint64_t kTwinShare = 4;
 // Echoes that would take more than this share of a segment are left out, so that a frame always has room.
 constexpr uint64_t kEchoesShare = 8;
 // A VM that has more than this to write has bulk.
@@ -118,9 +121,10 @@ bool Writer::begin_frame(Kind kind) {
 
 // Says whether more would have gone into a larger frame.
 bool Writer::fill(Kind kind, std::span<LogQueue::Line* const> lines, uint64_t address, uint64_t room) {
-  frame_ = {.kind = kind,
-            .address = address,
-            .left = room - std::min(room, sizeof(FrameHead) + kNonceBound + open_.echoes.size())};
+  frame_ = {
+      .kind = kind,
+      .address = address,
+      .left = room - std::min(room, sizeof(FrameHead) + kNonceBound + kAddressBound + open_.echoes.size())};
   const uint64_t most = std::max(pool_.write_size(), kMaxPatchSize);
   bool more = false;
   for (LogQueue::Line* line : lines) {
@@ -190,9 +194,24 @@ Result<Pool::Written> Writer::store(Frame& frame, const FrameHead& head) {
   }
   frame.echo =
       finish_frame({buffer.data(), frame.size}, frame.address, frame.records, frame.echoes, head, open_.salt);
-  auto written = pool_.write(frame.address, {buffer.data(), frame.size});
-  if (written) KEEL_TRY(acknowledged_.add(head, frame.echo));
+  const std::string_view bytes(buffer.data(), frame.size);
+  auto written = pool_.write(frame.address, bytes, frame.twin);
+  // A full disk may have no room for the twin. The mark has its own.
+  if (!written && written.error().code == Errc::busy && std::exchange(frame.twin, std::nullopt))
+    written = pool_.write(frame.address, bytes);
+  if (written) KEEL_TRY(acknowledged_.add(head, frame.echo, frame.twin.has_value()));
   return written;
+}
+
+// Only after a purge, which would not reach an echo of format 2 in a twin.
+void Writer::place_twin(Frame& frame) {
+  if (frame.kind != Kind::hurried || format_ <= kFormatWithoutTwins || !pool_.purged()) return;
+  const uint64_t size = frame.size_with(kAddressBound);
+  if (size > std::max(kLittle, pool_.write_size() / kTwinShare)) return;
+  if (const auto offset = twins_.place(next_.sequence, size)) {
+    frame.twin = {open_.acknowledged.get(), *offset};
+    frame.records.set_address(frame.address);
+  }
 }
 
 void Writer::write() {
@@ -201,10 +220,11 @@ void Writer::write() {
   frame.echoes = std::exchange(open_.echoes, {});
   if (std::exchange(first_unechoed_, open_.end.sequence) < first_new_ && !pool_.tainted().empty())
     pool_.taint(frame.address / pool_.segment_size());
-  frame.size = round_up_to_block(sizeof(FrameHead) + frame.payload_size + frame.records.ByteSizeLong() +
-                                 frame.echoes.size());
+  place_twin(frame);
+  frame.size = frame.size_with(0);
   const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run,
                        static_cast<uint32_t>(frame.payload_size)};
+  frame.acknowledged = head.acknowledged;
   next_ = {next_.sequence + 1, frame.address + frame.size, open_.run};
   ++frames_in_segment_;
   disk_.run(
@@ -221,6 +241,7 @@ void Writer::acknowledge() {
     const Frame frame = std::move(in_flight_.front());
     in_flight_.pop_front();
     pool_.note(*frame.written);
+    twins_.release_before(frame.acknowledged);
     open_.end = {open_.end.sequence + 1, frame.address + frame.size, open_.run};
     open_.echoes += frame.echo;
     logged_ += frame.size;

@@ -5,6 +5,7 @@
 #include "storage/segments/acknowledged.h"
 #include "storage/segments/log_queue.h"
 #include "storage/segments/pool.h"
+#include "storage/segments/twins.h"
 
 namespace keel::storage::segments {
 
@@ -46,6 +47,8 @@ class Writer {
   // Between these it begins no frame, and the next one begins a stretch.
   void pause();
   void resume();
+  // The roots on the disk are now of this format.
+  void take_format(uint32_t format) { format_ = format; }
 
   LogEnd end() const { return open_.end; }  // Of what has been acknowledged.
   uint64_t salt() const { return open_.salt; }
@@ -68,7 +71,9 @@ class Writer {
     uint64_t address = 0;
     uint64_t payload_size = 0;
     uint64_t size = 0;
-    uint64_t left = 0;  // Of its segment, allowing for the records.
+    uint64_t left = 0;          // Of its segment, allowing for the records.
+    uint64_t acknowledged = 0;  // As in its head.
+    std::optional<Pool::Twin> twin;
     std::vector<Piece> pieces;
     stored::Frame records;
     std::string echoes;  // Of earlier frames.
@@ -76,6 +81,10 @@ class Writer {
     std::vector<Entry> finished;
     std::optional<Pool::Written> written;
 
+    uint64_t size_with(uint64_t more) const {
+      return round_up_to_block(sizeof(FrameHead) + payload_size + records.ByteSizeLong() + echoes.size() +
+                               more);
+    }
     bool empty() const { return pieces.empty() && finished.empty(); }
   };
 
@@ -87,6 +96,7 @@ class Writer {
   bool fill_from(LogQueue::Line& line, uint64_t share);
   void place(Entry& entry, uint64_t size);
   Result<Pool::Written> store(Frame& frame, const FrameHead& head);
+  void place_twin(Frame& frame);
   void write();
   void acknowledge();
 
@@ -97,6 +107,8 @@ class Writer {
   const Hooks hooks_;
   Acknowledged acknowledged_{pool_, *open_.acknowledged, open_.end.sequence, open_.salt};
   LogQueue queue_{settings_.frames * settings_.write};
+  uint32_t format_ = pool_.format();
+  Twins twins_{settings_.frames * settings_.write};
   Frame frame_;                     // The one being filled.
   std::deque<Frame> in_flight_;     // A worker reads each until it is durable.
   LogEnd next_ = open_.end;         // After those.
