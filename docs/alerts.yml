@@ -37,6 +37,24 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A program on {{ $labels.instance }} ended without the outcomes of some swaps. See `keel status` and `keel vm swaps`."
+      - alert: KeelBackupBehind
+        expr: keel_backup_lag_seconds > 10
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The backup of a VM on {{ $labels.instance }} is {{ $value }} s behind. See `keel status`."
+      - alert: KeelBackupMissing
+        expr: keel_backup_first_wait_seconds > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} is chosen for backups, and has none yet. See `keel status`."
+      - alert: KeelBackupNotConfigured
+        expr: keel_backup_configured == 0 and on () max(keel_backup_configured) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the table [backup] that other hosts have, so its VMs are not backed up."
       - alert: KeelCallsInDoubt
         expr: keel_calls_in_doubt > 0 or keel_vms_held_for_calls > 0
         labels: {severity: page}

@@ -441,6 +441,7 @@ paths:
               properties:
                 parts: {type: integer, description: How many were sent}
                 state: &base64 {type: string, contentEncoding: base64}
+                drill: {type: boolean, description: "It is not held, and nothing of it ever reaches an outlet"}
                 original:
                   type: object
                   description: From the export. Without it, the VM is held until every later swap is accepted
@@ -466,6 +467,7 @@ paths:
         - {name: resend_open, in: query, schema: {type: boolean, default: false}}
         - {name: calls, in: query, description: It may repeat any call to an HTTP outlet, schema: {type: boolean, default: false}}
         - {name: replace, in: query, description: Fence the original's streams for good, schema: {type: boolean, default: false}}
+        - {name: withdrawn, in: query, description: "With replace: the original can call no HTTP outlet any more", schema: {type: boolean, default: false}}
         - {name: beside_original, in: query, description: Let it run although the original may run too, schema: {type: boolean, default: false}}
       requestBody:
         content:
@@ -516,6 +518,19 @@ paths:
       parameters: *id
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *recorded
+  /v1/vms/{vm}/backup:
+    parameters: *vm
+    post:
+      operationId: replaceBase
+      summary: Have all of a VM's pages sent to the store of backups again
+      parameters:
+        - {name: replace_base, in: query, required: true, description: Nothing is done unless this is the present base, schema: {type: integer}}
+      responses:
+        "200":
+          description: Its primary has noted that, and a failover may lose the note
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        "409": {$ref: "#/components/responses/Error", description: The VM is not backed up}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/recover:
     parameters: *vm
     get:
@@ -1146,6 +1161,14 @@ components:
               message: {type: string, description: For people. Its wording may change}
               reason: {type: string, description: Tells apart errors of one code. http-api.md lists them}
   schemas:
+    Backup:
+      type: [object, "null"]
+      properties:
+        sender: {type: [string, "null"]}
+        lag_s: {type: number}
+        checkpoint: {type: [integer, "null"], description: The latest that can be restored}
+        base: {type: integer}
+        trouble: {type: string}
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Id: {type: string, pattern: "^[0-9a-f]{16}$"}
@@ -1194,6 +1217,8 @@ components:
         open_calls: {type: integer}
         calls_in_doubt: {type: integer}
         held_for_calls: {type: boolean}
+        drill: {type: boolean}
+        backup: {$ref: "#/components/schemas/Backup"}
         owed_swaps: {type: integer}
         held: {type: boolean}
         restarting: {type: [string, "null"]}
@@ -1346,6 +1371,9 @@ components:
       properties:
         answered_by: {type: string}
         controller: {type: [string, "null"]}
+        backups:
+          type: [object, "null"]
+          properties: {vms: {type: integer}, behind: {type: integer}, without_base: {type: integer}, lag_s: {type: number}}
         sites:
           type: object
           properties:

@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 import yaml
 
+from backup_store import Store, await_backups
 from harness import BUILD, keel, wait_for
 from harness.etcd_chaos.history import History
 from https_receiver import BREAK, Receiver
@@ -103,6 +104,23 @@ def the_bank_forgets(c):
     c.dev("kill", "bank", wipe=True)
     c.dev("restart", "bank")
     send_in_vain(c, "teller", "settle after paid")
+
+
+@fault("KeelBackupBehind")
+def the_folder_of_backups_is_unmounted(c):
+    await_backups(c, "teller")
+    (c.directory / "backups").rename(c.directory / "away")
+    c.send("teller", "settle after paid")
+    c.wait_for_vm("teller", lambda vm: vm["backup"] and vm["backup"]["lag_s"] > 10)
+
+
+@fault("KeelBackupMissing", "KeelBackupNotConfigured")
+def only_the_primary_is_told_of_backups(c):
+    with open(c.directory / "servers/h1/keeld.toml", "a") as settings:
+        settings.write(Store(c.directory / "backup.key", c.directory).make_key())
+    c.dev("restart", "h1")
+    wait_for(lambda: c.call("GET", "/readyz", via=["h1"]).status == 200, "h1 to be ready")
+    c.create_vm("second", hosts=HOSTS, memory_mib=8)
 
 
 @fault("KeelVmPaused")
@@ -251,7 +269,8 @@ def a_lease_members_certificate_is_about_to_expire(c):
 @pytest.mark.network_faults
 @pytest.mark.parametrize("alert", ALERTS)
 def test_the_alert_fires_on_the_real_fault(start_cluster, tmp_path, alert):
-    c = start_cluster(hosts=4 if alert == "KeelVmHostsDown" else 3, racks=3)
+    c = start_cluster(hosts=4 if alert == "KeelVmHostsDown" else 3, racks=3,
+                      backups=alert == "KeelBackupBehind")
     if alert == "KeelDiskFilling":  # The machine's own disk may be as full as the alert's limit.
         for host in HOSTS:
             OwnDisk(c, host).resize("20g")

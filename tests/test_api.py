@@ -156,6 +156,7 @@ OWN_CALLS = {
     "importPart": ("/v1/vms/copy/import/1", b""),
     "endImport": ("/v1/vms/copy/import", b'{"parts": 1, "state": ""}'),
     "acceptImport": ("/v1/vms/copy/accept", b""),
+    "replaceBase": ("/v1/vms/teller/backup?replace_base=1", b""),
     "revoke": ("/v1/revocations?holder=client:gone", b""),
     "abandonRequests": ("/v1/vms/teller/abandon?client=a", b""),
     "acknowledgeSwaps": ("/v1/vms/teller/swaps?acknowledge=0", b""),

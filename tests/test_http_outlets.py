@@ -304,3 +304,11 @@ def test_a_copy_is_held_until_its_calls_are_accepted(c, relay, tmp_path):
     [call] = relay.calls()
     assert (call["state"], call["key"]) == ("in_doubt", place.arrivals[0].headers["Idempotency-Key"])
     assert (relay.call(place).status, relay.call(place, body="new").status) == (409, 201)
+
+
+def test_a_copy_replaces_an_original_whose_credentials_are_withdrawn(c, relay, tmp_path):
+    c.keel("vm", "export", relay.name, tmp_path / "export")
+    assert "--replace --withdrawn" in keel(c, "vm", "import", "heir", tmp_path / "export").stdout
+    assert keel(c, "vm", "accept", "heir", "--replace", "--withdrawn").returncode == REFUSED
+    report = c.keel("vm", "accept", "heir", calls=True)
+    assert (report["held"], report["original_may_run"]) == (False, False)

@@ -575,7 +575,7 @@ def test_a_recovery_that_is_behind_the_bank_halts_and_is_restored_from_an_export
 
 
 def test_no_block_of_the_runbook_is_left_out():
-    source = Path(__file__).read_text() + (HERE / "test_gate.py").read_text()
+    source = "".join((HERE / f"test_{name}.py").read_text() for name in ("runbook", "gate", "restores"))
     for section, blocks in SECTIONS.items():
         for number in range(len(blocks)):
             assert any(use in source for use in (f'"{section}"' + (f", {number})" if number else ")"),

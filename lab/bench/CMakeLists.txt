@@ -6,7 +6,7 @@ keel_library(keel_judge
 
 keel_library(keel_bench
   SOURCES bank_link.cc chaos.cc ending.cc etcd_puts.cc fleet.cc floor.cc generator.cc host_faults.cc inbox_client.cc meter.cc
-          operations.cc run.cc script.cc site.cc targets.cc threads.cc vm_driver.cc watcher.cc workspace.cc
+          backup_watch.cc operations.cc run.cc script.cc site.cc targets.cc threads.cc vm_driver.cc watcher.cc workspace.cc
   DEPS keel_client keel_bank_client keel_cluster keel_judge keel_etcd keel_protocol)
 add_dependencies(keel_bench guest_load)
 

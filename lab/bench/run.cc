@@ -1,5 +1,6 @@
 #include "bench/run.h"
 
+#include "bench/backup_watch.h"
 #include "bench/bank_link.h"
 #include "bench/chaos.h"
 #include "bench/ending.h"
@@ -212,11 +213,19 @@ Result<History> run_fleet(const Site& site, const Workload& workload, const RunO
     return await_protection(site, fleet, options.cancelled);
   });
   if (!ready) return pass_on(ready);
+  std::optional<BackupWatch> backups;
+  if (workload.backups) {
+    progress("waiting for their backups");
+    if (const Result<> sent = await_backups(site, workload.vms(), options.cancelled); !sent)
+      return pass_on(sent);
+    backups.emplace(site);
+  }
   history.setup = to_seconds(steady_now() - start);
 
   progress(fmt::format("warming up, after {:.1f} s", history.setup));
   if (const Result<> ran = Run(site, workload, options, fleet, logs, generator).go(history); !ran)
     return pass_on(ran);
+  if (backups) backups->finish(history);
   return history;
 }
 

@@ -48,6 +48,7 @@ Result<Site> Site::start(const Workload& workload, cluster::LocalOptions where) 
   where.hosts = workload.hosts;
   where.racks = workload.racks;
   where.poll_us = workload.poll_us;
+  where.backups = workload.backups;
   where.sites = workload.sites;
   where.site_delay_ms = workload.site_delay_ms;
   auto local = cluster::LocalCluster::start(where);

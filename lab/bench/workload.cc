@@ -186,6 +186,7 @@ Workload read_all(const TomlTable& in, const std::filesystem::path& file) {
   workload.sites = cluster.within<uint32_t>("sites", 1, workload.hosts, 0);
   const uint32_t least_racks = std::max<uint32_t>(3, workload.sites);
   if (cluster.has("poll_us")) workload.poll_us = cluster.within<uint64_t>("poll_us", 0, 100'000, 0);
+  workload.backups = cluster.get<bool>("backups", false);
   workload.racks = cluster.within<uint32_t>("racks", least_racks, workload.hosts, least_racks);
   workload.site_delay_ms = cluster.within<double>("site_delay_ms", 0, 10'000, 0);
   if (workload.site_delay_ms > 0 && workload.sites < 2)

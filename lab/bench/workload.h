@@ -153,6 +153,7 @@ struct Workload {
   uint32_t sites = 0;
   double site_delay_ms = 0;
   std::optional<uint64_t> poll_us;
+  bool backups = false;
   double rate_scale = 1;
 
   double reply_median_ms = 0;

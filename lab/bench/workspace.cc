@@ -16,7 +16,8 @@ constexpr uint64_t kProgramMib = 1;
 
 // The folders of a local cluster that hold its servers' disks, present or past.
 bool holds_disks(const fs::path& folder) {
-  return folder.filename() == "data" || folder.filename() == "snapshots" || folder.filename() == "trash";
+  return folder.filename() == "data" || folder.filename() == "snapshots" || folder.filename() == "trash" ||
+         folder.filename() == "backups";
 }
 
 }  // namespace

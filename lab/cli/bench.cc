@@ -23,6 +23,7 @@ struct BenchOptions {
   std::optional<uint64_t> seed;
   std::optional<double> duration;
   std::optional<double> rate_scale;
+  bool backups = false;
   bool chaos = false;
   bool series = false;
   bool keep = false;
@@ -48,6 +49,7 @@ Result<Workload> choose_workload(const BenchOptions& options) {
   if (!read) return fail(Errc::invalid, "{}", read.error().message);
   Workload& workload = *read;
   workload.seed = options.seed.value_or(workload.seed);
+  workload.backups = workload.backups || options.backups;
   workload.rate_scale = options.rate_scale.value_or(workload.rate_scale);
   workload.duration = options.duration.value_or(workload.duration);
   std::erase_if(workload.faults,
@@ -176,6 +178,7 @@ void add_bench_commands(Cli& cli) {
   run.add_option("--duration", bench->duration, "Seconds, in place of the file's")
       ->check(CLI::Range(0.001, 1e6));
   run.add_option("--rate-scale", bench->rate_scale, "In place of the file's")->check(CLI::Range(0.0, 1e6));
+  run.add_flag("--backups", bench->backups, "As if the file had cluster.backups");
   run.add_flag("--dry-run", bench->dry_run, "Check the file and say what it asks for");
   run.add_flag("--chaos", bench->chaos, "Draw faults from the seed, in place of the file's");
   run.add_option("--history", bench->history, "Save the history here, for keel check")->type_name("FILE");

@@ -67,6 +67,8 @@ class DevCommands {
     up->add_option("--lease-members", options_->lease_members,
                    "5, 3 or 1 (default: as many as the racks allow)");
     up->add_flag("--etcd-outlet", options_->etcd_outlet, "Send guests' swaps to etcd, and not to the bank");
+    up->add_flag("--backups", options_->backups,
+                 "Back every VM up to DIR/backups, for the key DIR/backup.key");
     up->add_flag("--no-stand-ins", options_->no_stand_ins,
                  "Copy no replica of an absent host until --repair-after");
     up->add_option("--repair-after", options_->repair_after_s,

@@ -29,6 +29,7 @@ struct LocalOptions {
   bool etcd_outlet = false;    // Guests' swaps go to the lease store's etcd, not to the bank.
   double repair_after_s = 30;  // How long a host may be away before its replicas are rebuilt elsewhere.
   bool no_stand_ins = false;
+  bool backups = false;  // Of every VM, to `backups` in the directory, for the key in `backup.key` there.
   std::optional<uint64_t> poll_us;
   std::vector<std::string> bank_arguments;  // Added to keel-bank's command line.
   std::filesystem::path programs;           // Where keeld and keel-bank are; by default, beside this program.

@@ -157,6 +157,16 @@ ClusterSpec describe(const Shape& shape, const LocalOptions& options) {
   return spec;
 }
 
+Result<BackupConfig> prepare_backups(const fs::path& directory) {
+  const fs::path store = directory / "backups";
+  const fs::path key_file = directory / "backup.key";
+  KEEL_TRY(make_directory(store));
+  if (!exists(key_file)) KEEL_TRY(replace_file(key_file, backup::SecretKey::generate().text()));
+  return read_file(key_file, KiB).and_then(backup::SecretKey::parse).map([&](const backup::SecretKey& key) {
+    return BackupConfig{{store}, key.public_key()};
+  });
+}
+
 void list_servers(const Shape& shape, LocalPlan& plan) {
   auto add = [&](const std::string& name, ServerKind kind, const std::string& rack, const Address& address,
                  const std::string& site = {}) {
@@ -225,6 +235,9 @@ Result<LocalPlan> plan_local_cluster(const LocalOptions& options) {
   if (!shape) return pass_on(shape);
   plan.isolated = shape->isolated;
   plan.spec = describe(*shape, options);
+  if (options.backups)
+    KEEL_TRY(
+        prepare_backups(plan.directory).map([&](const auto& config) { plan.spec.shared.backup = config; }));
   list_servers(*shape, plan);
   KEEL_TRY(write_cluster(plan.spec, plan.directory));
   if (plan.isolated) KEEL_TRY(separate_members(*shape, plan));

@@ -23,6 +23,13 @@ keel_program(keel
     apply/serving.cc
     apply/vm_json.cc
     audit.cc
+    backup/archive.cc
+    backup/bulk.cc
+    backup/commands.cc
+    backup/list.cc
+    backup/restore.cc
+    backup/times.cc
+    backup/upkeep.cc
     core_file.cc
     doctor.cc
     encryption.cc
@@ -66,6 +73,7 @@ keel_program(keel
     vm_swaps.cc
     wait.cc
   DEPS
+    keel_backup
     keel_cli
     keel_control
     keel_cpu_check
@@ -74,4 +82,4 @@ keel_program(keel
     keel_setup
     keel_storage)
 
-keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc encryption.cc encryption_test.cc DEPS keel_protocol)
+keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc encryption.cc encryption_test.cc DEPS keel_protocol)

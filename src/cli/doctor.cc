@@ -10,6 +10,7 @@
 #include <boost/describe.hpp>
 #include <cstring>
 
+#include "backup/object_store.h"
 #include "cli/cli.h"
 #include "cli/encryption.h"
 #include "cli/text.h"
@@ -222,6 +223,17 @@ Finding check_outlet(const HostConfig& config, const HttpOutletConfig& outlet) {
                *answer ? "it takes a connection" : answer->error().message, "Check the outlet's url and ca");
 }
 
+// It only lists, since a host may be unable to remove what it has written.
+Finding check_backups(const BackupConfig& config) {
+  const backup::Location& location = config.location;
+  Result<backup::Listing> listed =
+      open_store(location).and_then([](const auto& store) { return store->list("doctor", "", 1); });
+  if (listed && !location.is_url() && access(location.store.c_str(), W_OK | X_OK) != 0)
+    listed = fail(Errc::io, "cannot write to {}: {}", location.store, std::strerror(errno));
+  return judge(listed.has_value(), Verdict::failed, listed ? "the store answers" : listed.error().message,
+               "Check backup.store, and for a bucket its credentials, region and ca");
+}
+
 Result<> doctor(Cli& cli, const std::string& file) {
   const Result<HostConfig> config = load_host_config(file);
   if (!config) return fail(Errc::invalid, "{}", config.error().message);
@@ -245,6 +257,7 @@ Result<> doctor(Cli& cli, const std::string& file) {
       findings.emplace_back("outlet " + name, check_outlet(*config, outlet));
     findings.emplace_back("servers' certificates", check_peers(*tls));
   }
+  if (config->backup) findings.emplace_back("backups", check_backups(*config->backup));
   Json checks = Json::array();
   std::vector<std::vector<std::string>> rows;
   for (const auto& [name, finding] : findings) {

@@ -149,6 +149,12 @@ bool is_among(const std::set<std::string>& names, const CLI::App& command) {
   return command.get_parent()->get_name() == "vm" && names.contains(command.get_name());
 }
 
+bool is_for_many(const CLI::App& command) {
+  if (is_among({"accept"}, command)) return command.count("--listed") > 0;
+  return is_among(kForMany, command) || is_among(kDestructive, command) ||
+         command.get_parent()->get_name() == "backup";
+}
+
 }  // namespace
 
 void accept_selectors(CLI::App& app) {
@@ -174,7 +180,7 @@ Result<Exit> for_each_vm(Cli& cli, CLI::App& command, const std::function<Exit()
     return fail(Errc::conflict, "{} matches {} VMs: {}. To {} them all, add --yes", selector, vms->size(),
                 some_of(*vms), command.get_name());
   }
-  if (is_among(kForMany, command) || is_among(kDestructive, command))
+  if (is_for_many(command))
     return run_all(*option, *vms, run).map([&](const auto& results) {
       return print_all(cli, *vms, results);
     });

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "config/files.h"
+#include "protocol/devices/import.h"
 #include "vm/layout.h"
 
 namespace keel::cli {
@@ -78,9 +79,12 @@ tl::unexpected<Error> ExportFolder::io_error() const {
   return fail(Errc::io, "cannot use the files in {}: {}", path_.string(), std::strerror(errno));
 }
 
-Result<> ExportFolder::create(const ImageSizes& sizes) {
+Result<> ExportFolder::create(const ImageSizes& sizes, Files files) {
+  naming_ = files;
   for (const Space space : kSpaces) {
-    const int file = ::open(image(space).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    const int file = files == Files::named
+                         ? ::open(image(space).c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600)
+                         : ::open(path_.c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, 0600);
     if (file < 0 || ftruncate(*files_.emplace_back(file), least_size(sizes, space)) != 0) return io_error();
   }
   return {};
@@ -88,12 +92,24 @@ Result<> ExportFolder::create(const ImageSizes& sizes) {
 
 Result<> ExportFolder::write(Space space, uint32_t page, const char* bytes) {
   if (pwrite(*files_[index_of(space)], bytes, kPageSize, offset_of(page)) != kPageSize) return io_error();
-  digests_[index_of(space)] += digest_share(page, bytes);
+  note_written(space, page, bytes);
   return {};
+}
+
+void ExportFolder::note_written(Space space, uint32_t page, const char* bytes) {
+  digests_[index_of(space)] += digest_share(page, bytes);
 }
 
 Result<Manifest> ExportFolder::finish(Manifest manifest) {
   std::ranges::transform(digests_, manifest.digests.begin(), to_hex);
+  manifest_ = manifest;
+  const Result<Journal> devices = read_devices();
+  if (devices && devices->state().import.open)
+    return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored",
+                manifest.name);
+  manifest.needs_seventh_level = has_paged_memory() || (devices && needs_seventh_level(devices->state()));
+  manifest_ = manifest;
+  if (naming_ == Files::unnamed) return manifest;
   if (!std::ranges::all_of(files_, [](const Descriptor& file) { return fsync(*file) == 0; }))
     return io_error();
   const Result<> written = replace_file(path_ / kManifestName, to_text(manifest.json(), 2) + "\n");
@@ -101,6 +117,19 @@ Result<Manifest> ExportFolder::finish(Manifest manifest) {
   if (!sync_path(path_ / kManifestName) || !sync_path(path_) || !sync_path(path_ / "..")) return io_error();
   return manifest;
 }
+
+Result<Bytes> ExportFolder::read_journal() const {
+  std::string image;
+  const auto take = [&](uint32_t page, const char* bytes) {
+    if (page >= ImageSizes::kStatePages) return Result<>();
+    image.resize(page * kPageSize);
+    image.append(bytes, kPageSize);
+    return Result<>();
+  };
+  return read(Space::state, take).map([&] { return Bytes(std::move(image)); });
+}
+
+Result<Journal> ExportFolder::read_devices() const { return read_journal().and_then(Journal::load); }
 
 bool ExportFolder::has_paged_memory() const {
   uint64_t format = 0;

@@ -1,3 +1,4 @@
+#include "cli/backup/commands.h"
 #include "cli/program.h"
 #include "cli/site.h"
 #include "cli/vm_expose.h"
@@ -26,6 +27,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_import_command(cli, vm);
   add_vm_accept_command(cli, vm);
   add_recovery_commands(cli, vm);
+  add_backup_commands(cli);
   add_host_commands(cli);
   add_site_commands(cli);
   add_replica_commands(cli);

@@ -51,6 +51,18 @@ Rows sites_rows(const Json& status) {
   return rows;
 }
 
+// Nothing while no VM is backed up.
+Rows backups_rows(const Json& status) {
+  const Json backups = status.value("backups", Json());
+  if (backups.is_null()) return {};
+  std::string line = fmt::format("{} of {} VMs, at most {:.1f} s behind", word(backups.at("vms")),
+                                 word(status.at("vms").at("total")), backups.at("lag_s").get<double>());
+  if (backups.at("behind") != 0) line += fmt::format("; {} are LATE", word(backups.at("behind")));
+  if (backups.at("without_base") != 0)
+    line += fmt::format("; {} have none yet", word(backups.at("without_base")));
+  return {{"backups", line}};
+}
+
 std::string vms_line(const Json& vms, size_t unexplained) {
   std::string line = fmt::format("{} of {} running", word(vms.at("running")), word(vms.at("total")));
   for (const char* state : {"starting", "paused", "stopped", "exited", "halted", "unknown"}) {
@@ -101,6 +113,7 @@ std::string status_text(const Json& status) {
                {"controller", word(status.at("controller"))},
                {"versions", versions_line(status.at("versions"))}};
   std::ranges::copy(sites_rows(status), std::back_inserter(summary));
+  std::ranges::copy(backups_rows(status), std::back_inserter(summary));
   Rows notes;
   for (const Json& host : hosts.at("troubled"))
     notes.push_back({word(host.at("host")), word(host.at("trouble"))});

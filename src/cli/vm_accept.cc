@@ -19,6 +19,8 @@ struct Options {
   bool replace = false;
   bool beside_original = false;
   bool calls = false;
+  bool withdrawn = false;
+  bool listed = false;
   std::string outcomes_file;
 };
 
@@ -82,9 +84,24 @@ Result<GivenDecisions> given_outcomes(ApiClient& api, const Options& options) {
   return decisions;
 }
 
+// Only those of fenced streams, which are final. An endless range has to be asked for by name.
+Result<std::string> listed_swaps(ApiClient& api, const std::string& vm) {
+  return review_copy(api, vm).map([](const Json& report) {
+    std::vector<std::string> ranges;
+    for (const Json& risk : report.at("risks")) {
+      const Json& swaps = risk.at("swaps");
+      if (!swaps.is_null() && !swaps.get<std::string>().ends_with('-')) ranges.push_back(swaps);
+    }
+    return fmt::to_string(fmt::join(ranges, ","));
+  });
+}
+
 Result<> accept(Cli& cli, ApiClient& api, const Options& options) {
   std::string query = fmt::format("?resend_open={}", options.resend_open);
-  if (!options.swaps.empty()) query += "&swaps=" + url_escape(options.swaps);
+  const Result<std::string> swaps = options.listed ? listed_swaps(api, options.vm) : options.swaps;
+  if (!swaps) return pass_on(swaps);
+  if (!swaps->empty()) query += "&swaps=" + url_escape(*swaps);
+  if (options.withdrawn) query += "&withdrawn=true";
   if (options.replace) query += "&replace=true";
   if (options.beside_original) query += "&beside_original=true";
   if (options.calls) query += "&calls=true";
@@ -103,6 +120,12 @@ void add_outcomes_option(CLI::App& command, std::string& file) {
       .add_option("--outcomes", file,
                   "Outcomes of open swaps that the service no longer shows, as `keel-bank audit` prints them")
       ->type_name("FILE");
+}
+
+CLI::Option* add_withdrawn_flag(CLI::App& command, bool& withdrawn) {
+  return command.add_flag(
+      "--withdrawn", withdrawn,
+      "You have withdrawn the original's credentials at its HTTP outlets, which no fence covers");
 }
 
 Result<std::vector<Decision>> read_outcomes_file(const std::string& file, const std::string& stream,
@@ -145,7 +168,7 @@ std::string describe_review(const Json& report) {
   bool open = false;
   const bool calls = report.value("calls", false);
   bool may_live = calls && report.at("original_may_run");
-  bool known = !calls;  // Nothing fences an HTTP outlet.
+  bool known = true;
   for (const Json& risk : report.at("risks")) {
     if (risk.at("swaps").is_null()) continue;
     details += describe_risk(vm, risk);
@@ -167,7 +190,13 @@ std::string describe_review(const Json& report) {
                                          open ? " --resend-open" : "", calls ? " --calls" : "");
   if (!may_live) return details + fmt::format("It will not run until you accept that: {}\n", accept);
   details += "It will not run until you choose.\n";
-  if (known) details += fmt::format("  To fence the original for good: keel vm accept {} --replace\n", vm);
+  if (known && !calls)
+    details += fmt::format("  To fence the original for good: keel vm accept {} --replace\n", vm);
+  if (known && calls) {
+    details += fmt::format(
+        "  Once you have withdrawn the original's credentials: keel vm accept {} --replace --withdrawn\n",
+        vm);
+  }
   return details + fmt::format("  To let both run, and both pay: {} --beside-original\n", accept);
 }
 
@@ -177,7 +206,7 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
   CLI::App& command =
       *cli.api_command(vm, "accept", "See which swaps an imported VM could repeat, or accept that", run);
   command.add_option("VM", options->vm)->required();
-  command.add_option(
+  CLI::Option* swaps = command.add_option(
       "SWAPS", options->swaps,
       "The original's swaps that it may repeat, such as 3-7, 3- for all from 3 on, or 3-,london:1-");
   command.add_flag("--resend-open", options->resend_open,
@@ -191,6 +220,12 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
       .add_flag("--beside-original", options->beside_original,
                 "Let it run although the original may run too, and both may then pay")
       ->excludes(replace);
+  add_withdrawn_flag(command, options->withdrawn)->needs(replace);
+  command
+      .add_flag(
+          "--listed", options->listed,
+          "Accept the final range of a fenced original, whatever it is. VM can then be a selector of many")
+      ->excludes(swaps, replace);
   add_outcomes_option(command, options->outcomes_file);
 }
 

@@ -7,6 +7,7 @@
 namespace keel::cli {
 
 void add_outcomes_option(CLI::App& command, std::string& file);
+CLI::Option* add_withdrawn_flag(CLI::App& command, bool& withdrawn);
 // The lines of an audit log that are about these swaps of this stream. No file gives none.
 Result<std::vector<Decision>> read_outcomes_file(const std::string& file, const std::string& stream,
                                                  SwapRange swaps);

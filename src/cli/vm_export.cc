@@ -9,8 +9,6 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/devices/guest_sizes.h"
-#include "protocol/devices/import.h"
-#include "protocol/devices/journal.h"
 
 namespace keel::cli {
 namespace {
@@ -90,14 +88,6 @@ Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
   return report ? waited : pass_on(report);
 }
 
-Result<Journal> read_devices(const ExportFolder& folder) {
-  std::string image(ImageSizes::kStatePages * kPageSize, '\0');
-  std::ifstream file(folder.image(Space::state), std::ios::binary);
-  if (!file.read(image.data(), static_cast<std::streamsize>(image.size())))
-    return fail(Errc::io, "cannot read {}", folder.image(Space::state).string());
-  return Journal::load(Bytes(std::move(image)));
-}
-
 // Only a running VM's primary has shown that it has the lease. Any other may be cut off, and long replaced.
 Result<> check_not_replaced(ApiClient& api, const Json& vm) {
   if (vm.at("state") == "running") return {};
@@ -164,11 +154,6 @@ Result<Manifest> download(ApiClient& api, const Options& options, const Json& vm
   manifest.generation = std::stoull(response->headers[kGenerationHeader]);
   manifest.checkpoint = std::stoull(response->headers[kCheckpointHeader]);
   if (manifest.checkpoint == 0) return fail(Errc::conflict, "the replica on {} is still empty", host);
-  const Result<Journal> devices = read_devices(folder);
-  manifest.needs_seventh_level =
-      folder.has_paged_memory() || (devices && needs_seventh_level(devices->state()));
-  if (devices && devices->state().import.open)
-    return fail(Errc::conflict, "the import of {} is not finished, so nothing could be restored", options.vm);
   return folder.finish(manifest);
 }
 
@@ -218,7 +203,9 @@ Result<> save_core(const Cli& cli, ApiClient& api, const std::string& vm, const 
   if (!manifest) return pass_on(manifest);
   std::ifstream memory(ExportFolder(options.folder).image(Space::memory), std::ios::binary);
   // Its layout is for the size that it was loaded with, and the VM may have grown since.
-  const Result<Journal> devices = read_devices(ExportFolder(options.folder));
+  ExportFolder folder(options.folder);
+  const Result<Journal> devices =
+      folder.open().and_then([&](const Manifest&) { return folder.read_devices(); });
   fs::remove_all(options.folder);
   if (!devices) return pass_on(devices);
   const ImageSizes sizes = pinned_sizes(devices->state()).value_or(manifest->sizes());

@@ -1,9 +1,9 @@
 // keel vm import
+#include "cli/vm_import.h"
+
 #include "base/hash.h"
-#include "cli/export_folder.h"
 #include "cli/text.h"
 #include "cli/vm_accept.h"
-#include "cli/wait.h"
 #include "host/api/import_json.h"
 #include "protocol/devices/stream.h"
 #include "protocol/wire/reasons.h"
@@ -14,23 +14,17 @@ namespace {
 
 constexpr size_t kPartBytes = host::kMaxImportPart / 2;
 
-struct Options {
-  std::string vm;
+struct Options : ImportRequest {
   std::string folder;
-  std::string outcomes_file;
-  std::vector<std::string> hosts;
-  WaitOptions wait;
 };
 
 class Import {
  public:
-  Import(ApiClient& api, const Options& options) : api_(api), options_(options), folder_(options.folder) {}
+  Import(ApiClient& api, const ImportRequest& request, const ExportFolder& folder)
+      : api_(api), request_(request), folder_(folder), manifest_(folder.manifest()) {}
 
   // Everything that can be refused is checked before the VM is created.
   Result<Json> run() {
-    const Result<Manifest> manifest = folder_.open();
-    if (!manifest) return pass_on(manifest);
-    manifest_ = *manifest;
     return read_state()
         .and_then([this] { return each_page(std::bind_front(&Import::note_page, this)); })
         .and_then([this] { return check_level(); })
@@ -38,8 +32,6 @@ class Import {
         .and_then([this] { return upload().map_error(explain_leftover); })
         .and_then([this] { return await_replicas(); });
   }
-
-  const Manifest& manifest() const { return manifest_; }
 
  private:
   static Error explain_leftover(Error error) {
@@ -52,23 +44,19 @@ class Import {
   }
 
   Result<> read_state() {
-    std::string image;
-    Result<> read = folder_.read(Space::state, [&](uint32_t page, const char* bytes) {
-      if (page >= ImageSizes::kStatePages) return Result<>();
-      image.resize(page * kPageSize);
-      image.append(bytes, kPageSize);
-      return Result<>();
-    });
-    if (!read) return read;
+    const Result<Bytes> image = folder_.read_journal();
+    if (!image) return pass_on(image);
     const Result<VmId> id = host::parse_vm_id(manifest_.id);
     if (!id) return pass_on(id);
-    end_ = {.state = Bytes(std::move(image)),
-            .original = {.name = manifest_.name, .id = *id, .generation = {manifest_.generation}}};
+    end_ = {.state = *image,
+            .original = {.name = manifest_.name, .id = *id, .generation = {manifest_.generation}},
+            .drill = request_.drill};
     const Result<DeviceState> state = imported_state(end_);
     if (!state) return pass_on(state);
+    if (!HeldCopy::is_held(*state)) return {};  // It is a drill.
     for (const std::string& outlet : state->outlets_in_use()) {
       const HeldCopy copy = HeldCopy::of(*state, outlet);
-      auto found = read_outcomes_file(options_.outcomes_file, stream_name(copy.origin.id, outlet),
+      auto found = read_outcomes_file(request_.outcomes_file, stream_name(copy.origin.id, outlet),
                                       {copy.next(), copy.next() + copy.open.size() - 1});
       if (!found) return pass_on(found);
       end_.decisions[outlet] = std::move(*found);
@@ -80,7 +68,7 @@ class Import {
   Result<> check_level() {
     const Result<Journal> journal = Journal::load(end_.state);
     if (!journal) return pass_on(journal);
-    if (!needs_seventh_level(journal->state()) && !folder_.has_paged_memory()) return {};
+    if (!request_.drill && !needs_seventh_level(journal->state()) && !folder_.has_paged_memory()) return {};
     const Result<Json> status = api_.get("/v1/status");
     if (!status) return pass_on(status);
     const Json& level = status->at("versions").at("level");
@@ -107,18 +95,10 @@ class Import {
     return {};
   }
 
-  // The same export is the same request, so running the command again resumes it.
   Result<> create() {
-    const uint64_t request = hash64(to_text(manifest_.json()));
-    std::string target =
-        fmt::format("{}/import?memory_mib={}&disk_mib={}&generation={}&request={}", vm_target(options_.vm),
-                    manifest_.memory_mib, manifest_.disk_mib, manifest_.generation, to_hex(request));
-    if (manifest_.key_room_mib != 0) target += fmt::format("&key_room_mib={}", manifest_.key_room_mib);
-    if (!options_.hosts.empty())
-      target += "&hosts=" + url_escape(fmt::to_string(fmt::join(options_.hosts, ",")));
-    return api_.call({.method = "PUT", .target = target, .timeout = 60s})
-        .and_then(body_json)
-        .map([this](Json record) { record_ = std::move(record); });
+    return create_for_import(api_, request_, manifest_).map([this](Json record) {
+      record_ = std::move(record);
+    });
   }
 
   Result<> upload() {
@@ -148,11 +128,11 @@ class Import {
   Result<> send(const char* method, const std::string& suffix, std::string body) {
     const HttpCall call{
         .method = method,
-        .target = fmt::format("{}/import{}?id={}", vm_target(options_.vm), suffix, word(record_.at("id"))),
+        .target = fmt::format("{}/import{}?id={}", vm_target(request_.vm), suffix, word(record_.at("id"))),
         .body = std::move(body),
         .content_type = suffix.empty() ? "application/json" : "application/octet-stream",
         .timeout = 30s};
-    return wait_for(options_.wait, [&]() -> Pending {
+    return wait_for(request_.wait, [&]() -> Pending {
       const Result<HttpResponse> response = api_.call(call);
       if (response) return kDone;
       return response.error().code == Errc::busy ? Pending(response.error().message) : pass_on(response);
@@ -160,29 +140,29 @@ class Import {
   }
 
   Result<Json> await_replicas() {
-    return wait_for_vm(api_, record_, options_.wait, [](const Json& vm) -> Pending {
+    return wait_for_vm(api_, record_, request_.wait, [](const Json& vm) -> Pending {
       return vm.at("protected") ? Pending(kDone) : "waiting for three current replicas";
     });
   }
 
   ApiClient& api_;
-  const Options& options_;
-  ExportFolder folder_;
-  Manifest manifest_;
+  const ImportRequest& request_;
+  const ExportFolder& folder_;
+  const Manifest& manifest_;
   ImportEnd end_;
   std::vector<uint64_t> shares_;  // Of each page, as it was when its image passed its digest.
   Json record_;
   Progress progress_;
 };
 
-Result<> import_vm(const Cli& cli, ApiClient& api, const Options& options) {
-  Manifest from;
-  const Result<Json> vm = [&] {
-    Import import(api, options);
-    Result<Json> imported = import.run();
-    from = import.manifest();
-    return imported;
-  }();
+Result<> import_vm(const Cli& cli, ApiClient& api, Options options) {
+  ExportFolder folder(options.folder);
+  const Manifest& from = folder.manifest();
+  const Result<Json> vm = folder.open().and_then([&](const Manifest&) {
+    // The same export is the same request, so running the command again resumes it.
+    options.id = hash64(to_text(from.json()));
+    return import_folder(api, options, folder);
+  });
   if (!vm) return pass_on(vm);
   std::string text = fmt::format("{} is imported from checkpoint {} of {}, with the new stream {}.\n",
                                  options.vm, from.checkpoint, from.name, word(vm->at("id")));
@@ -195,6 +175,19 @@ Result<> import_vm(const Cli& cli, ApiClient& api, const Options& options) {
 }
 
 }  // namespace
+
+Result<Json> create_for_import(ApiClient& api, const ImportRequest& request, const Manifest& manifest) {
+  std::string target =
+      fmt::format("{}/import?memory_mib={}&disk_mib={}&generation={}&request={}", vm_target(request.vm),
+                  manifest.memory_mib, manifest.disk_mib, manifest.generation, to_hex(request.id));
+  if (manifest.key_room_mib != 0) target += fmt::format("&key_room_mib={}", manifest.key_room_mib);
+  if (!request.hosts.empty()) target += "&hosts=" + url_escape(fmt::to_string(fmt::join(request.hosts, ",")));
+  return api.call({.method = "PUT", .target = target, .timeout = 60s}).and_then(body_json);
+}
+
+Result<Json> import_folder(ApiClient& api, const ImportRequest& request, const ExportFolder& folder) {
+  return Import(api, request, folder).run();
+}
 
 void add_vm_import_command(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();

@@ -134,6 +134,14 @@ std::vector<std::vector<std::string>> program_rows(const Json& program) {
   return rows;
 }
 
+std::string backup_text(const Json& backup) {
+  return (backup.at("checkpoint").is_null()
+              ? "none yet"
+              : fmt::format("{:.1f} s behind", backup.at("lag_s").get<double>())) +
+         (backup.at("sender").is_null() ? "" : ", sent by " + word(backup.at("sender"))) +
+         (is_blank(backup.at("trouble")) ? "" : "; " + word(backup.at("trouble")));
+}
+
 std::string vm_text(const Json& vm) {
   const auto field = [&](const char* name) { return word(vm.at(name)); };
   std::vector<std::vector<std::string>> rows{
@@ -146,6 +154,9 @@ std::string vm_text(const Json& vm) {
       {"checkpoint", fmt::format("{}, committed up to {}", field("checkpoint"), field("committed"))},
       {"swaps", fmt::format("{} issued, {} answered", field("swaps_issued"), field("swaps_answered"))},
       {"inbox", inbox_text(vm)}};
+  if (vm.value("drill", false)) rows.push_back({"drill", "nothing of it reaches an outlet"});
+  if (const Json backup = vm.value("backup", Json()); !backup.is_null())
+    rows.push_back({"backup", backup_text(backup)});
   if (const Json site = vm.value("prefer_site", Json()); !site.is_null())
     rows.push_back({"prefers site", word(site)});
   if (const Json places = vm.value("places", Json()); !places.is_null())

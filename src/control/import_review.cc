@@ -46,6 +46,7 @@ class Review : public std::enable_shared_from_this<Review> {
     const auto look = [this](const DeviceState& state) {
       importing_ = state.import.open;
       halted_ = state.halted;
+      is_drill_ = lineage::is_drill(state);
       only_heir_ = lineage::is_only_heir(state);
       has_calls_ = call_hold::in(state);
       is_held_ = HeldCopy::is_held(state);
@@ -54,13 +55,15 @@ class Review : public std::enable_shared_from_this<Review> {
     };
     amend(look, [this] {
       if (importing_) return done_(fail(Errc::conflict, "the import of {} is not finished", name()));
+      if (is_drill_)
+        return done_(fail(Errc::conflict, reason::kDrill, "{} is a drill, and can never pay", name()));
       if (!is_held_)
         return has_calls_ && halted_.empty() && !replacing() ? review_calls() : done_(not_held());
-      if (replacing() && has_calls_) {
-        return done_(fail(
-            Errc::conflict, reason::kCannotFence,
-            "nothing can fence the original of {} at an HTTP outlet: delete it, or use --beside-original",
-            name()));
+      if (replacing() && has_calls_ && !request_.withdrawn) {
+        return done_(fail(Errc::conflict, reason::kCannotFence,
+                          "nothing can fence the original of {} at an HTTP outlet: delete it, or withdraw "
+                          "its credentials and add --withdrawn, or use --beside-original",
+                          name()));
       }
       if (replacing() && !origin_.id)
         return done_(fail(Errc::conflict, reason::kNoOriginal,
@@ -268,6 +271,7 @@ class Review : public std::enable_shared_from_this<Review> {
   ReviewRequest request_;
   const Callback<Reviewed> done_;
   bool importing_ = false;
+  bool is_drill_ = false;
   std::string halted_;
   bool only_heir_ = false;
   bool is_held_ = false;

@@ -53,8 +53,8 @@ std::vector<std::string> warnings_of(const std::vector<SiteRisk>& sites,
   if (const Sites named(hosts); !named.one_for_each_replica()) {
     constexpr std::array kCounts{"no site is named", "only one site stands", "only two sites stand"};
     return {fmt::format(
-        "{}, and no majority outlasts the loss of each with fewer than three: keep backups elsewhere, with "
-        "`keel vm export`",
+        "{}, and no majority outlasts the loss of each with fewer than three: keep backups elsewhere, as "
+        "backups.md shows",
         kCounts.at(named.standing().size()))};
   }
   std::vector<std::string> warnings;

@@ -22,8 +22,9 @@ keel_library(keel_host
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
     threaded_store.cc
     api/hostname_routes.cc front_door.cc
+    api/backup_routes.cc api/backup_view.cc background_pool.cc backups.cc
   DEPS
-    keel_control keel_gateway keel_host_common keel_storage
+    keel_backup keel_control keel_gateway keel_host_common keel_storage
     keel_revocation_file prometheus-cpp::core spdlog::spdlog)
 
 # The live page is compiled in, so that keeld is one file.

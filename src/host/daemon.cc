@@ -14,6 +14,7 @@
 #include "host/api/overview.h"
 #include "host/api/placement_call.h"
 #include "host/api/routes.h"
+#include "host/backups.h"
 #include "host/beat_network.h"
 #include "host/configured_outlet.h"
 #include "host/descriptor_shares.h"
@@ -132,6 +133,7 @@ class Daemon : Observer {
         router_(config_.name, descriptor_shares().clients) {}
 
   ~Daemon() override {
+    backups_.reset();
     for (IoThread& thread : clients_) thread.stop();
     api_.stop();
     gateway_.stop();
@@ -221,6 +223,7 @@ class Daemon : Observer {
     const Executor core = core_.executor();
     const auto receive = [this](const HostId& from, Message message) {
       addresses_->notice(message);
+      if (backups_) backups_->notice(from, message);
       if (const HostRecord* host = addresses_->find(from)) beats_->notice(from, host->peer_address, message);
       if (const auto* submit = std::get_if<Submit>(&message)) {
         if (const Result<> valid = check_sender(tls_.revocations(), submit->submission); !valid)
@@ -354,6 +357,11 @@ class Daemon : Observer {
                                *errand_http_,
                                lasting_.outlet_trust,
                                lasting_.https});
+    if (config_.backup) {
+      const auto store = backup::open_store(config_.backup->location);
+      if (!store) return pass_on(store);
+      services_->backups = &backups_.emplace(*services_, *store);
+    }
     add_routes(router_, *services_);
     add_hostname_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
@@ -440,6 +448,12 @@ class Daemon : Observer {
   void committed(size_t bytes, Duration took) override { metrics_.committed(bytes, took); }
   void waited(const WaitStages& stages) override { metrics_.waited(stages); }
   void service_failed(ServiceError error) override { metrics_.service_failed(error); }
+  void applying(VmId vm, Position previous, const Checkpoint& checkpoint) override {
+    if (backups_) backups_->applying(vm, previous, checkpoint);
+  }
+  void add_to(HostReport& report) override {
+    if (backups_) backups_->add_to(report);
+  }
 
   Lasting& lasting_;
   const storage::PlacedFolder& folder_;
@@ -490,6 +504,7 @@ class Daemon : Observer {
   std::optional<Control> control_;
   std::optional<gateway::Hostnames> hostnames_;
   std::optional<Services> services_;
+  std::optional<Backups> backups_;
   std::optional<Oversight> oversight_;
   std::unique_ptr<HttpServer> server_;
   std::optional<FrontDoor> front_door_;

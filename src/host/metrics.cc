@@ -115,6 +115,25 @@ void add_condition(Registry& out, const Readings& readings) {
   put(gauges(out, "keel_disk_free_bytes", "Room left for replicas."), {}, report.free_disk_bytes);
 }
 
+void add_backups(Registry& out, const Readings& readings) {
+  Duration longest{};
+  Duration longest_without_base{};
+  for (const VmStatus& vm : readings.report.vms) {
+    if (!vm.backup) continue;
+    Duration& lag = vm.backup->head.number != 0 ? longest : longest_without_base;
+    lag = std::max(lag, vm.backup->lag);
+  }
+  put(gauges(out, "keel_backup_configured", "1 if this host has a table [backup]."), {},
+      readings.backup_bytes.has_value());
+  put(gauges(out, "keel_backup_lag_seconds", "How far the store is behind the VMs held here, at worst."), {},
+      to_ms(longest) / 1000);
+  put(gauges(out, "keel_backup_first_wait_seconds",
+             "The longest that a VM held here has had no backup at all."),
+      {}, to_ms(longest_without_base) / 1000);
+  put(counters(out, "keel_backup_bytes_total", "Sizes of the objects that this host has stored."), {},
+      readings.backup_bytes.value_or(0));
+}
+
 void add_certificates(Registry& out, const Readings& readings) {
   constexpr size_t kMostSeries = 100;
   const auto timestamp = [](const Expiry& expiry) {
@@ -193,6 +212,7 @@ std::string Metrics::render(const Readings& readings) const {
   Registry now;
   add_costs(now, readings);
   add_condition(now, readings);
+  add_backups(now, readings);
   add_certificates(now, readings);
   const prometheus::TextSerializer text;
   return text.Serialize(parts_->registry.Collect()) + text.Serialize(now.Collect());

@@ -22,6 +22,7 @@ struct Readings {
   size_t replicas_out = 0;  // Of the VMs held here.
   size_t unexplained_vms = 0;
   size_t vms_with_hosts_down = 0;
+  std::optional<uint64_t> backup_bytes;  // Nothing if the host makes no backups.
   PeerCounters network;
   LeaseRequests leases;
   Pulse::Summary pulse;

@@ -92,12 +92,14 @@ ImportEnd read_import_end(const bank::Object& in) {
       .parts = bank::read_count(in, "parts"),
       .state = Bytes(bank::read_base64(in, "state")),
       .original = in.contains("original") ? read_original(in.at("original").as_object()) : device::Origin(),
-      .decisions = read_decisions(in)};
+      .decisions = read_decisions(in),
+      .drill = in.contains("drill") && in.at("drill").as_bool()};
 }
 
 std::string write_import_end(const ImportEnd& end) {
   bank::Object out = write_decisions(end.decisions);
   out["parts"] = end.parts;
+  out["drill"] = end.drill;
   out["state"] = bank::to_base64(end.state.view());
   out["original"] = {{"name", end.original.name},
                      {"id", to_hex(end.original.id.value)},

@@ -111,7 +111,10 @@ Result<ReviewRequest> read_consent(const Exchange& exchange) {
   if (!live_original) return pass_on(live_original);
   const Result<bool> calls = exchange.flag("calls");
   if (!calls) return pass_on(calls);
-  ReviewRequest request{.resend_open = *resend_open, .live_original = *live_original, .calls = *calls};
+  const Result<bool> withdrawn = exchange.flag("withdrawn");
+  if (!withdrawn) return pass_on(withdrawn);
+  ReviewRequest request{
+      .resend_open = *resend_open, .live_original = *live_original, .calls = *calls, .withdrawn = *withdrawn};
   const std::optional<std::string> swaps = exchange.parameter("swaps");
   if (!swaps) return request;
   for (const std::string& part : swaps->empty() ? OutletNames{""} : split_outlets(*swaps)) {
@@ -133,9 +136,9 @@ void accept(const Services& services, const Exchange& exchange) {
         const std::string& body = exchange.request().body;
         auto decisions = bank::parse(body.empty() ? "{}" : body, read_decisions);
         if (!decisions) return pass_on(decisions);
-        return [&services,
-                review = ReviewRequest{record, consent.accepted, consent.resend_open, std::move(*decisions),
-                                       consent.live_original, consent.calls}](const Callback<Json>& done) {
+        return [&services, review = ReviewRequest{record, consent.accepted, consent.resend_open,
+                                                  std::move(*decisions), consent.live_original, consent.calls,
+                                                  consent.withdrawn}](const Callback<Json>& done) {
           const auto reviewed = [done, vm = review.copy.name](const Result<Reviewed>& result) {
             done(result.map(std::bind_front(review_json, vm)));
           };
@@ -157,11 +160,12 @@ void add_import_routes(Router& router, const Services& services) {
               .handler = on_core(services, finish),
               .parameters = {"id"},
               .max_body = kMaxEnd});
-  router.add({.method = "POST",
-              .pattern = "/v1/vms/{vm}/accept",
-              .handler = on_core(services, accept),
-              .parameters = {"id", "swaps", "resend_open", "replace", "beside_original", "calls"},
-              .max_body = kMaxEnd});
+  router.add(
+      {.method = "POST",
+       .pattern = "/v1/vms/{vm}/accept",
+       .handler = on_core(services, accept),
+       .parameters = {"id", "swaps", "resend_open", "replace", "beside_original", "calls", "withdrawn"},
+       .max_body = kMaxEnd});
 }
 
 }  // namespace keel::host

@@ -6,6 +6,7 @@
 #include "host/api/deadline.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "host/backups.h"
 #include "host/https_services.h"
 
 namespace keel::host {
@@ -73,6 +74,7 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
     readings.replicas_out += std::ranges::count(record->members, true, &Member::out);
     if (!shared_rack(*record, services.addresses.records()).empty()) vm.fully_protected = false;
   }
+  if (services.backups != nullptr) readings.backup_bytes = services.backups->sent_bytes();
   readings.ready = readiness(services, readings.report).has_value();
   services.on_worker([&services, exchange, readings = std::move(readings)] {
     exchange.respond(

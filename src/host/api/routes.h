@@ -24,6 +24,7 @@ void add_size_routes(Router& router, const Services& services);
 void add_trace_routes(Router& router, const Services& services);
 void add_vm_routes(Router& router, const Services& services);
 void add_import_routes(Router& router, const Services& services);
+void add_backup_routes(Router& router, const Services& services);
 void add_recovery_routes(Router& router, const Services& services);
 void add_cluster_routes(Router& router, const Services& services);
 void add_replica_routes(Router& router, const Services& services);
@@ -45,6 +46,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_trace_routes(router, services);
   add_vm_routes(router, services);
   add_import_routes(router, services);
+  add_backup_routes(router, services);
   add_recovery_routes(router, services);
   add_cluster_routes(router, services);
   add_replica_routes(router, services);

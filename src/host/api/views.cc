@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "control/site_risks.h"
+#include "host/api/backup_view.h"
 #include "host/api/program_json.h"
 #include "host/api/vm_view.h"
 #include "protocol/devices/stream.h"
@@ -53,6 +54,8 @@ Json guest_json(const VmStatus& status) {
           {"open_calls", status.open_calls},
           {"calls_in_doubt", status.calls_in_doubt},
           {"held_for_calls", status.held_for_calls},
+          {"drill", status.drill},
+          {"backup", backup_json(status.backup)},
           {"rollout_fence", status.rollout_fence},
           {"open_requests", status.open_requests},
           {"queued_requests", status.queued_requests},
@@ -177,7 +180,7 @@ std::string recent_errors(const VmView& view) {
 std::string concern(const VmView& view) {
   std::string reason = view.reason();
   if (reason.empty() && !view.is_protected()) reason = why_unprotected(view);
-  std::vector<std::string> parts{reason, recent_errors(view)};
+  std::vector<std::string> parts{reason, recent_errors(view), backup_concern(view)};
   if (view.status != nullptr && view.status->owed_swaps > 0 && !view.status->held) {
     parts.push_back(
         fmt::format("an earlier program may not have had the outcomes of {} swaps; see `keel vm swaps`",
@@ -198,7 +201,7 @@ std::optional<int> problem_rank(const VmView& view) {
   if (output_waits(*view.status) || view.status->calls_in_doubt > 0) return 3;
   if (view.status->exit && *view.status->exit != GuestExit{}) return 4;
   if (view.status->usage.latest.failing() || has_debts_to_settle(*view.status)) return 4;
-  if (!view.is_protected()) return 5;
+  if (!view.is_protected() || !backup_concern(view).empty()) return 5;
   return recent_errors(view).empty() && view.status->owed_swaps == 0 ? std::nullopt : std::optional(6);
 }
 
@@ -389,6 +392,7 @@ Json status_json(const Overview& overview) {
           {"controller", name_or_null(overview.controller)},
           {"hosts", host_summary_json(overview)},
           {"sites", sites_json(overview)},
+          {"backups", backups_json(views)},
           {"versions", versions_json(overview)},
           {"vms", std::move(vms)},
           {"unexplained", unexplained_json(overview)},

@@ -7,6 +7,7 @@
 #include "host/api/overview.h"
 #include "host/api/routes.h"
 #include "host/api/vm_view.h"
+#include "host/backups.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
 
@@ -25,6 +26,8 @@ void change_goal(const Services& services, const Exchange& exchange,
   };
   const auto changed = exchange.then([&services, exchange](const VmRecord& record) {
     const auto reply = [exchange, record] { exchange.reply(record_json(record)); };
+    // Its own hosts do this too, but they may all be lost.
+    if (record.goal.deleted && services.backups != nullptr) services.backups->deleted(record.name, record.id);
     record.goal.deleted ? release_hostnames(services, record.id, reply) : reply();
   });
   services.node.change_goal(exchange.names().vm, if_wanted, changed, /*fences=*/true);

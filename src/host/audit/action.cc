@@ -59,6 +59,7 @@ const char* name_of(const ApiRoute& route) {
       {{"PUT", "/v1/vms/{vm}/import/{number}"}, "vm import (a part)"},
       {{"POST", "/v1/vms/{vm}/import"}, "vm import (the end)"},
       {{"POST", "/v1/vms/{vm}/accept"}, "vm accept"},
+      {{"POST", "/v1/vms/{vm}/backup"}, "backup base"},
       {{"POST", "/v1/vms/{vm}/recover"}, "vm recover"},
       {{"POST", "/v1/vms/{vm}/discard"}, "replica discard"},
       {{"GET", "/v1/hosts/{host}/replicas/{vm}/export"}, "vm export"},

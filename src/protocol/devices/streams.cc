@@ -164,7 +164,7 @@ void Streams::describe(VmStatus& status) const {
         {outlet, state().stream(outlet).issued(), stream.answered(), stream.verified(), stream.trouble()});
   }
   status.drill = lineage::is_drill(state());
-  status.worth_backing_up = !status.drill && !state().import.open;
+  status.worth_backing_up = !status.drill && !state().import.open && !state().origin;
   // A copy that has never run has sent nothing that a service could contradict.
   status.stream_checked = state().import.open || state().origin || lineage::awaits_start(state()) ||
                           std::ranges::all_of(status.streams, &StreamStatus::checked);

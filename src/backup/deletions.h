@@ -1,0 +1,30 @@
+// Marks deleted VMs in the store, so that a restore of many leaves them out. Each host that hears of a
+// deletion sees to that, and remembers it until the store has the mark.
+#pragma once
+
+#include "backup/world.h"
+#include "base/lifetime.h"
+
+namespace keel::backup {
+
+class Deletions {
+ public:
+  // `saved` is what an earlier life gave to `save`, or empty.
+  Deletions(const World& world, const std::string& saved, std::function<void(std::string)> save);
+
+  void add(const VmFolder& vm, int64_t time_ms);
+  void step();
+
+ private:
+  void save() const;
+
+  const World& world_;
+  const std::function<void(std::string)> save_;
+  std::map<VmFolder, int64_t> unmarked_;
+  VmFolder last_tried_;  // They take turns, so that one which always fails holds up no other.
+  bool marking_ = false;
+  Time not_before_ = kLongAgo;
+  Lifetime lifetime_;
+};
+
+}  // namespace keel::backup

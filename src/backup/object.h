@@ -1,0 +1,81 @@
+// The objects of a VM's backup, and their names. docs/formats.md describes both.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "backup/keys.h"
+#include "base/changes.h"
+#include "protocol/wire/backups.h"
+
+namespace keel::backup {
+
+inline constexpr size_t kLargestObject = 256 * MiB;  // Whether compressed or not.
+
+// Each VM that has ever been backed up has one.
+struct VmFolder {
+  static std::optional<VmFolder> parse(std::string_view text);
+  std::string text() const;
+
+  std::string name;
+  VmId id;
+
+  auto operator<=>(const VmFolder&) const = default;
+};
+
+// What a restore needs beside the VM's images. Every object has it.
+struct Description {
+  ImageSizes sizes;
+  std::map<std::string, std::string> labels;
+  std::string prefer_site;
+  bool runs = true;
+  std::map<std::string, nlohmann::json> hostnames;  // With their settings, as the API takes them.
+
+  bool operator==(const Description&) const = default;
+};
+
+// It says all that a host needs to go on from the object, so a host never has to read one.
+struct ObjectName {
+  static std::optional<ObjectName> parse(std::string_view text);
+  std::string text() const;  // Those of higher numbers sort first.
+  std::string text_before_hash() const;
+
+  bool is_whole() const { return base != 0; }
+  BackupHead as_head() const { return {number, base, position, time_ms}; }
+  // No clock has a part in this order.
+  auto rank() const { return std::tuple(position.generation, position.number, number); }
+
+  uint64_t number = 0;  // Above its parent's. Two senders may use the same.
+  // The objects from this ancestor on give the VM exactly as it was at `position`. 0 if pages are still owed.
+  uint64_t base = 0;
+  Position position;
+  int64_t time_ms = 0;
+  uint64_t allowance_kib = 0;  // How much more may follow before a new base is due.
+  std::string key_id;
+  std::string parent;  // Its hash, or empty.
+  std::string hash;
+};
+
+// An empty object, whose name sorts before any ObjectName.
+struct Mark {
+  enum class Kind : uint8_t { began, deleted };
+
+  static std::optional<Mark> parse(std::string_view text);
+  std::string text() const;
+
+  Kind kind{};
+  int64_t time_ms = 0;
+};
+
+struct Contents {
+  Description description;
+  Bytes changes;  // Valid for the description's sizes.
+};
+
+// Gives the object's bytes, and sets the name's hash.
+std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,
+                 const std::vector<Bytes>& changes);
+Result<Contents> unseal(const VmFolder& vm, const ObjectName& name, const SecretKey& key,
+                        std::string_view bytes);
+
+}  // namespace keel::backup

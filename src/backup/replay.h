@@ -1,0 +1,36 @@
+// Turns a chain of objects back into a VM's images.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
+
+#include "backup/history.h"
+
+namespace keel::backup {
+
+Result<Contents> fetch(ObjectStore& store, const SecretKey& key, const VmFolder& vm, const ObjectName& name);
+
+// Gives `take` each in turn, while the next few are being fetched.
+Result<> fetch_each(ObjectStore& store, const SecretKey& key, const VmFolder& vm,
+                    std::span<const StoredObject> objects,
+                    const std::function<Result<>(const StoredObject&, const Contents&)>& take);
+
+class Replay {
+ public:
+  using Files = std::array<int, kSpaces.size()>;
+  using PageVisitor = std::function<void(Space space, uint32_t page, const char* content)>;
+
+  explicit Replay(Files images) : images_(images) {}  // Flat files, which hold only zeros at first.
+
+  Result<> apply(std::string_view changes);
+  // Checks each page against the sum that its author gave it, and visits those that are not zeros.
+  Result<> check(const PageVisitor& visit) const;
+
+ private:
+  Result<> apply(const Patch& patch);
+
+  Files images_;
+  std::array<boost::unordered_flat_map<uint32_t, uint64_t>, kSpaces.size()> sums_;  // Of the pages written.
+};
+
+}  // namespace keel::backup

@@ -1,0 +1,28 @@
+// Sends the backups that this host has been asked to, within bounds on its memory and its reading.
+#pragma once
+
+#include "backup/vm_sender.h"
+
+namespace keel::backup {
+
+class Sender {
+ public:
+  explicit Sender(const World& world) : world_(world) {}
+
+  void see(const Look& look);
+  void on(const BackupOrders& orders);
+  void step();  // After each job.
+
+  std::map<HostId, BackupReports> reports() const;  // By holder.
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  void bound_backlogs();
+
+  const World& world_;
+  std::map<VmId, VmSender> vms_;
+  Time next_read_at_ = kLongAgo;
+  uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace keel::backup

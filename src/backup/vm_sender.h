@@ -1,0 +1,86 @@
+// One replica's part in its VM's backup. It always keeps a backlog, and sends while the VM's holder wants it
+// to.
+#pragma once
+
+#include "backup/chain.h"
+#include "backup/world.h"
+#include "base/lifetime.h"
+
+namespace keel::backup {
+
+class VmSender {
+ public:
+  // With a failover, and the time that the store takes, this keeps the store within 10 s of the VM.
+  static constexpr Duration kBatchEvery = 4s;
+  static constexpr size_t kBatchBytes = 8 * MiB;
+
+  VmSender(const World& world, Position start) : world_(world), backlog_(start) {}
+
+  void applied(Position previous, const Checkpoint& checkpoint);
+  void see(Source source, Time at, int64_t time_ms);  // After that look's checkpoints.
+  void on(const BackupOrder& order);
+
+  void step(bool may_cut, bool may_read);  // Does what is due.
+  // Lower goes first: the VMs whose backups wait for pages, and of those the one that has waited longest.
+  auto urgency() const { return std::tuple(!chain_ || chain_->could_be_whole(), wants_pages_since_); }
+
+  const Source& source() const { return source_; }
+  Backlog& backlog() { return backlog_; }
+  size_t bytes_under_way() const { return bytes_under_way_; }
+  bool has_pages_under_way() const { return has_pages_; }
+  size_t take_bytes_read() { return std::exchange(bytes_read_, 0); }
+  size_t take_bytes_sent() { return std::exchange(bytes_sent_, 0); }
+  BackupReport report() const;
+
+ private:
+  enum class Stage : uint8_t {
+    idle,
+    listing,  // To find what the chain can go on from.
+    reading,
+    awaiting_look,  // Which shows how far the images had come by the end of the read.
+    storing,
+  };
+
+  // An object is kept until the store has it, since it may be there already, and the next must name it.
+  struct Parcel {
+    Draft draft;
+    std::string bytes;
+  };
+
+  bool is_appointed() const;
+  void enter(Stage stage);
+  void back_off(const Error& error);
+  void drop_chain();
+  void list();
+  void on_listed(const std::optional<ObjectName>& newest, uint64_t highest);
+  void go_on(bool may_cut, bool may_read);
+  void read(ReadPlan plan);
+  void cut(std::optional<PagesRead> read);
+  void store();
+
+  const World& world_;
+  Backlog backlog_;
+  Source source_;
+  int64_t time_ms_ = 0;  // Of the latest look.
+  BackupOrder order_;
+  Time ordered_at_ = kLongAgo;
+
+  Stage stage_ = Stage::idle;
+  Time entered_at_;
+  Time not_before_ = kLongAgo;
+  std::string trouble_;
+  bool waited_for_replica_ = false;
+  std::optional<Chain> chain_;
+  Time cut_at_ = kLongAgo;
+  Time wants_pages_since_ = Time::max();
+  std::optional<PagesRead> read_;
+  ImageProgress images_read_;       // As they were before the latest read.
+  std::shared_ptr<Parcel> parcel_;  // While it is being stored, only that job may touch it.
+  size_t bytes_under_way_ = 0;
+  size_t bytes_read_ = 0;
+  size_t bytes_sent_ = 0;
+  bool has_pages_ = false;
+  Lifetime jobs_;
+};
+
+}  // namespace keel::backup

@@ -1,0 +1,106 @@
+// keel backup keygen|export|base
+#include "cli/backup/commands.h"
+
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "cli/backup/archive.h"
+#include "cli/text.h"
+#include "cli/wait.h"
+#include "storage/try.h"
+
+namespace keel::cli {
+namespace {
+
+Result<> make_key(const Cli& cli, const std::string& file) {
+  const backup::SecretKey key = backup::SecretKey::generate();
+  const std::string text = key.text() + '\n';
+  // It never replaces a key, which would make every backup unreadable.
+  const Descriptor made(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!made) return fail(Errc::invalid, "cannot make the file {}: {}", file, std::strerror(errno));
+  if (write(*made, text.data(), text.size()) != std::ssize(text) || fsync(*made) != 0 ||
+      !sync_path(std::filesystem::absolute(file).parent_path()))
+    return fail(Errc::io, "cannot write {}: {}", file, std::strerror(errno));
+  const std::string half = key.public_key().text();
+  cli.print({{"public_key", half}}, half + '\n');
+  return {};
+}
+
+Result<> export_backup(const Cli& cli, const ArchiveOptions& options, const std::string& folder) {
+  const auto archive = Archive::open(options);
+  KEEL_TRY(archive);
+  Result<std::vector<Backup>> chosen = (*archive)->choose_current();
+  KEEL_TRY(chosen);
+  if (chosen->size() > 1)
+    return fail(Errc::conflict, "this command is for one VM, and {} matches {}", options.vms, chosen->size());
+  Backup& backup = chosen->front();
+  if (backup.error) return tl::unexpected(*backup.error);
+  if (mkdir(folder.c_str(), 0700) != 0)
+    return fail(Errc::invalid, "cannot make the folder {}: {}", folder, std::strerror(errno));
+  const Result<ExportFolder> made = (*archive)->assemble(backup, folder, ExportFolder::Files::named);
+  if (!made) std::filesystem::remove_all(folder);
+  KEEL_TRY(made);
+  cli.print(made->manifest().json(),
+            fmt::format("{} as of {} is in {}\n", backup.vm.name, ms_text(backup.instant->time_ms), folder));
+  return {};
+}
+
+// It asks each primary, since a new one may know nothing of the wish.
+Result<> replace_base(const Cli& cli, ApiClient& api, const std::string& vm, const WaitOptions& wait) {
+  const auto ask = [&](uint64_t base) {
+    return api.json("POST", fmt::format("{}/backup?replace_base={}", vm_target(vm), base));
+  };
+  std::optional<uint64_t> old;
+  Json asked_in;
+  Json backup;
+  KEEL_TRY(wait_for(wait, [&]() -> Pending {
+    const Result<Json> now = api.get_vm(vm);
+    KEEL_TRY(now);
+    backup = now->value("backup", Json());
+    if (backup.is_null()) return ask(0).and_then([](const Json&) { return Pending("it has no backup yet"); });
+    if (!old) old = backup.at("base");
+    if (backup.at("base") > *old) return kDone;
+    if (asked_in != now->at("generation")) KEEL_TRY(ask(*old));
+    asked_in = now->at("generation");
+    if (wait.no_wait) return kDone;
+    return is_blank(backup.at("trouble")) ? "a new base is being sent" : word(backup.at("trouble"));
+  }));
+  cli.print(backup, fmt::format("{} {} a new base\n", vm, wait.no_wait ? "will get" : "has"));
+  return {};
+}
+
+}  // namespace
+
+void add_backup_commands(Cli& cli) {
+  struct Options {
+    std::string path;
+    std::string vm;
+    ArchiveOptions archive;
+    WaitOptions wait{.timeout_s = 0};
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& group = cli.group("backup", "List, check and restore the backups in an object store");
+  cli.command(group, "keygen", "Make the key that backups are encrypted to, and print its public half",
+              [&cli, options] { return make_key(cli, options->path); })
+      ->add_option("FILE", options->path, "A new file, to keep away from the hosts")
+      ->required();
+  add_backup_list_command(cli, group);
+  add_backup_restore_command(cli, group);
+
+  CLI::App& exporting =
+      *cli.command(group, "export", "Write one instant of a VM as `vm export` would have",
+                   [&cli, options] { return export_backup(cli, options->archive, options->path); });
+  options->archive.add_to(exporting);
+  options->archive.add_at(exporting);
+  exporting.add_option("FOLDER", options->path, "A new folder")->required();
+
+  add_backup_upkeep_commands(cli, group);
+  CLI::App& base = *cli.api_command(
+      group, "base", "Have a VM's pages all sent again, so that later backups need no earlier object",
+      [&cli, options](ApiClient& api) { return replace_base(cli, api, options->vm, options->wait); });
+  base.add_option("VM", options->vm)->required();
+  options->wait.add_to(base);
+}
+
+}  // namespace keel::cli

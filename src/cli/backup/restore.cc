@@ -1,0 +1,200 @@
+// keel backup restore
+#include "base/hash.h"
+#include "cli/backup/bulk.h"
+#include "cli/backup/commands.h"
+#include "cli/selector.h"
+#include "cli/text.h"
+#include "cli/vm_accept.h"
+#include "cli/vm_expose.h"
+#include "cli/vm_import.h"
+#include "protocol/limits.h"
+#include "protocol/wire/reasons.h"
+#include "storage/try.h"
+
+namespace keel::cli {
+namespace {
+
+constexpr const char* kDrillSuffix = "-drill";
+constexpr const char* kDrillLabel = "drill-of";
+
+struct Options {
+  ArchiveOptions archive;
+  std::string suffix;
+  bool drill = false;
+  bool replace = false;
+  bool withdrawn = false;
+  bool start = false;
+  bool accept_repeats = false;
+  WaitOptions wait{.timeout_s = 300};
+
+  std::string copy_of(const std::string& vm) const {
+    return vm + (drill && suffix.empty() ? kDrillSuffix : suffix);
+  }
+};
+
+// Of one VM. Each step is safe to repeat, so the same command goes on from where it was broken off.
+class Restore {
+ public:
+  Restore(Archive& archive, ApiClient api, const Options& options, Backup& backup)
+      : archive_(archive),
+        api_(std::move(api)),
+        options_(options),
+        backup_(backup),
+        request_{.vm = options.copy_of(backup.vm.name),
+                 .id = hash64(backup.instant->hash, options.drill ? 1 : 0),
+                 .drill = options.drill,
+                 .wait = options.wait} {}
+
+  Result<BackupLine> run(bool name_is_taken) {
+    if (!limits::valid_name(request_.vm))
+      return fail(Errc::invalid, "{} is not {}", request_.vm, limits::kNameRule);
+    const Result<bool> imported = name_is_taken ? is_imported() : false;
+    KEEL_TRY(imported);
+    if (!*imported) KEEL_TRY(import());
+    line_ = {{{"copy", request_.vm}, {"instant", instant_json(*backup_.instant)}, {"held", false}},
+             fmt::format("restored as of {}", ms_text(backup_.instant->time_ms))};
+    if (request_.vm != backup_.vm.name) line_.text += " to " + request_.vm;
+    if (const Result<> done = options_.drill ? start_drill() : take_originals_place(); !done)
+      return reword(done.error(), "{}, but {}. The same command goes on from there", line_.text,
+                    done.error().message);
+    return line_;
+  }
+
+ private:
+  Result<bool> is_imported() {
+    KEEL_TRY(create_for_import(api_, request_, manifest_of(backup_)));  // Or another VM has the name.
+    return api_.get_vm(request_.vm).map([](const Json& vm) {
+      return std::set<Json>{"stopped", "running", "halted", "exited"}.contains(vm.at("state"));
+    });
+  }
+
+  Result<Json> import() {
+    return archive_.assemble(backup_, options_.archive.scratch, ExportFolder::Files::unnamed)
+        .and_then([this](const ExportFolder& folder) { return import_folder(api_, request_, folder); });
+  }
+
+  Result<> post(const std::string& route) {
+    return api_.json("POST", vm_target(request_.vm) + route).map([](const Json&) {});
+  }
+
+  Result<> label(const Json& labels) {
+    return labels.empty() ? Result<>() : post("/labels?labels=" + url_escape(to_text(labels)));
+  }
+
+  // With its original's labels, a drill would be among the VMs of every rollout and selector.
+  Result<> start_drill() {
+    KEEL_TRY(label({{kDrillLabel, backup_.vm.name}}));
+    return start();
+  }
+
+  Result<> take_originals_place() {
+    const backup::Description& original = *backup_.description;
+    KEEL_TRY(label(original.labels));
+    if (!original.prefer_site.empty()) {
+      const Result<Json> preferred = api_.prefer_site(request_.vm, original.prefer_site);
+      if (!preferred && !preferred.error().is(reason::kNoSuchSite)) return pass_on(preferred);
+    }
+    for (const auto& [hostname, settings] : original.hostnames)
+      KEEL_TRY(
+          expose(api_, request_.vm, {{hostname}, settings}, options_.accept_repeats, Exposing::for_real));
+    // A fence cannot be undone, so it comes after all that can be refused.
+    return review().and_then([this] { return start(); });
+  }
+
+  Result<> review() {
+    const Result<Json> report = review_copy(
+        api_, request_.vm,
+        fmt::format("?replace={}{}", options_.replace, options_.withdrawn ? "&withdrawn=true" : ""));
+    KEEL_TRY(report);
+    line_.fields.update({{"held", report->at("held")}, {"review", *report}});
+    line_.text +=
+        report->at("held") ? "; HELD, as it could repeat " + what_could_repeat(*report) : "; it may run";
+    return {};
+  }
+
+  Result<> start() { return options_.start && backup_.description->runs ? post("/start") : Result<>(); }
+
+  static std::string what_could_repeat(const Json& report) {
+    std::vector<std::string> parts;
+    for (const Json& risk : report.at("risks")) {
+      if (!risk.at("swaps").is_null()) parts.push_back("swaps " + word(risk.at("swaps")));
+    }
+    if (report.value("calls", false)) parts.emplace_back("calls");
+    return fmt::to_string(fmt::join(parts, " and "));
+  }
+
+  Archive& archive_;
+  ApiClient api_;
+  const Options& options_;
+  Backup& backup_;
+  const ImportRequest request_;
+  BackupLine line_;
+};
+
+// The copies that an earlier try made may be in the store by now, and are not to be restored themselves.
+Result<std::vector<Backup>> choose(Archive& archive, const Options& options, const Json& present) {
+  const bool renames = !options.copy_of("").empty();
+  std::set<backup::VmFolder> own;
+  for (const Json& vm : present) {
+    if (!renames) own.insert({vm.at("name"), {from_hex(vm.at("id"))}});
+  }
+  return archive.choose_current(own).map([&](std::vector<Backup> backups) {
+    std::set<std::string> copies;
+    for (const Backup& backup : backups) copies.insert(options.copy_of(backup.vm.name));
+    std::erase_if(backups, [&](const Backup& backup) {
+      const auto is_it = [&](const Json& vm) { return vm.at("id") == to_hex(backup.vm.id.value); };
+      return renames && copies.contains(backup.vm.name) && std::ranges::any_of(present, is_it);
+    });
+    return backups;
+  });
+}
+
+Result<> restore(Cli& cli, ApiClient& api, const Options& options) {
+  const Result<Profile> profile = load_profile(cli.profile_option());
+  KEEL_TRY(profile);
+  const auto archive = Archive::open(options.archive);
+  KEEL_TRY(archive);
+  const Result<Json> listing = select_vms(api, "");
+  KEEL_TRY(listing);
+  std::set<std::string> taken;
+  for (const Json& vm : listing->at("vms")) taken.insert(word(vm.at("name")));
+  Result<std::vector<Backup>> backups = choose(**archive, options, listing->at("vms"));
+  KEEL_TRY(backups);
+
+  std::atomic<size_t> held = 0;
+  for_each_backup(cli, **archive, *backups, "restoring", [&](Backup& backup) {
+    Result<BackupLine> line = Restore(**archive, ApiClient(*profile, api.tls()), options, backup)
+                                  .run(taken.contains(options.copy_of(backup.vm.name)));
+    if (line && line->fields.at("held")) ++held;
+    return line;
+  });
+  if (held == 0) return {};
+  fmt::print(stderr, "keel: {} of {} VMs are held. `keel vm accept VM` shows what one could repeat{}\n",
+             held.load(), backups->size(),
+             options.replace ? "" : ", and --replace would fence their originals");
+  if (cli.exit() == Exit::ok) cli.set_exit(Exit::refused);
+  return {};
+}
+
+}  // namespace
+
+void add_backup_restore_command(Cli& cli, CLI::App& group) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *cli.api_command(group, "restore", "Make new VMs from backups, as `vm import` does",
+                       [&cli, options](ApiClient& api) { return restore(cli, api, *options); });
+  options->archive.add_to(command);
+  options->archive.add_at(command);
+  options->archive.add_scratch(command);
+  command.add_option("--suffix", options->suffix, "Added to each VM's name (default: none, or -drill)");
+  CLI::Option* replace =
+      command.add_flag("--replace", options->replace, "Fence each original for good, once its copy is whole");
+  add_withdrawn_flag(command, options->withdrawn)->needs(replace);
+  command.add_flag("--drill", options->drill, "Give the copies no outlets, hostnames or backups, for good")
+      ->excludes(replace);
+  command.add_flag("--start", options->start,
+                   "Start those that were running. A held one runs once it is accepted");
+  add_accept_repeats_flag(command, options->accept_repeats);
+}
+
+}  // namespace keel::cli

@@ -1,0 +1,232 @@
+#include "host/backups.h"
+
+#include <spdlog/spdlog.h>
+
+#include "backup/deletions.h"
+#include "backup/overseer.h"
+#include "backup/sender.h"
+#include "config/files.h"
+#include "gateway/hostnames.h"
+#include "host/background_pool.h"
+#include "net/io_thread.h"
+#include "os/descriptor.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel::host {
+namespace {
+
+constexpr int kLooksInRound = 4;
+constexpr size_t kSendingThreads = 8;
+constexpr const char* kDeletionsName = "backup-deletions";
+constexpr size_t kMaxDeletions = 64 * MiB;
+
+void save_durably(const std::filesystem::path& file, const std::string& text) {
+  if (!replace_file(file, text) || !sync_path(file) || !sync_path(file.parent_path()))
+    spdlog::warn("cannot write {}", file.string());
+}
+
+}  // namespace
+
+// All of it is for its own thread.
+struct Backups::Clerk {
+  Clerk(Backups& owner, std::shared_ptr<backup::ObjectStore> store)
+      : owner(owner),
+        services(owner.services_),
+        world(make_world(std::move(store))),
+        deletions(world, read_file(deletions_file(), kMaxDeletions).value_or(""), [this](std::string text) {
+          run_soon(services.files, std::bind_front(save_durably, deletions_file(), std::move(text)));
+        }) {}
+
+  ~Clerk() {
+    thread.stop();
+    reader.stop();
+    world.store->abandon();
+  }
+
+  std::filesystem::path deletions_file() const { return services.config.log_dir / kDeletionsName; }
+
+  backup::World make_world(std::shared_ptr<backup::ObjectStore> store) {
+    const BackupConfig& config = *services.config.backup;
+    return {.self = services.config.name,
+            .key = config.public_key,
+            .store = std::move(store),
+            .read_bytes_per_s = config.read_mib_per_s * MiB,
+            .now = steady_now,
+            .read =
+                [this](backup::Job job) {
+                  run_soon(reader.executor(), [this, job = then_step(std::move(job))] { run(job()); });
+                },
+            .send = [this](backup::Job job) { pool.run(then_step(std::move(job))); },
+            .ask_for_look = [this] { services.on_core([&owner = owner] { owner.look(); }); },
+            .replica_damaged =
+                [this](const ImageProgress& before, const std::string& why) {
+                  services.on_core(std::bind_front(&Backups::on_damage, &owner, before, why));
+                }};
+  }
+
+  void run(std::function<void()> task) const { run_soon(thread.executor(), std::move(task)); }
+
+  backup::Job then_step(backup::Job job) {
+    return [this, job = std::move(job)] {
+      return [this, then = job()] {
+        then();
+        sender.step();
+        deletions.step();
+      };
+    };
+  }
+
+  void read_hostnames() {
+    hostnames.clear();
+    for (const gateway::Exposure& each : services.hostnames.all()) {
+      if (each.exposed) hostnames[each.vm_id][each.hostname] = to_json(each.terms);
+    }
+  }
+
+  void see(backup::Look& look) {
+    for (backup::Source& source : look.sources) {
+      if (source.description && hostnames.contains(source.images.vm))
+        source.description->hostnames = hostnames.at(source.images.vm);
+    }
+    sender.see(look);
+    overseer.see(look);
+    deletions.step();
+  }
+
+  void hold_round(const std::vector<VmStatus>& held) {
+    services.on_core([&owner = owner, round = overseer.oversee(held), reports = sender.reports(),
+                      sent = sender.sent_bytes()] {
+      for (const auto& [host, message] : round.orders) owner.services_.addresses.send(host, message);
+      for (const auto& [host, message] : reports) owner.services_.addresses.send(host, message);
+      owner.statuses_ = round.statuses;
+      owner.sent_bytes_ = sent;
+    });
+  }
+
+  Backups& owner;
+  const Services& services;
+  // These two share locks with the host's own work, and must not be left without a processor while they hold
+  // one. They only copy bytes, and no faster than the pool takes them.
+  IoThread thread{"keel-backup"};
+  IoThread reader{"keel-backup-in"};
+  BackgroundPool pool{"keel-backup-out", kSendingThreads, thread.executor()};
+  const backup::World world;
+  backup::Sender sender{world};
+  backup::Overseer overseer{world};
+  backup::Deletions deletions;
+  std::map<VmId, std::map<std::string, Json>> hostnames;
+};
+
+Backups::Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store)
+    : services_(services), ticker_(services.core), clerk_(std::make_unique<Clerk>(*this, std::move(store))) {
+  ticker_.after({}, [this] { tick(); });
+}
+
+Backups::~Backups() = default;
+
+void Backups::applying(VmId vm, Position previous, const Checkpoint& checkpoint) {
+  const auto watched = watched_.find(vm);
+  if (watched == watched_.end() || watched->second.chosen) applied_.push_back({vm, previous, checkpoint});
+}
+
+void Backups::tick() {
+  ticker_.after(backup::Overseer::kRound / kLooksInRound, [this] { tick(); });
+  if (ticks_++ % kLooksInRound != 0) return look();
+  // A host with a gateway does this anyway.
+  if (!services_.config.gateway_address) services_.hostnames.refresh([](const Result<>&) {});
+  clerk_->run([&clerk = *clerk_] { clerk.read_hostnames(); });
+  look();
+  clerk_->run([&clerk = *clerk_, held = services_.node.report().vms] { clerk.hold_round(held); });
+}
+
+void Backups::look() {
+  note_deletions();
+  backup::Look look{steady_now(), wall_clock_ns() / Duration(1ms).count(), std::exchange(applied_, {})};
+  applied_.reserve(look.applied.size());
+  decltype(watched_) present;
+  for (ImageProgress& images : services_.node.image_progress()) {
+    Watched& watched =
+        present.insert(watched_.extract(watched_.try_emplace(images.vm).first)).position->second;
+    if (auto source = watch(watched, std::move(images))) look.sources.push_back(std::move(*source));
+  }
+  watched_ = std::move(present);
+  clerk_->run([&clerk = *clerk_, look = std::move(look)]() mutable { clerk.see(look); });
+}
+
+// The replica may be gone already.
+void Backups::note_deletions() {
+  for (auto& [vm, watched] : watched_) {
+    const VmRecord* record = services_.node.known_record(watched.images.name);
+    if (record != nullptr && record->shows_deleted(vm) && !std::exchange(watched.deleted, true))
+      deleted(watched.images.name, vm);
+  }
+}
+
+std::optional<backup::Source> Backups::watch(Watched& watched, ImageProgress images) {
+  if (images.edition != watched.images.edition) watched.reader.reset();
+  watched.images = images;
+  const VmRecord* record = services_.node.known_record(images.name);
+  if (record == nullptr) return backup::Source{std::move(images)};
+  watched.chosen = record->id == images.vm && !record->goal.deleted &&
+                   services_.config.backup->select.matches(record->name, record->goal.labels);
+  if (!watched.chosen) return std::nullopt;
+  if (!watched.reader && images.settled) {
+    if (auto opened = services_.store.open_reader(images.vm)) watched.reader = std::move(*opened);
+  }
+  backup::Description description{images.sizes, record->goal.labels, record->goal.prefer_site,
+                                  record->goal.run};
+  description.labels.erase(kRolloutLabel);
+  return backup::Source{std::move(images), watched.reader, record->holder, record->revision,
+                        std::move(description)};
+}
+
+// A read that met a copy finds pages of any age, which is no damage.
+void Backups::on_damage(const ImageProgress& before, const std::string& why) {
+  const auto is_same = [&](const ImageProgress& now) {
+    return now.vm == before.vm && now.settled && now.edition == before.edition;
+  };
+  if (std::ranges::any_of(services_.node.image_progress(), is_same))
+    services_.node.replica_damaged(before.vm, why);
+}
+
+void Backups::notice(const HostId& from, const Message& message) {
+  if (const auto* reports = std::get_if<BackupReports>(&message))
+    clerk_->run([&clerk = *clerk_, from, reports = *reports] { clerk.overseer.on(from, reports); });
+  const auto* orders = std::get_if<BackupOrders>(&message);
+  if (orders == nullptr) return;
+  for (const BackupOrder& order : orders->orders) {
+    const auto watched = watched_.find(order.vm);
+    if (watched == watched_.end()) continue;
+    const std::string& name = watched->second.images.name;
+    const VmRecord* record = services_.node.known_record(name);
+    if (record == nullptr || record->revision < order.revision) services_.addresses.send(from, Where{name});
+  }
+  clerk_->run([&clerk = *clerk_, orders = *orders, is_own = from == services_.config.name] {
+    if (!is_own) clerk.overseer.on(orders);
+    clerk.sender.on(orders);
+  });
+}
+
+void Backups::add_to(HostReport& report) const {
+  for (VmStatus& vm : report.vms) {
+    if (const auto status = statuses_.find(vm.id); status != statuses_.end()) vm.backup = status->second;
+  }
+}
+
+void Backups::deleted(const std::string& name, VmId vm) {
+  clerk_->run([&clerk = *clerk_, folder = backup::VmFolder{name, vm}] {
+    clerk.deletions.add(folder, wall_clock_ns() / Duration(1ms).count());
+  });
+}
+
+Result<BackupStatus> Backups::replace_base(VmId vm, uint64_t base) {
+  const auto watched = watched_.find(vm);
+  if (watched != watched_.end() && !watched->second.chosen)
+    return fail(Errc::conflict, reason::kNotBackedUp, "backup.select does not choose {}",
+                watched->second.images.name);
+  if (!statuses_.contains(vm)) return fail(Errc::unavailable, "its backup has not begun here yet");
+  clerk_->run([&clerk = *clerk_, vm, base] { clerk.overseer.replace_base(vm, base); });
+  return statuses_.at(vm);
+}
+
+}  // namespace keel::host

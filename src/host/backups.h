@@ -1,0 +1,51 @@
+// Connects src/backup to a host. The core only notes each checkpoint that a replica applies, and hands those
+// to another thread a few times a second. It never waits for that thread, nor for the object store.
+#pragma once
+
+#include "backup/world.h"
+#include "host/services.h"
+
+namespace keel::host {
+
+// For the core thread.
+class Backups {
+ public:
+  Backups(const Services& services, std::shared_ptr<backup::ObjectStore> store);
+  ~Backups();
+
+  void applying(VmId vm, Position previous, const Checkpoint& checkpoint);
+  void notice(const HostId& from, const Message& message);
+  void add_to(HostReport& report) const;
+
+  void deleted(const std::string& name, VmId vm);
+  // On the VM's holder: has a new base sent, unless the present one is no longer `base`.
+  Result<BackupStatus> replace_base(VmId vm, uint64_t base);
+  uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  struct Clerk;
+
+  struct Watched {
+    ImageProgress images;
+    bool chosen = true;  // Until its record shows otherwise.
+    bool deleted = false;
+    std::shared_ptr<const storage::ImageReader> reader;
+  };
+
+  void tick();
+  void look();
+  void note_deletions();
+  std::optional<backup::Source> watch(Watched& watched, ImageProgress images);
+  void on_damage(const ImageProgress& before, const std::string& why);
+
+  const Services& services_;
+  Timer ticker_;
+  uint64_t ticks_ = 0;
+  std::map<VmId, Watched> watched_;
+  std::vector<backup::Look::Applied> applied_;
+  std::map<VmId, BackupStatus> statuses_;
+  uint64_t sent_bytes_ = 0;
+  std::unique_ptr<Clerk> clerk_;
+};
+
+}  // namespace keel::host
