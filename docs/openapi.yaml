@@ -750,9 +750,20 @@ paths:
     parameters: *vm
     get:
       operationId: readConsole
-      summary: The end of the committed console output
-      responses: &text
-        "200": {description: Text, content: {text/plain: {}}}
+      summary: Committed console output, by default its last 64 KiB
+      parameters:
+        - {name: after, in: query, description: "`start`, or an earlier Keel-Cursor", schema: {type: string}}
+        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000}}
+      responses:
+        "200":
+          description: Up to 1 MiB, as the guest wrote it
+          headers:
+            Keel-Cursor: {schema: {type: string}}
+            Keel-Earlier: {schema: {type: integer}}
+            Keel-Later: {schema: {type: integer}}
+            Keel-Skipped: {schema: {type: integer}}
+            Keel-Undone: {schema: {type: integer}}
+          content: {text/plain: {}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -1084,7 +1095,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}/metrics:
     parameters: *host
-    get: {operationId: hostMetrics, summary: Any host's metrics, responses: *text}
+    get:
+      operationId: hostMetrics
+      summary: Any host's metrics
+      responses: &text
+        "200": {description: Text, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /metrics:
     get: {operationId: metrics, summary: This host's metrics for Prometheus, responses: *text}

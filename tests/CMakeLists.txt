@@ -1,4 +1,5 @@
 keel_guest(bookkeeper guests/bookkeeper.c)
+keel_guest(chatter guests/chatter.c)
 keel_guest(example ../examples/cpp/settle.cc)
 keel_guest(napper guests/napper.c)
 keel_guest(one_thread guests/one_thread.c)

@@ -1,5 +1,6 @@
 #include "sim/operator.h"
 
+#include "protocol/devices/console.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
 
@@ -202,7 +203,8 @@ void Operator::restart_in_vain(const std::string& vm) {
 void Operator::read_console(const std::string& vm) {
   Host& host = world_.host(find(vm)->record().holder);
   host.run([this, &host, vm] {
-    host.node().read_console(vm, [this](const Result<std::string>& text) {
+    host.node().read_console(vm, {}, [this](const Result<ConsoleText>& read) {
+      const Result<std::string> text = read.map([](const ConsoleText& all) { return all.text; });
       // The holder's own lines, about a program that it has killed, may follow the guest's last.
       const size_t last = text ? text->rfind(" was here") : std::string::npos;
       if (last == std::string::npos) return;

@@ -32,7 +32,6 @@ keel_program(keel
     backup/upkeep.cc
     core_file.cc
     doctor.cc
-    encryption.cc
     events.cc
     every_host.cc
     export_folder.cc
@@ -66,6 +65,7 @@ keel_program(keel
     vm_inputs.cc
     vm_label.cc
     vm_lifecycle.cc
+    vm_logs.cc
     vm_move.cc
     vm_set.cc
     vm_show.cc
@@ -82,4 +82,4 @@ keel_program(keel
     keel_setup
     keel_storage)
 
-keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc encryption.cc encryption_test.cc DEPS keel_protocol)
+keel_test(cli_test SOURCES apply/errors.cc apply/errors_test.cc backup/times.cc backup/times_test.cc DEPS keel_protocol)

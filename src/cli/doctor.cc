@@ -12,12 +12,12 @@
 
 #include "backup/object_store.h"
 #include "cli/cli.h"
-#include "cli/encryption.h"
 #include "cli/text.h"
 #include "config/host_config.h"
 #include "control/site_risks.h"
 #include "etcd/etcd_lease_store.h"
 #include "host/configured_outlet.h"
+#include "host/encryption.h"
 #include "net/timer.h"
 #include "net/tls_dial.h"
 #include "os/descriptor.h"
@@ -88,9 +88,9 @@ fs::path nearest_existing(fs::path folder) {
 }
 
 Finding check_encryption(const fs::path& folder) {
-  std::vector<std::string> plain = unencrypted_swap();
+  std::vector<std::string> plain = host::unencrypted_swap();
   for (std::string& swap : plain) swap.insert(0, "the swap space ");
-  if (!is_encrypted(folder)) plain.insert(plain.begin(), folder.string());
+  if (!host::is_encrypted(folder)) plain.insert(plain.begin(), folder.string());
   if (plain.empty()) return {Verdict::ok, "data_dir is encrypted, and so is any swap space"};
   return {Verdict::warning, fmt::format("Linux does not encrypt {}", fmt::join(plain, " or ")),
           "Guests' memory and secrets are written there: use LUKS, as security.md shows, unless the drive "

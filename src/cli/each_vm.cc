@@ -150,6 +150,10 @@ bool is_among(const std::set<std::string>& names, const CLI::App& command) {
 }
 
 bool is_for_many(const CLI::App& command) {
+  // The output of many is printed when all have ended, which followers never do.
+  if (const CLI::Option* follow = command.get_option_no_throw("--follow");
+      follow != nullptr && !follow->empty())
+    return false;
   if (is_among({"accept"}, command)) return command.count("--listed") > 0;
   return is_among(kForMany, command) || is_among(kDestructive, command) ||
          command.get_parent()->get_name() == "backup";

@@ -2,6 +2,7 @@
 #include "cli/program.h"
 #include "cli/site.h"
 #include "cli/vm_expose.h"
+#include "cli/vm_logs.h"
 
 namespace keel::cli {
 namespace {
@@ -16,6 +17,7 @@ void add_commands(Cli& cli, char** argv) {
   CLI::App& vm = cli.group("vm", "Create, inspect and move VMs");
   add_vm_lifecycle_commands(cli, vm);
   add_vm_show_commands(cli, vm);
+  add_vm_logs_command(cli, vm);
   add_vm_inbox_commands(cli, vm);
   add_vm_swaps_command(cli, vm);
   add_vm_calls_command(cli, vm);

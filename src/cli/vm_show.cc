@@ -204,16 +204,6 @@ void add_vm_show_commands(Cli& cli, CLI::App& vm) {
                   [&cli, name](ApiClient& api) { return show(cli, api, *name); })
       ->add_option("VM", *name)
       ->required();
-
-  cli.api_command(
-         vm, "logs", "Print the end of a guest's committed console output",
-         [&cli, name](ApiClient& api) {
-           return api.call({.target = vm_target(*name) + "/console"}).map([&](const HttpResponse& console) {
-             cli.print({{"vm", *name}, {"console", console.body}}, guest_text(console.body));
-           });
-         })
-      ->add_option("VM", *name)
-      ->required();
 }
 
 }  // namespace keel::cli

@@ -71,6 +71,15 @@ void read_gateway(const TomlTable& in, HostConfig& config) {
   read_gateway_certificate(in, config);
 }
 
+ConsoleFilesConfig read_console(const TomlTable& in) {
+  constexpr double kYear = 86'400 * 365;
+  ConsoleFilesConfig console{.dir = in.get<fs::path>("dir")};
+  console.room_mib = in.within<uint64_t>("room_mib", 1, kMaxMib, console.room_mib);
+  console.repeat_s = in.within<double>("repeat_s", 0, kYear, console.repeat_s);
+  console.keep_s = in.within<double>("keep_s", 0, kYear, console.keep_s);
+  return console;
+}
+
 HostConfig read_host_config(const TomlTable& in) {
   HostConfig config{.name = {in.name("name")},
                     .site = in.has("site") ? in.name("site") : "",
@@ -88,6 +97,8 @@ HostConfig read_host_config(const TomlTable& in) {
   read_outlets(in, config);
   if (config.outlets.empty() && config.http_outlets.empty()) in.reject("outlet", "is missing");
   read_tuning(in, config);
+  if (config.console && is_inside(config.console->dir, config.data_dir))
+    in.table("console").reject("dir", "must be outside data_dir");
   return config;
 }
 
@@ -143,6 +154,10 @@ std::string to_toml(const HostConfig& config) {
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);
   if (config.disk_mib) out += fmt::format("disk_mib = {}\n", *config.disk_mib);
   if (config.poll_us) out += fmt::format("poll_us = {}\n", *config.poll_us);
+  if (const auto& console = config.console) {
+    out += fmt::format("\n[console]\n{}room_mib = {}\nrepeat_s = {}\nkeep_s = {}\n",
+                       line("dir", console->dir), console->room_mib, console->repeat_s, console->keep_s);
+  }
   out += fmt::format("\n[repair]\nafter_s = {}\ncopy_mib_per_s = {}\n", config.repair_after_s,
                      config.copy_mib_per_s);
   if (!config.stand_ins) out += "stand_ins = false\n";
@@ -169,6 +184,7 @@ void read_tuning(const TomlTable& root, HostConfig& config) {
   config.copy_mib_per_s = repair.within<uint64_t>("copy_mib_per_s", 1, 1'000'000, config.copy_mib_per_s);
   config.repair_after_s = repair.within<double>("after_s", 1, 86'400 * 365, config.repair_after_s);
   if (repair.has("stand_ins")) config.stand_ins = repair.get<bool>("stand_ins");
+  if (root.has("console")) config.console = read_console(root.table("console"));
   const TomlTable storage = root.table("storage");
   config.log_mib = storage.within<uint64_t>("log_mib", 16, 65'536, config.log_mib);
   storage.within<uint64_t>("bulk_mib", 32, 1'048'576, 32);  // Earlier releases wrote it into every file.

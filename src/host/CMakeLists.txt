@@ -6,6 +6,7 @@ keel_library(keel_revocation_file SOURCES durable_file.cc revocation_file.cc DEP
 # The parts with which `keel` checks a program, an import or an outlet as a host would.
 keel_library(keel_host_common
   SOURCES api/environment.cc api/exchange.cc api/import_json.cc api/root_program.cc configured_outlet.cc https_services.cc
+          encryption.cc
   DEPS keel_client keel_etcd_outlet keel_files keel_https_outlet keel_outlet keel_vm)
 
 keel_library(keel_host
@@ -17,6 +18,7 @@ keel_library(keel_host
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
     api/chosen_places.cc api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/call_routes.cc api/import_routes.cc api/recovery_routes.cc
+    api/console_routes.cc console/folder.cc console/lines.cc console/scribe.cc
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc
@@ -40,4 +42,4 @@ keel_program(keeld SOURCES main.cc DEPS keel_gate_commands keel_host keel_cpu_ch
 keel_use_jemalloc(keeld)
 target_compile_definitions(keeld PRIVATE KEEL_VERSION="${PROJECT_VERSION}")
 
-keel_test(host_test SOURCES api/shares_test.cc api/views_test.cc event_log_test.cc evidence_file_test.cc signed_beat_test.cc DEPS keel_host keel_net_testing)
+keel_test(host_test SOURCES api/shares_test.cc api/views_test.cc console/files_test.cc encryption_test.cc event_log_test.cc evidence_file_test.cc signed_beat_test.cc DEPS keel_host keel_net_testing)

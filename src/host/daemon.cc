@@ -17,6 +17,7 @@
 #include "host/backups.h"
 #include "host/beat_network.h"
 #include "host/configured_outlet.h"
+#include "host/console/scribe.h"
 #include "host/descriptor_shares.h"
 #include "host/evidence_file.h"
 #include "host/front_door.h"
@@ -365,6 +366,7 @@ class Daemon : Observer {
     add_routes(router_, *services_);
     add_hostname_routes(router_, *services_);
     oversight_.emplace(*services_, router_);
+    if (config_.console) scribe_.emplace(config_, core_.executor(), *node_, metrics_);
     Result<> listening;
     api_.call([&] {
       HttpServerOptions options{.listen = config_.api_address,
@@ -501,6 +503,7 @@ class Daemon : Observer {
   Pulse pulse_;
   std::unique_ptr<BeatNetwork> beats_;
   std::optional<Node> node_;
+  std::optional<ConsoleScribe> scribe_;
   std::optional<Control> control_;
   std::optional<gateway::Hostnames> hostnames_;
   std::optional<Services> services_;

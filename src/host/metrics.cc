@@ -168,6 +168,11 @@ struct Metrics::Parts {
   Histogram& inbox = latency(registry, "keel_inbox_seconds", "From an inbox request to its reply.");
   Counter& waits = counters(registry, "keel_waits_total", "Requests whose first swap was committed.").Add({});
   Family<Counter>& waited = counters(registry, "keel_wait_seconds_total", "Their time until then, by stage.");
+  Gauge& consoles_unwritten =
+      gauges(registry, "keel_consoles_unwritten", "VMs whose console file cannot be written.").Add({});
+  Counter& console_skipped = counters(registry, "keel_console_skipped_bytes_total",
+                                      "Console text that was gone before it reached a file.")
+                                 .Add({});
   std::array<Counter*, kWaitStages.size()> stages{};
 };
 
@@ -206,6 +211,12 @@ void Metrics::inbox_failed(Errc code) {
 
 void Metrics::service_failed(ServiceError error) {
   (error == ServiceError::by_keel ? parts_->errors_by_keel : parts_->errors_by_programs).Increment();
+}
+
+void Metrics::consoles_unwritten(size_t vms) { parts_->consoles_unwritten.Set(static_cast<double>(vms)); }
+
+void Metrics::console_skipped(uint64_t bytes) {
+  parts_->console_skipped.Increment(static_cast<double>(bytes));
 }
 
 std::string Metrics::render(const Readings& readings) const {

@@ -43,6 +43,8 @@ class Metrics {
   void inbox_answered(Duration took);
   void inbox_failed(Errc code);
   void service_failed(ServiceError error);
+  void consoles_unwritten(size_t vms);
+  void console_skipped(uint64_t bytes);
 
   // In Prometheus's text format. Reads /proc, so it is not for the core thread.
   std::string render(const Readings& readings) const;

@@ -6,6 +6,7 @@ keel_library(keel_protocol
           devices/awaited.cc devices/waiting_clients.cc devices/clients.cc devices/inbox_tables.cc devices/key_table.cc
           devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/table.cc
           holder/lobby.cc holder/primary_tables.cc
+          devices/console.cc holder/primary_console.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
           devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc devices/ties.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc
@@ -25,7 +26,7 @@ keel_library(keel_protocol
 keel_test(protocol_test
   SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
           devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
-          devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
+          devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc
           calls/call_book_test.cc calls/call_text_test.cc
   DEPS keel_protocol)

@@ -14,6 +14,11 @@
 
 namespace keel {
 
+struct ConsoleCursor;
+struct ConsoleEnd;
+struct ConsoleQuery;
+struct ConsoleText;
+
 struct NewVm {
   std::string name;
   ImageSizes sizes;
@@ -89,6 +94,8 @@ class Node {
   HostReport report(const std::string& only_vm = {}) const;
   std::vector<ImageProgress> image_progress() const;
   std::vector<Sighting> sightings(const Submission& submission) const;  // From when it was the VM's primary.
+  std::vector<ConsoleEnd> console_ends() const;
+  void note_console_filed(VmId vm, const ConsoleCursor& cursor);  // See Console::note_filed.
   // Makes this host the first holder. `done` runs once the record exists; the VM runs when it has three
   // members, which needs nothing more from the caller.
   void create(NewVm vm, Callback<VmRecord> done);
@@ -108,7 +115,7 @@ class Node {
   // On the VM's holder; Errc::unavailable elsewhere. Each answers from committed state, and so
   // never answers if this host loses the VM first.
   void trace(const Submission& submission, Callback<Fate> done);
-  void read_console(const std::string& name, Callback<std::string> done);
+  void read_console(const std::string& name, const ConsoleQuery& query, Callback<ConsoleText> done);
   void list_clients(const std::string& name, const std::string& after, Callback<ClientPage> done);
   void assign_client(const std::string& name, const std::string& client, const std::string& owner,
                      Callback<> done);

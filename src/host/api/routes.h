@@ -19,6 +19,7 @@ void add_restart_routes(Router& router, const Services& services);
 void add_swap_routes(Router& router, const Services& services);
 void add_call_routes(Router& router, const Services& services);
 void add_rollout_routes(Router& router, const Services& services);
+void add_console_routes(Router& router, const Services& services);
 void add_file_routes(Router& router, const Services& services);
 void add_size_routes(Router& router, const Services& services);
 void add_trace_routes(Router& router, const Services& services);
@@ -41,6 +42,7 @@ inline void add_routes(Router& router, const Services& services) {
   add_swap_routes(router, services);
   add_call_routes(router, services);
   add_rollout_routes(router, services);
+  add_console_routes(router, services);
   add_file_routes(router, services);
   add_size_routes(router, services);
   add_trace_routes(router, services);

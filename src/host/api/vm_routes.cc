@@ -119,17 +119,6 @@ void prefer_site(const Services& services, const Exchange& exchange) {
   }));
 }
 
-void console(const Services& services, const Exchange& original) {
-  on_holder(services, original, [&services](const Exchange& exchange) {
-    const auto reply = exchange.then([exchange](std::string text) {
-      exchange.respond({.body = std::move(text),
-                        .content_type = "text/plain; charset=utf-8",
-                        .headers = {{"x-content-type-options", "nosniff"}}});
-    });
-    services.node.read_console(exchange.names().vm, while_holding<std::string>(services, reply));
-  });
-}
-
 }  // namespace
 
 void add_vm_routes(Router& router, const Services& services) {
@@ -142,7 +131,6 @@ void add_vm_routes(Router& router, const Services& services) {
   router.add({"POST", "/v1/vms/{vm}/prefer-site", on_core(services, prefer_site), {"site"}});
   router.add({"POST", "/v1/vms/{vm}/move", on_core(services, move), {"to"}});
   router.add({"DELETE", "/v1/vms/{vm}/move", on_core(services, cancel_move)});
-  router.add({"GET", "/v1/vms/{vm}/console", on_core(services, console)});
 }
 
 }  // namespace keel::host

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSecondCopyWait = 1s;
 constexpr Duration kFirstCopyWait = 8s;
 constexpr Duration kLeaveAlone = 250ms;  // A host that has just failed.
+constexpr Duration kOneReading = 10min;
 
 }  // namespace
 
@@ -105,11 +106,28 @@ AuditTrail::AuditTrail(const Services& services, const Executor& disk)
 
 void AuditTrail::record(const ApiRoute& route, const Exchange& exchange, std::function<void()> serve) {
   if (!is_action(route, exchange.request())) return serve();
+  if (route.pattern.ends_with("/console"))
+    return services_.on_core([this, &route, exchange, serve] { record_reader(route, exchange, serve); });
   // The digest of a large body would hold up the errands.
   const Executor& thread = exchange.request().body.size() > MiB ? services_.worker : services_.errands;
   run_soon(thread, [this, &route, exchange, serve = std::move(serve)] {
     services_.on_core(
         [this, action = action_json(route, exchange), exchange, serve] { write(action, exchange, serve); });
+  });
+}
+
+// A follower asks many times a second, and the trail is kept for good.
+void AuditTrail::record_reader(const ApiRoute& route, const Exchange& exchange,
+                               const std::function<void()>& serve) {
+  const Identity& caller = exchange.request().caller;
+  const std::string reader = fmt::format("{} {} {}", caller.holder(), caller.serial, exchange.names().vm);
+  const auto is_old = [now = steady_now()](const auto& entry) { return now - entry.second > kOneReading; };
+  const auto known = readers_.find(reader);
+  if (exchange.parameter("after") && known != readers_.end() && !is_old(*known)) return serve();
+  std::erase_if(readers_, is_old);
+  write(action_json(route, exchange), exchange, [this, reader, serve] {
+    readers_[reader] = steady_now();
+    serve();
   });
 }
 

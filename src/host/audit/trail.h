@@ -18,11 +18,13 @@ class AuditTrail {
  private:
   class File;
 
+  void record_reader(const ApiRoute& route, const Exchange& exchange, const std::function<void()>& serve);
   void write(Json action, const Exchange& exchange, const std::function<void()>& serve);
 
   const Services& services_;
   AuditCopies copies_;
-  std::shared_ptr<File> file_;  // The core thread's.
+  std::shared_ptr<File> file_;           // The core thread's, as is the next.
+  std::map<std::string, Time> readers_;  // When each certificate's reading of each console was last recorded.
 };
 
 }  // namespace keel::host

@@ -12,7 +12,7 @@ namespace {
 
 bool is_of_seventh_level(uint32_t kind) {
   return kind == extension::kRun || kind == extension::kDebt || kind == extension::kForgotten ||
-         kind == extension::kCallHold || kind == extension::kDrill;
+         kind == extension::kCallHold || kind == extension::kDrill || kind == extension::kConsolePages;
 }
 
 }  // namespace

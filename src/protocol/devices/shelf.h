@@ -22,7 +22,7 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
-// The inbox's tables count too: they follow the shelf, and are treated alike.
+// The console's pages and the inbox's tables count too: they follow the shelf, and are treated alike.
 inline bool holds(const PatchHeader& header) {
   return header.space == Space::state && header.page >= ImageSizes::kStatePages;
 }

@@ -32,9 +32,11 @@ class TestImage {
     return Bytes(std::move(image));
   }
 
-  void supply(PageCache& cache) {
+  void supply(PageCache& cache) { ASSERT_TRUE(cache.supply(read(cache.take_wanted()))); }
+
+  std::string read(const std::vector<uint32_t>& pages) {
     std::string changes;
-    for (const uint32_t number : cache.take_wanted()) {
+    for (const uint32_t number : pages) {
       static constexpr Page kZeros{};
       const auto found = pages_.find(number);
       std::array<char, kMaxPatchSize> patch;
@@ -42,7 +44,7 @@ class TestImage {
       changes.append(patch.data(), write_page_patch(patch.data(), Space::state, number, page.data()));
       ++pages_read;
     }
-    ASSERT_TRUE(cache.supply(changes));
+    return changes;
   }
 
   size_t pages_in_use() const { return pages_.size(); }

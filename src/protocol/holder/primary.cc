@@ -4,6 +4,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "protocol/calls/calls.h"
+#include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/import.h"
 #include "protocol/devices/inbox_notes.h"
@@ -57,6 +58,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
       wake_(std::move(wake)),
       activity_(context.activities[local.meta().vm]),
       journal_(std::move(journal)),
+      console_(std::make_unique<Console>(journal_)),
       inbox_(
           journal_, group.generation(),
           [this](std::function<void()> action) { after_commit(std::move(action)); },
@@ -86,6 +88,7 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
   if (last < std::max(group.record().forced, group.record().doubted)) {
     streams_.salvaged(last < group.record().doubted);
     calls_->resume_after_loss(false);
+    console_->begin_series(group.generation());
     cut({});
   } else {
     calls_->resume();
@@ -124,7 +127,10 @@ void Primary::count_leased_time() {
 
 void Primary::cut(Bytes changes, Haste haste) {
   ties::add(journal_, activity_.take_ties());
-  group_.append(std::move(changes), inbox_.tables().take_changes(group_.log().last().number + 1), haste);
+  std::string of_console = console_->take_changes();
+  Bytes of_devices = inbox_.tables().take_changes(group_.log().last().number + 1);
+  if (!of_console.empty()) of_devices = Bytes(std::move(of_console.append(of_devices.view())));
+  group_.append(std::move(changes), std::move(of_devices), haste);
   pacer_.cut(haste);
   after_commit(streams_.release());
   if (auto send_calls = calls_->release()) after_commit(std::move(send_calls));
@@ -276,13 +282,6 @@ void Primary::pin_sizes(Callback<> done) {
   if (journal_.state().import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   if (!pinned_sizes(journal_.state())) journal_.record(pin(guest_sizes()));
   commit_change({}, std::move(done));
-}
-
-void Primary::read_console(Callback<std::string> done) {
-  // A secret that was printed across two epochs is whole only here.
-  after_commit([done = std::move(done), text = without_secrets(journal_.state().console, journal_.state())] {
-    done(text);
-  });
 }
 
 void Primary::list_clients(const std::string& after, Callback<ClientPage> done) {

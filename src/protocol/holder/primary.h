@@ -15,6 +15,11 @@
 namespace keel {
 
 class Calls;
+class Console;
+struct ConsoleCursor;
+struct ConsoleEnd;
+struct ConsoleQuery;
+struct ConsoleText;
 
 class Primary {
  public:
@@ -39,7 +44,9 @@ class Primary {
 
   void submit(Submission submission, Callback<std::string> done);
   void trace(const Submission& submission, Callback<Fate> done);
-  void read_console(Callback<std::string> done);
+  void read_console(const ConsoleQuery& query, Callback<ConsoleText> done);
+  ConsoleEnd console_end() const;
+  void note_console_filed(const ConsoleCursor& cursor);
   void list_clients(const std::string& after, Callback<ClientPage> done);
   void assign_client(const std::string& client, const std::string& owner, Callback<> done);
   void forget_client(const std::string& client, Callback<> done);
@@ -151,6 +158,9 @@ class Primary {
   void note_owing(Owing owing, bool last);
   void answer_inquiries(const Owing& owing);
 
+  // primary_console.cc
+  Console& console();
+
   // primary_tables.cc
   void move_clients_to_pages();
   void drive_tables();
@@ -190,6 +200,7 @@ class Primary {
   std::function<void()> wake_;
   Activity& activity_;
   Journal journal_;
+  std::unique_ptr<Console> console_;
   Inbox inbox_;
   Lobby lobby_;
   uint64_t lobby_news_ = 0;           // A sum of all that can end a wait there.
@@ -214,6 +225,7 @@ class Primary {
   std::unique_ptr<Restart> restart_;
   bool handing_over_ = false;
   Policy policy_;
+  Lifetime life_;
   Lifetime program_life_;
   Vitals vitals_;  // As the present program's runner last said.
   std::unique_ptr<ClockReading> clock_;

@@ -3,6 +3,7 @@
 
 #include "protocol/calls/calls.h"
 #include "protocol/devices/absent_caller.h"
+#include "protocol/devices/console.h"
 #include "protocol/devices/inbox_notes.h"
 #include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
@@ -256,7 +257,7 @@ void Primary::record_epoch(Epoch& epoch) {
     secrets_.note_quoted(journal_, reply.body);
     if (inbox_.is_open(reply.ticket)) inbox_.replied(reply.ticket, std::move(reply.body));
   }
-  if (!epoch.console.empty()) journal_.record(device::Printed{secrets_.hide(epoch.console)});
+  console().print(epoch.console, secrets_, epoch.exit.has_value());
   if (journal_.state().up_after && (epoch.up || epoch.exit == GuestExit{}))
     journal_.record(device::Starting{});
   debts_.acknowledge_inherited(epoch.owing.acknowledges);

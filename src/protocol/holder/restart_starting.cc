@@ -1,4 +1,5 @@
 // How a restart starts the new program, or else the old release again: the phases from `staging` on.
+#include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/runs.h"
 #include "protocol/holder/primary.h"
@@ -69,8 +70,8 @@ std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes si
     if (!p.images_ready()) return std::nullopt;
     MachineStart machine = p.machine_start(outlets_in(with.program.environment));
     machine.sizes = sizes;
-    const auto commit = [&p](Bytes changes, std::string console) {
-      if (!console.empty()) p.journal_.record(device::Printed{std::move(console)});
+    const auto commit = [&p](Bytes changes, const std::string& console) {
+      p.console().print(console, {}, true);
       if (!changes.empty()) p.cut(std::move(changes));
     };
     work_.trial = std::make_unique<ProgramTrial>(

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/growth.h"
+#include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/runs.h"
 #include "protocol/limits.h"
@@ -278,9 +279,22 @@ Result<ImageSizes> Node::guest_sizes(VmId vm) const {
   return primary->guest_sizes();
 }
 
-void Node::read_console(const std::string& name, Callback<std::string> done) {
+void Node::read_console(const std::string& name, const ConsoleQuery& query, Callback<ConsoleText> done) {
   Primary* primary = if_leased(parts_->primary(name));
-  primary != nullptr ? primary->read_console(std::move(done)) : done(not_yet());
+  primary != nullptr ? primary->read_console(query, std::move(done)) : done(not_yet());
+}
+
+std::vector<ConsoleEnd> Node::console_ends() const {
+  std::vector<ConsoleEnd> ends;
+  for (const auto& [id, vm] : parts_->vms) {
+    const Primary* primary = parts_->primary(id);
+    ends.push_back(primary != nullptr ? primary->console_end() : ConsoleEnd{id});
+  }
+  return ends;
+}
+
+void Node::note_console_filed(VmId vm, const ConsoleCursor& cursor) {
+  if (Primary* primary = parts_->primary(vm)) primary->note_console_filed(cursor);
 }
 
 void Node::list_clients(const std::string& name, const std::string& after, Callback<ClientPage> done) {

@@ -60,6 +60,7 @@ Secrets::Secrets(const DeviceState& state, const Environment& more) : values_(re
   if (const auto previous = releases_in(state).previous) add_values(values_, previous->program.environment);
   std::erase(values_, "");
   std::ranges::sort(values_);
+  for (const std::string& value : values_) first_bytes_.set(static_cast<uint8_t>(value.front()));
   std::ranges::copy_if(values_, std::back_inserter(unquoted_), [&](const std::string& value) {
     return !state.extensions.contains(quotation_of(value));
   });
@@ -86,14 +87,40 @@ size_t Secrets::longest_at_start(std::string_view text) const {
   return 0;
 }
 
+bool Secrets::is_start_of_one(std::string_view text) const {
+  const auto longer = std::upper_bound(values_.begin(), values_.end(), text);
+  return longer != values_.end() && longer->starts_with(text);
+}
+
 std::string Secrets::hide(std::string_view text) const {
+  Unfinished none;
+  return hide_next(none, text, true);
+}
+
+std::string Secrets::hide_next(Unfinished& unfinished, std::string_view part, bool last) const {
+  auto [joined, hidden_until] =
+      std::exchange(unfinished, {});  // One may begin inside another, and reach past it.
+  const std::string_view text = joined.empty() ? part : joined.append(part);
   std::string shown;
-  size_t hidden_until = 0;  // One may begin inside another, and reach past it.
-  for (size_t at = 0; at < text.size(); ++at) {
+  size_t shown_until = 0;
+  const auto show = [&, &hidden_until = hidden_until](size_t end) {
+    const size_t start = std::max<size_t>(std::exchange(shown_until, end), hidden_until);
+    if (start < end) shown += text.substr(start, end - start);
+  };
+  for (size_t at = 0; !values_.empty() && at < text.size(); ++at) {
+    if (!first_bytes_[static_cast<uint8_t>(text[at])]) continue;
+    if (!last && is_start_of_one(text.substr(at))) {
+      show(at);
+      unfinished = {std::string(text.substr(at)), std::max<size_t>(hidden_until, at) - at};
+      return shown;
+    }
     const size_t size = longest_at_start(text.substr(at));
-    if (at >= hidden_until) size > 0 ? shown.append(std::min(size, kAsterisks), '*') : shown += text[at];
-    hidden_until = std::max(hidden_until, at + size);
+    if (size == 0) continue;
+    show(at);
+    if (at >= hidden_until) shown.append(std::min(size, kAsterisks), '*');
+    hidden_until = std::max<size_t>(hidden_until, at + size);
   }
+  show(text.size());
   return shown;
 }
 

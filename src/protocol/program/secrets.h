@@ -1,6 +1,7 @@
 // A secret is a variable of the program whose value Keel never shows.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
@@ -17,12 +18,22 @@ std::map<std::string, std::string> secrets_in(const Environment& environment);
 
 class Secrets {
  public:
+  // The end of a text so far, which may turn out to be the start of one.
+  struct Unfinished {
+    std::string text;
+    uint64_t hidden = 0;  // So many of its bytes are the end of another.
+
+    bool operator==(const Unfinished&) const = default;
+  };
+
   Secrets() = default;
   // Those of the VM's program and its kept releases, any that it has retired, and those in `more`.
   explicit Secrets(const DeviceState& state, const Environment& more = {});
 
   // Puts asterisks wherever `text` has one. It never grows.
   std::string hide(std::string_view text) const;
+  // The same for a text that comes in parts. Together, the results are what `hide` makes of the whole.
+  std::string hide_next(Unfinished& unfinished, std::string_view part, bool last) const;
   // Those that it has.
   std::set<std::string> found_in(std::string_view text) const;
   // Replies that are in pages cannot be searched later, so the journal notes each secret that one has had.
@@ -30,9 +41,11 @@ class Secrets {
 
  private:
   size_t longest_at_start(std::string_view text) const;
+  bool is_start_of_one(std::string_view text) const;
 
   std::vector<std::string> values_;  // Sorted. None is empty.
   std::vector<std::string> unquoted_;
+  std::bitset<256> first_bytes_;
 };
 
 // For one text. To hide them in many, keep a Secrets.

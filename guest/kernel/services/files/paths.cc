@@ -26,7 +26,9 @@ constexpr std::string_view kOwnProgram = "/proc/self/exe";
 class Link final : public File {
  public:
   Link() : File(O_PATH) {}
-  struct stat status() const override { return {.st_nlink = 1, .st_mode = S_IFLNK | ACCESSPERMS}; }
+  struct stat status() const override {
+    return {.st_nlink = 1, .st_mode = S_IFLNK | ACCESSPERMS};
+  }
 };
 
 Inode start_at(int folder) {

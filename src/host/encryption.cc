@@ -1,4 +1,4 @@
-#include "cli/encryption.h"
+#include "host/encryption.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
-namespace keel::cli {
+namespace keel::host {
 
 namespace fs = std::filesystem;
 
@@ -43,4 +43,4 @@ std::vector<std::string> unencrypted_swap() {
   return found;
 }
 
-}  // namespace keel::cli
+}  // namespace keel::host

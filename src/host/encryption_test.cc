@@ -1,4 +1,4 @@
-#include "cli/encryption.h"
+#include "host/encryption.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 
 #include "setup/test_directory.h"
 
-namespace keel::cli {
+namespace keel::host {
 namespace {
 
 namespace fs = std::filesystem;
@@ -48,4 +48,4 @@ TEST_F(Encryption, IsNotClaimedWhereAnyByteEscapesIt) {
 }
 
 }  // namespace
-}  // namespace keel::cli
+}  // namespace keel::host

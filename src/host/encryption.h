@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-namespace keel::cli {
+namespace keel::host {
 
 // `device` is a block device's folder in sysfs. Every way down from it must pass through dm-crypt.
 bool is_encrypted_device(const std::filesystem::path& device);
@@ -14,4 +14,4 @@ bool is_encrypted(const std::filesystem::path& path);
 // Guests' memory can be written to these.
 std::vector<std::string> unencrypted_swap();
 
-}  // namespace keel::cli
+}  // namespace keel::host
