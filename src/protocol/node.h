@@ -94,6 +94,7 @@ class Node {
   HostReport report(const std::string& only_vm = {}) const;
   std::vector<ImageProgress> image_progress() const;
   std::vector<Sighting> sightings(const Submission& submission) const;  // From when it was the VM's primary.
+  std::optional<VmMeasures> measure(VmId vm);                           // Nothing unless it is that now.
   std::vector<ConsoleEnd> console_ends() const;
   void note_console_filed(VmId vm, const ConsoleCursor& cursor);  // See Console::note_filed.
   // Makes this host the first holder. `done` runs once the record exists; the VM runs when it has three

@@ -8,6 +8,7 @@
 #include "host/api/vm_view.h"
 #include "host/backups.h"
 #include "host/https_services.h"
+#include "host/vm_metrics.h"
 
 namespace keel::host {
 namespace {
@@ -76,9 +77,12 @@ void serve_metrics(const Services& services, const Exchange& exchange, bool leas
   }
   if (services.backups != nullptr) readings.backup_bytes = services.backups->sent_bytes();
   readings.ready = readiness(services, readings.report).has_value();
-  services.on_worker([&services, exchange, readings = std::move(readings)] {
-    exchange.respond(
-        {.body = services.metrics.render(readings), .content_type = "text/plain; version=0.0.4"});
+  const auto host = std::make_shared<const Readings>(std::move(readings));
+  read_vms(services, host->report.vms, [&services, exchange, host](std::vector<VmReading> vms) {
+    services.on_worker([&services, exchange, host, vms = std::move(vms)] {
+      exchange.respond({.body = services.metrics.render(*host) + render_vms(vms),
+                        .content_type = "text/plain; version=0.0.4"});
+    });
   });
 }
 

@@ -14,6 +14,7 @@ void Activity::begin(Generation generation) {
   by_ticket_.clear();
   by_swap_.clear();
   uncommitted_.clear();
+  uncommitted_epochs_.clear();
   cause_.reset();
   tally_.reset();
   window_began_ = {};
@@ -96,7 +97,18 @@ std::optional<ServiceError> Activity::replied(const GuestReply& reply) {
   }
   const std::optional<ServiceError> error = tally_ ? tally_->replied(reply) : std::nullopt;
   totals_.errors += error ? 1 : 0;
+  counts_.service_errors += error ? 1 : 0;
   return error;
+}
+
+void Activity::count(const Epoch& epoch) {
+  uint32_t blocks = 0;
+  for (std::string_view rest = epoch.changes.view(); const auto patch = take_patch(rest);)
+    blocks += patch->header.space == Space::disk ? 1 : 0;
+  const auto calls = std::ranges::count(epoch.calls, CallStep::made, &GuestCall::step);
+  uncommitted_epochs_.push_back({epoch_.checkpoint, epoch_.at, static_cast<uint32_t>(epoch.replies.size()),
+                                 static_cast<uint32_t>(epoch.swaps.size()), static_cast<uint32_t>(calls),
+                                 blocks, static_cast<uint32_t>(epoch.console.size())});
 }
 
 void Activity::abandoned(const std::vector<uint64_t>& tickets) {
@@ -110,6 +122,7 @@ void Activity::abandoned(const std::vector<uint64_t>& tickets) {
 
 // The new one may number its swaps in another way.
 void Activity::program_changed() {
+  ++counts_.restarts;
   tally_.reset();
   by_swap_.clear();
   cause_.reset();
@@ -127,6 +140,18 @@ void Activity::answered(const Outcome& outcome, Time now) {
 void Activity::committed(CheckpointNumber checkpoint, size_t bytes, Time now,
                          const std::function<void(Time)>& released) {
   totals_.bytes += bytes;
+  ++counts_.checkpoints;
+  counts_.checkpoint_bytes += bytes;
+  for (; !uncommitted_epochs_.empty() && uncommitted_epochs_.front().checkpoint <= checkpoint;
+       uncommitted_epochs_.pop_front()) {
+    const EpochCounts& epoch = uncommitted_epochs_.front();
+    counts_.replies += epoch.replies;
+    counts_.swaps += epoch.swaps;
+    counts_.calls += epoch.calls;
+    counts_.disk_bytes += epoch.blocks * kPageSize;
+    counts_.console_bytes += epoch.console_bytes;
+    counts_.output_waits.add(now - epoch.cut_at, epoch.replies + epoch.swaps + epoch.calls);
+  }
   const auto commit = [&](Sighting::Step& step) {
     const bool first = !step.committed && step.checkpoint <= checkpoint;
     if (first) step.committed = now;
@@ -141,6 +166,7 @@ void Activity::committed(CheckpointNumber checkpoint, size_t bytes, Time now,
     for (Sighting::Swap& swap : seen->swaps) commit(swap.issued);
     if (!seen->replied || !commit(*seen->replied) || !seen->arrived) continue;
     ++totals_.replies;
+    counts_.request_waits.add(now - *seen->arrived);
     totals_.waited += now - *seen->arrived;
     totals_.longest = std::max(totals_.longest, now - *seen->arrived);
   }
@@ -152,6 +178,7 @@ void Activity::tick(Time now, const std::function<Duration()>& cpu) {
   const double window_ms = to_ms(now - std::exchange(window_began_, now));
   const Totals totals = std::exchange(totals_, {});
   const Duration before = std::exchange(cpu_, cpu());
+  count_cpu(cpu_);
   if (first) return;
   const auto replies = static_cast<double>(totals.replies);
   // A new machine counts from 0 again.
@@ -161,6 +188,10 @@ void Activity::tick(Time now, const std::function<Duration()>& cpu) {
             .cpu_share = to_ms(cpu_ >= before ? cpu_ - before : cpu_) / window_ms,
             .bytes_per_s = 1000 * static_cast<double>(totals.bytes) / window_ms,
             .errors_per_s = 1000 * static_cast<double>(totals.errors) / window_ms};
+}
+
+void Activity::count_cpu(Duration of_machine) {
+  if (of_machine > counted_cpu_) counts_.cpu += of_machine - std::exchange(counted_cpu_, of_machine);
 }
 
 Usage Activity::usage() const {

@@ -7,6 +7,7 @@
 
 #include "protocol/devices/ties.h"
 #include "protocol/holder/reply_tally.h"
+#include "protocol/holder/vm_counts.h"
 #include "protocol/ports/machine.h"
 #include "protocol/wire/status.h"
 
@@ -64,6 +65,7 @@ class Activity {
   void issued(uint64_t id, const std::string& outlet, const std::string& key, size_t open_requests,
               bool in_order = true);
   std::optional<ServiceError> replied(const GuestReply& reply);
+  void count(const Epoch& epoch);
 
   std::vector<ties::Tie> take_ties() { return std::exchange(ties_, {}); }  // Those made since the last call.
 
@@ -75,9 +77,12 @@ class Activity {
                  const std::function<void(Time)>& released = {});
   // `cpu` gives the present machine's total, and is seldom called.
   void tick(Time now, const std::function<Duration()>& cpu);
+  void count_cpu(Duration of_machine);  // Likewise.
+  void machine_started() { counted_cpu_ = {}; }
 
   std::vector<Sighting> find(const std::string& client, uint64_t number, std::string_view owner) const;
   Usage usage() const;
+  const VmCounts& counts() const { return counts_; }
   static uint64_t owner_key(const std::string& client, std::string_view owner);
 
  private:
@@ -89,6 +94,11 @@ class Activity {
   struct Uncommitted {
     CheckpointNumber checkpoint;
     Serial serial;
+  };
+  struct EpochCounts {
+    CheckpointNumber checkpoint;
+    Time cut_at;
+    uint32_t replies, swaps, calls, blocks, console_bytes;
   };
   struct Totals {
     uint64_t replies = 0;
@@ -117,6 +127,10 @@ class Activity {
   Duration cpu_{};
   Totals totals_;
   Usage usage_;
+
+  VmCounts counts_;
+  std::deque<EpochCounts> uncommitted_epochs_;
+  Duration counted_cpu_{};  // Of the present machine.
 };
 
 }  // namespace keel

@@ -350,6 +350,13 @@ void Primary::halt(std::string reason) {
   cut({});
 }
 
+VmMeasures Primary::measure() {
+  if (machine_) activity_.count_cpu(machine_->cpu_time());
+  const std::optional<Vitals> vitals = machine_ ? machine_->vitals() : std::nullopt;
+  return {activity_.counts(), guest_sizes(), vitals ? std::optional(vitals->free_bytes) : std::nullopt,
+          program() && program()->has_root()};
+}
+
 void Primary::describe(VmStatus& status) const {
   const DeviceState& state = journal_.state();
   streams_.describe(status);

@@ -82,6 +82,7 @@ class Primary {
   OutletNames outlets_in_use() const;
   bool held_up(const std::string& outlet) const;
   void describe(VmStatus& status) const;
+  VmMeasures measure();
 
  private:
   friend class Restart;  // It is the part of a primary that lasts for one restart.

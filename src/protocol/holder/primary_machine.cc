@@ -115,6 +115,7 @@ MachineStart Primary::machine_start(const OutletNames& outlets) const {
 
 void Primary::start_machine() {
   launched_at_ = leased_;
+  activity_.machine_started();
   forget_owing();
   started_.reset();
   own_time_at_files_ = {};
@@ -218,6 +219,7 @@ void Primary::take_epoch(Epoch epoch) {
 void Primary::note_activity(const Epoch& epoch) {
   const DeviceState& state = journal_.state();
   activity_.open_epoch(group_.log().last().number + 1, context_.now(), program());
+  activity_.count(epoch);
   size_t open = state.open.size();
   uint32_t taken = 0;
   const auto take_until = [&](uint32_t count) {

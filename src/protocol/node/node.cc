@@ -273,6 +273,11 @@ void Node::grow(const VmRecord& seen, ImageSizes sizes, Callback<VmRecord> done)
   });
 }
 
+std::optional<VmMeasures> Node::measure(VmId vm) {
+  Primary* primary = parts_->primary(vm);
+  return primary != nullptr ? std::optional(primary->measure()) : std::nullopt;
+}
+
 Result<ImageSizes> Node::guest_sizes(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();
