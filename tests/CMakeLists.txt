@@ -1,6 +1,7 @@
 keel_guest(bookkeeper guests/bookkeeper.c)
 keel_guest(chatter guests/chatter.c)
 keel_guest(example ../examples/cpp/settle.cc)
+keel_guest(filer guests/filer.c)
 keel_guest(napper guests/napper.c)
 keel_guest(one_thread guests/one_thread.c)
 keel_guest(pool guests/pool.cc)

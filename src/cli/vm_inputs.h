@@ -12,7 +12,7 @@ namespace keel::cli {
 inline constexpr uint64_t kDefaultMemoryMib = 64;
 inline constexpr uint64_t kRootDiskMib = 1024;
 
-// Room for three releases that have nothing in common, and for data. A root's disk cannot grow.
+// Room for three releases that have nothing in common, and for data.
 constexpr uint64_t default_disk_mib(size_t root_bytes) {
   return 4 * root_bytes <= kRootDiskMib * MiB ? kRootDiskMib : 2 * kRootDiskMib;
 }

@@ -80,6 +80,9 @@ class Volume {
   // One that runs out of memory gives ENOMEM. Taking it back needs none.
   void change(const std::function<void()>& steps);
 
+  // Takes in what the disk has gained, in transactions of its own. After a failure the volume is of no use.
+  void grow();
+
   // Links on the way are followed, and a last one if `follow` is set. None leads out of the volume.
   // If the way passes the top, and `is_elsewhere` takes the rest as an absolute path, that is the place's
   // name.
@@ -143,6 +146,7 @@ class Volume {
 
   void open();
   void format();
+  uint32_t add_group();  // Returns its first block for data.
   void commit();
   void roll_back();
   Block& changed_block(uint32_t block);

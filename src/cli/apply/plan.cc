@@ -59,7 +59,6 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
   if (state == "halted") return "it is halted";
   const bool has_root = !program.is_null() && program.value("name", "").starts_with('/');
   if (has_root != spec.has_root) return "a VM has a root for life, or never";
-  if (has_root && now.at("disk_mib") != spec.disk_mib) return "the disk of a VM with a root cannot grow";
   return "";
 }
 

@@ -7,6 +7,7 @@
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "protocol/limits.h"
+#include "protocol/wire/reasons.h"
 #include "vm/loader.h"
 
 namespace keel::host {
@@ -38,8 +39,11 @@ Result<> check_growth(const Services& services, const VmRecord& record, ImageSiz
   }
   const Result<std::optional<Program>> program = services.node.program(record.id);
   if (!program) return pass_on(program);
-  if (*program && has_files((*program)->environment) && sizes.disk_pages != record.sizes.disk_pages)
-    return fail(Errc::conflict, "the disk of a VM with a root cannot grow");
+  if (*program && has_files((*program)->environment) && sizes.disk_pages != record.sizes.disk_pages &&
+      services.node.level() < kSeventhLevel) {
+    return fail(Errc::conflict, reason::kOlderHost,
+                "the disk of a VM with a root can grow only after `keel host raise-level`");
+  }
   return {};
 }
 

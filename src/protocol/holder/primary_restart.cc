@@ -40,6 +40,8 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   if (const Result<> current = RolloutMark::in(state).admit(request.rollout); !current) return done(current);
   if (!state.halted.empty() || state.import.open) return done(fail(Errc::conflict, "{}", why_closed()));
   request.sizes = request.sizes.value_or(guest_sizes());
+  // They may come from a record that is out of date, and a file system cannot shrink.
+  request.sizes->disk_pages = std::max(request.sizes->disk_pages, guest_sizes().disk_pages);
   request.once =
       request.once && restart_policy::of(request.with.program.environment) != restart_policy::kAlways;
   request.with.start_within = std::max(request.with.start_within, request.with.up_after);

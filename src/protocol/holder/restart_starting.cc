@@ -68,6 +68,9 @@ std::optional<Result<>> Restart::lay_files(const NewProgram& with, ImageSizes si
   Primary& p = primary_;
   if (!work_.trial) {
     if (!p.images_ready()) return std::nullopt;
+    // The kernel grows the file system to this disk, so the old release must have it too if this one fails.
+    if (const ImageSizes old = p.guest_sizes(); old.disk_pages < sizes.disk_pages)
+      p.journal_.record(pin({old.memory_pages, sizes.disk_pages}));
     MachineStart machine = p.machine_start(outlets_in(with.program.environment));
     machine.sizes = sizes;
     const auto commit = [&p](Bytes changes, const std::string& console) {

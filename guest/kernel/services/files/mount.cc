@@ -41,6 +41,7 @@ std::map<size_t, Handler>& file_calls() {
 void mount_root() {
   set_memory_aside();
   mounted = new files::Volume(disk, files::Volume::Start::open, [] { return to_timespec(wall_clock()); });
+  mounted->grow();
   free_orphans();  // Those that an earlier program had open.
   for (const auto& [number, handler] : file_calls()) replace_calls({{number, handler}});
 }
