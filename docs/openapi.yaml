@@ -404,6 +404,46 @@ paths:
         "200": {description: The answer, content: {application/octet-stream: {}}}
         "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/file:
+    parameters: &path_in_vm
+      - $ref: "#/components/parameters/vm"
+      - {name: path, in: query, required: true, schema: {type: string, pattern: "^/"}}
+    put:
+      operationId: writeFile
+      summary: Copy a file into a running VM, atomically and once
+      parameters:
+        - &copy_name {name: name, in: query, description: "If `path` is a folder, the copy goes under this name in it", schema: {type: string}}
+        - &copy_request {name: request, in: query, description: Tells a repeat from a second copy, schema: {type: string}}
+        - {name: mode, in: query, description: Octal, schema: {type: string, default: "644"}}
+        - {name: modified, in: query, description: Seconds since 1970, schema: {type: integer, minimum: 0}}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses: &copied
+        "200":
+          description: The copy is committed
+          content:
+            application/json:
+              schema: {type: object, properties: {vm: {type: string}, files: {type: integer}, bytes: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: readFile
+      summary: A VM's file, as of one committed checkpoint
+      responses:
+        "200": {description: Its bytes, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/archive:
+    parameters: *path_in_vm
+    put:
+      operationId: writeArchive
+      summary: Unpack a tar archive in a running VM's folder, atomically and once
+      parameters: [*copy_name, *copy_request]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses: *copied
+    get:
+      operationId: readArchive
+      summary: A VM's file or folder, as of one committed checkpoint
+      responses:
+        "200": {description: A tar archive, content: {application/x-tar: {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/move:
     parameters: *vm
     post:

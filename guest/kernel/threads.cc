@@ -88,6 +88,9 @@ bool run_once(Thread& thread) {
     case Stop::input:
       on_input();
       break;
+    case Stop::pieces:
+      piece_watcher();
+      break;
     case Stop::system_call:
       thread.in_call = true;
       break;
@@ -183,6 +186,8 @@ void watch_inputs(uint8_t kinds, void (*look)()) {
   input_watcher = look;
 }
 
+bool has_ready_thread() { return !ready.empty() || current->state == Thread::State::ready; }
+
 void run_threads() {
   for (;;) {
     Timer::run_due(now());
@@ -193,9 +198,9 @@ void run_threads() {
       continue;
     }
     thread_watcher.all_blocked(true);
-    const bool has_input = call_runner(KernelCall::idle, next_timer(), wants_input()) != 0;
+    const int64_t news = call_runner(KernelCall::idle, next_timer(), wants_input());
     thread_watcher.all_blocked(false);
-    if (has_input) on_input();
+    if (news != 0) news == vm::kHasPieces ? piece_watcher() : on_input();
   }
 }
 

@@ -59,6 +59,10 @@ void yield_turn();
 // take that input, or stop watching for its kind, and must not throw.
 void watch_inputs(uint8_t kinds, void (*look)());
 
+// It is called between system calls when the runner has pieces of files, and must not throw.
+inline void (*piece_watcher)() = [] {};
+bool has_ready_thread();
+
 [[noreturn]] void run_threads();
 
 // Its functions must neither allocate nor wake a thread.

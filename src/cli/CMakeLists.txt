@@ -58,6 +58,7 @@ keel_program(keel
     top.cc
     trace.cc
     vm_accept.cc
+    vm_cp.cc
     vm_export.cc
     vm_expose.cc
     vm_import.cc

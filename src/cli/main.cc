@@ -1,6 +1,7 @@
 #include "cli/backup/commands.h"
 #include "cli/program.h"
 #include "cli/site.h"
+#include "cli/vm_cp.h"
 #include "cli/vm_expose.h"
 #include "cli/vm_logs.h"
 
@@ -18,6 +19,7 @@ void add_commands(Cli& cli, char** argv) {
   add_vm_lifecycle_commands(cli, vm);
   add_vm_show_commands(cli, vm);
   add_vm_logs_command(cli, vm);
+  add_vm_cp_command(cli, vm);
   add_vm_inbox_commands(cli, vm);
   add_vm_swaps_command(cli, vm);
   add_vm_calls_command(cli, vm);

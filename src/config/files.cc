@@ -12,13 +12,16 @@ Result<std::string> read_file(const std::filesystem::path& file, size_t limit) {
   std::ifstream in(file, std::ios::binary);
   std::string content;
   std::array<char, 64 * KiB> piece;
-  while (in) {
+  std::error_code not_regular;
+  const uintmax_t size = std::filesystem::file_size(file, not_regular);
+  bool too_large = !not_regular && size > limit;
+  if (!not_regular && !too_large) content.reserve(size);
+  for (; in && !too_large; too_large = content.size() > limit) {
     in.read(piece.data(), piece.size());
     content.append(piece.data(), in.gcount());
-    if (content.size() > limit) {
-      return fail(Errc::too_large, "{} is larger than the limit of {} bytes", file.string(), limit);
-    }
   }
+  if (too_large)
+    return fail(Errc::too_large, "{} is larger than the limit of {} bytes", file.string(), limit);
   if (in.eof()) return content;
   return fail(errno == ENOENT ? Errc::not_found : Errc::io, "cannot read {}: {}", file.string(),
               std::strerror(errno));

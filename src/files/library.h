@@ -28,6 +28,8 @@ inline void check(errcode_t code) {
   }
 }
 
+inline bool is_hidden(Inode folder, std::string_view name) { return folder == kRoot && name == kHiddenName; }
+
 inline ext2_inode* basic(ext2_inode_large& inode) { return reinterpret_cast<ext2_inode*>(&inode); }
 
 }  // namespace keel::files

@@ -1,7 +1,5 @@
 // A volume's folders and paths.
 #include <climits>
-#include <cstring>
-#include <exception>
 #include <utility>
 
 #include "files/library.h"
@@ -10,43 +8,6 @@ namespace keel::files {
 namespace {
 
 constexpr int kMostLinks = 40;  // In one path, as in Linux.
-
-constexpr int entry_type(mode_t mode) {
-  if (S_ISSOCK(mode)) return EXT2_FT_SOCK;
-  return S_ISDIR(mode) ? EXT2_FT_DIR : S_ISLNK(mode) ? EXT2_FT_SYMLINK : EXT2_FT_REG_FILE;
-}
-
-constexpr mode_t mode_of(int type) {
-  if (type == EXT2_FT_SOCK) return S_IFSOCK;
-  return type == EXT2_FT_DIR ? S_IFDIR : type == EXT2_FT_SYMLINK ? S_IFLNK : S_IFREG;
-}
-
-bool is_hidden(Inode folder, std::string_view name) { return folder == kRoot && name == kHiddenName; }
-
-// It sees unused entries too, and returns the library's DIRENT_ flags.
-using EntryVisitor = std::function<int(ext2_dir_entry&)>;
-
-template <class Visit>
-void each_entry(ext2_filsys fs, Inode folder, Visit visit) {
-  std::exception_ptr thrown;  // It must not cross the library.
-  EntryVisitor guarded = [&](ext2_dir_entry& entry) {
-    try {
-      return visit(entry);
-    } catch (...) {
-      thrown = std::current_exception();
-      return DIRENT_ABORT;
-    }
-  };
-  const auto call = [](ext2_dir_entry* entry, int, int, char*, void* visitor) {
-    return (*static_cast<EntryVisitor*>(visitor))(*entry);
-  };
-  check(ext2fs_dir_iterate(fs, folder, DIRENT_FLAG_INCLUDE_EMPTY, nullptr, call, &guarded));
-  if (thrown) std::rethrow_exception(thrown);
-}
-
-std::string_view name_of(const ext2_dir_entry& entry) {
-  return {entry.name, static_cast<size_t>(ext2fs_dirent_name_len(&entry))};
-}
 
 }  // namespace
 
@@ -121,18 +82,6 @@ std::string Volume::path_of(Inode folder) {
   return path.empty() ? "/" : path;
 }
 
-// An entry never moves, so its offset in the folder is its place in a listing.
-void Volume::list(Inode folder, uint64_t from, const std::function<bool(const Entry&)>& visit) {
-  uint64_t end = 0;
-  each_entry(fs_, folder, [&](ext2_dir_entry& entry) {
-    const uint64_t start = std::exchange(end, end + entry.rec_len);
-    if (entry.inode == 0 || start < from || is_hidden(folder, name_of(entry))) return 0;
-    return visit({name_of(entry), entry.inode, mode_of(ext2fs_dirent_file_type(&entry)), start + 1})
-               ? 0
-               : DIRENT_ABORT;
-  });
-}
-
 void Volume::check_free(const Place& place) {
   if (place.inode != 0) throw Refusal{EEXIST};
   if (is_hidden(place.folder, place.name)) throw Refusal{EPERM};
@@ -140,25 +89,7 @@ void Volume::check_free(const Place& place) {
 }
 
 void Volume::add_entry(const Place& place, Inode inode, mode_t mode) {
-  const auto add = [&] {
-    return ext2fs_link(fs_, place.folder, place.name.c_str(), inode, entry_type(mode));
-  };
-  errcode_t code = add();
-  if (code == EXT2_ET_DIR_NO_SPACE) {
-    // A block with one unused entry. ext2fs_expand_dir would insist on a bitmap in memory.
-    Block empty{};
-    const ext2_dir_entry unused{.rec_len = kBlockSize};
-    std::memcpy(empty.data(), &unused, sizeof unused);
-    write(place.folder, load(place.folder).i_size, {empty.data(), empty.size()});
-    code = add();
-  }
-  check(code);
-  touch(place.folder);
-}
-
-void Volume::drop_entry(const Place& place) {
-  check(ext2fs_unlink(fs_, place.folder, place.name.c_str(), place.inode, 0));
-  touch(place.folder);
+  add_entries(place.folder, place.from, std::array{Entry{place.name, inode, mode}});
 }
 
 Inode Volume::make(const Place& place, mode_t mode, const std::string& target) {
@@ -228,14 +159,7 @@ void Volume::rename(const Place& from, const Place& to) {
   drop_entry(from);
   add_entry(to, from.inode, load(from.inode).i_mode);
   set_stamp(from.inode, std::nullopt);
-  if (!folder) return;
-  each_entry(fs_, from.inode, [&](ext2_dir_entry& entry) {
-    if (name_of(entry) != "..") return 0;
-    entry.inode = to.folder;
-    return DIRENT_CHANGED | DIRENT_ABORT;
-  });
-  add_links(from.folder, -1);
-  add_links(to.folder, 1);
+  if (folder) change_parent(from.inode, from.folder, to.folder);
 }
 
 }  // namespace keel::files

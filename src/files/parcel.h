@@ -34,7 +34,8 @@ struct NewItem {
   std::string same_as;  // An earlier path of which this is a hard link.
 };
 
-enum class Ask : uint8_t { inventory, compare, lay };
+// The last two are for copying.h. Their errands have a path and a copy's id in place of a parcel.
+enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy };
 
 // What becomes of the last release's files that the root does not name.
 enum class Rest : uint8_t {

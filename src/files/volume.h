@@ -48,6 +48,7 @@ struct Place {
   std::string name;    // Empty for "/".
   Inode inode = 0;     // 0 if the folder has no such name.
   bool slash = false;  // The path ended with one.
+  uint64_t from = 0;   // The offset in the folder from which to seek its entry, or room for that.
 
   bool has_own_name() const { return !name.empty() && name != "." && name != ".."; }
 };
@@ -114,6 +115,10 @@ class Volume {
   void link(const Place& place, Inode file);
   void remove(const Place& place);
   void rename(const Place& from, const Place& to);
+  // Moves all that one folder has to another, and what that replaces to the first. Where a name is in both,
+  // and either has a folder there, it only calls `meet`.
+  using MeetFolder = std::function<void(const std::string& name, Inode in_from, Inode in_to)>;
+  void move_all(Inode from, Inode to, const MeetFolder& meet);
   void write(Inode file, uint64_t offset, std::string_view bytes);
   void resize(Inode file, uint64_t size);
   // Gives zeroed blocks to the holes among these bytes. The zeros take none of the transaction's memory.
@@ -167,6 +172,10 @@ class Volume {
   void check_free(const Place& place);
   void add_entry(const Place& place, Inode inode, mode_t mode);
   void drop_entry(const Place& place);
+  template <class Visit>
+  void each_entry(Inode folder, uint64_t from, Visit visit);
+  void add_entries(Inode folder, uint64_t from, std::span<const Entry> entries);  // At least one.
+  void change_parent(Inode folder, Inode from, Inode to);
   void add_links(Inode inode, int count);
   void free_inode(Inode inode);
   void drop_blocks(Inode inode, uint64_t first, uint64_t end);

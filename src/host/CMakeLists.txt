@@ -18,7 +18,7 @@ keel_library(keel_host
     gate/calls.cc gate/census.cc gate/gate.cc gate/relay.cc
     api/chosen_places.cc api/file_routes.cc api/labels.cc api/shares.cc api/size_routes.cc api/trace_routes.cc
     api/call_routes.cc api/import_routes.cc api/recovery_routes.cc
-    api/console_routes.cc console/folder.cc console/lines.cc console/scribe.cc vm_metrics.cc
+    api/console_routes.cc api/question.cc console/folder.cc console/lines.cc console/scribe.cc vm_metrics.cc
     api/on_holder.cc api/program_json.cc api/restart_routes.cc api/rollout_routes.cc
     api/spool.cc api/swap_routes.cc api/views.cc api/vm_routes.cc api/vm_view.cc
     daemon.cc address_book.cc event_log.cc evidence_file.cc lives.cc metrics.cc process_usage.cc

@@ -33,9 +33,9 @@ struct HttpClientOptions {
   size_t spare_connections = 2;  // Kept open beyond those in use, so that no call waits for a handshake.
   size_t least_connections = 0;  // Kept open in all, for a load that is known to be coming.
   size_t max_connections = 256;
-  std::function<bool()> may_grow;  // If set, it is asked before each connection beyond the first.
-  size_t max_waiting = 4096;       // Calls that wait for a connection. More get Errc::busy.
-  size_t max_response = 256 * MiB;
+  std::function<bool()> may_grow;   // If set, it is asked before each connection beyond the first.
+  size_t max_waiting = 4096;        // Calls that wait for a connection. More get Errc::busy.
+  size_t max_response = 320 * MiB;  // The largest archive of a VM's files.
 };
 
 // Keeps a pool of connections to each address, and never repeats a request. Any status is a success.

@@ -6,7 +6,7 @@ keel_library(keel_protocol
           devices/awaited.cc devices/waiting_clients.cc devices/clients.cc devices/inbox_tables.cc devices/key_table.cc
           devices/page_cache.cc devices/paged_clients.cc devices/paged_clients_upkeep.cc devices/table.cc
           holder/lobby.cc holder/primary_tables.cc
-          devices/console.cc holder/primary_console.cc
+          devices/console.cc holder/primary_console.cc holder/primary_copies.cc
           devices/client_table.cc devices/import.cc devices/inbox.cc devices/inbox_notes.cc devices/journal.cc devices/replies.cc
           devices/inquiry.cc devices/lineage.cc devices/origin.cc devices/state.cc devices/stream.cc devices/streams.cc devices/ties.cc
           holder/group.cc holder/holder.cc holder/holder_leaving.cc holder/membership.cc holder/pacer.cc

@@ -18,6 +18,7 @@ struct ConsoleCursor;
 struct ConsoleEnd;
 struct ConsoleQuery;
 struct ConsoleText;
+struct CopyVerdict;
 
 struct NewVm {
   std::string name;
@@ -131,7 +132,8 @@ class Node {
   Result<Releases> releases(VmId vm) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);
-  // These two are as in Primary.
+  // These three are as in Primary.
+  void copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);
   void declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done);
   void owed_swaps(const std::string& name, std::optional<uint64_t> acknowledged, Callback<DebtReport> done);
   void list_calls(const std::string& name, Callback<CallList> done);  // Those that are open or in doubt.

@@ -50,7 +50,7 @@ enum Wake : uint32_t {
   kWakeLease = 2,
   kWakePace = 4,
   kWakeRoom = 8,
-  kWakeFinish = 16,  // Or for a list of what is owed.
+  kWakeFinish = 16,  // Or for a list of what is owed, or for pieces of files.
   kWakeBySignal = 32,
 };
 
@@ -93,6 +93,7 @@ struct Control {
       output_bytes;  // The Pace.
   std::atomic<uint32_t> large_replies;
   std::atomic<uint32_t> inputs_held;  // Some did not fit. The runner clears it, and rings.
+  std::atomic<uint32_t> pieces_held;  // Likewise.
 
   // Written by the runner.
   alignas(64) std::atomic<uint32_t> waiting_for;
@@ -111,6 +112,7 @@ struct Control {
 
   RingPositions inputs;
   RingPositions outputs;
+  RingPositions pieces;
 };
 
 inline constexpr size_t kMostInherited = kMostOwedListed + 1;
@@ -129,6 +131,7 @@ struct Channel {
   alignas(kPageSize) std::array<char, 2 * (limits::kWholeMessage + kPageSize)> inputs;
   std::array<char, 4 * MiB> outputs;
   Inherited inherited;
+  alignas(kPageSize) std::array<char, 512 * KiB> pieces;  // Machine::deliver_files.
 };
 
 // The bodies of frames. An input is the start of a keel_event, with its data and the zero after it,

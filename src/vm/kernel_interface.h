@@ -20,7 +20,7 @@ enum class KernelCall : uint32_t {
   take_over = 0x100,
   // (Turn*). Runs one of the program's threads until it stops.
   run_thread,
-  // (deadline, InputKinds). Returns 1 if there is such an input.
+  // (deadline, InputKinds). Returns 1 if there is such an input, or kHasPieces.
   idle,
   // (address, size, PROT_READ or PROT_WRITE). Returns 1 if the program may use the bytes that way.
   allows,
@@ -92,7 +92,14 @@ enum class KernelCall : uint32_t {
   start_processes,
   // (CallOrder*). Returns 0, or -EAGAIN while a restart holds back new calls.
   outlet_call = 0x1d8,
+  // (address, size, amid a copy). Takes the next piece of files (files/copy_steps.h), and returns how much of
+  // it
+  // fitted. Gives -ECANCELED if the copy began on another runner. After 0, for none, the runner tells of the
+  // next.
+  take_piece = 0x200,
 };
+
+inline constexpr int64_t kHasPieces = 2;
 
 struct Heap {
   uint64_t start = 0;
@@ -117,6 +124,7 @@ inline bool has_old_kernel(const GuestState& state) {
 // From this one on, a kernel tells of a SIGTERM, and frees its mutexes at the end. This one alone may then
 // still have swaps to send.
 inline constexpr uint64_t kFirstToSeeToEnd = 2;
+inline constexpr uint64_t kFirstToTakePieces = 3;
 
 // Bits that say what a guest is waiting for. To an older runner, any of them means kAnyEvent.
 enum InputKind : uint8_t { kNoInput = 0, kAnyEvent = 1, kOutcomes = 2, kRequests = 4, kAbandonments = 8 };
@@ -181,6 +189,7 @@ enum class Stop : uint32_t {
   system_call,  // `rip` is at the instruction.
   waiting,      // In keel_wait_until, with its deadline in `rdx`. It makes the call again when it is resumed.
   fault,
+  pieces,  // See KernelCall::take_piece.
 };
 
 struct Turn {

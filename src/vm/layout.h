@@ -165,6 +165,9 @@ struct CallProgress {
   uint64_t copied = 0;  // Pages, blocks or bytes, from the first.
 };
 
+// See KernelCall::take_piece.
+enum class PieceWait : uint64_t { between_copies, amid_copy, told };
+
 // Everything about a guest besides its memory and page table. Nothing here names a host resource.
 struct GuestState {
   uint64_t format = kImageFormat;
@@ -203,6 +206,7 @@ struct GuestState {
   uint64_t awaited_request = 0;  // It has taken one, or waited for an event with no swap open.
   uint64_t owed_table = 0;       // See KernelCall::set_owed_table.
   uint64_t has_processes = 0;    // See KernelCall::start_processes.
+  PieceWait piece_wait = PieceWait::between_copies;
 };
 
 // The first page of the image.

@@ -131,6 +131,10 @@ class RunnerMachine final : public Machine {
     if (link_) link_->show_inherited(swaps);
   }
 
+  void deliver_files(const std::vector<Bytes>& pieces) override {
+    if (link_) link_->deliver_pieces(pieces);
+  }
+
   void finish() override {
     if (!link_ || std::exchange(finishing_, true)) return;
     link_->finish();
@@ -213,7 +217,7 @@ class RunnerMachine final : public Machine {
     if (const auto failure = link_->failure()) return give_up(*failure);
     if (runner_gone_) return give_up({Errc::io, "the runner was killed"});
     const bool delivered = link_->deliver_held();
-    idle_rings_ = delivered || frames > 0 ? 0 : idle_rings_ + 1;
+    idle_rings_ = link_->deliver_pieces() || delivered || frames > 0 ? 0 : idle_rings_ + 1;
     if (idle_rings_ > kMaxIdleRings) return give_up({Errc::io, "the runner keeps ringing for nothing"});
     listen();
   }

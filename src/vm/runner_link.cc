@@ -174,6 +174,22 @@ bool RunnerLink::deliver_held() {
   return held() < before;
 }
 
+bool RunnerLink::deliver_pieces(std::span<const Bytes> more) {
+  held_pieces_.insert(held_pieces_.end(), more.begin(), more.end());
+  const size_t before = held_pieces_.size();
+  if (before == 0) return false;
+  for (; !held_pieces_.empty(); held_pieces_.pop_front()) {
+    control_.pieces_held = 1;  // First, or the runner could empty the ring unnoticed.
+    const std::string_view piece = held_pieces_.front().view();
+    const std::span<char> room = pieces_.room(piece.size());
+    if (room.empty()) break;
+    pieces_.commit(FrameKind::input, piece.copy(room.data(), piece.size()));
+  }
+  if (held_pieces_.size() == before) return false;
+  notify(kWakeFinish);
+  return true;
+}
+
 void RunnerLink::number_swaps(const std::vector<SwapNumbers>& outlets) {
   control_.outlets = outlets.size();
   for (size_t place = 0; place < outlets.size(); ++place) {

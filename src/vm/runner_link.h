@@ -27,6 +27,8 @@ class RunnerLink {
   void abandon(uint64_t ticket);
   // Moves inputs that did not fit before into the ring, and says whether any went.
   bool deliver_held();
+  // Adds pieces of files. It moves those that now fit into their ring, and says whether any went.
+  bool deliver_pieces(std::span<const Bytes> more = {});
   void number_swaps(const std::vector<SwapNumbers>& outlets);
   void report_up(bool wanted) { control_.report_up = wanted ? 1 : 0; }
   void allow_paging(bool allowed) { control_.allows_paging = allowed ? 1 : 0; }
@@ -68,9 +70,11 @@ class RunnerLink {
   Control& control_;
   Process process_;
   RingWriter inputs_;
+  RingWriter pieces_{control_.pieces, channel_.pieces};
   EpochReader outputs_;
   std::deque<GuestInput> held_;  // Bounded by the protocol's limits on untaken inputs.
   std::deque<uint64_t> held_abandoned_;
+  std::deque<Bytes> held_pieces_;
   Time next_look_ = kLongAgo;
   int found_stopped_ = 0;  // Times in a row.
 };

@@ -88,11 +88,12 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
     look_after(kWatch);
     // Each attempt may consume its own copy of the body, which can be large.
     services_.on_worker([self = shared_from_this(), host = holding.host, number = ++attempts_] {
-      const Exchange copy(
-          self->exchange_.request(), self->exchange_.names(), [self, number](HttpResponse answer) {
-            self->services_.on_core(
-                [self, number, answer = std::move(answer)] { self->on_answer(number, answer); });
-          });
+      const Exchange copy(self->exchange_.request(), self->exchange_.names(),
+                          [self, number](HttpResponse answer) {
+                            self->services_.on_core([self, number, answer = std::move(answer)]() mutable {
+                              self->on_answer(number, std::move(answer));
+                            });
+                          });
       // A caller that has its answer goes on to other changes, though it may keep the connection.
       copy.request().caller_has_left = [finished = self->finished_, left = copy.request().caller_has_left] {
         return *finished || left();
@@ -105,9 +106,9 @@ class Pursuit : public std::enable_shared_from_this<Pursuit> {
     });
   }
 
-  void on_answer(uint64_t attempt, const HttpResponse& answer) {
+  void on_answer(uint64_t attempt, HttpResponse answer) {
+    if (answer.status / 100 == 2) return finish(std::move(answer));  // It may be far too large to copy here.
     const Result<HttpResponse> checked = check_response(answer);
-    if (checked) return finish(answer);
     if (attempt != attempts_ || !awaited_) return;
     const Error& error = checked.error();
     // As when the connection is from before the holder's host rebooted. Every deadline is later than this.

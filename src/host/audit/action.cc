@@ -40,6 +40,10 @@ const char* name_of(const ApiRoute& route) {
       {{"GET", "/v1/vms/{vm}/calls"}, "vm calls"},
       {{"POST", "/v1/vms/{vm}/calls"}, "vm calls --resolve"},
       {{"POST", "/v1/vms/{vm}/files"}, "vm restart (comparing files)"},
+      {{"GET", "/v1/vms/{vm}/file"}, "vm cp (out)"},
+      {{"GET", "/v1/vms/{vm}/archive"}, "vm cp (out)"},
+      {{"PUT", "/v1/vms/{vm}/file"}, "vm cp (in)"},
+      {{"PUT", "/v1/vms/{vm}/archive"}, "vm cp (in)"},
       {{"POST", "/v1/vms/{vm}/labels"}, "vm label"},
       {{"POST", "/v1/vms/{vm}/expose"}, "vm expose"},
       {{"POST", "/v1/vms/{vm}/unexpose"}, "vm unexpose"},
@@ -118,7 +122,8 @@ Json action_json(const ApiRoute& route, const Exchange& exchange) {
   if (!names.client.empty()) parameters["client"] = names.client;
   if (!names.site.empty()) parameters["site"] = names.site;
   if (!names.number.empty()) parameters["number"] = shortened(names.number);
-  if (!request.body.empty() && !for_guest) parameters["sha256"] = sha256(request.body);
+  const bool is_guests_file = route.pattern.ends_with("/file") || route.pattern.ends_with("/archive");
+  if (!request.body.empty() && !for_guest && !is_guests_file) parameters["sha256"] = sha256(request.body);
   return {{"by", request.caller.holder()},
           {"serial", request.caller.serial},
           {"action", name != nullptr ? name : route.method + " " + route.pattern},

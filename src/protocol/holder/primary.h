@@ -10,6 +10,7 @@
 #include "protocol/holder/lobby.h"
 #include "protocol/holder/pacer.h"
 #include "protocol/holder/restart.h"
+#include "protocol/program/copy_verdict.h"
 #include "protocol/program/places.h"
 
 namespace keel {
@@ -64,6 +65,8 @@ class Primary {
   void list_calls(Callback<CallList> done);
   void resolve_call(CallId id, Resolution resolution, Callback<> done);
   void on(const HostId& from, const CallReport& report);
+  // Gives the pieces of a copy of files to the guest's kernel, and gets its verdict once that is committed.
+  void copy_in(uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done);
   // Commits the sizes that the guest has now, so that the VM's may grow.
   void pin_sizes(Callback<> done);
   void import_part(uint64_t number, Bytes changes, Callback<> done);
@@ -104,6 +107,12 @@ class Primary {
   struct Abandonment {
     std::vector<uint64_t> tickets;
     Callback<size_t> done;
+  };
+
+  struct OpenCopy {
+    uint64_t attempt;
+    size_t bytes;
+    Callback<CopyVerdict> done;
   };
 
   // Of the program that has ended.
@@ -161,6 +170,11 @@ class Primary {
 
   // primary_console.cc
   Console& console();
+
+  // primary_copies.cc
+  Result<> may_copy_in() const;
+  void take_verdicts(Epoch& epoch);
+  void lose_copies();
 
   // primary_tables.cc
   void move_clients_to_pages();
@@ -251,6 +265,7 @@ class Primary {
   uint64_t epochs_ = 0;
   uint64_t epoch_bytes_ = 0;
   uint64_t reply_bytes_ = 0;
+  std::vector<OpenCopy> copies_;
   std::deque<CheckpointNumber> unapplied_epochs_;
   std::unique_ptr<Machine> machine_;
 };

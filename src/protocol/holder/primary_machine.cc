@@ -38,6 +38,7 @@ void Primary::drive_machine(bool handing_over) {
   if (!handing_over) follow_policy();
   const bool run = should_run() && !handing_over && abandonments_.empty();
   if (!machine_) {
+    lose_copies();
     if (!run) look_at_kernel();
     if (!run || context_.now() < start_after_ || !images_ready()) return;
     start_machine();
@@ -201,6 +202,7 @@ void Primary::take_epoch(Epoch epoch) {
   }
   const Haste haste = haste_of(epoch);
   if (haste != Haste::none) group_.note_answered();
+  take_verdicts(epoch);
   note_activity(epoch);
   record_epoch(epoch);
   ++epochs_;

@@ -358,6 +358,11 @@ void Node::restart(VmId vm, RestartRequest request, Callback<> done) {
   primary != nullptr ? primary->restart(std::move(request), std::move(done)) : done(not_yet());
 }
 
+void Node::copy_in(VmId vm, uint64_t attempt, const std::vector<Bytes>& pieces, Callback<CopyVerdict> done) {
+  Primary* primary = if_leased(parts_->primary(vm));
+  primary != nullptr ? primary->copy_in(attempt, pieces, std::move(done)) : done(not_yet());
+}
+
 void Node::declare(VmId vm, const Environment& seen, const Environment& wanted, Callback<> done) {
   Primary* primary = if_leased(parts_->primary(vm));
   primary != nullptr ? primary->declare(seen, wanted, std::move(done)) : done(not_yet());

@@ -6,6 +6,7 @@
 #include "vm/runner/inputs.h"
 #include "vm/runner/memory.h"
 #include "vm/runner/mirrors.h"
+#include "vm/runner/pieces.h"
 
 namespace keel::vm {
 
@@ -57,6 +58,7 @@ class Guest {
   Registers& registers = state.registers;
   DaemonLink link;
   Inputs inputs{link, state.held_outlets};
+  Pieces pieces{state};
   Packer packer;
   Cpu cpu{registers};
   Memory memory;

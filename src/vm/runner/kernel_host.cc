@@ -94,6 +94,7 @@ void KernelHost::run_thread(uint64_t address) {
 void KernelHost::check_turn() {
   if (!thread_running()) return;
   if (guest_.inputs.has(state_.limits.stop_for_input)) return stop_thread(Stop::input);
+  if (guest_.pieces.tell_news()) return stop_thread(Stop::pieces);
   if (state_.limits.deadline != kNever && guest_.clock() >= state_.limits.deadline)
     stop_thread(Stop::deadline);
 }
@@ -133,6 +134,14 @@ int64_t KernelHost::write_blocks(uint64_t list, uint64_t count) {
   return 0;
 }
 
+int64_t KernelHost::take_piece(uint64_t address, uint64_t size, bool amid_copy) {
+  if (!guest_.memory.allows(address, size, PROT_WRITE)) return -EFAULT;
+  return guest_.pieces.take(amid_copy, [&](std::string_view piece) {
+    piece = piece.substr(0, size);
+    return static_cast<int64_t>(piece.copy(guest_.memory.writable(address, piece.size()), piece.size()));
+  });
+}
+
 int64_t KernelHost::start_paging() {
   if (channel().control.allows_paging != 0) guest_.state.format = kPagedImageFormat;
   return guest_.state.format == kPagedImageFormat ? 0 : -ENOSYS;
@@ -166,7 +175,10 @@ bool KernelHost::serve_call() {
       return true;
     case KernelCall::idle:
       idle(static_cast<int64_t>(a), b);
-      result = guest_.inputs.has(b) ? 1 : 0;
+      result = guest_.pieces.tell_news() ? kHasPieces : guest_.inputs.has(b) ? 1 : 0;
+      break;
+    case KernelCall::take_piece:
+      result = take_piece(a, b, guest_.registers.rcx != 0);
       break;
     case KernelCall::has_input:
       result = guest_.inputs.has(a) ? 1 : 0;

@@ -137,7 +137,7 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     if (link.finishing()) cut_last();
     const Time now = host_now();
     const Pace pace = look_around(now);
-    const bool parked = now < until && !guest_.inputs.has(inputs);
+    const bool parked = now < until && !guest_.inputs.has(inputs) && !guest_.pieces.are_news();
     if (parked && inputs != kNoInput && !may_have_queue()) unanswered_ = 0;
     const bool full = epoch_full();
     const Time due = std::min(cut_due_, output_due());

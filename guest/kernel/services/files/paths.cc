@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstring>
 
+#include "kernel/services/files/copies.h"
 #include "kernel/services/files/permissions.h"
 #include "kernel/services/files/release.h"
 #include "kernel/services/processes/process_memory.h"
@@ -26,9 +27,7 @@ constexpr std::string_view kOwnProgram = "/proc/self/exe";
 class Link final : public File {
  public:
   Link() : File(O_PATH) {}
-  struct stat status() const override {
-    return {.st_nlink = 1, .st_mode = S_IFLNK | ACCESSPERMS};
-  }
+  struct stat status() const override { return {.st_nlink = 1, .st_mode = S_IFLNK | ACCESSPERMS}; }
 };
 
 Inode start_at(int folder) {
@@ -179,6 +178,7 @@ const FileCalls kCalls{
 
 void open_root() {
   mount_root();
+  await_copies();
   take_release();
   enter_first_folder();
   find_unix_name = find_socket_file;

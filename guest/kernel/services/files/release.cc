@@ -1,6 +1,7 @@
 #include "kernel/services/files/release.h"
 
 #include "base/codec.h"
+#include "files/copying.h"
 #include "files/staging.h"
 #include "kernel/process.h"
 #include "kernel/services/files/mount.h"
@@ -23,12 +24,20 @@ void note_switching() { call_runner(vm::KernelCall::switching); }
 
 void answer(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size(); at += KEEL_MAX_REPLY)
-    keel_reply(0, &bytes[at], std::min<size_t>(bytes.size() - at, KEEL_MAX_REPLY));
+    keel_reply(kKernelsTicket, &bytes[at], std::min<size_t>(bytes.size() - at, KEEL_MAX_REPLY));
 }
 
 void run_errand(size_t size, const std::string& release) {
   const auto errand = Decoder({nullptr, readable(vm::kPieBase, size)}).next<files::Errand>();
-  answer(files::run_errand(volume(), errand, release, note_kept, note_switching));
+  if (errand.ask == files::Ask::copy_out) {
+    files::PieceWriter out(
+        [](std::string_view piece) { keel_reply(kKernelsTicket, piece.data(), piece.size()); });
+    files::send_copy(volume(), std::string(errand.parcel.view()), out);
+  } else if (errand.ask == files::Ask::has_copy) {
+    answer(files::has_copy(volume(), Decoder(errand.parcel).next<uint64_t>()) ? "!" : "");
+  } else {
+    answer(files::run_errand(volume(), errand, release, note_kept, note_switching));
+  }
   if (errand.ask != files::Ask::lay) exit_guest(0);
 }
 

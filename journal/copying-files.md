@@ -1,0 +1,29 @@
+# Copying files into a running VM, and out
+
+## The problem
+Files went in by a restart, and came out by exporting the whole VM and running `debugfs`.
+
+## Out
+A kernel in a machine that is thrown away already compared roots with a snapshot of the disk. It now also sends what is at a path. That works for a VM in any state and with any kernel, and does not disturb the program.
+
+## In
+| Who writes the files | Why not, or why |
+|---|---|
+| `keeld`, or a second kernel, with the guest paused | The guest's kernel holds the superblock, the descriptors and open inodes in its memory, and a checkpoint can fall inside its transactions |
+| The guest's kernel, through the inbox | A program with the devices takes its own requests, and may never ask for one |
+| The guest's kernel, through the ring of inputs | An outcome that the program has not taken blocks all behind it |
+| The guest's kernel, through a ring of its own | **Chosen.** The price is that the VM must run, with a kernel of this release |
+
+The kernel writes out of the program's sight, between its system calls, and then moves everything into place in one transaction.
+
+| Where a repeat is recognised | Why not, or why |
+|---|---|
+| In the VM's journal, when the kernel reports | A checkpoint can fall between the transaction and the report. If the program is killed there, a repeat would deliver a batch twice |
+| In the kernel's memory | A restart forgets it |
+| On the disk, in the same transaction | **Chosen.** The primary records nothing. If no program runs, a machine that is thrown away looks |
+
+The first plan matched the kernel's verdict to the caller by the copy's id. But a kernel that resumes may still report that an earlier attempt failed, while the repeat behind it succeeds.
+So each attempt has a number of its own.
+
+Hosts turn tar archives into simple steps, because libarchive would take every VM's memory. One class checks the entries from an archive, from a guest and from a host, so that none lies behind a link.
+A copy is held in memory on its way, which is the reason for its limit. Streaming it would need hosts to pass bodies on in parts.
