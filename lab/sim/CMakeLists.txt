@@ -1,5 +1,5 @@
 keel_library(keel_sim
-  SOURCES ailment.cc clients.cc counters.cc describe.cc fleet_run.cc nemesis.cc nemesis_losses.cc operator.cc simulation.cc sweep.cc trial.cc
+  SOURCES ailment.cc callers.cc clients.cc counters.cc describe.cc fleet_run.cc nemesis.cc nemesis_losses.cc operator.cc simulation.cc sweep.cc trial.cc
           check/audit.cc check/audited_store.cc check/replica_audit.cc check/vm_audit.cc
           world/fake_bank.cc world/fake_disk.cc world/fake_lease_store.cc world/fake_machine.cc
           world/fake_network.cc world/fake_receiver.cc world/guest.cc world/host.cc world/queued_store.cc world/world.cc
@@ -12,7 +12,7 @@ set_target_properties(inbox-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_
 
 keel_test(sim_test
   SOURCES trial_test.cc scenarios/scenario.cc scenarios/burst_test.cc scenarios/catch_up_test.cc
-          scenarios/calls_test.cc scenarios/damage_test.cc scenarios/keys_test.cc
+          scenarios/calls_test.cc scenarios/vm_calls_test.cc scenarios/damage_test.cc scenarios/keys_test.cc
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
           scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/sickness_test.cc scenarios/sites_test.cc

@@ -2,6 +2,7 @@
 
 #include "protocol/devices/console.h"
 #include "protocol/program/declarations.h"
+#include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
 
 #include "control/rebuild.h"
@@ -10,6 +11,8 @@ namespace keel::sim {
 namespace {
 
 constexpr Duration kRepeatAfter = 500ms;
+constexpr uint32_t kServicePlaces =
+    100;  // Requests that wait for the bank leave some, and each has room for a swap.
 constexpr auto kIgnore = [](const auto& /*result*/) {};
 
 std::vector<HostId> member_hosts(const VmRecord& record) {
@@ -42,10 +45,17 @@ void Operator::create(const std::string& vm, ImageSizes sizes, std::vector<HostI
   create_on(vm, sizes, hosts);
 }
 
-Environment Operator::choose_settings() {
+Environment Operator::choose_settings(const std::string& vm) {
   if (makes_calls) {
-    return {fmt::format("{}={},{},{}", kOutletsVariable, kDefaultOutlet, kPlainOutlet, kKeyedOutlet),
-            fmt::format("{}={},{}", kHttpOutletsVariable, kPlainOutlet, kKeyedOutlet)};
+    const std::string for_calls = fmt::format("{},{},{}", kPlainOutlet, kKeyedOutlet, kVmOutlet);
+    Environment settings{fmt::format("{}={},{}", kOutletsVariable, kDefaultOutlet, for_calls),
+                         fmt::format("{}={}", kHttpOutletsVariable, for_calls)};
+    world_.habits.service_vm = std::string(kCallee);
+    if (vm != kCallee) return settings;
+    settings.push_back(fmt::format("{}=8080", http_guest::kPortVariable));
+    // A simulated guest cannot say what it is owed, so each restart would wait for an operator.
+    settings.push_back(fmt::format("{}=1", declared::kReconcilesVariable));
+    return settings;
   }
   if (world_.setup.outlets == 1) return {};
   Random& random = world_.sim.random;
@@ -64,8 +74,9 @@ void Operator::create_on(const std::string& vm, ImageSizes sizes, const std::vec
                         .sizes = sizes,
                         .hosts = hosts,
                         .image = first.image,
-                        .program = {.sha256 = first.program.sha256, .environment = choose_settings()},
-                        .executable = first.executable},
+                        .program = {.sha256 = first.program.sha256, .environment = choose_settings(vm)},
+                        .executable = first.executable,
+                        .concurrency = vm == world_.habits.service_vm ? kServicePlaces : 0},
                        kIgnore);
   });
 }
@@ -148,7 +159,7 @@ RestartRequest Operator::restart_request(const std::string& vm, Prelude prelude)
   RestartRequest request{.id = world_.sim.random.next(),
                          .with = load_program(world_.sim, world_.audit, find(vm)->record().sizes, prelude),
                          .finish_within = kDefaultFinishWithin};
-  request.with.program.environment = choose_settings();
+  request.with.program.environment = choose_settings(vm);
   // A VM's first program is undeclared, so a failed restart may leave that one down.
   request.with.program.environment.push_back(
       fmt::format("{}={}", declared::kKindVariable, declared::kWorker));

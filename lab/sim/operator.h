@@ -39,10 +39,11 @@ class Operator {
   void revive(const std::string& vm);
 
   std::optional<std::string> outlets;  // For each program from now on, in place of a random list.
-  bool makes_calls = false;  // In place of those, it has the default outlet and the two HTTP outlets.
+  // In place of those, it has the default outlet and those for calls. kCallee has a port.
+  bool makes_calls = false;
 
  private:
-  Environment choose_settings();
+  Environment choose_settings(const std::string& vm);
   void change_goal(const std::string& vm, std::function<void(const VmRecord&, Goal&)> change);
   void create_on(const std::string& vm, ImageSizes sizes, const std::vector<HostId>& hosts);
   void await_deletion(const std::string& vm, VmAudit& old);

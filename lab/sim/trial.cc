@@ -3,6 +3,7 @@
 #include "control/goals.h"
 #include "protocol/limits.h"
 #include "sim/ailment.h"
+#include "sim/callers.h"
 #include "sim/describe.h"
 #include "sim/nemesis.h"
 #include "sim/spares.h"
@@ -15,6 +16,7 @@ constexpr Duration kUnstalled = 500ms;  // For a VM whose primary and one backup
 constexpr Duration kRecoveryLimit = 40s;
 constexpr uint64_t kAilingEvery = 8;
 constexpr uint64_t kKeyedEvery = 3;
+constexpr uint64_t kCallingEvery = 7;
 constexpr Duration kAilsFor = 10s;
 
 // Each of these takes its victim's guests away, if it lasts.
@@ -111,7 +113,8 @@ class Trial {
         }()),
         sim_(world_.sim),
         random_(sim_.random),
-        vms_(plan.chance(0.7) ? std::vector<std::string>{"x"} : std::vector<std::string>{"x", "y"}),
+        vms_(plan.chance(0.7) && seed % kCallingEvery != 0 ? std::vector<std::string>{"x"}
+                                                           : std::vector<std::string>{"x", "y"}),
         clients_(world_),
         operator_(world_, clients_),
         nemesis_(world_, clients_, operator_, vms_) {}
@@ -131,6 +134,7 @@ class Trial {
   void open_for_business() {
     world_.network.weather = {.delay = random_.spread(30us, 4ms), .jitter = random_.spread(10us, 2ms)};
     clients_.patience = random_.spread(300ms, 3s);
+    operator_.makes_calls = world_.setup.seed % kCallingEvery == 0;
     const uint32_t key_pages = world_.setup.seed % kKeyedEvery == 0 ? limits::kLeastKeyRoom / kPageSize : 0;
     for (const std::string& vm : vms_) {
       const uint32_t memory_pages =
@@ -159,6 +163,7 @@ class Trial {
       }
       if (random_.chance(0.05)) operator_.read_console(vm);
       if (random_.chance(0.2)) clients_.send_once(vm, {});
+      if (operator_.makes_calls) callers_.order_any(vm);
       for (uint32_t count = random_.chance(0.1) ? random_.between(2U, 6U) : 1; count > 0; --count) {
         clients_.send(vm,
                       {.kind = random_.one_of({Order::Kind::echo, Order::Kind::settle, Order::Kind::settle}),
@@ -391,14 +396,15 @@ class Trial {
     std::string trouble;
     const auto at_rest = [&] { return (trouble = unfinished()).empty(); };
     for (const Duration end = sim_.now() + kRecoveryLimit; sim_.now() < end && !sim_.failed();) {
-      if (world_.poll_until(at_rest, 1s)) return check_refusals();
+      if (world_.poll_until(at_rest, 1s)) return check_books();
       for (Host& host : world_.hosts) operator_.end_drain(host);
       for (const std::string& vm : vms_) operator_.revive(vm);
     }
     sim_.fail("the cluster never came to rest: {}", trouble);
   }
 
-  void check_refusals() {
+  void check_books() {
+    callers_.check(nemesis_.meddled_with(kCallee));
     for (const Request* request : clients_.disowned()) {
       const VmRecord& record = operator_.find(request->submission.vm)->record();
       std::ignore = read_image(
@@ -417,6 +423,7 @@ class Trial {
       VmAudit* vm = operator_.find(name);
       const std::string why = vm == nullptr ? "it does not exist" : world_.unsettled(*vm);
       if (!why.empty()) return fmt::format("{}: {}", name, why);
+      if (world_.status(vm->record())->open_calls > 0) return fmt::format("{} has calls open", name);
       if (world_.setup.sites > 0 && world_.sites_of(vm->record()) < kReplicas)
         return fmt::format("{} is not in three sites", name);
     }
@@ -434,6 +441,7 @@ class Trial {
   Clients clients_;
   Operator operator_;
   Nemesis nemesis_;
+  Callers callers_{world_, clients_, operator_};
   Lifetime traffic_;
 };
 

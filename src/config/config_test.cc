@@ -106,6 +106,15 @@ TEST_F(ConfigTest, AnHttpOutletIsReadStrictlyAndWrittenBack) {
     EXPECT_FALSE(with(keys)) << keys;
 }
 
+TEST_F(ConfigTest, AnOutletToAVmHasOnlyThatVmsName) {
+  const auto with = [&](const std::string& keys) {
+    return load(to_toml(good_) + "[outlets.x]\nkind = 'vm'\n" + keys);
+  };
+  EXPECT_EQ(load(to_toml(with("vm = 'ledger'").value())).value().vm_outlets.at("x"), "ledger");
+  for (const char* keys : {"", "vm = ''", "vm = 'a b'", "vm = 'ledger'\nurl = 'https://bank'"})
+    EXPECT_THAT(with(keys).error().message, HasSubstr("outlets.x.")) << keys;
+}
+
 TEST_F(ConfigTest, TheEventLogCannotBeInTheDataDirectory) {
   for (const char* data_dir : {"/var/log", "/var/log/", "/var/log/keel", "/var/log/keel/"}) {
     good_.data_dir = data_dir;

@@ -38,10 +38,14 @@ bool is_inside(const fs::path& inner, const fs::path& outer) {
 }
 
 void read_outlet(const TomlTable& in, const std::string& name, HostConfig& config) {
-  const std::vector<std::string_view> kinds{"bank", "etcd", "http"};
+  const std::vector<std::string_view> kinds{"bank", "etcd", "http", "vm"};
   const size_t kind = in.one_of("kind", kinds, 0);
   if (kinds[kind] == "http") {
     config.http_outlets[name] = read_http_outlet(in);
+    return;
+  }
+  if (kinds[kind] == "vm") {
+    config.vm_outlets[name] = in.name("vm");
     return;
   }
   OutletConfig outlet{.kind = static_cast<OutletKind>(kind),
@@ -95,7 +99,8 @@ HostConfig read_host_config(const TomlTable& in) {
   if (is_inside(config.log_dir, config.data_dir)) in.reject("log_dir", "must be outside data_dir");
   read_gateway(in, config);
   read_outlets(in, config);
-  if (config.outlets.empty() && config.http_outlets.empty()) in.reject("outlet", "is missing");
+  if (config.outlets.empty() && config.http_outlets.empty() && config.vm_outlets.empty())
+    in.reject("outlet", "is missing");
   read_tuning(in, config);
   if (config.console && is_inside(config.console->dir, config.data_dir))
     in.table("console").reject("dir", "must be outside data_dir");
@@ -149,6 +154,8 @@ std::string to_toml(const HostConfig& config) {
     out += fmt::format("sites = [\"{}\"]\n", fmt::join(config.lease_store_sites, "\", \""));
   for (const auto& [name, outlet] : config.outlets) out += heading_of(name) + to_toml(outlet);
   for (const auto& [name, outlet] : config.http_outlets) out += heading_of(name) + to_toml(outlet);
+  for (const auto& [name, vm] : config.vm_outlets)
+    out += heading_of(name) + line("kind", "vm") + line("vm", vm);
   if (config.backup) out += "\n" + to_toml(*config.backup);
   if (config.memory_mib || config.disk_mib || config.poll_us) out += "\n[capacity]\n";
   if (config.memory_mib) out += fmt::format("memory_mib = {}\n", *config.memory_mib);

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "gateway/client_authority.h"
-#include "gateway/token.h"
+#include "protocol/calls/call_text.h"
 #include "protocol/records/stored_json.h"
 #include "protocol/wire/reasons.h"
 
@@ -35,7 +35,7 @@ Result<> read_term(const std::string& name, const Json& value, Terms& terms) {
     terms.key_lifetime_s = value;
   } else if (name == "credential_headers") {
     const auto is_name = [](const Json& each) {
-      return each.is_string() && is_token(each.get<std::string>()) &&
+      return each.is_string() && is_field_name(each.get<std::string>()) &&
              each.get<std::string>().size() <= kLongestLabel;
     };
     if (!is_list_of(is_name) || value.size() > kMostCredentialHeaders)

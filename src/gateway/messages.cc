@@ -5,8 +5,8 @@
 #include <boost/beast/http/status.hpp>
 
 #include "client/sha256.h"
-#include "gateway/token.h"
-#include "protocol/program/http_guest.h"
+#include "protocol/calls/call_text.h"
+#include "protocol/calls/service_reply.h"
 #include "protocol/wire/reasons.h"
 
 namespace keel::gateway {
@@ -25,9 +25,6 @@ bool is_of_one_hop(std::string_view name) {
   return is_one_of(name, {"Connection", "Keep-Alive", "Proxy-Connection", "TE", "Trailer",
                           "Transfer-Encoding", "Upgrade", "Content-Length"});
 }
-
-// Many frameworks read an underscore as a dash.
-bool is_keels(std::string_view name) { return is_one_of(name.substr(0, 5), {"Keel-", "Keel_"}); }
 
 void add_field(std::string& head, std::string_view name, std::string_view value) {
   head.append(name).append(": ").append(value).append(kLineEnd);
@@ -90,44 +87,20 @@ HttpResponse refusal_for(const Error& error, Ran ran) {
   return refusal(503, "unavailable", "the service is not running, or cannot be reached from here");
 }
 
-// The kernel has answered in the program's place.
-HttpResponse refusal_by_kernel(std::string_view reply, std::string_view code) {
-  if (http_guest::says_not_run(reply))
-    return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here");
-  if (code == "too-large")
-    return refusal(502, "too-large", "the response is over the limit of 1 MiB", Ran::maybe);
-  return refusal(502, "no-response", "the program gave no whole response", Ran::maybe);
-}
-
-// A guest can write any reply, and a load balancer sends many clients down one connection. So the gateway
-// itself says where each response ends, and passes on no line that could be read as two.
-HttpResponse relay(std::string reply, bool to_head) {
-  const auto malformed = [] {
-    return refusal(502, "no-response", "the program's response cannot be passed on", Ran::maybe);
-  };
-  const size_t head_size = reply.find("\r\n\r\n");
-  HttpResponse response{.status = http_guest::status_of(reply)};
-  if (head_size == std::string::npos || response.status < 200 ||
-      !reply.starts_with(fmt::format("HTTP/1.1 {} ", response.status)))
-    return malformed();
-  const bool bodiless = to_head || response.status == 204 || response.status == 304;
-  std::string length = bodiless ? "" : std::to_string(reply.size() - head_size - 2 * kLineEnd.size());
-  for (std::string_view rest(reply.data(), head_size + kLineEnd.size()); !rest.empty();) {
-    const std::string_view line = rest.substr(0, rest.find(kLineEnd));
-    rest.remove_prefix(line.size() + kLineEnd.size());
-    if (line.find_first_of(std::string_view("\r\n\0", 3)) != std::string_view::npos) return malformed();
-    const std::string_view name = line.substr(0, line.find(": "));
-    const std::string_view value = line.substr(std::min(line.size(), name.size() + 2));
-    if (iequals(name, "Keel-Error")) return refusal_by_kernel(reply, value);
-    if (iequals(name, "Transfer-Encoding")) return malformed();  // The kernel has undone all that it knows.
-    // Without a body, the length tells of the one that a GET would have.
-    if (iequals(name, "Content-Length") && bodiless && response.status != 204) length = value;
-    if (response.head.empty() || (is_token(name) && name != line && !is_of_one_hop(name)))
-      response.head.append(line).append(kLineEnd);
+HttpResponse relay(ServiceReply reply) {
+  switch (reply.kind) {
+    case ServiceReply::Kind::response:
+      break;
+    case ServiceReply::Kind::not_run:
+      return refusal(502, "old-kernel", "the service needs a restart before it can take requests from here");
+    case ServiceReply::Kind::too_large:
+      return refusal(502, "too-large", "the response is over the limit of 1 MiB", Ran::maybe);
+    case ServiceReply::Kind::no_response:
+      return refusal(502, "no-response", "the program gave no whole response", Ran::maybe);
+    case ServiceReply::Kind::malformed:
+      return refusal(502, "no-response", "the program's response cannot be passed on", Ran::maybe);
   }
-  if (!length.empty()) add_field(response.head, "Content-Length", length);
-  if (!bodiless) response.body = std::move(reply.erase(0, head_size + 2 * kLineEnd.size()));
-  return response;
+  return {.status = reply.status, .body = std::move(reply.body), .head = std::move(reply.head)};
 }
 
 }  // namespace
@@ -142,7 +115,7 @@ Result<std::string> take_hostname(HttpRequest& request) {
     if (scheme == std::string::npos) return fail(Errc::invalid, "a path begins with /");
     const size_t path = std::min(target.find_first_of("/?", scheme + 3), target.size());
     host = target.substr(scheme + 3, path - scheme - 3);
-    target.replace(0, path, target[path] == '/' ? "" : "/");
+    target = fmt::format("{}{}", target[path] == '/' ? "" : "/", target.substr(path));
     std::erase_if(request.fields, [](const auto& field) { return iequals(field.first, "Host"); });
     request.fields.emplace(request.fields.begin(), "Host", host);
   }
@@ -159,7 +132,7 @@ std::string head_for_program(const HttpRequest& request,
     const auto names_it = [&name = name](std::string_view option) {
       return boost::beast::http::token_list(option).exists(name);
     };
-    if (!is_of_one_hop(name) && !is_keels(name) && !iequals(name, "Expect") &&
+    if (!is_of_one_hop(name) && !is_keels_field(name) && !iequals(name, "Expect") &&
         std::ranges::none_of(options, names_it))
       add_field(head, name, value);
   }
@@ -201,7 +174,7 @@ HttpResponse refusal(int status, std::string_view code, const std::string& messa
 }
 
 HttpResponse response_for(Delivery delivery, bool to_head) {
-  if (delivery.reply) return relay(std::move(*delivery.reply), to_head);
+  if (delivery.reply) return relay(read_service_reply(std::move(*delivery.reply), to_head));
   return refusal_for(delivery.reply.error(), delivery.may_have_run ? Ran::maybe : Ran::no);
 }
 

@@ -13,14 +13,16 @@ Result<> HttpsServices::load(const HostConfig& config) {
   }
   const std::lock_guard lock(mutex_);
   services_.swap(loaded);
+  callees_ = config.vm_outlets;
   return result;
 }
 
 Result<> HttpsServices::reload(const HostConfig& running) {
   const Result<HostConfig> config = load_host_config(running.file);
   if (!config) return pass_on(config);
-  for (const auto& [name, outlet] : config->http_outlets) {
-    if (running.outlets.contains(name)) return fail(Errc::invalid, "outlet {}: its kind cannot change", name);
+  for (const auto& [name, outlet] : running.outlets) {
+    if (config->http_outlets.contains(name) || config->vm_outlets.contains(name))
+      return fail(Errc::invalid, "outlet {}: its kind cannot change", name);
   }
   Result<> loaded = load(*config);
   if (loaded && !std::ranges::equal(std::views::keys(config->outlets), std::views::keys(running.outlets)))
@@ -40,9 +42,17 @@ HttpsServices::ByName HttpsServices::all() const {
   return services_;
 }
 
+std::string HttpsServices::callee_of(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = callees_.find(name);
+  return found == callees_.end() ? "" : found->second;
+}
+
 OutletNames HttpsServices::names() const {
+  const std::lock_guard lock(mutex_);
   OutletNames names;
-  for (const auto& [name, service] : all()) names.push_back(name);
+  for (const auto& [name, service] : services_) names.push_back(name);
+  for (const auto& [name, callee] : callees_) names.push_back(name);
   return names;
 }
 

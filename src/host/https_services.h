@@ -1,4 +1,5 @@
-// The services of a host's HTTP outlets, as its configuration and their files last had them. For any thread.
+// The services and VMs that a host's outlets for calls lead to, as its configuration and their files last had
+// them. For any thread.
 #pragma once
 
 #include <mutex>
@@ -18,11 +19,13 @@ class HttpsServices {
 
   std::shared_ptr<const HttpsService> find(const std::string& name) const;
   ByName all() const;
-  OutletNames names() const;
+  std::string callee_of(const std::string& name) const;  // As in Outlets.
+  OutletNames names() const;                             // Of both kinds.
 
  private:
   mutable std::mutex mutex_;
   ByName services_;
+  std::map<std::string, std::string> callees_;
 };
 
 }  // namespace keel::host

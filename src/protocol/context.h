@@ -66,6 +66,8 @@ struct Context {
   Convoy convoy;
   std::map<VmId, Activity> activities;  // Each lasts as long as the VM's replica, so a move keeps it.
   LeftCalls left_calls{*this};
+  // As Node::submit. `done` may run before it returns.
+  std::function<void(Submission, Callback<std::string> done, std::function<bool()> caller_has_left)> submit;
 };
 
 }  // namespace keel

@@ -1,6 +1,7 @@
 // A service that shows each request as it read it, and counts how often each tag has run.
 //
 //	/runs          the counts
+//	/total         their sum
 //	/release?tag=  lets the requests of that tag go on
 //	any other      takes tag, and hold, exit, status, size or raw (a whole response, in hexadecimal)
 package main
@@ -39,6 +40,13 @@ func answer(request *http.Request, head, body []byte) any {
 	if request.URL.Path == "/runs" {
 		counts, _ := json.Marshal(runs)
 		return json.RawMessage(counts)
+	}
+	if request.URL.Path == "/total" {
+		total := 0
+		for _, count := range runs {
+			total += count
+		}
+		return total
 	}
 	runs[tag]++
 	run := runs[tag]

@@ -36,6 +36,7 @@ std::vector<GuestState> Audit::epochs_in(const Checkpoint& checkpoint) const {
 }
 
 void Audit::released(std::string_view output, std::string_view what) {
+  if (output.starts_with(kBeforeEpoch)) output.remove_prefix(kBeforeEpoch.size());
   EpochId epoch = 0;
   std::from_chars(output.begin(), output.end(), epoch);
   if (epoch >= vm_of_epoch_.size() || !vm_of_epoch_[epoch]) {
@@ -106,9 +107,13 @@ void Audit::sent(const HostId& from, const Message& message) {
                    for (const Renewal& lease : answer.granted)
                      vm(lease.vm).replica(from).granted_lease(lease);
                  },
+                 [&](const Submit& submit) {
+                   if (submit.submission.is_question) questions_.insert(submit.call);
+                 },
                  [&](const Submitted& submitted) {
                    const auto* reply = std::get_if<std::string>(&submitted.answer);
-                   if (reply != nullptr) released(*reply, "promise 1: a reply was forwarded");
+                   if (reply != nullptr && !questions_.contains(submitted.call))
+                     released(*reply, "promise 1: a reply was forwarded");
                  },
                  [](const auto&) {},
              },

@@ -1,6 +1,7 @@
 // Routes what the ports see to the audit of the VM that it concerns.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "protocol/event.h"
@@ -21,7 +22,8 @@ class Audit {
   EpochId open_epoch();
   void close_epoch(VmId vm, const GuestState& state, uint64_t first_page_sum);
   std::vector<GuestState> epochs_in(const Checkpoint& checkpoint) const;
-  // `output` starts with the id of the epoch that produced it.
+  // `output` starts with the id of the epoch that produced it. A response to another VM has this first.
+  static constexpr std::string_view kBeforeEpoch = "HTTP/1.1 201 \r\nEpoch: ";
   void released(std::string_view output, std::string_view what);
 
   void recorded(const Entry& entry);
@@ -51,6 +53,7 @@ class Audit {
   std::unordered_map<std::string, VmId> names_;
   std::vector<VmId> vm_of_epoch_{VmId{}};
   std::unordered_map<uint64_t, GuestState> epochs_by_sum_;
+  std::set<uint64_t> questions_;  // The routers' calls that a holder answers, and no guest.
 };
 
 // The route of a request that writes to a replica.

@@ -3,64 +3,12 @@
 
 #include "protocol/wire/reasons.h"
 #include "sim/nemesis.h"
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/calling.h"
 
 namespace keel::sim {
 namespace {
 
 using testing::HasSubstr;
-
-constexpr uint32_t kPaid = FakeReceiver::kPaid;
-constexpr uint32_t kConflict = 409;
-constexpr uint32_t kInDoubt = 504;
-
-class Calling : public Scenario {
- protected:
-  explicit Calling(sim::Setup setup = {.controller = true, .repair_after = 5s}) : Scenario(std::move(setup)) {
-    operate.makes_calls = true;
-  }
-
-  // Gives the order's id.
-  uint32_t call(CallOrder how, std::vector<Host*> through = {}) {
-    return clients.send("vm", {.kind = Order::Kind::call, .outlet = how.pack()}, std::move(through)).order;
-  }
-  uint32_t told(uint32_t order, Duration patience = 10s) {
-    within(patience, [&] { return vm().calls_told.contains(order); });
-    return vm().calls_told.contains(order) ? vm().calls_told.at(order) : 0;
-  }
-  size_t arrivals(uint32_t payment = 0) { return receiver.payment(payment).arrivals.size(); }
-  size_t applied(uint32_t payment = 0) { return receiver.payment(payment).applied; }
-
-  // The receiver has it, and answers only after this long.
-  uint32_t slow_call(CallOrder how, Duration takes = 8s) {
-    const Duration usual = std::exchange(receiver.latency, takes);
-    const uint32_t order = call(how);
-    EXPECT_TRUE(within(kPromised, [&] { return arrivals(how.payment) > 0; }));
-    receiver.latency = usual;
-    return order;
-  }
-
-  template <class T>
-  Result<T> ask(const std::function<void(Callback<T>)>& question) {
-    const auto answer = std::make_shared<std::optional<Result<T>>>();
-    question([answer](Result<T> result) { *answer = std::move(result); });
-    within(10s, [&] { return answer->has_value(); });
-    return answer->value_or(fail(Errc::unknown, "no answer"));
-  }
-  std::vector<ListedCall> listed() {
-    return ask<CallList>([&](auto done) { holder().node().list_calls("vm", std::move(done)); }).value().calls;
-  }
-  Result<> resolve(Resolution as) {
-    const CallId id = listed().at(0).id;
-    return ask<void>([&](const auto& done) { holder().node().resolve_call("vm", id, as, done); });
-  }
-  bool move_to(Host& host) {
-    operate.move("vm", host.name);
-    return within(kPromised, [&] { return running_on() == &host; });
-  }
-
-  FakeReceiver& receiver = world.receiver;
-};
 
 TEST_F(Calling, EveryKindWaitsForItsCheckpoint) {
   const auto slow = hold(from(A) & (to(B) | to(C)) & a<Append>());
@@ -183,6 +131,19 @@ TEST_F(Calling, ARepeatWithTheProgramsKeyJoinsTheFirstEvenWithoutKeysAtTheOutlet
   EXPECT_EQ(arrivals(), 1);
 }
 
+TEST_F(Calling, LargeResponsesPushOutAnEarlierOneButNotItsKey) {
+  const CallOrder plain{.payment = 100, .own_key = true};
+  const CallOrder keyed{.payment = 101, .keyed = true, .own_key = true};
+  for (const CallOrder& each : {plain, keyed}) EXPECT_EQ(told(call(each)), kPaid);
+  receiver.response_bytes = 1 * MiB;
+  for (uint32_t payment = 0; payment < 6; ++payment)
+    EXPECT_EQ(told(call({.payment = payment, .own_key = true})), kPaid);
+  wait(1s);
+  EXPECT_EQ(told(call(plain)), kConflict);
+  EXPECT_EQ(told(call(keyed)), kPaid);
+  EXPECT_EQ(arrivals(100) + applied(101), 2);
+}
+
 TEST_F(Calling, AKeyWhoseFailureTheProgramHasHadIsSentAnew) {
   receiver.turns_away = 503;
   EXPECT_EQ(told(call({.own_key = true})), 503);
@@ -225,6 +186,18 @@ TEST_F(Calling, CallsThatWereResolvedAsSentNeverShutOutNewOnes) {
     EXPECT_EQ(told(call({.payment = payment, .own_key = true})), kConflict);
     EXPECT_EQ(arrivals(payment), 1);
   }
+}
+
+TEST_F(Calling, AnOutletThatIsFullOfDoubtsRefusesCallsAndHoldsUpNoOther) {
+  constexpr uint32_t kShare = 4096 / 4;  // The program has four outlets.
+  receiver.answers_to_lose = kShare;
+  for (uint32_t payment = 0; payment < kShare; ++payment)
+    ASSERT_EQ(told(call({.payment = payment})), kInDoubt);
+  EXPECT_EQ(told(call({.payment = kShare})), kNotSent);
+  EXPECT_EQ(arrivals(kShare), 0);
+  EXPECT_EQ(told(call({.payment = kShare + 1, .keyed = true})), kPaid);
+  EXPECT_TRUE(resolve(Resolution::sent));
+  EXPECT_EQ(told(call({.payment = kShare})), kPaid);
 }
 
 TEST_F(Calling, AnEqualCallWithoutAKeyIsRefusedOnlyIfNobodyAwaitsTheFirst) {
@@ -349,7 +322,6 @@ TEST_F(Calling, AForcedRecoveryHoldsTheVmAndDoubtsEvenItsUnsentCalls) {
   EXPECT_EQ(arrivals(), 0);
 }
 
-// KEEL_CALL_SEEDS asks for more of them.
 class CallStorm : public testing::WithParamInterface<int>, public Calling {
  protected:
   CallStorm()
@@ -462,11 +434,7 @@ class CallStorm : public testing::WithParamInterface<int>, public Calling {
   std::vector<std::pair<uint32_t, CallOrder>> made;
 };
 
-int seeds() {
-  const char* given = std::getenv("KEEL_CALL_SEEDS");
-  return given != nullptr ? std::stoi(given) : 40;
-}
-INSTANTIATE_TEST_SUITE_P(Seed, CallStorm, testing::Range(0, seeds()));
+INSTANTIATE_TEST_SUITE_P(Seed, CallStorm, testing::Range(0, call_seeds()));
 
 TEST_P(CallStorm, EachCallIsAppliedOnceOrListedInDoubt) {
   using enum Fault;

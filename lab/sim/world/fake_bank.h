@@ -76,6 +76,7 @@ class BankOutlets final : public Outlets {
   CallOutlet* for_calls(const std::string& name) override {
     return name == kPlainOutlet ? &plain_ : name == kKeyedOutlet ? &keyed_ : nullptr;
   }
+  std::string callee_of(const std::string& name) const override { return name == kVmOutlet ? kCallee : ""; }
 
  private:
   OutletNames names_;

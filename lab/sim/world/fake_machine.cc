@@ -30,7 +30,8 @@ class FakeMachines::Runner final : public Machine {
   }
 
   void deliver(const GuestInput& input) override {
-    if (const auto* outcome = std::get_if<Outcome>(&input)) {
+    const bool pretends = start_.disk && is_service();
+    if (const auto* outcome = std::get_if<Outcome>(&input); outcome != nullptr && !pretends) {
       const auto [outlet, number] = SwapId::unpack(outcome->number);
       host_.banks_.at(index_of_outlet(start_.outlets.at(outlet).outlet))
           .check_outcome(start_.vm, {number, outcome->swapped, outcome->found});
@@ -69,6 +70,10 @@ class FakeMachines::Runner final : public Machine {
     cut(true);
   }
 
+  std::optional<Vitals> vitals() const override {
+    return is_service() && resumed() ? std::optional(Vitals{.free_bytes = 1 * GiB}) : std::nullopt;
+  }
+
   void die(Error error) {
     if (run_.finished) return;
     stop();
@@ -76,6 +81,7 @@ class FakeMachines::Runner final : public Machine {
   }
 
  private:
+  bool is_service() const { return start_.name == host_.habits_.service_vm; }
   bool resumed() const { return run_.resumed_from.number > 0; }
   bool leased() const { return sim_.now() < run_.may_run_until; }
   bool may_cut() const {

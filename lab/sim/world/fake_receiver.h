@@ -12,6 +12,9 @@ namespace keel::sim {
 
 inline constexpr const char* kPlainOutlet = "plain";
 inline constexpr const char* kKeyedOutlet = "keyed";
+// This one leads to a VM instead.
+inline constexpr const char* kVmOutlet = "peer";
+inline constexpr const char* kCallee = "y";
 
 class FakeReceiver {
  public:

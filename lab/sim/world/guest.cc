@@ -18,6 +18,7 @@ constexpr size_t kEpochAt = 0;
 constexpr size_t kPreludeAt = 8;
 constexpr size_t kBooksAt = 16;
 constexpr uint32_t kUnasked = UINT32_MAX;
+constexpr uint64_t kForCaller = uint64_t{1} << 32;  // Added to another VM's payment, in place of an order.
 
 struct Slot {
   uint64_t ticket = 0;
@@ -39,9 +40,20 @@ static_assert(kOpenTicketsAt + 8 <= kPageSize);
 // A call's ticket has all that the guest must remember of it.
 struct Ticket {
   uint16_t order;
-  uint16_t gives_up;
+  uint16_t gives_up : 1;
+  uint16_t payment : 15;
   uint32_t count;
 };
+
+// What follows the label in an HTTP message.
+std::string_view after(std::string_view label, std::string_view message) {
+  const size_t at = message.find(label);
+  return at == std::string_view::npos ? "" : message.substr(at + label.size());
+}
+
+uint32_t number_after(std::string_view label, std::string_view message) {
+  return std::stoul(std::string(after(label, message).substr(0, 10)));
+}
 
 uint64_t weight(uint32_t page, uint64_t sum) { return sum * (Random::mix(page) | 1); }
 
@@ -146,13 +158,33 @@ void Guest::take(const GuestInput& input) {
   take_outcome(std::get<Outcome>(input));
 }
 
+bool Guest::note_taken(uint32_t order) {
+  const auto taken = read<uint8_t>(kOrdersTaken, order / 8);
+  const auto bit = static_cast<uint8_t>(1U << order % 8);
+  write<uint8_t>(kOrdersTaken, order / 8, taken | bit);
+  return (taken & bit) == 0;
+}
+
+void Guest::take_call(const GuestRequest& request) {
+  audit_.released(after("Epoch: ", request.body), "promise 1: a call reached another VM");
+  const auto how = std::bit_cast<CallOrder>(number_after("Order: ", request.body));
+  const uint32_t payment = how.payment;
+  if (!how.reads && !note_taken(order_for_payment(payment)))
+    return sim_.fail("payment {} reached its callee twice", payment);
+  how.settles ? issue_swap(0, request.ticket, kForCaller + payment) : respond(request.ticket, payment);
+}
+
+void Guest::respond(uint64_t ticket, uint32_t payment) {
+  epoch_.replies.push_back(
+      {ticket, fmt::format("{}{}\r\nPayment: {}\r\n\r\n", Audit::kBeforeEpoch, epoch_id_, payment) +
+                   std::string(habits_.response_bytes, '.')});
+}
+
 void Guest::take_request(const GuestRequest& request) {
+  if (request.body.starts_with(http_guest::kWholeMark)) return take_call(request);
   const auto order = decode<Order>(Bytes(request.body));
   if (!order) return sim_.fail("the guest was given a request that no client sent");
-  const auto taken = read<uint8_t>(kOrdersTaken, order->id / 8);
-  const auto bit = static_cast<uint8_t>(1U << order->id % 8);
-  if ((taken & bit) != 0) return sim_.fail("order {} reached the guest twice", order->id);
-  write<uint8_t>(kOrdersTaken, order->id / 8, taken | bit);
+  if (!note_taken(order->id)) return sim_.fail("order {} reached the guest twice", order->id);
   scribble(order->pages);
   if (order->kind == Order::Kind::settle)
     return issue_swap(order->outlet % outlets_.size(), request.ticket, order->id);
@@ -174,18 +206,24 @@ void Guest::take_outcome(const Outcome& outcome) {
   write(kHome, last_outcome_at(outlet), due);
   const auto slot = read<Slot>(kHome, slot_of(outlet, due));
   if (slot.order == kUnasked) return;
+  if (slot.order >= kForCaller) return respond(slot.ticket, static_cast<uint32_t>(slot.order));
   reply(slot.ticket, static_cast<uint32_t>(slot.order), outcome.swapped ? "settled" : "refused");
 }
 
 void Guest::make_call(uint32_t order, CallOrder how) {
   const uint32_t count = read<uint32_t>(kHome, kCallsMadeAt) + 1;
   write(kHome, kCallsMadeAt, count);
-  const auto ticket = std::bit_cast<uint64_t>(Ticket{static_cast<uint16_t>(order), how.gives_up, count});
+  const auto ticket = std::bit_cast<uint64_t>(
+      Ticket{static_cast<uint16_t>(order), how.gives_up, static_cast<uint16_t>(how.payment), count});
   write(kHome, kOpenTicketsAt, audit_.vm(vm_).open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) + ticket);
   const uint32_t payment = how.payment;
   epoch_.calls.push_back(
-      {CallStep::made, ticket, how.keyed ? 2U : 1U, count,
-       fmt::format("{} /pay\nEpoch:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_,
+      {CallStep::made, ticket,
+       how.to_vm   ? 3U
+       : how.keyed ? 2U
+                   : 1U,
+       count,
+       fmt::format("{} /pay\nEpoch:{}\nOrder:{}\n{}\n{}", how.reads ? "GET" : "POST", epoch_id_, how.pack(),
                    how.own_key ? fmt::format("Idempotency-Key:own-{}\n", payment) : "", payment)});
   if (how.gives_up) epoch_.calls.push_back({CallStep::unattended, ticket});
 }
@@ -194,6 +232,11 @@ void Guest::take_answer(const CallAnswer& answer) {
   const auto ticket = std::bit_cast<Ticket>(answer.ticket);
   VmAudit& audit = audit_.vm(vm_);
   if (answer.offset == 0) audit.calls_told[ticket.order] = http_guest::status_of(answer.piece.view());
+  if (const std::string_view epoch = after("Epoch: ", answer.piece.view()); !epoch.empty()) {
+    audit_.released(epoch, "promise 1: a response reached another VM");
+    if (number_after("Payment: ", epoch) != ticket.payment)
+      sim_.fail("order {} got another's response", ticket.order);
+  }
   if (!answer.is_last()) return;
   write(kHome, kOpenTicketsAt, audit.open_tickets = read<uint64_t>(kHome, kOpenTicketsAt) - answer.ticket);
   if (answer.verdict != SwapVerdict::open && ticket.gives_up == 0)
@@ -251,7 +294,7 @@ void Guest::say_up() {
 }
 
 // Some swaps share a key, so that both outcomes occur.
-void Guest::issue_swap(uint32_t outlet, uint64_t ticket, uint32_t order) {
+void Guest::issue_swap(uint32_t outlet, uint64_t ticket, uint64_t order) {
   const uint64_t number = outlets_[outlet].next++;
   write(kHome, slot_of(outlet, number), Slot{ticket, order});
   const uint64_t key = sim_.random.chance(0.3) ? number / 4 : sim_.random.next();

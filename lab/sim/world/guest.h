@@ -21,11 +21,13 @@ struct Order {
 };
 
 struct CallOrder {
-  uint32_t payment : 28 = 0;
-  bool keyed : 1 = false;  // Which outlet it goes to.
+  uint32_t payment : 26 = 0;
+  bool keyed : 1 = false;  // Which HTTP outlet it goes to.
   bool reads : 1 = false;
   bool own_key : 1 = false;
   bool gives_up : 1 = false;  // At once, and never reads the response.
+  bool to_vm : 1 = false;
+  bool settles : 1 = false;  // That VM answers only after a swap.
 
   uint32_t pack() const { return std::bit_cast<uint32_t>(*this); }
 };
@@ -37,6 +39,8 @@ struct Habits {
   double swaps = 0;        // The chance that it also issues a swap.
   uint32_t padding = 0;  // The most that it adds to a reply, so that the state image grows and is rewritten.
   std::string quiet_vm;  // This one acts only on requests.
+  std::string service_vm;       // This one has an HTTP port, so its rehearsals get made-up outcomes.
+  uint32_t response_bytes = 0;  // That it adds to its response to another VM.
 };
 
 inline constexpr uint32_t kMaxOrders = kPageSize * 8;
@@ -59,6 +63,8 @@ std::optional<Prelude> prelude_in(std::string_view executable, const Program& pr
 
 // Whether a guest with this first disk block has ever taken the order.
 bool has_taken(std::string_view first_block, uint32_t order);
+// A callee notes another VM's payment as this order.
+constexpr uint32_t order_for_payment(uint32_t payment) { return kMaxOrders - 1 - payment; }
 
 class Guest {
  public:
@@ -103,11 +109,14 @@ class Guest {
 
   void begin_epoch();
   void take_request(const GuestRequest& request);
+  void take_call(const GuestRequest& request);
+  bool note_taken(uint32_t order);  // False if it has been before.
   void take_outcome(const Outcome& outcome);
   void make_call(uint32_t order, CallOrder how);
   void take_answer(const CallAnswer& answer);
-  void issue_swap(uint32_t outlet, uint64_t ticket, uint32_t order);
+  void issue_swap(uint32_t outlet, uint64_t ticket, uint64_t order);
   void reply(uint64_t ticket, uint32_t order, std::string_view text);
+  void respond(uint64_t ticket, uint32_t payment);
   char* change(PageId id, size_t offset, size_t size);
   template <class T>
   T read(PageId id, size_t offset);

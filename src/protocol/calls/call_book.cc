@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "protocol/calls/call_text.h"
+#include "protocol/devices/inbox_notes.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {
@@ -13,7 +14,7 @@ KEEL_FIELDS(Caller, (1, ticket), (2, replaces));
 KEEL_FIELDS(Call, (1, outlet), (2, stage), (3, has_effect), (4, digest), (5, key), (6, key_is_programs),
             (7, key_header), (8, key_lifetime), (9, senders), (10, first_allowed), (11, maybe_sent),
             (12, report_follows), (13, callers), (14, ticket), (15, debt), (16, unattended), (17, status),
-            (18, why), (19, id), (20, resolved));
+            (18, why), (19, id), (20, resolved), (21, callee), (22, callee_id), (23, lane));
 
 namespace {
 
@@ -114,7 +115,8 @@ void CallBook::count(const Call& call, bool present) {
   add(index_.response_bytes, size);
   if (!call.callers.empty()) return;
   set_member(call.debt != 0 ? index_.owed : index_.remembered, id, present);
-  if (call.debt != 0 && size > 0) set_member(index_.owed_with_response, id, present);
+  if (size > 0)
+    set_member(call.debt != 0 ? index_.owed_with_response : index_.remembered_with_response, id, present);
 }
 
 void CallBook::set_text(extension::Kind kind, CallId id, std::string value) {
@@ -139,14 +141,19 @@ void CallBook::erase(CallId id) {
 
 void CallBook::trim() {
   while (index_.resolved.size() > kResolvedCalls) erase(index_.resolved.begin()->second);
-  while (index_.remembered.size() > (has_room_for_response(0) ? limits::kRememberedCalls : 0))
-    erase(*index_.remembered.begin());
+  while (index_.remembered.size() > limits::kRememberedCalls) erase(*index_.remembered.begin());
+  while (!has_room_for_response(0) && !index_.remembered_with_response.empty()) {
+    const Call& oldest = *find(*index_.remembered_with_response.begin());
+    // A service with keys would give a repeat the response again. Any other would apply it again.
+    oldest.key_lifetime > 0s ? erase(oldest.id) : put(oldest, std::nullopt, "");
+  }
   while (!has_room_for_response(0) && !index_.owed_with_response.empty())
     put(*find(*index_.owed_with_response.begin()), std::nullopt, "");
 }
 
 bool call_hold::is_needed(const DeviceState& state) {
-  return !calls_in(state).empty() || (state.program && !http_outlets_in(state.program->environment).empty());
+  return !calls_in(state).empty() || inbox_notes::was_called(state) ||
+         (state.program && !http_outlets_in(state.program->environment).empty());
 }
 
 bool call_hold::in(const DeviceState& state) { return state.extensions.contains({extension::kCallHold, ""}); }

@@ -34,6 +34,10 @@ struct Call {
   std::string key_header;  // This and the next are the outlet's terms as the call was made.
   Duration key_lifetime{};
 
+  std::string callee;  // The name of the VM that it is for, if its outlet is of that kind (vm_calls.h).
+  VmId callee_id;      // 0 until it is bound to one.
+  uint32_t lane = 0;
+
   std::vector<CallSender> senders;  // Only the last may still begin an attempt.
   Duration first_allowed{};         // By the CallClock. No attempt that may have arrived is older.
   bool maybe_sent = false;          // By any but the last sender.
@@ -48,6 +52,8 @@ struct Call {
   uint32_t status = 0;    // Of the service's answer, if there was one.
   std::string why;        // It is in doubt.
   uint64_t resolved = 0;  // Not 0 once an operator has found that it was sent. Rises with each such call.
+
+  bool is_to_vm() const { return !callee.empty(); }
 };
 
 class CallBook {
@@ -90,7 +96,7 @@ class CallBook {
     std::map<uint64_t, CallId> by_ticket;
     std::map<std::pair<std::string, std::string>, CallId> by_key;
     std::set<std::pair<uint64_t, CallId>> unheard, resolved;
-    std::set<CallId> owed, owed_with_response, remembered;
+    std::set<CallId> owed, owed_with_response, remembered, remembered_with_response;
     std::map<std::string, Usage> unanswered;  // By outlet.
     size_t callers = 0;
     size_t in_doubt = 0;
@@ -105,8 +111,8 @@ class CallBook {
   Index index_;
 };
 
-// A VM that may have made calls of which its state knows nothing neither runs nor sends, until an operator
-// has accepted that.
+// A VM that may have made or taken calls of which its state knows nothing neither runs nor sends, until an
+// operator has accepted that.
 namespace call_hold {
 bool is_needed(const DeviceState& state);
 bool in(const DeviceState& state);

@@ -79,6 +79,12 @@ bool is_hop_field(const CallField& field) {
   return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
 }
 
+// Many frameworks read an underscore as a dash.
+bool is_keels_field(std::string_view name) {
+  const CallField start{std::string(name.substr(0, 5))};
+  return start.is("Keel-") || start.is("Keel_");
+}
+
 Result<CallRequest> parse_call(std::string_view text) {
   std::string_view line = take_until(text, '\n');
   CallRequest request{.method = std::string(take_until(line, ' '))};

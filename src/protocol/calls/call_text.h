@@ -10,6 +10,8 @@ bool is_field_name(std::string_view name);
 bool is_field_value(std::string_view value);
 // Whether it is about one connection or the framing, and so is for whoever writes a message to choose.
 bool is_hop_field(const CallField& field);
+// Whether a program could take it for one that only Keel sets.
+bool is_keels_field(std::string_view name);
 
 // Of GuestCall::request. It drops the hop's fields, and refuses a target that could leave the outlet's path.
 Result<CallRequest> parse_call(std::string_view text);

@@ -47,6 +47,7 @@ TEST(CallBook, OwedCallsOutlastTheirResponsesAndAllThatIsNotOwed) {
               .stage = CallStage::answered,
               .key = std::to_string(number),
               .key_is_programs = true,
+              .key_lifetime = 1h,
               .debt = number % 2},
              "", std::string(limits::kRememberedCallBytes / 4, 'r'));
     book.trim();

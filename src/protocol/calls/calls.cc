@@ -32,7 +32,7 @@ Calls::~Calls() {
 void Calls::resume() {
   for (const auto& [id, call] : book_.all()) {
     if (call.stage == CallStage::open) {
-      begin(id);
+      begin(call);
       schedule(id, context_.now());
     } else if (!call.callers.empty()) {
       const Bytes response{std::string(book_.response(id))};
@@ -51,6 +51,9 @@ void Calls::resume_after_loss(bool is_copy) {
     if (call.stage == CallStage::answered || !call.has_effect) continue;
     if (is_copy) call.senders.clear();  // Whoever accepts a copy answers for its original.
     if (call.stage == CallStage::in_doubt) {
+      book_.put(std::move(call));
+    } else if (call.callee_id && !is_copy) {
+      call.maybe_sent = true;  // Its callee knows.
       book_.put(std::move(call));
     } else {
       doubt(std::move(call), is_copy ? "it was open in the export" : "it was open at a forced recovery");
@@ -101,12 +104,21 @@ void Calls::made(GuestCall news) {
   const Result<CallRequest> request = parse_call(news.request);
   if (!request) return refuse(ticket, CallError::invalid, request.error().message);
   const CallOutlet* outlet = context_.ports.outlets.for_calls(name);
-  if (outlet == nullptr)
+  std::string callee = outlet == nullptr ? context_.ports.outlets.callee_of(name) : "";
+  if (outlet == nullptr && callee.empty())
     return refuse(ticket, CallError::not_sent,
                   fmt::format("{} has no HTTP outlet named {}", context_.self(), name));
-  const CallTerms& terms = outlet->terms();
+  // Each such call would hold one of its places for requests while it waited for another.
+  if (callee == record_.name)
+    return refuse(ticket, CallError::invalid, "a VM cannot call itself through an outlet: use its own port");
+  static const CallTerms kNoKeys;
+  const CallTerms& terms = outlet != nullptr ? outlet->terms() : kNoKeys;
 
-  Call call{.outlet = name, .has_effect = !request->only_reads(), .callers = {{ticket}}, .ticket = ticket};
+  Call call{.outlet = name,
+            .has_effect = !request->only_reads(),
+            .callee = std::move(callee),
+            .callers = {{ticket}},
+            .ticket = ticket};
   if (call.has_effect) {
     Result<std::string> key = key_in(*request, terms.key_header);
     if (!key) return refuse(ticket, CallError::invalid, key.error().message);
@@ -146,8 +158,9 @@ void Calls::add(Call call, std::string request) {
     if (!key_offset_) key_offset_ = context_.ports.clock.random();
     call.key = key_for(record_.id, id.generation, *key_offset_ + id.number);
   }
-  begin(id);
-  if (call.has_effect && may_claim()) claim(call);
+  if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
+  begin(call);
+  if ((!call.is_to_vm() || bind(call)) && call.has_effect && may_claim()) claim(call);
   book_.put(std::move(call), std::move(request), std::nullopt);
   await_commit(id);
 }

@@ -1,9 +1,10 @@
-// A primary's calls to HTTP outlets. docs/calls.md has the rules as users see them.
+// A primary's calls to HTTP outlets and to other VMs. docs/calls.md has the rules as users see them.
 //
 // Invariants:
 // - A holder begins an attempt only once a checkpoint is committed that names it as the call's last sender.
 //   A call that only reads needs no sender, but waits for its checkpoint all the same.
-// - Once an attempt may have arrived, another is made only with the same key, in the first half of its life.
+// - Once an attempt may have arrived, another is made only with the same key, in the first half of its life,
+//   or to the same VM under the same number.
 // - Each ticket that a checkpoint's guest waits for is a caller in that checkpoint's book.
 // - A call that has an effect stays in the book until its outcome is consumed, acknowledged or resolved.
 //
@@ -14,9 +15,12 @@
 #include "protocol/calls/call_clock.h"
 #include "protocol/calls/call_list.h"
 #include "protocol/calls/call_text.h"
+#include "protocol/calls/vm_calls.h"
 #include "protocol/devices/debts.h"
 
 namespace keel {
+
+struct ServiceReply;
 
 class Calls {
  public:
@@ -50,6 +54,10 @@ class Calls {
   // False if the report's sender must go on repeating it.
   bool on(const CallReport& report);
 
+  // calls_to_vms.cc
+  // Those whose replies a callee may drop, once all that is recorded by now has been committed.
+  std::vector<uint64_t> ended_among(std::vector<uint64_t> numbers) const;
+
   // calls_doubts.cc
   bool holds_program() const { return call_hold::in(journal_.state()); }
   OutletNames outlets_in_use() const;
@@ -82,6 +90,7 @@ class Calls {
     std::shared_ptr<Flight> flight;
     Attempt last;
     uint32_t last_status = 0;
+    std::optional<CallId> sent_as;  // For a read whose own number its callee has forgotten.
   };
 
   // calls.cc
@@ -102,7 +111,7 @@ class Calls {
   bool may_claim() const { return !handed_over_ && !context_.leaving && clock_.is_set(); }
   Time key_expiry(const Call& call, const CallTerms& terms) const;
   void set_clock();
-  void begin(CallId id);
+  void begin(const Call& call);
   void await_commit(CallId id);
   void schedule(CallId id, Time due);
   void close(CallId id);
@@ -113,6 +122,18 @@ class Calls {
   void on_attempt(CallId id, Attempt attempt);
   void store_answers();
   void leave_flights();
+
+  // calls_to_vms.cc
+  bool bind(Call& call) const;  // False if this host knows of no VM with the callee's name.
+  void step_to_vm(Call call);
+  void commit_binding(Call call);
+  void ask_callee(CallId id, Submission submission, Callback<std::string> done);
+  void submit(const Call& call);
+  void on_reply(const Call& call, ServiceReply reply);
+  void on_refusal(const Call& call, const Error& error);
+  void wait_for_callee(CallId id, Delivery delivery, const Error& error);
+  void follow_name(Call call, VmId present);
+  void end_with(const Call& call, CallError error, std::string_view what_callee_did);
 
   // calls_doubts.cc
   std::string what_happened(const Call& call) const;
@@ -131,6 +152,8 @@ class Calls {
   std::map<CallId, Open> open_;
   std::set<std::pair<Time, CallId>> due_;
   std::vector<CallId> uncut_;
+  CallLanes lanes_;
+  std::vector<std::pair<CallLanes::Lane, CallId>> ended_uncut_;
   std::set<std::string> unreached_;  // Outlets at which the latest attempt found no connection.
   uint64_t last_number_ = 0;
   std::optional<uint64_t> key_offset_;

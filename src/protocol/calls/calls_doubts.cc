@@ -54,6 +54,9 @@ void Calls::note_late_report(Call call, const CallReport& report) {
 OutletNames Calls::outlets_in_use() const {
   const std::optional<Program>& program = journal_.state().program;
   OutletNames names = program ? http_outlets_in(program->environment) : OutletNames{};
+  // No host is nearer to another VM than the rest.
+  std::erase_if(names,
+                [this](const std::string& name) { return !context_.ports.outlets.callee_of(name).empty(); });
   for (const std::string& outlet : unreached_) {
     if (cannot_reach(outlet)) add_missing(names, {outlet});
   }

@@ -44,7 +44,10 @@ void Calls::set_clock() {
   clock_.start_afresh();
 }
 
-void Calls::begin(CallId id) { open_[id] = {.since = context_.now(), .reported_at = context_.now()}; }
+void Calls::begin(const Call& call) {
+  open_[call.id] = {.since = context_.now(), .reported_at = context_.now()};
+  if (call.is_to_vm() && call.has_effect) lanes_.add({call.callee, call.lane}, call.id);
+}
 
 void Calls::await_commit(CallId id) {
   open_.at(id).state = Open::State::uncommitted;
@@ -64,11 +67,14 @@ void Calls::close(CallId id) {
   if (!closed) return;
   due_.erase({closed.mapped().due, id});
   if (closed.mapped().flight) closed.mapped().flight->on_end = nullptr;
+  if (const Call& call = *book_.find(id); call.is_to_vm() && call.has_effect)
+    ended_uncut_.push_back({{call.callee, call.lane}, id});
 }
 
 std::function<void()> Calls::release() {
-  if (uncut_.empty()) return nullptr;
-  return [this, cut = std::exchange(uncut_, {})] {
+  if (uncut_.empty() && ended_uncut_.empty()) return nullptr;
+  return [this, cut = std::exchange(uncut_, {}), ended = std::exchange(ended_uncut_, {})] {
+    for (const auto& [lane, id] : ended) lanes_.remove(lane, id);
     for (const CallId id : cut) {
       if (open_.contains(id)) schedule(id, kLongAgo);
     }
@@ -106,6 +112,7 @@ void Calls::claim(Call& call) {
 }
 
 void Calls::step(const Call& call) {
+  if (call.is_to_vm()) return step_to_vm(call);
   const CallId id = call.id;
   const Time now = context_.now();
   Open& open = open_.at(id);
@@ -167,11 +174,12 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
   open.last = std::move(attempt);
   Attempt& last = open.last;
   if (last.delivery != Delivery::unsent) unreached_.erase(call.outlet);
-  if (last.delivery == Delivery::unsent && !last.why.empty()) unreached_.insert(call.outlet);
+  if (last.delivery == Delivery::unsent && !last.why.empty() && !call.is_to_vm())
+    unreached_.insert(call.outlet);
 
   // The service may have applied an earlier attempt, and have turned this one away before it looked at the
-  // key.
-  const bool is_first = !call.has_effect || !(call.maybe_sent || open.maybe_sent);
+  // key. A VM's inbox gives each attempt the first one's reply.
+  const bool is_first = !call.has_effect || call.is_to_vm() || !(call.maybe_sent || open.maybe_sent);
   if (last.delivery == Delivery::answered) open.last_status = last.status;
   if (last.delivery == Delivery::answered &&
       (is_first || last.status / 100 == 2 || std::ranges::count(terms.final_statuses, last.status) > 0)) {
@@ -190,13 +198,15 @@ void Calls::on_attempt(CallId id, Attempt attempt) {
   last.response = {};
   const bool has_left = last.delivery != Delivery::unsent;
   open.maybe_sent = open.maybe_sent || has_left;
-  if (call.has_effect && open.maybe_sent && call.key_header.empty()) return schedule(id, now);
+  if (call.has_effect && open.maybe_sent && call.key_header.empty() && !call.is_to_vm())
+    return schedule(id, now);
   if (!has_left && last.why.empty()) return schedule(id, now);
   if (now - trouble_noted_at_ >= kReminder) {
     trouble_noted_at_ = now;
     hooks_.note(EventKind::stream_failed, fmt::format("{}: {}", call.outlet, what_happened(call)));
   }
-  open.wait = std::clamp(2 * open.wait, timing::kRetry, has_left ? kLongestResend : kLongestRedial);
+  open.wait = std::clamp(2 * open.wait, timing::kRetry,
+                         has_left && !call.is_to_vm() ? kLongestResend : kLongestRedial);
   // Calls that failed together do not come back together.
   const Duration spread = Duration(context_.ports.clock.random() % (open.wait / 4).count());
   Time due = now + std::max(open.wait, last.retry_after) + spread;
@@ -220,9 +230,9 @@ void Calls::hand_over() {
   for (const auto& [id, open] : open_) {
     Call call = *book_.find(id);
     if (!is_mine(call) && !open.report_came) continue;
-    call.report_follows = open.state == Open::State::flying || open.state == Open::State::answered;
-    if (is_mine(call) && !call.report_follows && !open.maybe_sent && !call.maybe_sent)
-      call.senders.pop_back();
+    const bool is_out = open.state == Open::State::flying || open.state == Open::State::answered;
+    call.report_follows = is_out && !call.is_to_vm();  // The heir can ask a VM itself.
+    if (is_mine(call) && !is_out && !open.maybe_sent && !call.maybe_sent) call.senders.pop_back();
     book_.put(std::move(call));
   }
   if (journal_.changed()) hooks_.cut();
@@ -234,7 +244,7 @@ void Calls::leave_flights() {
     const Call& call = *book_.find(id);
     std::shared_ptr<Flight> flight = std::exchange(open.flight, nullptr);
     if (flight) flight->on_end = nullptr;
-    if (!call.has_effect || call.senders.empty()) continue;
+    if (!call.has_effect || call.senders.empty() || call.is_to_vm()) continue;
     if (open.state == Open::State::answered) flight = std::make_shared<Flight>(Flight{open.last});
     // A hand-over says this in its last checkpoint.
     if (!flight && !handed_over_ && is_mine(call) && !open.maybe_sent)

@@ -52,6 +52,7 @@ enum Kind : uint32_t {
   kCallResponse = 282,
   kCallClock = 283,
   kCallHold = 284,
+  kCalled = 340,  // It has taken a call from another VM.
 
   // The console.
   kConsolePages = 370,  // An older holder must not meet it.

@@ -8,6 +8,7 @@
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -127,8 +128,10 @@ void Inbox::recall_owners() {
 void Inbox::imported() {
   tables_->reopen();
   recall_open();
-  // They were the original's senders.
-  for (const std::string& client : waiting_clients_.clients()) waiting_clients_.end_sessions_of(client);
+  // They were the original's senders. A VM among them is asked what it still awaits.
+  for (const std::string& client : waiting_clients_.clients()) {
+    if (!senders::is_vm(client)) waiting_clients_.end_sessions_of(client);
+  }
 }
 
 std::optional<Clients::Likeness> Inbox::find_answered(const RequestKey& key) const {
@@ -483,6 +486,11 @@ void Inbox::take(uint64_t ticket) {
   const RequestKey key = unqueue(ticket);
   Open& open = open_.at(key);
   open.taken = true;
+  if (senders::is_vm(key.client)) {
+    // A later holder may get the reply before it hears from the caller, and must know to keep it.
+    waiting_clients_.record_lists();
+    inbox_notes::note_called(journal_);
+  }
   journal_.record(device::Taken{ticket, key, open.digest});
   tables_->keys().taken(ticket);
   std::erase_if(open.waiters, [&](Waiter& waiter) {
@@ -568,6 +576,11 @@ Fate Inbox::fate(const Submission& submission) const {
   return {is_too_old(key, floor) ? State::too_old : State::not_run, owner};
 }
 
+std::string Inbox::owner_of(const std::string& client) const {
+  const Clients::Client* known = clients().find(client);
+  return known != nullptr ? known->owner : "";
+}
+
 size_t Inbox::open_requests_of(const std::string& client) const {
   return std::distance(open_.lower_bound({client, 0}), open_.upper_bound({client, UINT64_MAX}));
 }
@@ -610,6 +623,7 @@ void Inbox::prepare_change(const std::string& client) const {
 
 Result<> Inbox::assign_client(const std::string& client, const std::string& owner) {
   if (client == kCommonClient) return fail(Errc::invalid, "every owner has the name {} already", client);
+  if (senders::is_vm(client)) return fail(Errc::invalid, "only its own VM can have the name {}", client);
   const Clients::Client* known = clients().find(client);
   if (known != nullptr && known->owner == owner) return {};
   return check_at_rest(client).map([&] {

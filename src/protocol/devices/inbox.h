@@ -78,10 +78,12 @@ class Inbox {
   // `submit`, and `wait_of` must be asked again between the two.
   void hear(const Submission& submission);
   const WaitingClients& waiting_clients() const { return waiting_clients_; }
+  WaitingClients& waiting_clients() { return waiting_clients_; }
   // For Pace::reply_bytes, of a machine whose epochs so far have had `replied` bytes of replies.
   uint64_t allowance(uint64_t replied) const;
   Result<Numbering> numbering(const Submission& question) const;  // Without the VM's id.
   Fate fate(const Submission& submission) const;                  // Its body does not matter.
+  std::string owner_of(const std::string& client) const;
   Result<ClientPage> list_clients(const std::string& after) const;
   Result<> assign_client(const std::string& client, const std::string& owner);
   Result<> remove_client(const std::string& client);  // Its replies and owner. Its numbers stay used.

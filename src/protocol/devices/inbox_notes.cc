@@ -20,6 +20,9 @@ struct ReassignedNote {
 struct ReusedNote {
   bool reused = false;
 };
+struct CalledNote {
+  bool called = false;
+};
 struct FloorNote {
   Floor floor;
 };
@@ -27,6 +30,7 @@ struct FloorNote {
 }  // namespace
 
 KEEL_FIELDS(ReusedNote, (1, reused));
+KEEL_FIELDS(CalledNote, (1, called));
 KEEL_FIELDS(FloorNote, (1, floor));
 KEEL_FIELDS(TagNote, (1, client), (2, number), (3, tag));
 KEEL_FIELDS(EndedNote, (1, tickets));
@@ -127,6 +131,12 @@ void note_name_reused(Journal& journal, VmId vm) {
   if (is_name_reused(journal.state(), vm)) return;
   journal.record(
       device::Extension{extension::kNameReused, to_hex(vm.value), protobuf::encode(ReusedNote{true})});
+}
+
+bool was_called(const DeviceState& state) { return state.extensions.contains({extension::kCalled, ""}); }
+
+void note_called(Journal& journal) {
+  if (!was_called(journal.state())) journal.record(as_note(extension::kCalled, "", CalledNote{true}));
 }
 
 }  // namespace inbox_notes

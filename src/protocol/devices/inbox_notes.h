@@ -34,4 +34,8 @@ void raise_inherited_floor(Journal& journal, const std::string& owner, Floor flo
 bool is_name_reused(const DeviceState& state, VmId vm);
 void note_name_reused(Journal& journal, VmId vm);
 
+// Whether another VM's state has ever depended on this one's.
+bool was_called(const DeviceState& state);
+void note_called(Journal& journal);
+
 }  // namespace keel::inbox_notes

@@ -4,6 +4,7 @@
 
 #include "protocol/devices/extension_kinds.h"
 #include "protocol/limits.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -120,6 +121,33 @@ std::set<std::string> WaitingClients::clients() const {
   return names;
 }
 
+std::vector<std::pair<WaitingClients::Session, Awaited::List>> WaitingClients::questions_for_vms(Time now) {
+  std::vector<std::pair<Session, Awaited::List>> questions;
+  for (auto next = senders_.lower_bound({std::string(senders::kVm)});
+       next != senders_.end() && next->first.client.starts_with(senders::kVm); ++next) {
+    auto& [session, sender] = *next;
+    if (sender.asked || sender.list.numbers.empty()) continue;
+    sender.asked = now - sender.heard_at > kSilence || (crowded() && awaited().bytes_of(session) > 0);
+    if (sender.asked) questions.emplace_back(session, sender.list);
+  }
+  return questions;
+}
+
+// The serial stays, since a list that is still on its way may have new numbers.
+void WaitingClients::hear_ended(const Session& session, const std::vector<uint64_t>& ended, Time now) {
+  const auto found = senders_.find(session);
+  if (found == senders_.end()) return;
+  Sender& sender = found->second;
+  sender.asked = false;
+  sender.heard_at = now;
+  const auto has_ended = [&](uint64_t number) { return std::ranges::binary_search(ended, number); };
+  list_bytes_ -= charge_for(sender.list.numbers);
+  std::erase_if(sender.late, has_ended);
+  if (std::erase_if(sender.list.numbers, has_ended) > 0) unrecorded_.insert(session);
+  list_bytes_ += charge_for(sender.list.numbers);
+  if (crowded()) record_lists();
+}
+
 // One that seems gone may only be cut off. So they keep some room together, and the largest lose it first.
 void WaitingClients::tick(Time now) {
   if (crowded()) record_lists();
@@ -127,6 +155,7 @@ void WaitingClients::tick(Time now) {
   std::vector<std::pair<size_t, Session>> gone;
   size_t held = 0;
   for (const auto& [session, sender] : senders_) {
+    if (senders::is_vm(session.client)) continue;
     if (now - sender.heard_at > kSilence || now - std::max(sender.fetched_at, roomy_at_) > kLongestFetch)
       held += gone.emplace_back(awaited().bytes_of(session) + charge_for(sender.list.numbers), session).first;
   }

@@ -1,6 +1,8 @@
 // A primary's side of awaited.h. It takes the lists that clients send, and shares out the room for their
 // replies. When half of that is used, it refuses the new requests of those that have much to fetch, and gives
 // up on those that are gone. When all is used, the guest waits.
+//
+// It never gives up on a VM (calls/vm_calls.h), which is asked instead.
 #pragma once
 
 #include "protocol/devices/journal.h"
@@ -35,6 +37,10 @@ class WaitingClients {
   void end_sessions_of(const std::string& client);
   std::set<std::string> clients() const;
 
+  // The lists of VMs that are due to be asked about. None comes again until `hear_ended`.
+  std::vector<std::pair<Session, Awaited::List>> questions_for_vms(Time now);
+  void hear_ended(const Session& session, const std::vector<uint64_t>& ended, Time now);
+
   bool crowded() const;  // Over half of the room is used.
   Result<> check_room(const std::string& client, const Awaits& awaits) const;  // For a new request.
   // For Pace::reply_bytes, of a machine whose epochs so far have had `replied` bytes of replies.
@@ -47,6 +53,7 @@ class WaitingClients {
     Time heard_at;
     Time fetched_at;             // When a number last left its list.
     std::vector<uint64_t> late;  // Of the list's numbers, in rising order.
+    bool asked = false;
   };
 
   const Awaited& awaited() const { return journal_.state().awaited; }

@@ -103,6 +103,7 @@ void Primary::tick() {
   if (group_.record().name_reused && replicated()) inbox_notes::note_name_reused(journal_, local_.meta().vm);
   move_clients_to_pages();
   calls_->tick(machine_ != nullptr);
+  ask_calling_vms();
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
 }
@@ -191,6 +192,7 @@ std::string Primary::why_closed() const {
 void Primary::submit(Submission submission, Callback<std::string> done) {
   if (held_.size() + awaiting_lease_.size() >= kMaxHeld)
     return done(fail(Errc::busy, "too many answers are waiting for a commit"));
+  if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
   if (context_.level() < kSeventhLevel) submission.awaits.reset();
   if (submission.idempotency) inbox_.tables().keys().grow_to(local_.meta().sizes);  // It may just have grown.

@@ -176,6 +176,11 @@ class Primary {
   void take_verdicts(Epoch& epoch);
   void lose_copies();
 
+  // primary_calls.cc
+  void ask_calling_vms();
+  void ask_calling_vm(const Awaited::Session& session, const std::vector<uint64_t>& numbers);
+  void answer_callee(const Submission& question, Callback<std::string> done);
+
   // primary_tables.cc
   void move_clients_to_pages();
   void drive_tables();
@@ -225,6 +230,7 @@ class Primary {
   Debts debts_{journal_};
   Streams streams_;
   std::unique_ptr<Calls> calls_;
+  Lifetime questions_life_;  // Of those to calling VMs.
   Pacer pacer_;
   std::deque<Held> held_;
   std::vector<std::function<void()>> awaiting_lease_;

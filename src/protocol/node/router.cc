@@ -4,6 +4,7 @@
 #include "protocol/program/http_guest.h"
 #include "protocol/records/names.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/senders.h"
 
 namespace keel {
 namespace {
@@ -26,7 +27,7 @@ bool is_final(Errc code) {
 
 Result<> check(const Submission& submission) {
   if (!limits::valid_name(submission.vm)) return fail(Errc::invalid, "a VM's name is {}", limits::kNameRule);
-  if (!limits::valid_name(submission.client))
+  if (!limits::valid_name(submission.client) && !senders::is_vm(submission.owner))
     return fail(Errc::invalid, "a client's name is {}", limits::kNameRule);
   const size_t most =
       submission.body.starts_with(http_guest::kWholeMark) ? limits::kWholeMessage : limits::kRequest;
@@ -40,7 +41,14 @@ Result<> check(const Submission& submission) {
 Router::Router(Context& context, FindPrimary local_primary)
     : context_(context),
       local_primary_(std::move(local_primary)),
-      last_call_(context.ports.clock.random() / 2) {}
+      last_call_(context.ports.clock.random() / 2) {
+  context.submit = [this](Submission submission, Callback<std::string> done, std::function<bool()> has_left) {
+    const auto answered = [done = std::move(done)](Result<Answer> answer) {
+      done(std::move(answer).map([](Answer&& given) { return std::move(given.reply); }));
+    };
+    submit(std::move(submission), answered, std::move(has_left));
+  };
+}
 
 void Router::submit(Submission submission, Callback<Answer> done, std::function<bool()> caller_has_left) {
   add({.submission = std::move(submission),

@@ -105,6 +105,8 @@ class Outlets {
   virtual Outlet& named(const std::string& name) = 0;
   // Null unless it has one of that name that takes calls. The configuration may change, so do not keep it.
   virtual CallOutlet* for_calls(const std::string& /*name*/) { return nullptr; }
+  // The name of the VM that an outlet leads to. Empty unless it is of that kind.
+  virtual std::string callee_of(const std::string& /*name*/) const { return ""; }
 };
 
 }  // namespace keel

@@ -1,0 +1,149 @@
+// Sending a call to another VM (vm_calls.h), and what each answer of its inbox means.
+//
+// Only one VM's inbox can know a repeat. So a call is bound to its callee's id in the checkpoint that names
+// its sender, and passes to a later VM of that name only if no attempt can have arrived.
+#include "protocol/calls/calls.h"
+#include "protocol/calls/service_reply.h"
+#include "protocol/program/http_guest.h"
+#include "protocol/wire/reasons.h"
+
+namespace keel {
+
+bool Calls::bind(Call& call) const {
+  const VmRecord* known = call.callee_id ? nullptr : context_.directory.find(call.callee);
+  if (known != nullptr && !known->goal.deleted) call.callee_id = known->id;
+  return static_cast<bool>(call.callee_id);
+}
+
+void Calls::step_to_vm(Call call) {
+  const CallId id = call.id;
+  if (call.callee_id && (!call.has_effect || is_mine(call))) return submit(call);
+  if (!may_claim()) return schedule(id, context_.now() + timing::kRetry);
+  if (bind(call)) return commit_binding(std::move(call));
+  ask_callee(id, submission_for(record_, call), [this, id](const Result<std::string>& answer) {
+    const Result<Numbering> found = answer.and_then(decode_numbering);
+    if (!found && found.error().code != Errc::not_found)
+      return wait_for_callee(id, Delivery::unsent, found.error());
+    follow_name(*book_.find(id), found ? found->vm : VmId{});
+  });
+}
+
+void Calls::commit_binding(Call call) {
+  const CallId id = call.id;
+  if (call.has_effect && may_claim()) claim(call);
+  book_.put(std::move(call));
+  await_commit(id);
+}
+
+// `done` may run at once, or inside the callee's own primary. So it sends nothing, and leaves that to `pump`.
+void Calls::ask_callee(CallId id, Submission submission, Callback<std::string> done) {
+  Open& open = open_.at(id);
+  open.state = Open::State::flying;
+  const std::weak_ptr flight = open.flight = std::make_shared<Flight>();
+  const auto has_left = [flight] { return flight.expired(); };
+  context_.submit(
+      std::move(submission),
+      [has_left, done = std::move(done)](Result<std::string> reply) {
+        if (!has_left()) done(std::move(reply));
+      },
+      has_left);
+}
+
+void Calls::submit(const Call& call) {
+  const CallId id = call.id;
+  const Result<CallRequest> request = parse_call(book_.request(id));
+  if (!request) return doubt(call, "its request is damaged");  // Only an import can bring that.
+  Submission submission =
+      submission_for(record_, call, inbox_number(open_.at(id).sent_as.value_or(id)), *request);
+  // A read's reply need not be kept, so a caller that is away holds no room with those.
+  if (call.has_effect) submission.awaits = lanes_.next_list({call.callee, call.lane}, record_.generation);
+  ask_callee(id, std::move(submission),
+             [this, id, to_head = request->method == "HEAD"](Result<std::string> reply) {
+               reply ? on_reply(*book_.find(id), read_service_reply(std::move(*reply), to_head))
+                     : on_refusal(*book_.find(id), reply.error());
+             });
+}
+
+void Calls::on_reply(const Call& call, ServiceReply reply) {
+  switch (reply.kind) {
+    case ServiceReply::Kind::response:
+      return on_attempt(call.id, {.delivery = Delivery::answered,
+                                  .status = static_cast<uint32_t>(reply.status),
+                                  .response = Bytes(std::move(reply.head) + "\r\n" + reply.body)});
+    case ServiceReply::Kind::not_run:
+      return end_with(call, CallError::not_sent, "needs a restart before it can take calls");
+    case ServiceReply::Kind::too_large:
+      return end_with(call, CallError::too_large, "answered, but its response is over the limit");
+    case ServiceReply::Kind::no_response:
+    case ServiceReply::Kind::malformed:
+      return end_with(call, CallError::in_doubt, "took it, and its program gave no whole response");
+  }
+}
+
+void Calls::on_refusal(const Call& call, const Error& error) {
+  const CallId id = call.id;
+  Open& open = open_.at(id);
+  switch (error.code) {
+    case Errc::abandoned:
+      return end_with(call, CallError::in_doubt,
+                      "took it, and its program or an operator ended it without a response");
+    case Errc::not_found:
+      return read_present_id(
+          context_.directory, call.callee,
+          [this, id, error, flight = std::weak_ptr(open.flight)](const Result<VmId>& present) {
+            if (flight.expired()) return;
+            const Call& now = *book_.find(id);
+            present&&* present != now.callee_id ? follow_name(now, *present)
+                                                : wait_for_callee(id, Delivery::unsent, error);
+          });
+    case Errc::too_old:
+    case Errc::conflict:
+      if (!call.has_effect) {
+        open.sent_as = next_id();
+        break;
+      }
+      if (error.is(reason::kOnlyTry) && !may_have_arrived(call))
+        return end_with(call, CallError::not_sent, "no longer takes its number");
+      return end_with(call, CallError::in_doubt, "no longer knows whether it ran");
+    case Errc::invalid:
+      // An earlier attempt could yet meet a later program, which has a port.
+      if (!may_have_arrived(call)) return end_with(call, CallError::not_sent, "has no HTTP port");
+      break;
+    default:
+      break;
+  }
+  wait_for_callee(id, error.code == Errc::unknown ? Delivery::unknown : Delivery::unsent, error);
+}
+
+void Calls::wait_for_callee(CallId id, Delivery delivery, const Error& error) {
+  on_attempt(id, {delivery, fmt::format("{}: {}", book_.find(id)->callee, error.message)});
+}
+
+void Calls::follow_name(Call call, VmId present) {
+  if (call.has_effect && may_have_arrived(call))
+    return end_with(call, CallError::in_doubt, "was deleted, and may have run it before that");
+  if (!present) return end_with(call, CallError::not_sent, "does not exist");
+  call.callee_id = present;
+  commit_binding(std::move(call));
+  hooks_.cut();
+}
+
+void Calls::end_with(const Call& call, CallError error, std::string_view what_callee_did) {
+  const std::string why = fmt::format("the VM {} {}", call.callee, what_callee_did);
+  if (call.has_effect && error != CallError::not_sent) return doubt(call, why, error);
+  const Bytes response = error_response(error, why);
+  on_attempt(call.id, {.delivery = Delivery::answered,
+                       .status = static_cast<uint32_t>(http_guest::status_of(response.view())),
+                       .response = response});
+}
+
+// A deposed holder knows nothing of its successor's calls.
+std::vector<uint64_t> Calls::ended_among(std::vector<uint64_t> numbers) const {
+  std::erase_if(numbers, [this](uint64_t number) {
+    const CallId id = call_numbered(number);
+    return id.generation > record_.generation || open_.contains(id);
+  });
+  return numbers;
+}
+
+}  // namespace keel
