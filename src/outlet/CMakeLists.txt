@@ -6,6 +6,7 @@ keel_fuzzer(bank_json_fuzz SOURCES bank_json_fuzz.cc DEPS keel_outlet)
 
 keel_library(keel_https_outlet SOURCES https_outlet.cc https_service.cc response_reader.cc DEPS keel_config)
 keel_test(response_reader_test SOURCES response_reader_test.cc DEPS keel_https_outlet)
+keel_fuzzer(response_reader_fuzz SOURCES response_reader_fuzz.cc DEPS keel_https_outlet)
 
 keel_library(keel_etcd_outlet SOURCES etcd_history.cc etcd_outlet.cc etcd_stream.cc DEPS keel_etcd)
 keel_test(etcd_outlet_test SOURCES etcd_outlet_test.cc DEPS keel_etcd_outlet keel_conformance keel_etcd_testing)

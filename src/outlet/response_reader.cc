@@ -61,6 +61,7 @@ struct ResponseReader::State {
 
   Attempt result(boost::beast::error_code error) const {
     const Response& response = parser->get();
+    if (parser->is_header_done() && response.result_int() < 100) error = http::error::bad_status;
     if (error == http::error::body_limit)
       return {.delivery = Delivery::answered, .status = response.result_int()};
     if (error) return {Delivery::unknown, "the service's response cannot be read: " + error.message()};

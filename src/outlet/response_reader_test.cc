@@ -42,6 +42,10 @@ TEST(ResponseReader, ABodyOverTheLimitLeavesOnlyItsStatus) {
   }
 }
 
+TEST(ResponseReader, AStatusBelow100IsNoOutcome) {
+  EXPECT_EQ(read("HTTP/1.1 000 \r\n\r\n").delivery, Delivery::unknown);
+}
+
 TEST(ResponseReader, NothingEndlessIsKept) {
   for (const auto& [start, repeated] :
        {std::pair("", "HTTP/1.1 102 Processing\r\n\r\n"),
