@@ -1,6 +1,6 @@
 // The three programs of the benchmark.
 //
-//	parts service                    the guest: it echoes a request, at /swap after a swap and at /call after a call
+//	parts service                    the guest: it echoes a request, at /swap after a swap and at /call, /slow or /vm after a call
 //	parts receiver FOLDER ADDRESS    an HTTPS service that syncs each call to a file, as keel-bank does
 //	parts load FOLDER ADDRESS WAY PATH BYTES CLIENTS SECONDS    prints the nanoseconds of each round trip
 //
@@ -43,7 +43,8 @@ func bodyOf(response *http.Response) []byte {
 func service() {
 	client := http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 	outlet := os.Getenv("KEEL_OUTLET_URL")
-	urls := map[string]string{"/swap": outlet, "/call": outlet + "/receiver/0", "/slow": outlet + "/receiver/200"}
+	urls := map[string]string{"/swap": outlet, "/call": outlet + "/receiver/0", "/slow": outlet + "/receiver/200",
+		"/vm": outlet + "/peer/"}
 	var number atomic.Int64
 	log.Fatal(http.ListenAndServe(":8080", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body := make([]byte, r.ContentLength)
