@@ -13,6 +13,7 @@ from harness import wait_for
 from harness.https_bank import HttpsBank
 from https_receiver import Gate, Receiver, reconfigure
 from test_files import fail_over
+from test_gateway import ask
 from test_http_outlets import Relay, program  # noqa: F401
 from test_restart import REFUSED, keel
 
@@ -72,6 +73,7 @@ def test_a_daemon_that_is_asked_to_stop_passes_on_its_calls_first(cluster, progr
         [old] = relay.calls()[0]["senders"]
         os.kill(cluster.server(old)["pid"], signal.SIGTERM)
         cluster.wait_for_vm(relay.name, lambda vm: vm["state"] == "running" and vm["primary"] != old)
+        assert ask(cluster, cluster.ip(old), "/readyz", method="GET", via=old).status == 503
         gate.open()
         assert waiting.result().verdict == (201,)
         wait_for(lambda: cluster.server(old)["state"] == "exited", "the daemon to exit")

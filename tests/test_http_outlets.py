@@ -312,3 +312,41 @@ def test_a_copy_replaces_an_original_whose_credentials_are_withdrawn(c, relay, t
     assert keel(c, "vm", "accept", "heir", "--replace", "--withdrawn").returncode == REFUSED
     report = c.keel("vm", "accept", "heir", calls=True)
     assert (report["held"], report["original_may_run"]) == (False, False)
+
+
+@pytest.fixture
+def forking(c, receiver, tmp_path):
+    output("cc", "-static", "-o", tmp_path / "forking", SOURCES / "forked_caller.c")
+    started = Relay(c, "/forking", "--root", tmp_path, "--outlet", "plain", receiver=receiver)
+    yield started
+    keel(c, "vm", "delete", started.name, "--accept-loss")
+
+
+def test_an_outcome_is_owed_if_the_worker_that_read_it_crashes(c, forking):
+    place = forking.place()
+    forking.ask(path=place.path)
+    [debt] = owed(c, forking.name)["swaps"]
+    assert (debt["key"], debt["outcome"]) == ("POST " + place.path[6:], "made")
+    forking.ask(path=place.path)
+    assert len(place.arrivals) == 1
+
+
+def test_a_rehearsal_makes_no_call(forking):
+    place = forking.place()
+    with pytest.raises(CommandFailed, match="not-sent"):
+        forking.restart("--env", f"FIRST_CALL={place.path}")
+    assert not place.arrivals
+    forking.restart("--env", f"FIRST_CALL={place.path}", "--up-after", 0)
+    wait_for(lambda: place.arrivals, "the call to arrive")
+
+
+def test_doctor_connects_to_each_outlet_and_sends_nothing(c, receiver, tmp_path):
+    make_certificate(tmp_path, "service", receiver.ip)
+    config = c.directory / "servers/h1/for-doctor.toml"
+    config.write_text(config.with_name("keeld.toml").read_text() + receiver.table("untrusted").replace(
+        f"{receiver.folder}/service.pem", f"{tmp_path}/service.pem"))
+    before = sum(map(len, receiver.arrivals.values()))
+    checks = json.loads(keel(c, "--json", "doctor", "--config", config).stdout)["checks"]
+    verdicts = {check["check"]: check["verdict"] for check in checks}
+    assert [verdicts[f"outlet {name}"] for name in ("plain", "keyed", "untrusted")] == ["ok", "ok", "failed"]
+    assert sum(map(len, receiver.arrivals.values())) == before
