@@ -44,6 +44,14 @@ size_t choose_load(const std::string& load, size_t writers, std::vector<Traffic>
                     {{pages(16 * MiB), pages(96 * MiB)}, pages(16 * MiB), 200, 0, 500, 10000, 0, 1024, true});
     return 1;
   }
+  if (load == "dense") {
+    replicas.assign(60, {{pages(8 * MiB), pages(32 * MiB)}, pages(8 * MiB), 50, 0, 200, 5000, 0, 1024, true});
+    return 1;
+  }
+  if (load == "cold") {
+    replicas.assign(8, {{pages(256 * MiB), pages(16 * MiB)}, pages(256 * MiB), 50, 0, 0, 10000});
+    return 1;
+  }
   if (load == "full") {
     replicas.assign(60, {{pages(128 * MiB), pages(64 * MiB)}, pages(128 * MiB), 50, 0, 200, 50});
     return 1;
@@ -122,7 +130,8 @@ int main(int argc, char** argv) {
   CLI::App app("Times Keel's store on this disk. It needs up to 10 GB there, which it frees afterwards.");
   app.add_option("load", load)
       ->required()
-      ->check(CLI::IsMember({"steady", "burst", "disk", "patches", "blocks", "churn", "skewed", "full"}));
+      ->check(CLI::IsMember(
+          {"steady", "burst", "disk", "patches", "blocks", "churn", "skewed", "dense", "cold", "full"}));
   app.add_option("--in", parent, "A directory on the disk to time")->check(CLI::ExistingDirectory);
   app.add_option("--seconds", seconds)->check(CLI::PositiveNumber)->capture_default_str();
   app.add_option("--writers", writers, "VMs in the disk load")

@@ -50,6 +50,7 @@ struct ModelVm {
 
 enum class Variant : uint8_t {
   newest_format,
+  several_lanes,
   without_twins,
   upgraded_to_twins,  // From format 2, at any moments, with hurried frames and much rot.
   older_format,
@@ -63,6 +64,10 @@ class CrashRun {
     if (variant != Variant::newest_format) host_.level = kFirstLevel;
     if (variant == Variant::without_twins) host_.level = kLevelOfReleases;
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
+    if (variant == Variant::several_lanes) {
+      host_.level = kSeventhLevel;
+      host_.options.settings.least += 32 * host_.options.settings.segment;
+    }
     host_.options.settings.longest_chain = 1 + random_() % 8;
     host_.options.settings.frames = 1 + random_() % 4;
     for (size_t index = 0; index < kVms; ++index) vms_[index].id = VmId{index + 1};
@@ -269,6 +274,7 @@ void run_seeds(Variant variant) {
 }
 
 TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_format); }
+TEST(Crash, SoItDoesWithSweepsInSeveralLanes) { run_seeds(Variant::several_lanes); }
 TEST(Crash, SoItDoesWithoutTwins) { run_seeds(Variant::without_twins); }
 TEST(Crash, SoItDoesThroughAnUpgradeToTwins) { run_seeds(Variant::upgraded_to_twins); }
 TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }

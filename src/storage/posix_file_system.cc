@@ -29,7 +29,7 @@ namespace {
 // A commit waits for the direct write that the device is busy with, so long ones go in pieces.
 constexpr size_t kDirectPiece = 512 * KiB;
 // More calls of `write_durably` than this take turns.
-constexpr size_t kDurableWriters = 6;
+constexpr size_t kDurableWriters = 8;
 // A daemon that was just killed keeps its lock until its last write returns.
 constexpr Duration kLockWait = 2s;
 constexpr int kWriteAndWait =

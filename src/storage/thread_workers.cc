@@ -18,8 +18,10 @@
 namespace keel::storage {
 namespace {
 
-constexpr size_t kLogThreads = 6;  // For the frames in flight, a sweep, the growing file and its check.
+constexpr size_t kLogThreads =
+    10;  // For the frames in flight, a sweep's lanes, the growing file and its check.
 constexpr size_t kImageThreads = 4;
+constexpr size_t kSweepThreads = 4;
 constexpr size_t kOpeningThreads = 8;
 
 class Pool {
@@ -88,7 +90,8 @@ class ThreadWorkers final : public Workers {
       : core_(core),
         pools_{{{core, "keel-log", kLogThreads, true},
                 {core, "keel-images", kImageThreads},
-                {core, "keel-sweep", 1}}} {}
+                {core, "keel-sweep-end", 1},
+                {core, "keel-sweep", kSweepThreads}}} {}
 
   void run(Crew crew, Task task, Task then) override {
     pools_[static_cast<size_t>(crew)].run(std::move(task), lifetime_.guard(std::move(then)));

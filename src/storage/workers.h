@@ -13,9 +13,10 @@ namespace keel::storage {
 enum class Crew : uint8_t {
   log,         // Every write to the data file.
   images,      // Reading pages, and the files of keys.
-  background,  // Sweeps and roots.
+  background,  // Roots.
+  sweeps,
 };
-inline constexpr size_t kCrews = 3;
+inline constexpr size_t kCrews = 4;
 
 // Called on the core thread. Once it is destroyed no task is running, and no task or callback follows.
 class Workers {

@@ -99,6 +99,7 @@ class FakeFileSystem::OpenFile final : public File {
     for (const std::string_view piece : pieces) joined += piece;
     if (access_ == Access::direct) joined.resize(round_up_to_block(joined.size()));
 
+    disk_.bytes_written_ += joined.size();
     const bool was_stopped = disk_.stopped_;
     auto allowed = disk_.begin_change();
     if (was_stopped) return allowed;

@@ -57,6 +57,7 @@ class FakeFileSystem final : public FileSystem {
   void fail_some_reads(bool failing) { some_reads_fail_ = failing; }  // Half of them.
 
   uint64_t bytes_read() const { return bytes_read_; }
+  uint64_t bytes_written() const { return bytes_written_; }
 
   Copy copy() const;
   void restore(const Copy& copy);  // An empty Copy wipes the disk.
@@ -77,6 +78,7 @@ class FakeFileSystem final : public FileSystem {
   std::optional<uint64_t> operations_left_;
   std::optional<uint64_t> free_blocks_;
   uint64_t bytes_read_ = 0;
+  uint64_t bytes_written_ = 0;
   bool stopped_ = false;
   bool fail_sync_ = false;
   bool full_ = false;

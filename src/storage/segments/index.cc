@@ -17,7 +17,7 @@ constexpr uint64_t kLargestBlock = 1 * MiB;  // Far above any packed checkpoint.
 
 // False if it is malformed.
 bool decode_leaf(const std::string& bytes, PageKey first, PageKey end, std::vector<Page>& pages) {
-  stored::Leaf leaf;
+  thread_local stored::Leaf leaf;  // It keeps its room.
   if (!leaf.ParseFromString(bytes)) return false;
   int sums_taken = 0;
   int taken = 0;
@@ -32,7 +32,7 @@ bool decode_leaf(const std::string& bytes, PageKey first, PageKey end, std::vect
     const uint64_t sum = leaf.sums(sums_taken++);
     if (page) {
       page->sum = sum;
-      page->links.reserve(length);
+      page->links.reserve(length - 1);
     }
     for (uint32_t count = 1; count < length; ++count) {
       const uint64_t address = take();
@@ -81,7 +81,8 @@ Result<> for_each_leaf(const View& view, PageKey first, PageKey end, Use use) {
 }  // namespace
 
 std::string encode_leaf(std::span<const Page> pages) {
-  stored::Leaf leaf;
+  thread_local stored::Leaf leaf;  // It keeps its room.
+  leaf.Clear();
   for (const Page& page : pages) {
     leaf.mutable_lengths()->Resize(static_cast<int>(page.key % kLeafPages), 0);
     leaf.add_lengths(page.links.size() + 1);
@@ -125,9 +126,9 @@ Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadabl
   const auto reset = [&](uint64_t sum) {
     for (PageKey key = first; key < end; ++key) pages[key - first] = {key, sum};
   };
-  reset(0);
+  for (PageKey key = first; key < end; ++key) pages[key - first].key = key;
   if (const auto place = leaves->places.find(first / kLeafPages); place != leaves->places.end()) {
-    const auto& [extents, sum, mirror] = place->second;
+    const auto& [extents, sum, mirror, count] = place->second;
     auto bytes = read_copy(*vault, extents, sum, unreadable);
     if (bytes && !*bytes && !mirror.empty()) bytes = read_copy(*vault, mirror, sum, unreadable);
     KEEL_TRY(bytes);
@@ -146,13 +147,14 @@ Result<std::vector<Page>> View::find(PageKey first, PageKey end, bool* unreadabl
 
 void PatchReader::prefetch() {
   std::ranges::sort(expected_, {}, &Extent::address);
-  view_.vault->prefetch(expected_);
   runs_.clear();
   Run* last = nullptr;
-  for (const Extent& extent : std::exchange(expected_, {})) {
+  for (const Extent& extent : expected_) {
     if (last == nullptr || extent.address > last->end) last = &runs_[extent.address];
     last->end = std::max(last->end, extent.address + extent.size);
   }
+  if (runs_.size() > 1) view_.vault->prefetch(expected_);
+  expected_.clear();
 }
 
 Result<std::string_view> PatchReader::read(Extent extent) {

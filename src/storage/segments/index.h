@@ -2,6 +2,7 @@
 // hold what has changed since the last sweep.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <mutex>
 
@@ -10,11 +11,24 @@
 
 namespace keel::storage::segments {
 
+// What a sweep counted of a leaf's pages, so that later ones need not read it while it stays as it is.
+struct LeafCount {
+  struct Share {
+    uint32_t segment = 0;
+    uint32_t bytes = 0;
+  };
+
+  std::vector<Share> shares;
+  uint32_t pages = 0;
+  uint32_t heaviest_chain = 0;  // The most bytes that a page has beyond its first link.
+};
+
 // A leaf is stored twice, or one bad block would cost all of its pages.
 struct LeafPlace {
   Extents extents;
   uint64_t sum = 0;
-  Extents mirror;  // Empty if a release before 0.4.0 wrote the root.
+  Extents mirror;                          // Empty if a release before 0.4.0 wrote the root.
+  std::shared_ptr<const LeafCount> count;  // Only in memory, and not for every leaf.
 };
 
 struct Leaves {
@@ -27,7 +41,7 @@ struct Leaves {
 struct Page {
   PageKey key = 0;
   uint64_t sum = 0;
-  std::vector<Link> links;
+  boost::container::small_vector<Link, 1> links;
   std::string ranges;
 
   bool zeros() const { return sum == 0 && links.empty() && ranges.empty(); }
@@ -118,6 +132,7 @@ class Index {
 
   uint64_t pages() const { return sealed_.leaves->pages; }  // As of the last sweep.
   uint64_t owed() const;                                    // The most that the next sweep must write.
+  uint64_t leaf_bytes() const { return sealed_.leaves->bytes; }
   uint64_t memory() const;
 
  private:

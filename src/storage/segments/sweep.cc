@@ -1,6 +1,7 @@
 #include "storage/segments/sweep.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "storage/try.h"
 
@@ -12,10 +13,13 @@ constexpr size_t kLeavesInStep = 64;  // So that the thread's other work does no
 // at half the length.
 constexpr uint64_t kLightChain = kPageSize / 4;
 constexpr uint64_t kMostMirrorsHeld = 4 * MiB;
+// The count of a leaf whose pages lie in more segments is not worth its memory. One of them is soon cleaned.
+constexpr size_t kMostShares = 32;
 
 }  // namespace
 
 void Sweep::give_segment(uint64_t number) {
+  live_.resize(std::max(live_.size(), number + 1));
   address_ = number * plan_.segment_size;
   segment_end_ = address_ + plan_.segment_size;
 }
@@ -23,6 +27,7 @@ void Sweep::give_segment(uint64_t number) {
 Result<Sweep::Step> Sweep::step(size_t write_size, bool frugal) {
   // What was planned for the leaf in hand may be more than the room that is left.
   if (std::exchange(frugal_, frugal) != frugal && frugal && open_) KEEL_TRY(open_leaf());
+  buffer_.reserve(write_size + write_size / 8);
   for (size_t opened = 0; opened < kLeavesInStep;) {
     if (buffer_.size() >= std::max(write_size, kBlockSize)) return flush(false);
     if (!unplaced_.empty()) {
@@ -74,6 +79,18 @@ bool Sweep::any_in_cleaned(const Extents& extents) const {
   return std::ranges::any_of(extents, [this](const Extent& at) { return in_cleaned(at.address); });
 }
 
+// The place of the leaf in hand, if its count shows that it needs no work.
+const LeafPlace* Sweep::settled_leaf() const {
+  if ((*leaf_ + plan_.serial) % plan_.check_every == 0 || view().changed(*leaf_)) return nullptr;
+  const LeafPlace& place = view().leaves->places.at(*leaf_);
+  if (!place.count || place.count->heaviest_chain >= std::max<uint64_t>(plan_.heaviest_chain, 1))
+    return nullptr;
+  const bool must_move = any_in_cleaned(place.extents) || any_in_cleaned(place.mirror) ||
+                         std::ranges::any_of(place.count->shares,
+                                             [this](const auto& share) { return is_cleaned(share.segment); });
+  return must_move ? nullptr : &place;
+}
+
 Result<bool> Sweep::open_next_leaf() {
   if (leaf_) leaf_ = view().next_leaf(*leaf_ + 1);
   while (!leaf_) {
@@ -81,7 +98,11 @@ Result<bool> Sweep::open_next_leaf() {
     leaves_.push_back(std::make_shared<Leaves>());
     leaf_ = view().next_leaf(0);
   }
-  return open_leaf().map([] { return true; });
+  const LeafPlace* const settled = settled_leaf();
+  if (settled == nullptr) return open_leaf().map([] { return true; });
+  for (const auto& [segment, bytes] : settled->count->shares) add_live(segment, bytes);
+  keep_leaf(*settled, settled->count->pages);
+  return true;
 }
 
 Result<> Sweep::open_leaf() {
@@ -131,6 +152,8 @@ Result<> Sweep::rewrite_pages() {
   return {};
 }
 
+bool Sweep::is_light(uint64_t patches) const { return longest_chain_ > 1 && patches < kLightChain; }
+
 // What must be written is the page's ranges, and its links in the segments to be cleaned. If part of a chain
 // must move anyway, or it has grown too long or too heavy, the budget pays for the rest of a shorter one.
 Sweep::Rewrite Sweep::choose(const Page& page) {
@@ -146,9 +169,9 @@ Sweep::Rewrite Sweep::choose(const Page& page) {
   // A page that leaves its block is folded, so as to be compressed by itself.
   if (patches == 0 && page.links[0].block_size == 0) return Rewrite::move;
 
-  const bool light = longest_chain_ > 1 && patches < std::min(plan_.heaviest_chain, kLightChain);
+  const bool light = is_light(patches) && patches < plan_.heaviest_chain;
   const size_t length = page.links.size() + (fresh > 0 ? 1 : 0);
-  const bool too_long = length > (light ? longest_chain_ / 2 + 1 : longest_chain_);
+  const bool too_long = length > longest(light);
   const bool too_heavy = patches > 0 && patches >= plan_.heaviest_chain;
   const uint64_t extra = kMaxPatchSize - std::min(kMaxPatchSize, fresh + moving);
   if ((moving == 0 && !too_long && !too_heavy) || extra > plan_.fold_budget) return Rewrite::move;
@@ -235,12 +258,12 @@ bool Sweep::place_next() {
 // A changed leaf comes here twice: once its pages have their places, and once it has its own.
 void Sweep::close_leaf() {
   if (!new_place_.extents.empty()) {
-    LeafPlace& kept = keep_leaf(std::exchange(new_place_, {}));
+    LeafPlace& kept = keep_open_leaf(std::exchange(new_place_, {}));
     mirror_bytes_ += new_leaf_.size();
     mirrors_.push_back({.bytes = std::move(new_leaf_), .mirror = &kept.mirror, .vault = view().vault.get()});
     return;
   }
-  if (!changed_) return void(keep_leaf(view().leaves->places.at(*leaf_)));
+  if (!changed_) return void(keep_open_leaf(view().leaves->places.at(*leaf_)));
   std::erase_if(pages_, std::mem_fn(&Page::zeros));
   if (pages_.empty()) {
     open_ = false;
@@ -251,19 +274,50 @@ void Sweep::close_leaf() {
   new_place_.sum = hash64(new_leaf_);
 }
 
-LeafPlace& Sweep::keep_leaf(LeafPlace place) {
-  Leaves& leaves = *leaves_.back();
+// Only a damaged store has links to segments that are not in use.
+void Sweep::add_live(uint64_t segment, uint64_t bytes) {
+  if (segment < live_.size()) live_[segment] += bytes;
+}
+
+// None if a chain still waits to be shortened.
+std::shared_ptr<const LeafCount> Sweep::count_to_keep() const {
+  boost::container::static_vector<LeafCount::Share, kMostShares> shares;
+  uint32_t heaviest = 0;
+  for (const Page& page : pages_) {
+    uint32_t patches = 0;
+    for (const Link& link : page.links) {
+      if (&link != page.links.data()) patches += link.size;
+      const auto segment = static_cast<uint32_t>(link.address / plan_.segment_size);
+      auto share = std::ranges::find(shares, segment, &LeafCount::Share::segment);
+      if (share == shares.end() && shares.size() == kMostShares) return nullptr;
+      if (share == shares.end()) share = shares.insert(share, LeafCount::Share{segment});
+      share->bytes += std::max<uint32_t>(link.size, 1);
+    }
+    if (page.links.size() > longest(is_light(patches))) return nullptr;
+    heaviest = std::max(heaviest, patches);
+  }
+  return std::make_shared<LeafCount>(
+      LeafCount{{shares.begin(), shares.end()}, static_cast<uint32_t>(pages_.size()), heaviest});
+}
+
+LeafPlace& Sweep::keep_open_leaf(LeafPlace place) {
   for (const Page& page : pages_) {
     for (const Link& link : page.links)
-      live_[link.address / plan_.segment_size] += std::max<uint64_t>(link.size, 1);
+      add_live(link.address / plan_.segment_size, std::max<uint64_t>(link.size, 1));
   }
+  place.count = count_to_keep();
+  open_ = false;
+  return keep_leaf(std::move(place), pages_.size());
+}
+
+LeafPlace& Sweep::keep_leaf(LeafPlace place, uint64_t pages) {
+  Leaves& leaves = *leaves_.back();
   for (const Extent& extent : place.extents) {
-    live_[extent.address / plan_.segment_size] += extent.size;
+    add_live(extent.address / plan_.segment_size, extent.size);
     leaves.bytes += 2 * uint64_t{extent.size};
   }
-  for (const Extent& extent : place.mirror) live_[extent.address / plan_.segment_size] += extent.size;
-  leaves.pages += pages_.size();
-  open_ = false;
+  for (const Extent& extent : place.mirror) add_live(extent.address / plan_.segment_size, extent.size);
+  leaves.pages += pages;
   return leaves.places.emplace(*leaf_, std::move(place)).first->second;
 }
 

@@ -1,6 +1,6 @@
-// The work of one sweep: a pass over every leaf of every replica, which merges the layers into the leaves,
-// folds long chains, moves what is live out of the segments to be cleaned, and counts what each segment
-// holds. It reads views and changes nothing, so a crash just forgets it. For one worker at a time.
+// The work of one lane of a sweep: a pass over the leaves of some replicas, which merges the layers into the
+// leaves, folds long chains, moves what is live out of the segments to be cleaned, and counts what each
+// segment holds. It reads views and changes nothing, so a crash just forgets it. For one worker at a time.
 #pragma once
 
 #include <deque>
@@ -15,10 +15,13 @@ class Sweep {
  public:
   struct Plan {
     std::vector<View> views;
-    std::set<uint64_t> to_clean;
-    uint64_t fold_budget = 0;  // The bytes that it may spend on chains in other segments.
+    std::vector<bool> to_clean;  // For each segment, up to the last in use.
+    uint64_t fold_budget = 0;    // The bytes that it may spend on chains in other segments.
     uint64_t segment_size = 0;
     uint64_t heaviest_chain = 0;  // The bytes of patches at which a page is folded.
+    // One leaf in so many is read even if it needs no work, to find damage to its copies.
+    uint64_t check_every = 1;
+    uint64_t serial = 0;  // Says which.
   };
 
   // What a step leaves to be done before the next.
@@ -30,7 +33,7 @@ class Sweep {
   };
 
   Sweep(Plan plan, const Settings& settings)
-      : plan_(std::move(plan)), longest_chain_(settings.longest_chain) {}
+      : plan_(std::move(plan)), longest_chain_(settings.longest_chain), live_(plan_.to_clean.size()) {}
 
   // A `frugal` step writes only what it must.
   Result<Step> step(size_t write_size, bool frugal);
@@ -39,7 +42,7 @@ class Sweep {
   const std::vector<View>& views() const { return plan_.views; }
   // Once it has finished: the new leaves for each view, and the bytes that they name in each segment.
   const std::vector<std::shared_ptr<Leaves>>& leaves() const { return leaves_; }
-  const std::map<uint64_t, uint64_t>& live() const { return live_; }
+  const std::vector<uint64_t>& live() const { return live_; }
   // The views that have lost pages to blocks that cannot be read. Those pages go on, and fail their sums.
   const std::set<size_t>& harmed() const { return harmed_; }
 
@@ -61,10 +64,14 @@ class Sweep {
   };
 
   const View& view() const { return plan_.views[leaves_.size() - 1]; }
-  bool in_cleaned(uint64_t address) const {
-    return !frugal_ && plan_.to_clean.contains(address / plan_.segment_size);
+  bool is_cleaned(uint64_t segment) const {
+    return !frugal_ && segment < plan_.to_clean.size() && plan_.to_clean[segment];
   }
+  bool in_cleaned(uint64_t address) const { return is_cleaned(address / plan_.segment_size); }
   bool any_in_cleaned(const Extents& extents) const;
+  const LeafPlace* settled_leaf() const;
+  bool is_light(uint64_t patches) const;
+  size_t longest(bool light) const { return light ? longest_chain_ / 2 + 1 : longest_chain_; }
   Result<bool> open_next_leaf();
   Result<> open_leaf();
   Result<> rewrite_pages();
@@ -75,7 +82,10 @@ class Sweep {
   void add_ranges(Page& page);
   void add_link(Page& page, std::string patch);
   void close_leaf();
-  LeafPlace& keep_leaf(LeafPlace place);
+  void add_live(uint64_t segment, uint64_t bytes);
+  std::shared_ptr<const LeafCount> count_to_keep() const;
+  LeafPlace& keep_open_leaf(LeafPlace place);
+  LeafPlace& keep_leaf(LeafPlace place, uint64_t pages);
   void release_mirrors();
   bool place_next();
   Step flush(bool all);
@@ -83,7 +93,7 @@ class Sweep {
   Plan plan_;
   const size_t longest_chain_;
   std::vector<std::shared_ptr<Leaves>> leaves_;
-  std::map<uint64_t, uint64_t> live_;
+  std::vector<uint64_t> live_;
   std::set<size_t> harmed_;
 
   bool frugal_ = false;

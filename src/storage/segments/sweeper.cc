@@ -19,6 +19,8 @@ constexpr uint64_t kYieldedShare = 8;
 constexpr uint64_t kMostBehind = 4;
 // Free beyond what sweeps need, so that the log seldom waits for the file to grow.
 constexpr uint64_t kAhead = 3;
+// Each leaves its last segment partly empty, so a sweep takes all only if it follows `replay` of log.
+constexpr uint64_t kMostLanes = 4;
 
 constexpr uint64_t minus(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
 
@@ -76,10 +78,12 @@ void Sweeper::take_stock() {
   uint64_t owed = 0;
   uint64_t yielded = 0;
   uint64_t unapplied = 0;
+  uint64_t leaves = 0;
   pages_ = 0;
   memory_ = 0;
   for (const auto& [vm, held] : contents_.replicas) {
     pages_ += held.index->pages();
+    leaves += held.index->leaf_bytes();
     owed += held.index->owed();
     memory_ += held.index->memory();
     for (const LogEntry& entry : contents_.catalog.replicas.at(vm).log) {
@@ -98,7 +102,10 @@ void Sweeper::take_stock() {
   // On a small volume the least size would keep the room of deleted VMs for ever.
   const uint64_t least = std::min(settings_.least / size, usable / 2);
   target_ = std::min(usable, std::max(2 * pages_ * kPageSize / size, least));
-  period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, settings_.replay / size));
+  // A sweep may write every leaf again, which should be little beside the log between two.
+  const uint64_t longest =
+      std::clamp(leaves * kSweepsInLap, settings_.replay, kMostBehind / 2 * settings_.replay);
+  period_ = std::max<uint64_t>(1, std::min(target_ / kSweepsInLap, longest / size));
   pool_.keep_free(kept_ + kAhead);
 }
 
@@ -150,20 +157,7 @@ bool Sweeper::full() const {
 void Sweeper::go_on() {
   take_stock();
   if (writer_.waiting()) pool_.look_again_soon();
-  if (round_) {
-    if (round_->needs_segment && pool_.free() > 0) {
-      round_->needs_segment = false;
-      ++round_->taken;
-      const uint64_t number = pool_.next(false);
-      pool_.take(number);
-      pool_.begin_stretch(number * pool_.segment_size());
-      round_->sweep->give_segment(number);
-      step();
-    } else if (round_->needs_segment) {
-      pool_.borrow();
-    }
-    return;
-  }
+  if (round_) return give_segments();
   // With no segment to clean into, only a removal would ever free one, and not always.
   const bool stuck = pool_.room() == 0 && full();
   if (stuck) {
@@ -175,9 +169,11 @@ void Sweeper::go_on() {
     more_to_gain_ = more_to_gain_ || (pool_.room() >= owed_ && choose_cleaning(unpinned()).gains);
   const uint64_t logged = (writer_.logged() - swept_at_) / pool_.segment_size();
   const bool short_of_room = pool_.used().size() > target_ || full();
+  // What has been logged may all be dead, and must be counted before the rest of the room has gone too.
+  const uint64_t left = minus(pool_.room(), kept_ + soon_owed_ + 1);
   if (logged >= period_ || memory_ > settings_.memory / 2 || counts_are_old_ ||
-      (short_of_room && more_to_gain_ && !stuck) || (logged > 0 && pool_.room() <= kept_) ||
-      pool_.purged() != purge_recorded_ || !choose_purging().segments.empty())
+      (short_of_room && more_to_gain_ && !stuck) || logged > left || pool_.purged() != purge_recorded_ ||
+      !choose_purging().segments.empty())
     start();
 }
 
@@ -267,7 +263,8 @@ Sweeper::Cleaning Sweeper::choose_free_ride(
 void Sweeper::start() {
   Round& round = round_.emplace(Round{});
   const uint64_t size = pool_.segment_size();
-  more_to_gain_ = std::exchange(counts_are_old_, false) || writer_.logged() - swept_at_ >= size;
+  const bool asked_for = std::exchange(counts_are_old_, false);
+  more_to_gain_ = asked_for || writer_.logged() - swept_at_ >= size;
   swept_at_ = writer_.logged();
   round.root = contents_.root(++root_serial_, writer_.salt(), writer_.end());
   round.root.set_segment_size(size);
@@ -278,69 +275,90 @@ void Sweeper::start() {
   round.spared = to_spare();
   round.planned = cleaning.moved / size;
   round.most = (cleaning.moved + cleaning.fold_budget + owed_bytes_) / sure_to_hold() + 1;
-  Sweep::Plan plan{
-      .to_clean = std::move(cleaning.segments), .fold_budget = cleaning.fold_budget, .segment_size = size};
+  Sweep::Plan plan{.to_clean = std::vector<bool>(pool_.used().empty() ? 0 : pool_.used().rbegin()->first + 1),
+                   .fold_budget = cleaning.fold_budget,
+                   .segment_size = size,
+                   .check_every = asked_for ? 1 : kSweepsInLap,
+                   .serial = root_serial_};
+  for (const uint64_t number : cleaning.segments) plan.to_clean[number] = true;
   // A page's patches may take its share of the spare room, up to what writing it whole would cost.
   plan.heaviest_chain = std::min(kPageSize, minus(target_ * size / std::max<uint64_t>(pages_, 1), kPageSize));
   for (const auto& [vm, held] : contents_.replicas) {
-    round.replicas.emplace_back(vm, Held{held.index, {}, held.unswept});
     round.unswept[vm] = held.unswept;
     stored::Root::Mix& mix = *round.root.add_mixes();
     mix.set_vm(vm.value);
     mix.set_until(contents_.catalog.replicas.at(vm).mixed_until);
-    plan.views.emplace_back(held.index->whole_view()).vault =
-        held.index->vault().with_sure_reads(disk_.files());
   }
-  round.sweep.emplace(std::move(plan), settings_);
-  step();
+  share_out(plan);
+  for (Lane& lane : round.lanes) lane.start();
 }
 
-void Sweeper::step() {
+// Gives each replica, from the largest down, to the lane that has least so far.
+void Sweeper::share_out(const Sweep::Plan& whole) {
+  Round& round = *round_;
+  const bool has_room = !tight() && pool_.room() > kept_ + round.planned + kMostLanes;
+  const uint64_t count = has_room ? std::min({kMostLanes * period_ * pool_.segment_size() / settings_.replay,
+                                              kMostLanes, contents_.replicas.size()})
+                                  : 1;
+  std::vector<Sweep::Plan> plans(std::max<uint64_t>(count, 1), whole);
+  round.planned += plans.size() - 1;
+  round.most += plans.size() - 1;
+
+  std::vector<std::pair<uint64_t, VmId>> by_work;
+  for (const auto& [vm, held] : contents_.replicas)
+    by_work.emplace_back(held.unswept + held.index->owed() + 1, vm);
+  if (plans.size() > 1) std::ranges::sort(by_work, std::greater());
+  std::vector<uint64_t> loads(plans.size());
+  for (const auto& [work, vm] : by_work) {
+    const size_t lane = std::ranges::min_element(loads) - loads.begin();
+    loads[lane] += work;
+    const std::shared_ptr<Index>& index = contents_.replicas.at(vm).index;
+    round.replicas.push_back({vm, index, lane, plans[lane].views.size()});
+    plans[lane].views.emplace_back(index->whole_view()).vault = index->vault().with_sure_reads(disk_.files());
+  }
+
   // A sweep that gives up its moves frees none of their segments, so it does that only if others took its
   // room.
-  const bool frugal = pool_.room() < std::min(owed_, still_needed());
-  disk_.run(
-      Crew::background,
-      [this, size = pool_.write_size(), frugal] { return round_->sweep->step(size, frugal); },
-      [this](Sweep::Step step) { stepped(std::move(step)); });
+  const Lane::Hooks hooks{
+      [this] { return pool_.room() < std::min(owed_ + round_->lanes.size() - 1, still_needed()); },
+      [this](uint64_t bytes) { written_bytes_ += bytes; }, [this] { lane_stopped(); }};
+  for (Sweep::Plan& plan : plans) {
+    plan.fold_budget /= plans.size();
+    round.lanes.emplace_back(disk_, pool_, Sweep(std::move(plan), settings_), hooks);
+  }
 }
 
-void Sweeper::stepped(Sweep::Step step) {
-  Round& round = *round_;
-  if (round.writing) {
-    round.next = std::move(step);
-    return;
+void Sweeper::give_segments() {
+  for (Lane& lane : round_->lanes) {
+    if (lane.state() != Lane::State::needs_segment) continue;
+    if (pool_.free() == 0) return pool_.borrow();
+    ++round_->taken;
+    lane.take_segment();
   }
-  if (!step.bytes.empty()) {
-    round.writing = true;
-    written_bytes_ += step.bytes.size();
-    disk_.run(
-        Crew::log,
-        [this, address = step.address, bytes = std::exchange(step.bytes, {})] {
-          return pool_.write(address, bytes);
-        },
-        [this, &round](Pool::Written written) {
-          pool_.note(written);
-          round.writing = false;
-          if (auto next = std::exchange(round.next, std::nullopt)) stepped(std::move(*next));
-        });
-    if (step.finished) return stepped(std::move(step));
+}
+
+void Sweeper::lane_stopped() {
+  const auto finished = [](const Lane& lane) { return lane.state() == Lane::State::finished; };
+  std::ranges::all_of(round_->lanes, finished) ? save_root() : go_on();
+}
+
+uint64_t Sweeper::live_in(uint64_t segment) const {
+  uint64_t bytes = 0;
+  for (const Lane& lane : round_->lanes) {
+    if (segment < lane.sweep().live().size()) bytes += lane.sweep().live()[segment];
   }
-  round.needs_segment = step.needs_segment;
-  step.finished ? save_root() : step.needs_segment ? go_on() : this->step();
+  return bytes;
 }
 
 void Sweeper::save_root() {
   Round& round = *round_;
-  const auto& live = round.sweep->live();
   round.root.set_purged(purge_recorded_ = pool_.purged());
   for (auto& [number, segment] : pool_.used()) {
     ++segment.age;
-    const auto counted = live.find(number);
+    const uint64_t live = live_in(number);
     // A count that is too low would let the next sweep plan more moves than it has room for.
-    if (counted != live.end())
-      segment.live = round.pinned.contains(number) ? Segment().live : counted->second;
-    if (counted == live.end() && round.may_free.contains(number)) {
+    if (live > 0) segment.live = round.pinned.contains(number) ? Segment().live : live;
+    if (live == 0 && round.may_free.contains(number)) {
       round.freed.push_back(number);
     } else {
       add_segment(round.root, number, segment, pool_.nonces());
@@ -348,9 +366,8 @@ void Sweeper::save_root() {
   }
   const auto save = [this, &round] {
     round.root.clear_replicas();
-    for (size_t at = 0; at < round.replicas.size(); ++at) {
-      add_leaves(round.root, round.replicas[at].first, *round.sweep->leaves()[at]);
-    }
+    for (const Swept& swept : round.replicas)
+      add_leaves(round.root, swept.vm, *round.lanes[swept.lane].sweep().leaves()[swept.view]);
     return write_root(disk_.files(), round.root, saved_format_).map([&] {
       saved_root_ = std::move(round.root);
     });
@@ -360,14 +377,14 @@ void Sweeper::save_root() {
 
 void Sweeper::finish() {
   Round& round = *round_;
-  for (size_t at = 0; at < round.replicas.size(); ++at) {
-    const auto& [vm, swept] = round.replicas[at];
-    swept.index->replace(round.sweep->views()[at], round.sweep->leaves()[at]);
+  for (const auto& [vm, index, lane, at] : round.replicas) {
+    const Sweep& sweep = round.lanes[lane].sweep();
+    index->replace(sweep.views()[at], sweep.leaves()[at]);
     const auto held = contents_.replicas.find(vm);
-    if (held == contents_.replicas.end() || held->second.index != swept.index) continue;
-    held->second.unswept -= swept.unswept;
+    if (held == contents_.replicas.end() || held->second.index != index) continue;
+    held->second.unswept -= round.unswept.at(vm);
     // Only now would a repair see what is lost.
-    if (round.sweep->harmed().contains(at)) disk_.after({}, [this, harmed = vm] { on_harm_(harmed); });
+    if (sweep.harmed().contains(at)) disk_.after({}, [this, harmed = vm] { on_harm_(harmed); });
   }
   const std::weak_ptr<const void> ended = std::exchange(era_, std::make_shared<char>());
   for (auto& [vm, held] : contents_.replicas) held.index->enter_era(era_);
@@ -377,10 +394,11 @@ void Sweeper::finish() {
   const auto forget = [&round, &data = *pool_.data(), size = pool_.segment_size()] {
     // A small write into a large folio that an earlier write left in the cache would dirty all of it.
     for (const uint64_t number : round.freed) data.evict(number * size, size);
-    round.sweep.reset();
+    round.finished.clear();
     round.replicas.clear();
     return Result<>{};
   };
+  round.finished.swap(round.lanes);
   disk_.run(Crew::background, forget, [this, ended] {
     pool_.retire(round_->freed, ended);
     round_.reset();

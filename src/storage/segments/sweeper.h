@@ -2,7 +2,7 @@
 #pragma once
 
 #include "storage/segments/contents.h"
-#include "storage/segments/sweep.h"
+#include "storage/segments/lane.h"
 
 namespace keel::storage::segments {
 
@@ -39,9 +39,17 @@ class Sweeper {
   bool full() const;                // Something waits for room that no sweep is about to make.
 
  private:
+  struct Swept {
+    VmId vm;
+    std::shared_ptr<Index> index;
+    size_t lane = 0;
+    size_t view = 0;  // Of that lane's.
+  };
+
   struct Round {
-    std::optional<Sweep> sweep;
-    std::vector<std::pair<VmId, Held>> replicas;  // One for each view, without its bodies.
+    std::deque<Lane> lanes;
+    std::deque<Lane> finished;  // The same, while a worker frees them.
+    std::vector<Swept> replicas;
     stored::Root root;
     std::set<uint64_t> may_free;
     std::set<uint64_t> pinned;  // More of these may come into use than the sweep counts.
@@ -52,9 +60,6 @@ class Sweeper {
     uint64_t spared = 0;  // The segments that it leaves to the log.
     std::map<VmId, uint64_t>
         unswept;  // At its start. The core may read this while a worker frees `replicas`.
-    bool needs_segment = false;
-    bool writing = false;
-    std::optional<Sweep::Step> next;  // Made while the step before was being written.
   };
 
   struct Cleaning {
@@ -78,8 +83,10 @@ class Sweeper {
   Cleaning choose_purging() const;
   Cleaning choose_cleaning(const std::set<uint64_t>& candidates) const;
   Cleaning choose_free_ride(const std::vector<std::pair<double, uint64_t>>& emptiest_first) const;
-  void step();
-  void stepped(Sweep::Step step);
+  void share_out(const Sweep::Plan& whole);
+  void give_segments();
+  void lane_stopped();
+  uint64_t live_in(uint64_t segment) const;
   void save_root();
   void finish();
 

@@ -1,0 +1,47 @@
+#include "storage/segments/lane.h"
+
+namespace keel::storage::segments {
+
+void Lane::take_segment() {
+  KEEL_ASSERT(std::exchange(state_, State::working) == State::needs_segment);
+  const uint64_t number = pool_.next(false);
+  pool_.take(number);
+  pool_.begin_stretch(number * pool_.segment_size());
+  sweep_.give_segment(number);
+  step();
+}
+
+void Lane::step() {
+  disk_.run(
+      Crew::sweeps,
+      [this, size = pool_.write_size(), frugal = hooks_.must_be_frugal()] {
+        return sweep_.step(size, frugal);
+      },
+      [this](Sweep::Step step) { stepped(std::move(step)); });
+}
+
+void Lane::stepped(Sweep::Step step) {
+  if (!writing_ && !step.bytes.empty()) write(step.address, std::exchange(step.bytes, {}));
+  if (!step.bytes.empty() || (step.finished && writing_)) {
+    next_ = std::move(step);
+  } else if (step.finished || step.needs_segment) {
+    state_ = step.finished ? State::finished : State::needs_segment;
+    hooks_.on_stop();
+  } else {
+    this->step();
+  }
+}
+
+void Lane::write(uint64_t address, std::string bytes) {
+  writing_ = true;
+  hooks_.on_write(bytes.size());
+  disk_.run(
+      Crew::log, [this, address, bytes = std::move(bytes)] { return pool_.write(address, bytes); },
+      [this](Pool::Written written) {
+        pool_.note(written);
+        writing_ = false;
+        if (auto next = std::exchange(next_, std::nullopt)) stepped(std::move(*next));
+      });
+}
+
+}  // namespace keel::storage::segments
