@@ -109,8 +109,9 @@ def test_a_copy_that_cannot_be_made_says_why_and_changes_nothing(c, tmp_path):
             ("PUT", "file?path=/a&mode=4755", b"", 400), ("PUT", "file?path=/data", b"", 409),
             ("GET", "file?path=/data", b"", 409), ("GET", "file?path=/a%00", b"", 400)]:
         assert c.call(method, f"/v1/vms/small/{query}", body, patience=30).status == status, query
-    listing = tarfile.open(fileobj=io.BytesIO(c.call("GET", "/v1/vms/small/archive?path=/", patience=30).body))
-    assert listing.getnames() == [".", "./data", "./data/file", "./filer", "./lost+found", "./tmp"]
+    everything = c.call("GET", "/v1/vms/small/archive?path=/", patience=30).body
+    listing = tarfile.open(fileobj=io.BytesIO(everything))
+    assert sorted(listing.getnames()) == [".", "./data", "./data/file", "./filer", "./lost+found", "./tmp"]
 
 
 def test_a_repeat_is_known_after_a_restart_and_after_the_program_has_ended(c, tmp_path):

@@ -30,7 +30,7 @@ def disk_metrics(cluster, vm):
     return wait_for(read, "the disk's metrics")
 
 
-def test_a_full_disk_grows_at_the_next_restart_even_if_that_fails(cluster, tmp_path):
+def test_a_full_disk_grows_at_the_next_restart_that_passes(cluster, tmp_path):
     c, root = cluster, filer_root(tmp_path / "root")
     c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=8)
     first = c.send("vm", "fill /data/first")
@@ -41,11 +41,10 @@ def test_a_full_disk_grows_at_the_next_restart_even_if_that_fails(cluster, tmp_p
     c.keel("vm", "restart", "vm", program="/filer")
     assert 11 * MIB < int(c.send("vm", "fill /data/second")) <= 12 * MIB
 
-    # The new files do not fit, which shows only once the file system has grown.
     c.keel("vm", "grow", "vm", disk=24)
     (root / "large").write_bytes(b"x" * 6 * MIB)
     with pytest.raises(CommandFailed, match="no room"):
-        c.keel("vm", "restart", "vm", program="/filer", root=root, up_after=0)
+        c.keel("vm", "restart", "vm", program="/filer", root=root)
     assert c.send("vm", "size /data/first") == first
     c.keel("vm", "grow", "vm", disk=32)
     with pytest.raises(CommandFailed, match="keeps its old program"):
@@ -53,6 +52,18 @@ def test_a_full_disk_grows_at_the_next_restart_even_if_that_fails(cluster, tmp_p
     c.keel("vm", "restart", "vm", program="/filer", root=root)
     assert 5 * MIB < int(c.send("vm", "fill /data/third")) <= 6 * MIB
     check_disk(c, "vm", tmp_path / "export")
+
+
+def test_the_old_release_gets_the_disk_that_a_failed_restart_has_grown(cluster, tmp_path):
+    c, root = cluster, filer_root(tmp_path / "root")
+    c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=8, kind="worker")
+    c.keel("vm", "grow", "vm", disk="40G")
+    (root / "parting").write_text("The old program's is in its way, but only after the rehearsal.")
+    with pytest.raises(CommandFailed, match="keeps its old program: it was started afresh"):
+        c.keel("vm", "restart", "vm", program="/filer", root=root)
+    assert c.send("vm", "read /parting") == "x"
+    wait_for(lambda: disk_metrics(c, "vm")["disk_size_bytes"] == 40 << 30, "the whole disk")
+    assert not c.vm("vm")["program"]["outgrown"]
 
 
 def test_a_small_vm_gets_a_large_disk_while_its_primary_dies(cluster, tmp_path):

@@ -33,6 +33,7 @@ std::span<char> bytes_of(std::span<uint64_t> numbers) {
 struct Found {
   CopyEntry entry;
   Inode inode;
+  uint32_t first_block;  // 0 unless it is a file.
 };
 
 // It reads no content, so a copy that is too large is refused at once.
@@ -60,10 +61,11 @@ std::vector<Found> find_all(Volume& volume, const Place& top) {
     } else {
       bytes += entry.size = status.st_size;
     }
-    all.push_back({std::move(entry), inode});
+    all.push_back({std::move(entry), inode, S_ISREG(status.st_mode) ? volume.block_at(inode, 0) : 0});
     if (bytes > limits::kCopyBytes || all.size() + todo.size() > limits::kCopyEntries) throw Refusal{EFBIG};
   }
   if (all.empty()) throw Refusal{ENXIO};
+  std::ranges::stable_sort(all, {}, &Found::first_block);  // So that the runner can read ahead.
   return all;
 }
 
@@ -227,7 +229,7 @@ void send_copy(Volume& volume, const std::string& path, PieceWriter& out) {
   CopyVerdict verdict{.path = path};
   try {
     std::string buffer(kMostCopyData, '\0');
-    for (const auto& [entry, inode] : find_all(volume, volume.locate(kRoot, path, true))) {
+    for (const auto& [entry, inode, first_block] : find_all(volume, volume.locate(kRoot, path, true))) {
       out.add(entry);
       for (uint64_t offset = 0; offset < entry.size; offset += kMostCopyData) {
         const std::string_view bytes(buffer.data(), volume.read(inode, offset, buffer));

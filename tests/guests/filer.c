@@ -1,4 +1,5 @@
-// Uses its files as it is asked to. With the argument "abort" it does that as it starts.
+// Uses its files as it is asked to. With the argument "abort" it does that as it starts. At SIGTERM it
+// makes /parting.
 //
 //   fill PATH   writes until the disk is full, and gives the file's size
 //   read PATH   the start of the file
@@ -11,6 +12,7 @@
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <fcntl.h>
 #include <keel/guest.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -60,8 +62,14 @@ static int answer(const char* request, const char* path) {
   return 0;
 }
 
+static void part(int signal) {
+  (void)signal;
+  _exit(write(open("/parting", O_WRONLY | O_CREAT | O_CLOEXEC, 0644), "x", 1) != 1);
+}
+
 int main(int count, char** arguments) {
   if (count > 1 && is(arguments[1], "abort")) abort();
+  signal(SIGTERM, part);
   static struct keel_event event;
   for (;;) {
     if (watching) look();
