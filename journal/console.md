@@ -38,3 +38,7 @@ would have had the whole value. Now an end that may be the start of a secret wai
 ## Following
 A follower polls with a cursor, as for events. A streamed response would have needed its own way to be passed on between hosts, and its own framing for gaps. But each reading of a console
 is in the audit trail, for good, at two syncs and 400 bytes. So a host records one certificate's reading of one console once in ten minutes, however many pieces it takes.
+
+## Figures
+From a shared machine, with stores and files in RAM. A guest printed 2 million lines, 129 MB, in 5.1 s, and neither a follower nor the files skipped a byte. A line reached a follower 3 to 17 ms after the reply that followed it.
+`keel vm logs` took 29 ms for three lines, 212 ms for 16 MiB, and 37 ms for the last ten lines of that.

@@ -27,3 +27,21 @@ So each attempt has a number of its own.
 
 Hosts turn tar archives into simple steps, because libarchive would take every VM's memory. One class checks the entries from an archive, from a guest and from a host, so that none lies behind a link.
 A copy is held in memory on its way, which is the reason for its limit. Streaming it would need hosts to pass bodies on in parts.
+
+## What timing found
+Four hosts on one shared machine, with their stores in RAM, so these only show the way. A client asked the program for a reply every 5 ms meanwhile.
+
+| Copy, by `keel` | At first | Now | Longest reply, at first and now |
+|---|---|---|---|
+| 3,802 files of 117 MB in, over themselves | 6.1 s | 2.4 s | 999 ms, 55 ms |
+| 19,999 small files in one folder, in | 17.3 s | 1.4 s | 1,503 ms, 40 ms |
+| The same, over themselves | Over 120 s | 1.6 s | Over 30 s, 69 ms |
+| The same, out, just afterwards | 24 s | 1.5 s | |
+
+libext2fs reads a folder from its start for each name that it adds or removes, and the merge renamed one file at a time while the program waited. Keel now edits folders' blocks itself. A merge is one pass
+over each folder, which exchanges the entries of the old and the new file, and the old ones are removed afterwards, between the program's calls.
+
+The slow copy out was blamed on the order of reading, wrongly: sorting by block changed nothing. The snapshot still had the 19,999 replaced files, and a starting kernel freed them in quadratic time, as it would have at a restart.
+With that mended, the sorting did gain: 2.5 to 1.5 s for the small files, and 2.2 to 1.4 s for the tree.
+
+On twelve quieter cores, 100 bytes took 42 ms in and 66 ms out (22 and 44 ms by the API), 64 MiB 0.7 and 0.9 s, and 256 MiB 3.0 and 2.6 s. Refusals past the limit took 15 and 62 ms.
