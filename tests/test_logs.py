@@ -124,7 +124,7 @@ def test_a_cursor_waits_for_text_and_says_what_it_has_missed(cluster):
 
     c = cluster
     c.create_vm("vm", guest="chatter", hosts=["h1", "h2", "h3"])
-    first = read("wait_ms=0").headers["Keel-Cursor"]
+    first = read("after=start").headers["Keel-Cursor"]
     assert read(f"after={first}&wait_ms=50").body == b""
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(read, f"after={first}&wait_ms=30000")

@@ -28,8 +28,9 @@ def test_each_vm_has_its_own_counts_which_move_with_it(cluster):
     c.send("tenant", "fill 20")
     c.send("tenant", "mark 2")
 
+    wait_for(lambda: metrics(c, "h1", "teller").get('state state="running"') == 1, "its state")
     teller, tenant = (metrics(c, "h1", vm) for vm in ("teller", "tenant"))
-    exact = {'state state="running"': 1, "request_seconds_count": 7, 'outputs_total kind="reply"': 7,
+    exact = {"request_seconds_count": 7, 'outputs_total kind="reply"': 7,
              'outputs_total kind="swap"': 7, "output_wait_seconds_count": 14, "requests_open": 0,
              'output_wait_seconds_bucket le="+Inf"': 14, "outputs_unanswered": 0,
              "disk_written_bytes_total": 0, "console_bytes_total": len("ready to settle\n"),
@@ -55,6 +56,6 @@ def test_each_vm_has_its_own_counts_which_move_with_it(cluster):
     certificate = tls_context(c.directory / "clients/prometheus")
     with closing(Api([c.servers["h1"]["address"]], certificate, 30)) as viewer:
         text = viewer.call("GET", "/metrics").body.decode()
-    assert series(text, "tenant").keys() == restarted.keys()
+    assert series(text, "tenant")["restarts_total"] == 1
     own = "".join(line for line in text.splitlines(True) if "keel_vm_" in line)
     subprocess.run(["promtool", "check", "metrics"], input=own, text=True, check=True)

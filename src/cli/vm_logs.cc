@@ -69,7 +69,7 @@ Result<Page> read_all(ApiClient& api, const std::string& vm) {
   Result<Page> all = read_page(api, vm, "start");
   while (all && all->later > 0) {
     const Result<Page> page = read_page(api, vm, all->cursor);
-    if (!page) return page;
+    if (!page) return pass_on(page);
     if (page->skipped + page->undone > 0) all->text.clear();  // What is shown has no gap.
     all->text += page->text;
     all->cursor = page->cursor;
