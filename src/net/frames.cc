@@ -28,11 +28,15 @@ bool FrameQueue::push(const Flow& flow, std::vector<Bytes> message) {
   if (messages_ >= limits_.messages || left > limits_.bytes - bytes_) return false;
   bytes_ += left;
   ++messages_;
-  std::deque<Piece>& pieces = flows_[flow.id];
+  auto& [pieces, hurried] = flows_[flow.id];
   if (pieces.empty()) classes_[flow.background ? kBackground : kFresh].flows.push_back(flow.id);
   for (Bytes& bytes : message) {
     left -= bytes.size();
     if (!bytes.empty()) pieces.push_back({std::move(bytes), left});
+  }
+  if (flow.hurried) {
+    hurried = pieces.size();
+    if (std::erase(classes_[kSteady].flows, flow.id) > 0) classes_[kFresh].flows.push_back(flow.id);
   }
   return true;
 }
@@ -62,7 +66,7 @@ size_t FrameQueue::next_class() const {
 size_t FrameQueue::take_turn(size_t from, size_t budget, std::vector<Frame>& out) {
   const uint64_t flow = classes_[from].flows.front();
   classes_[from].flows.pop_front();
-  std::deque<Piece>& pieces = flows_.at(flow);
+  auto& [pieces, hurried] = flows_.at(flow);
   size_t taken = 0;
   while (taken < budget && !pieces.empty()) {
     Piece& piece = pieces.front();
@@ -75,12 +79,13 @@ size_t FrameQueue::take_turn(size_t from, size_t budget, std::vector<Frame>& out
     if (!piece.bytes.empty()) break;
     if (piece.after == 0) --messages_;
     pieces.pop_front();
+    if (hurried > 0) --hurried;
   }
   bytes_ -= taken;
   if (pieces.empty()) {
     flows_.erase(flow);
   } else {
-    classes_[from == kFresh ? kSteady : from].flows.push_back(flow);
+    classes_[from == kFresh && hurried == 0 ? kSteady : from].flows.push_back(flow);
   }
   return taken;
 }

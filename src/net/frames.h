@@ -31,8 +31,8 @@ struct QueueLimits {
 
 constexpr QueueLimits queue_limits(Lane lane) { return {lane == Lane::data ? 3 * GiB : 64 * MiB, 65536}; }
 
-// Flows take turns. One that has just become active goes first, and background ones last, but each of
-// those three classes gets about an eighth or more of the bytes.
+// Flows take turns. One that is hurried or has just become active goes first, and background ones last, but
+// each of those three classes gets about an eighth or more of the bytes.
 class FrameQueue {
  public:
   explicit FrameQueue(QueueLimits limits) : limits_(limits) {}
@@ -48,6 +48,10 @@ class FrameQueue {
     Bytes bytes;
     size_t after = 0;  // Bytes of the same message that follow it.
   };
+  struct Line {
+    std::deque<Piece> pieces;
+    size_t hurried = 0;  // So many of them, from the front.
+  };
   struct Class {
     std::deque<uint64_t> flows;
     size_t passed_over = 0;  // Bytes that the others have sent while it waited.
@@ -58,7 +62,7 @@ class FrameQueue {
   size_t take_turn(size_t from, size_t budget, std::vector<Frame>& out);
 
   QueueLimits limits_;
-  std::unordered_map<uint64_t, std::deque<Piece>> flows_;
+  std::unordered_map<uint64_t, Line> flows_;
   std::array<Class, 3> classes_;
   size_t bytes_ = 0;
   size_t messages_ = 0;

@@ -68,6 +68,17 @@ TEST(Frames, ANewFlowOvertakesBusyOnesWhichShareEqually) {
   EXPECT_EQ(queue.take(MiB).front().header.flow, 3);
 }
 
+TEST(Frames, AHurriedMessageTakesItsFlowPastTheOthersUntilItHasLeft) {
+  FrameQueue queue(kRoomy);
+  queue.push({Lane::data, 1}, filler(10 * MiB));
+  queue.push({Lane::data, 2}, filler(128 * KiB));
+  queue.take(64 * KiB);
+  queue.push({.lane = Lane::data, .id = 2, .hurried = true}, filler(32 * KiB));
+  queue.push({Lane::data, 2}, filler(10 * MiB));
+  EXPECT_EQ(shares(queue.take(128 * KiB)), (std::map<uint64_t, size_t>{{2, 128 * KiB}}));
+  EXPECT_EQ(shares(queue.take(MiB)), (std::map<uint64_t, size_t>{{1, MiB / 2}, {2, MiB / 2}}));
+}
+
 TEST(Frames, NoClassStarves) {
   FrameQueue queue(kRoomy);
   queue.push({Lane::data, 1}, filler(50 * MiB));

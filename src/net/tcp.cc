@@ -31,9 +31,15 @@ constexpr size_t kFreshAttempts = 3;
 constexpr Duration kAcceptRetry = 50ms;
 constexpr int kAcceptsPerTurn = 8;
 
+// By itself the kernel repeats a message's lost last packet only after 200 ms, and all that follows waits.
+// Linux has let a socket ask for less since 6.15. The round trip comes on top.
+constexpr int kRtoMinOption = 45;  // TCP_RTO_MIN_US
+constexpr Duration kResendAfter = 20ms;
+
 std::unique_ptr<Socket> adopt(const Executor& executor, int descriptor) {
   auto socket = std::make_unique<Socket>(executor, descriptor);
   socket->set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  socket->set_option(IPPROTO_TCP, kRtoMinOption, kResendAfter / 1us);
   watch_peer(descriptor, Watch::loosely);
   return socket;
 }

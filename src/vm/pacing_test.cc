@@ -196,6 +196,31 @@ TEST_P(Pacing, AHeldGuestAnswersAnInputAndIsCutWithinThePaceForOutputs) {
   EXPECT_EQ(vm->await_reply(beyond), "0");
 }
 
+TEST_P(Pacing, OutputsCarryNoBulkPastThePace) {
+  start({.memory = 128 * MiB});
+  ask("nothing");
+  vm->applying = false;
+  vm->window = 3;
+  vm->epoch_bytes = 128 * KiB;
+  vm->send_pace();
+  tell("burst", 20'000, 4096, 1, 1);
+  ASSERT_TRUE(vm->run_until([&] { return vm->pending.size() == 3; }));
+  vm->machine->pace({.epoch_bytes = 128 * KiB, .output_epochs = UINT64_MAX, .output_bytes = UINT64_MAX});
+  const auto bytes_for_answers = [&](size_t count) {
+    const uint64_t before = vm->bytes;
+    for (const size_t end = vm->pending.size() + count; vm->pending.size() < end && !vm->failure;) {
+      if (!vm->run_until([&] { return state_of(vm->runner_pid()) == "S"; }, 1ms)) continue;
+      const size_t cut = vm->pending.size();
+      tell("nothing");
+      if (!vm->run_until([&] { return vm->pending.size() > cut; })) return UINT64_MAX;
+    }
+    return vm->bytes - before;
+  };
+  EXPECT_LT(bytes_for_answers(2), MiB);  // With what it was held on.
+  EXPECT_LT(bytes_for_answers(20), 20 * 64 * KiB);
+  EXPECT_FALSE(vm->failure);
+}
+
 // Each epoch costs a round trip, so a slow link would otherwise hold the guest for few bytes.
 TEST_P(Pacing, PagesThatHardlyChangeShareLargerEpochs) {
   start({.memory = 128 * MiB});

@@ -18,12 +18,16 @@ inline constexpr Duration kRemembered = 2s;
 // A window aims at this much queue on the wire, which a request, its checkpoint, the answer and the swap all
 // wait behind.
 inline constexpr Duration kWireQueue = 1500us;
+// Each VM that waits for a turn adds this much. Paths that meet at one link or disk then share it by their
+// numbers of VMs, and none is crowded out.
+inline constexpr uint64_t kQueueOfVm = kLeastBytes / 2;
 // A message and its answer also wait for a processor about this often, which no smaller window cures.
 inline constexpr int kWakeUps = 8;
 // What no smaller window has cured in this time is the path's own round trip.
 inline constexpr Duration kLongestQueue = 500ms;
 
-// At the store it aims at kSyncsInWrite of the quickest recent syncs plus kStoreQueue, up to kMostDelay.
+// At the store it aims at kSyncsInWrite of the quickest recent syncs plus a queue, up to kMostDelay. The
+// queue is as long as the store needs to stay busy, up to kStoreQueue.
 inline constexpr int kSyncsInWrite = 3;  // A large body, its record, and the write that they find under way.
 inline constexpr Duration kStoreQueue = 20ms;
 inline constexpr Duration kMostDelay = 150ms;

@@ -47,10 +47,41 @@ TEST_F(WindowTest, KeepsALinksQueueShortAndForgetsAFastOneBeforeTheNextBurst) {
   EXPECT_EQ(window.epoch_bytes(now), kLeastBytes);
 }
 
-TEST_F(WindowTest, AllowsADiskALongerQueueButNoLargerEpochs) {
-  EXPECT_NEAR(burst({.disk = 60 * KiB}) / 1024.0, 1150, 150);
+TEST_F(WindowTest, AllowsOnlyASlowDiskALongQueueAndNoLargerEpochs) {
+  const Way fast{.disk = 1000 * KiB};
+  for (int quiet = 0; quiet < 200; ++quiet) window.observe(fast.answer(1 * KiB), now += 1ms);
+  EXPECT_NEAR(burst(fast) / 1024.0, 3000, 300);
+  EXPECT_NEAR(burst({.disk = 60 * KiB}) / 1024.0, 180, 30);
   EXPECT_LT(window.epoch_bytes(now), 3 * 60 * KiB);
-  EXPECT_NEAR(burst({.disk = 6 * KiB}) / 1024.0, 125, 10);
+  EXPECT_NEAR(burst({.disk = 6 * KiB}) / 1024.0, 100, 10);
+}
+
+TEST_F(WindowTest, OpensAgainOnceSlowerSyncsHaveLasted) {
+  for (int quiet = 0; quiet < 200; ++quiet) window.observe(Way{}.answer(1 * KiB), now += 1ms);
+  EXPECT_GT(burst({.disk = 1000 * KiB, .sync = 6ms}), 1 * MiB);
+}
+
+TEST_F(WindowTest, PathsShareALinkByTheirNumbersOfVms) {
+  const Way way{.link = 100 * KiB};
+  Window other;
+  for (Window* each : {&window, &other}) each->observe(way.answer(1 * KiB), now);
+  for (const Time end = now + 5s; now < end; now += 1ms) {
+    const Window::Answer both = way.answer(window.bytes(now) + other.bytes(now));
+    window.observe({window.bytes(now), both.took, both.stored, 3}, now);
+    other.observe({other.bytes(now), both.took, both.stored, 1}, now);
+  }
+  EXPECT_NEAR(static_cast<double>(window.bytes(now)) / static_cast<double>(other.bytes(now)), 3, 0.2);
+}
+
+TEST_F(WindowTest, TheQueueOfManyVmsIsNotTakenForThePathsOwnDelay) {
+  const Way way{.link = 30 * KiB};
+  window.observe(way.answer(1 * KiB), now);
+  for (const Time end = now + 1min; now < end; now += 1ms) {
+    Window::Answer answer = way.answer(window.bytes(now));
+    answer.waiting = 100;
+    window.observe(answer, now);
+  }
+  EXPECT_LT(way.answer(window.bytes(now)).took, 5ms);
 }
 
 TEST_F(WindowTest, SlowSyncsDoNotCloseIt) { EXPECT_GT(burst({.disk = 100 * KiB, .sync = 20ms}), 2 * MiB); }
@@ -181,6 +212,17 @@ TEST_F(SharedPath, AnOutputPassesThoseThatWaitButGetsItsVmNoLargerShare) {
   run_for(4s);
   EXPECT_NEAR(static_cast<double>(hasty.sent), 100, 6);
   EXPECT_NEAR(static_cast<double>(writers[1].sent - before), 100, 3);
+}
+
+TEST_F(SharedPath, AVmGetsASecondEpochOnlyWhileOthersLeaveRoom) {
+  const Writer next(*this, 128 * KiB);
+  EXPECT_GT(next.sender.share(now), path.window().epoch_bytes(now));
+  Writer busy(*this, 128 * KiB);
+  busy.pump();
+  run_for(1s);
+  EXPECT_EQ(busy.sender.share(now), 0);
+  EXPECT_GT(next.sender.share(now), 0);
+  EXPECT_LT(next.sender.share(now), path.window().epoch_bytes(now));
 }
 
 TEST_F(SharedPath, AnswersThatNeverComeKeepNobodyOutForLong) {

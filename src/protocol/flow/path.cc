@@ -19,6 +19,13 @@ bool Path::Sender::may_hurry(Time now) const {
   return served_ <= path_.level_ + kEpochsInFlight * path_.window_.epoch_bytes(now);
 }
 
+uint64_t Path::Sender::share(Time now) const {
+  if (waiting()) return 0;
+  const uint64_t window = path_.window_.bytes(now);
+  const uint64_t epoch = path_.window_.epoch_bytes(now);
+  return std::clamp(window - std::min(path_.bytes_ - bytes_, window), epoch / 2, 2 * epoch + kCheapEpoch / 2);
+}
+
 void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
   leave_line();  // It may have gone out of turn.
   bytes_ += bytes;
@@ -92,7 +99,7 @@ void Path::observe(const Flight& flight, Time now, std::optional<Duration> store
   latest_ = now - flight.sent_at;
   if (flight.load >= kLeastBytes)
     each_byte_ = std::chrono::duration<double>(std::max(latest_ - distance(), Duration{})) / flight.load;
-  window_.observe({flight.load, latest_, stored}, now);
+  window_.observe({flight.load, latest_, stored, line_.size()}, now);
 }
 
 Path::Flights::iterator Path::erase(Flights::iterator flight) {

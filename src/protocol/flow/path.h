@@ -28,6 +28,9 @@ class Path {
     // Whether it may send an output ahead of all that waits. It may until it is a few epochs ahead of the
     // least served, so outputs get no VM more than its share.
     bool may_hurry(Time now) const;
+    // How much it should have under way. An output can pass other VMs' bytes, but must wait for all of its
+    // own, so that is a single epoch while others keep the path busy.
+    uint64_t share(Time now) const;
     void sent(uint64_t number, uint64_t bytes, Time now);  // Numbers rise until `forget`.
     // All up to this number is durable. Other senders may get their turns inside the call.
     // `stored` is how long the receiver's store took over the last of it.

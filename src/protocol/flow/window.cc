@@ -13,7 +13,7 @@ constexpr double kKeptOfSpeed = 0.9;  // At each answer.
 constexpr double kLeastStep = 0.05;
 constexpr Duration kSettling = 30ms;
 constexpr double kMostGrowth = 4;
-constexpr int kWakeUpsInMean = 16;
+constexpr int kSamplesInMean = 16;
 constexpr Duration kLatestWakeUp = 5ms;  // A later one is a stall, and says little about the next.
 // Larger windows and epochs make a host's own loops later still, so a window gains at most this much,
 // and an epoch half of it.
@@ -28,7 +28,7 @@ void Window::set_distance(Duration distance) {
 }
 
 void Window::note_wake_up(Duration late) {
-  wake_up_ += (std::clamp(late, Duration{}, kLatestWakeUp) - wake_up_) / kWakeUpsInMean;
+  wake_up_ += (std::clamp(late, Duration{}, kLatestWakeUp) - wake_up_) / kSamplesInMean;
 }
 
 void Window::observe(const Answer& answer, Time now) {
@@ -36,7 +36,7 @@ void Window::observe(const Answer& answer, Time now) {
   const Duration stored = std::clamp(answer.stored.value_or(took - distance_), Duration{}, took);
   const Duration wire = took - stored;
   if (answer.stored) note_wire(wire, now);
-  note_store(stored, now);
+  note_store(stored, answer.load, now);
   if (answer.load < kLeastBytes) return;  // Its time says nothing about how many bytes fit.
 
   const uint64_t before = bytes(now);
@@ -44,13 +44,17 @@ void Window::observe(const Answer& answer, Time now) {
   loads_ = kept * loads_ + static_cast<double>(answer.load);
   took_ms_ = kept * took_ms_ + to_ms(took);
 
-  Duration aim = std::min(wire, wire_aim()) + store_aim();
+  const Duration store_queue = std::min(kWireQueue + round_trip() + kSyncsInWrite * usual_sync_, kStoreQueue);
+  Duration aim = std::min(wire, wire_aim()) + store_aim(store_queue);
   // Beside a slow store, a little more queue on the wire hardly shows.
   if (answer.stored) aim = std::min(aim, wire_aim() + stored + std::min(stored, 3 * wire_aim()) / 4);
-  const double fits = static_cast<double>(answer.load) * std::min(to_ms(aim) / to_ms(took), kMostGrowth);
+  const double in_time = static_cast<double>(answer.load) * std::min(to_ms(aim) / to_ms(took), kMostGrowth);
+  // However many they are, the queue stays under what `note_wire` would take for a longer round trip.
+  const double fits = in_time + std::min(static_cast<double>(answer.waiting * kQueueOfVm), in_time * 3 / 4);
   const Duration quickest = round_trip() + quickest_sync_;
   double step = std::clamp(to_ms(quickest) / to_ms(kSettling), kLeastStep, 1.0);
-  if (took > aim && (stored > store_aim() || (queue_ && now - queue_->since > wire_aim() + kSettling))) {
+  if (took > aim &&
+      (stored > store_aim(kStoreQueue) || (queue_ && now - queue_->since > wire_aim() + kSettling))) {
     step = 1;
   } else if (fits < static_cast<double>(before) && 2 * (answer.load + kLeastBytes) < before) {
     step = 0;  // It was far from full, and so is not to blame.
@@ -71,7 +75,13 @@ void Window::note_wire(Duration wire, Time now) {
   queue_.reset();
 }
 
-void Window::note_store(Duration stored, Time now) {
+void Window::note_store(Duration stored, uint64_t load, Time now) {
+  // A store that stays slow however little it is given thus gets a longer queue, and not an ever smaller one.
+  if (stored < usual_sync_) {
+    usual_sync_ -= (usual_sync_ - stored) / kSamplesInMean;
+  } else if (load < kCheapEpoch) {
+    usual_sync_ = std::min(stored, kStoreQueue);
+  }
   const double faded = std::min(to_ms(now - std::exchange(synced_at_, now)) / to_ms(kQuickestFades), 1.0);
   quickest_sync_ =
       std::clamp<Duration>(std::chrono::ceil<Duration>(quickest_sync_ * (1 + faded)), 1us, stored + 1us);
@@ -85,8 +95,8 @@ Duration Window::wire_aim() const {
   return round_trip() + std::min(round_trip(), kNear) + std::max(kWireQueue, wake_ups);
 }
 
-Duration Window::store_aim() const {
-  return std::min<Duration>(kSyncsInWrite * quickest_sync_ + kStoreQueue, kMostDelay);
+Duration Window::store_aim(Duration queue) const {
+  return std::min<Duration>(kSyncsInWrite * quickest_sync_ + queue, kMostDelay);
 }
 
 // What the path could take in the last burst says nothing about the next.
@@ -102,10 +112,6 @@ uint64_t Window::epoch_bytes(Time now) const {
   // A narrow link keeps the smallest epochs until several of them fit.
   const uint64_t by_size = std::max(bytes(now) / 2, 2 * kLeastBytes) - kLeastBytes;
   return std::min(std::max<uint64_t>(by_speed, kCheapEpoch), by_size);
-}
-
-uint64_t Window::bytes_of_one_vm(Time now) const {
-  return std::min<uint64_t>(bytes(now), 2 * epoch_bytes(now) + kCheapEpoch / 2);
 }
 
 uint64_t Window::bytes_in(Duration span) const {

@@ -10,13 +10,14 @@ namespace keel::flow {
 // How many bytes may be under way to one host: as many as were last seen to arrive in time.
 //
 // An answer's time has two parts. Nothing can pass a queue on the wire, so that must stay very short. Outputs
-// do pass a queue at the store, which may be long enough to keep an uneven disk busy.
+// pass other VMs at the store, whose queue may be long enough to keep a disk busy.
 class Window {
  public:
   struct Answer {
     uint64_t load = 0;  // The message, with all that was under way before it.
     Duration took{};
     std::optional<Duration> stored;  // The store's part of `took`. If that is unknown, all is taken for it.
+    size_t waiting = 0;              // The senders that wait for a turn.
   };
 
   // Every answer takes this long at least, as a heartbeat does.
@@ -27,10 +28,8 @@ class Window {
   uint64_t bytes(Time now) const;
   // The size of epoch that keeps the window full, with little for an output to wait behind.
   uint64_t epoch_bytes(Time now) const;
-  // An output can pass other VMs' bytes, but must wait for all of its own.
-  uint64_t bytes_of_one_vm(Time now) const;
   uint64_t bytes_in(Duration span) const;  // At the speed of the latest answers.
-  Duration patience() const { return wire_aim() + store_aim(); }
+  Duration patience() const { return wire_aim() + store_aim(kStoreQueue); }
   Duration distance() const { return distance_; }
 
  private:
@@ -42,9 +41,9 @@ class Window {
 
   Duration round_trip() const { return std::max(round_trip_.value_or(Duration{}), distance_); }
   Duration wire_aim() const;
-  Duration store_aim() const;
+  Duration store_aim(Duration queue) const;
   void note_wire(Duration wire, Time now);
-  void note_store(Duration stored, Time now);
+  void note_store(Duration stored, uint64_t load, Time now);
 
   uint64_t bytes_ = 0;
   Time sized_at_ = kLongAgo;
@@ -53,6 +52,7 @@ class Window {
   std::optional<Duration> round_trip_;  // With no queue.
   std::optional<Queue> queue_;
   Duration quickest_sync_ = kMostDelay;
+  Duration usual_sync_ = kStoreQueue;  // What the store has lately needed with little under way.
   Time synced_at_ = kLongAgo;
   // Sums over the latest answers, whose ratio is the speed.
   double loads_ = 0;

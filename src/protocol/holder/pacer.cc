@@ -37,22 +37,20 @@ Room Pacer::room() const {
     return host == record.goal.stand_in->seat ? 2 * members_well < kReplicas
                                               : members_well < record.members.size();
   };
-  // Of the replicas that can be sent a checkpoint now. One that had to wait for its turn to commit would only
-  // stand ahead of the next output.
-  boost::container::small_vector<uint64_t, 2 * kReplicas> windows(kReplicas / 2 + 1, 0);
+  // A checkpoint that had to wait for its turn to commit would only stand ahead of the next output.
+  boost::container::small_vector<uint64_t, 2 * kReplicas> shares(kReplicas / 2 + 1, 0);
   for (const auto& [host, follower] : group_.followers()) {
     const Feeder* feeder = follower.feeder.get();
     const auto credit = feeder != nullptr && needed(host) ? feeder->credit() : std::nullopt;
     if (!credit) continue;
-    if (!feeder->waits_for_turn()) windows.push_back(feeder->window().bytes_of_one_vm(context_.now()));
+    shares.push_back(credit->uncommitted_bytes);
     room.bytes = std::min(room.bytes, credit->bytes);
     room.output_bytes = std::min(room.output_bytes, credit->output_bytes);
     room.epoch_bytes = std::min(room.epoch_bytes, credit->epoch_bytes);
   }
-  std::ranges::sort(windows, std::greater());
+  std::ranges::sort(shares, std::greater());
   room.epoch_bytes = std::max(room.epoch_bytes, flow::kLeastBytes);
-  if (!uncommitted_.empty())
-    room.bytes = std::min(room.bytes, left(windows[kReplicas / 2], group_.committed()));
+  room.bytes = std::min(room.bytes, left(std::max<uint64_t>(shares[kReplicas / 2], 1), group_.committed()));
   return room;
 }
 

@@ -233,9 +233,10 @@ std::optional<Feeder::Credit> Feeder::credit() const {
   // What was only forgiven earns outputs no larger share.
   const uint64_t for_outputs = std::min(ahead, slack_.most()) / (flow::kOutputShare - 1);
   const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
+  const Time now = feed_.context.now();
   // The last epoch that fits may overshoot, even with an overdraft, by less than the outputs' share.
   return Credit{left, left + static_cast<int64_t>(for_outputs),
-                std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(feed_.context.now()))};
+                std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(now)), sender_.share(now)};
 }
 
 void Feeder::on(const Rejected& rejected) {

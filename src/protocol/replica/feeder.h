@@ -19,6 +19,7 @@ class Feeder {
     int64_t bytes = 0;
     int64_t output_bytes = 0;  // For an epoch with an output.
     uint64_t epoch_bytes = 0;
+    uint64_t uncommitted_bytes = 0;  // In all, if the commits depend on it.
   };
 
   // When a checkpoint left for a replica, and when that had it on its disk.
@@ -47,8 +48,6 @@ class Feeder {
   State state() const;
   bool slow() const;  // It lags, or has lately held the guest back.
   bool held_guest_lately() const { return feed_.context.now() - held_guest_at_ < flow::kStalled; }
-  bool waits_for_turn() const { return sender_.waiting(); }
-  const flow::Window& window() const { return sender_.path().window(); }
   std::optional<Credit> credit() const;  // Nothing if the guest does not wait for it.
   // It will need the checkpoints after this one.
   std::optional<CheckpointNumber> needs_after() const;
@@ -69,6 +68,7 @@ class Feeder {
     std::optional<Time> durable_at;
   };
 
+  const flow::Window& window() const { return sender_.path().window(); }
   void follow_from(const LogShape& shape);
   void tick_copier();
   bool takes_log() const { return !copier_ || copier_->stage() >= Copier::Stage::filling; }

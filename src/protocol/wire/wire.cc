@@ -13,7 +13,7 @@ Flow flow_of(const Message& message) {
   const auto inbox = [](const std::string& vm) { return Flow{Lane::data, hash64(vm)}; };
   return std::visit(Overloaded{
                         [](const Append& append) {
-                          return Flow{Lane::data, append.route.vm.value};
+                          return Flow{Lane::data, append.route.vm.value, false, append.hurry != 0};
                         },
                         [](const DataProbe&) {
                           return Flow{Lane::data, kProbes};

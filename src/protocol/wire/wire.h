@@ -13,6 +13,7 @@ struct Flow {
   Lane lane = Lane::control;
   uint64_t id = 0;
   bool background = false;  // Yields to the others.
+  bool hurried = false;     // An output waits for this message, and so for those before it.
 };
 
 Flow flow_of(const Message& message);

@@ -57,7 +57,7 @@ size_t Scheduler::epoch_limit() const {
   return finishing || serving()
              ? std::min(std::max(pages_before_input_, epoch_pages_) + (Pace::kOverdraft - 1) * epoch_pages_,
                         kMaxEpochPages)
-             : epoch_pages_;
+             : bulk_limit();
 }
 
 Time Scheduler::output_due() const {
@@ -75,7 +75,7 @@ size_t Scheduler::epoch_size() const {
 
 bool Scheduler::epoch_full() const {
   const DaemonLink::Uncut& uncut = guest_.link.uncut();
-  return (epoch_size() >= epoch_pages_ && epoch_size() >= epoch_limit()) ||
+  return (epoch_size() >= bulk_limit() && epoch_size() >= epoch_limit()) ||
          uncut.replies >= kMaxEpochReplies || uncut.console_bytes + kMaxConsoleStep > limits::kConsole;
 }
 
@@ -116,6 +116,7 @@ Pace Scheduler::look_around(Time now) {
   epoch_pages_ =
       std::clamp(std::max(pace.epoch_bytes / kPageSize, sparse_pages), kLeastEpochPages, kMaxEpochPages);
   if (is_service()) epoch_pages_ = std::max(epoch_pages_, guest_.memory.hot_pages() / kHotPagesForEachNew);
+  if (guest_.link.bytes_cut() < pace.bytes) unpaid_pages_ = 0;
   guest_.disk.forget_applied(pace.applied);
   if (has_run()) guest_.memory.recount();
   count_answers();
@@ -205,6 +206,7 @@ void Scheduler::cut(Time now) {
   guest_.cut(false);
   counted_ = {};
   pages_before_input_ = 0;
+  unpaid_pages_ += pages;
   bytes_a_page_ = pages >= epoch_pages_ ? (guest_.link.bytes_cut() - bytes_before) / pages + 1 : kPageSize;
   guest_.memory.after_cut(now, std::exchange(held_, {}), epoch_pages_, output_ != Output::none);
   const Time done = host_now();

@@ -8,6 +8,9 @@
 //   - 25 ms after the guest began to run in it. While it is small and nobody waits for it, time asleep does
 //     not count, up to 5 s.
 //
+// While the pace has no bytes left, a cut makes no new room. So a guest that writes faster than its replicas
+// is held on an empty epoch, and an output neither waits for more bulk nor carries any past the pace.
+//
 // A guest that is serving inputs runs on. Its epoch may be Pace::kOverdraft times as large, so an input wakes
 // a guest that its other work has had held. And an output waits for six times as long as a cut takes, up to
 // 25 ms, so that one epoch serves many requests. An HTTP service's waits for sixteen times as long.
@@ -44,6 +47,7 @@ class Scheduler {
   bool count_answers();
   bool serving() const;
   size_t epoch_size() const;
+  size_t bulk_limit() const { return epoch_pages_ - std::min(unpaid_pages_, epoch_pages_); }
   size_t epoch_limit() const;
   Time output_due() const;
   bool epoch_full() const;
@@ -59,6 +63,7 @@ class Scheduler {
   Guest& guest_;
   size_t epoch_pages_ = 0;           // When an epoch is full, without an overdraft.
   size_t pages_before_input_ = 0;    // More than that, if the pace has fallen. An overdraft comes on top.
+  size_t unpaid_pages_ = 0;          // Cut since the pace last had bytes left.
   size_t bytes_a_page_ = kPageSize;  // What a dirty page came to in the last epoch, if that was full.
   Time cut_due_ = Time::max();       // Never, while the guest has not run.
   Time quiet_ends_;
