@@ -18,7 +18,7 @@ target_include_directories(keel_etcd_messages SYSTEM PUBLIC ${generated})
 target_compile_options(keel_etcd_messages PRIVATE -O1)
 
 keel_library(keel_etcd
-  SOURCES etcd_client.cc etcd_lease_store.cc etcd_questions.cc grpc_channel.cc
+  SOURCES etcd_client.cc etcd_lease_store.cc etcd_questions.cc grpc_channel.cc lookout.cc
   DEPS keel_net keel_etcd_messages nghttp2)
 
 keel_library(keel_etcd_testing SOURCES test_etcd.cc DEPS keel_etcd keel_net_testing)

@@ -11,6 +11,7 @@ namespace {
 // these limits. Each further wait is half as long again. A fleet would otherwise bury a store that is slow.
 constexpr Duration kLeastPatience = 40ms;
 constexpr Duration kMostPatience = 500ms;
+constexpr Duration kOverdue = 25ms;  // Early enough to know which members answer before the second attempt.
 constexpr Duration kDeadline = 2s;
 constexpr Duration kStatusDeadline = 400ms;
 
@@ -41,16 +42,29 @@ std::string read_through_leader() {
   return request.SerializeAsString();
 }
 
+std::deque<GrpcChannel> channels_to(const Executor& executor, const Tls& tls, const EtcdOptions& options) {
+  KEEL_ASSERT(!options.members.empty());
+  std::deque<GrpcChannel> channels;
+  for (const Address& member : options.members) {
+    channels.emplace_back(executor, tls, member, options.source);
+    if (!is_private_socket(member)) NameLookup::prepare(member.host);
+  }
+  return channels;
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(const Executor& executor, const Tls& tls, const EtcdOptions& options)
-    : executor_(executor) {
-  KEEL_ASSERT(!options.members.empty());
-  for (const Address& member : options.members) {
-    channels_.emplace_back(executor, tls, member, options.source);
-    if (!is_private_socket(member)) NameLookup::prepare(member.host);
-  }
+    : executor_(executor),
+      channels_(channels_to(executor, tls, options)),
+      lookout_(
+          executor, channels_,
+          {std::bind_front(&EtcdClient::any_overdue, this), std::bind_front(&EtcdClient::on_leader, this)}) {
   preferred_ = std::random_device()() % channels_.size();  // Spreads a fleet over the members.
+}
+
+void EtcdClient::connect() {
+  for (GrpcChannel& channel : channels_) channel.connect();
 }
 
 void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent,
@@ -60,25 +74,51 @@ void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent,
   pending.request = std::move(request);
   pending.sent = sent;
   pending.done = std::move(done);
-  pending.first_member = preferred_;
   pending.patience = std::clamp(2 * last_took_, kLeastPatience, kMostPatience);
   pending.deadline.after(kDeadline, [this, id, &pending] {
     const Errc code = pending.unsent == pending.attempts.size() ? Errc::unavailable : Errc::unknown;
     finish(id, fail(code, "etcd is unavailable: {}", pending.problem));
   });
-  attempt(id);
+  if (channels_.size() > 1) pending.overdue.after(kOverdue, [this] { lookout_.start(preferred_); });
+  attempt(id, preferred_);
 }
 
-void EtcdClient::attempt(uint64_t id) {
+bool EtcdClient::any_overdue() const {
+  return !pending_.empty() && steady_now() - pending_.begin()->second.began >= kOverdue;
+}
+
+// What was passed to an earlier leader may be lost, and its member would not say so for seconds.
+void EtcdClient::on_leader(size_t member, uint64_t term) {
+  term_ = std::max(term_, term);
+  for (const auto& [id, pending] : pending_) {
+    if (pending.term != 0 && pending.term < term) attempt(id, member);
+  }
+}
+
+// Members that answer and have not been asked come first. Then all take turns.
+void EtcdClient::attempt_next(uint64_t id) {
+  const Pending& pending = pending_.at(id);
+  const auto can_wait = [&](size_t member) {
+    return lookout_.is_silent(member) ||
+           std::ranges::any_of(pending.attempts, [&](const auto& made) { return made.first == member; });
+  };
+  size_t member = pending.next_member;
+  for (size_t skipped = 0; skipped < channels_.size() && can_wait(member); ++skipped)
+    member = (member + 1) % channels_.size();
+  attempt(id, member);
+}
+
+void EtcdClient::attempt(uint64_t id, size_t member) {
   Pending& pending = pending_.at(id);
-  const size_t member = (pending.first_member + pending.attempts.size()) % channels_.size();
+  pending.next_member = (member + 1) % channels_.size();
+  pending.term = term_;
   const auto call = channels_[member].call(
       {"/etcdserverpb.KV/Txn", pending.request.SerializeAsString(), kRequireLeader, pending.sent},
       [this, id, member](const Result<std::string>& answer) { answered(id, member, answer); });
   pending.attempts.emplace_back(member, call);
   pending.next_attempt.after(pending.patience, [this, id, &pending] {
     pending.patience += pending.patience / 2;
-    attempt(id);
+    attempt_next(id);
   });
 }
 
@@ -87,6 +127,7 @@ void EtcdClient::answered(uint64_t id, size_t member, const Result<std::string>&
   etcd::TxnResponse response;
   if (answer && response.ParseFromString(*answer) && matches(response, pending.request)) {
     preferred_ = member;
+    term_ = response.header().raft_term();  // A restored store has an earlier one.
     return finish(id, std::move(response));
   }
   const Error error = answer ? Error{Errc::unknown, "its answer is malformed"} : answer.error();
@@ -97,7 +138,7 @@ void EtcdClient::answered(uint64_t id, size_t member, const Result<std::string>&
   if (error.code == Errc::unavailable) ++pending.unsent;
   // A member that is down costs no time, until all have been tried.
   if (error.code == Errc::unavailable && pending.attempts.size() < channels_.size())
-    pending.next_attempt.after({}, [this, id] { attempt(id); });
+    pending.next_attempt.after({}, [this, id] { attempt_next(id); });
 }
 
 void EtcdClient::finish(uint64_t id, Result<etcd::TxnResponse> result) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "etcd/lookout.h"
 #include "etcd/test_etcd.h"
 #include "protocol/records/record.h"
 
@@ -165,6 +166,27 @@ TEST_F(ThreeEtcds, OneCallOutlastsAFrozenLeader) {
   const auto members = ask_etcd_members(authority.tls({"operator", Role::operator_}), etcd.options());
   for (size_t i = 0; i < members.size(); ++i) EXPECT_EQ(members[i].answers, i != leader);
   EXPECT_NE(etcd.leader(), leader);
+}
+
+TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
+  const Tls tls = authority.tls({"h1", Role::host});
+  std::deque<GrpcChannel> members;
+  for (const Address& address : etcd.options().members)
+    members.emplace_back(context.get_executor(), tls, address, "");
+  std::map<size_t, uint64_t> terms;
+  Lookout lookout(context.get_executor(), members,
+                  {[] { return true; }, [&](size_t member, uint64_t term) { terms[member] = term; }});
+  lookout.start(0);
+  ASSERT_TRUE(test::run_until(context, [&] { return terms.size() == 3; }));
+  const size_t leader = etcd.leader();
+  const uint64_t before = terms.at(leader);
+  etcd.signal(leader, SIGSTOP);
+  EXPECT_TRUE(test::run_until(context, [&] {
+    return lookout.is_silent(leader) && terms.at((leader + 1) % 3) > before &&
+           terms.at((leader + 2) % 3) > before;
+  }));
+  etcd.signal(leader, SIGCONT);
+  EXPECT_TRUE(test::run_until(context, [&] { return terms.at(leader) > before; }));
 }
 
 // Otherwise a fleet keeps a store that has once been slow from ever catching up.
