@@ -107,8 +107,7 @@ Result<> LocalServer::settle(const ServerEffects& effects) {
 
 Result<> LocalServer::stop(bool machine) {
   if (!down_) {
-    spent_ = usage();
-    spent_.overhead_bytes = 0;
+    add_work(*process_, spent_);
     process_->signal_daemon(SIGKILL);
     down_ = true;
   }
@@ -253,7 +252,9 @@ std::string LocalServer::awaited_store() const {
 
 Usage LocalServer::usage() const {
   Usage usage = spent_;
-  if (!down_) add_usage(*process_, usage);
+  if (down_) return usage;
+  add_work(*process_, usage);
+  usage.overhead_bytes = overhead_bytes(*process_);
   return usage;
 }
 

@@ -43,16 +43,18 @@ uint64_t runner_kib(pid_t pid) {
 
 }  // namespace
 
-void add_usage(const Process& daemon, Usage& usage) {
-  std::string status = read_proc(daemon.pid(), "status");
-  uint64_t kib = field(status, "RssAnon") + field(status, "RssShmem") + field(status, "VmPTE");
+void add_work(const Process& daemon, Usage& usage) {
   usage.cpu += cpu_time(daemon.pid());
   usage.disk_bytes += field(read_proc(daemon.pid(), "io"), "write_bytes");
-  for (pid_t runner : daemon.children()) {
-    usage.cpu += cpu_time(runner);
+  for (pid_t runner : daemon.children()) usage.cpu += cpu_time(runner);
+}
+
+uint64_t overhead_bytes(const Process& daemon) {
+  std::string status = read_proc(daemon.pid(), "status");
+  uint64_t kib = field(status, "RssAnon") + field(status, "RssShmem") + field(status, "VmPTE");
+  for (pid_t runner : daemon.children())
     kib += runner_kib(runner) + field(read_proc(runner, "status"), "VmPTE");
-  }
-  usage.overhead_bytes += kib * KiB;
+  return kib * KiB;
 }
 
 }  // namespace keel::cluster

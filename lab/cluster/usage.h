@@ -5,7 +5,10 @@
 
 namespace keel::cluster {
 
-// Adds what a daemon and its runners have used, from /proc. Runners that have ended count too.
-void add_usage(const Process& daemon, Usage& usage);
+// Adds the time and the writes of a daemon and its runners, from /proc. Runners that have ended count too.
+void add_work(const Process& daemon, Usage& usage);
+
+// Their memory beyond the guests'. This is slow, as the kernel walks each runner's page tables.
+uint64_t overhead_bytes(const Process& daemon);
 
 }  // namespace keel::cluster
