@@ -9,9 +9,9 @@
 namespace keel::bench {
 namespace {
 
-// For the probes of an outage: ten for each VM, each held on a connection. Opening those only then would
-// cost a large fleet several cores for handshakes, just when it is being measured.
-constexpr size_t kDetoursKeptOpen = 7;
+// For the requests that wait out a failover, and those that follow them. Opening these only then would cost a
+// large fleet several cores for handshakes, just when it has least to spare.
+constexpr size_t kKeptForFailovers = 7;
 
 // A cluster that falls behind has ever more requests in flight. The rest of the bench needs descriptors too,
 // to heal faults and to report, so the generator leaves it half.
@@ -22,8 +22,8 @@ bool descriptors_to_spare() {
   return getrlimit(RLIMIT_NOFILE, &limit) != 0 || std::cmp_less(*lowest_free, limit.rlim_cur / 2);
 }
 
-HttpClientOptions pool_options(size_t spare, size_t kept_open) {
-  return {.spare_connections = spare,
+HttpClientOptions pool_options(size_t kept_open) {
+  return {.spare_connections = 1,
           .least_connections = kept_open,
           .max_connections = 4096,
           .may_grow = descriptors_to_spare,
@@ -33,9 +33,7 @@ HttpClientOptions pool_options(size_t spare, size_t kept_open) {
 }  // namespace
 
 Connections::Host::Host(const Executor& executor, const Tls& tls, Address address, size_t kept_open)
-    : address(std::move(address)),
-      direct(executor, tls, pool_options(1, kept_open)),
-      detour(executor, tls, pool_options(0, kDetoursKeptOpen)) {}
+    : address(std::move(address)), http(executor, tls, pool_options(kept_open + kKeptForFailovers)) {}
 
 Connections::Connections(const Executor& executor, const Tls& tls, const Profile& profile,
                          std::map<std::string, size_t> expected) {
@@ -45,16 +43,12 @@ Connections::Connections(const Executor& executor, const Tls& tls, const Profile
 }
 
 void Connections::warm() {
-  for (auto& [name, host] : hosts_) {
-    host.direct.warm(host.address);
-    host.detour.warm(host.address);
-  }
+  for (auto& [name, host] : hosts_) host.http.warm(host.address);
 }
 
-Connections::CallId Connections::send(const std::string& host, Way way, HttpCall call,
-                                      Callback<HttpResponse> done) {
+Connections::CallId Connections::send(const std::string& host, HttpCall call, Callback<HttpResponse> done) {
   Host& to = hosts_.at(host);
-  return {way, to.by(way).send(to.address, std::move(call), std::move(done))};
+  return to.http.send(to.address, std::move(call), std::move(done));
 }
 
 }  // namespace keel::bench

@@ -29,7 +29,7 @@ void InboxClient::submit(std::string body, Callback<std::string> done) {
   if (open_.empty()) heard_ = steady_now();
   const uint64_t number = next_number_++;
   Request& request = open_[number] = {std::move(body), std::move(done), steady_now()};
-  send(number, request, silent() ? other_host() : route_.primary);
+  send(number, request, route_.primary);
   watch();
 }
 
@@ -52,8 +52,7 @@ std::string InboxClient::other_host() {
 
 Connections::CallId InboxClient::call(uint64_t number, const Request& request, const std::string& host) {
   auto id = std::make_shared<Connections::CallId>();
-  const auto way = host == route_.primary ? Connections::Way::direct : Connections::Way::detour;
-  return *id = connections_.send(host, way,
+  return *id = connections_.send(host,
                                  {.method = "PUT",
                                   .target = inbox_target(route_.name, client_, number),
                                   .body = request.body,
@@ -155,8 +154,10 @@ void InboxClient::on_tick() {
       continue;
     }
     connections_.cancel(extra.host, extra.call);
-    resend_if(
-        [&](const Request& request) { return request.host == extra.host && request.sent < extra.overtaken; });
+    for (auto& [number, request] : open_) {
+      if (request.host == extra.host && request.sent < extra.overtaken)
+        send(number, request, extra.host == route_.primary ? other_host() : route_.primary);
+    }
   }
   for (auto& [number, request] : open_) {
     if (!request.call) send(number, request, silent() ? other_host() : route_.primary);

@@ -1,8 +1,9 @@
 // Gets requests into one VM's inbox whatever fails, and as directly as it can.
 //
-// Requests go straight to the primary. Once it falls silent, new ones go through the VM's other hosts, and
-// so does a copy of the oldest. Those hosts hold them through the failover, and the first answer names the
-// new primary. Every retry has the number and the body of the first attempt.
+// Requests go straight to the primary. Once it falls silent, a copy of the oldest goes through the VM's other
+// hosts. They hold it through the failover, and the first answer names the new primary, where the rest then
+// follow. To send them all round would take a connection for each, and those handshakes cost more than the
+// failover does. Every retry has the number and the body of the first attempt.
 #pragma once
 
 #include <map>
