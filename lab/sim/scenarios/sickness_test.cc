@@ -1,4 +1,5 @@
 // Hosts that are sick but still beat, and troubles that only look like that.
+#include "protocol/timing.h"
 #include "sim/scenarios/scenario.h"
 #include "sim/spares.h"
 
@@ -171,6 +172,72 @@ TEST_F(Sickness, APrimaryThatLetsGoNeedsOnlyOneOfItsInvitationsToArrive) {
     ASSERT_EQ(recover(), "");
     wait(5s);
   }
+}
+
+TEST_F(Sickness, APrimaryThatIsAboutToLetGoAsksForNoLongLease) {
+  Duration last_asked{};
+  drop([&](const Packet& packet) {
+    const auto* heartbeat = packet.as<Heartbeat>();
+    if (heartbeat != nullptr && packet.to == B.index && !heartbeat->renewals.empty())
+      last_asked = heartbeat->wanted;
+    return false;
+  });
+  // A link that slows by steps gives the lease time to grow.
+  for (const Duration delay : {40ms, 80ms, 110ms, 200ms}) {
+    wait(500ms);
+    world.network.impair(A.index, {.delay = delay});
+  }
+  ASSERT_EQ(await(EventKind::deposed), &A);
+  EXPECT_EQ(last_asked, timing::kLease);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, AClaimantThatStoodBackClaimsAgainIfThePrimaryGivesUpToo) {
+  wait(6s);  // The lease is then short.
+  const auto away = hold(touching(A));
+  world.leases.latency = 50ms;
+  ASSERT_TRUE(within(kPromised, [&] { return generation() == 2; }));
+  // The claimant hears the primary again before it hears that it has won. But the primary gets no lease.
+  drop(to(A) & (a<HeartbeatAnswer>() | a<Promise>() | a<Beat>()));
+  lift(away);
+  ASSERT_NE(await(EventKind::claim_lost, kPromptly), nullptr);
+  EXPECT_NE(await(EventKind::resumed, 700ms), nullptr);
+  EXPECT_NE(&holder(), &A);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(Sickness, AClientsRepeatsBringOneReplyOverASlowLink) {
+  size_t replies = 0;
+  drop([&](const Packet& packet) { return replies += packet.as<Submitted>() != nullptr ? 1 : 0, false; });
+  const auto jam = hold(from(A) & to(D) & on_data_lane());
+  clients.patience = 200ms;
+  const Request& request = settle({&D});
+  wait(2s);
+  EXPECT_EQ(replies, 1);
+  lift(jam);
+  EXPECT_TRUE(answered(request, kPromptly));
+  EXPECT_GE(world.sim.counters[Sight::answers_repeated], 9);
+}
+
+TEST_F(Sickness, ARepeatStillMakesUpForALostRequest) {
+  drop(once(a<Submit>()));
+  clients.patience = 100ms;
+  EXPECT_TRUE(answered(settle({&B}), kPromptly));
+}
+
+TEST_F(Sickness, APrimaryThatMissedItsDeletionRefusesNothingForTheNextVmOfItsName) {
+  const VmId old = vm().record().id;
+  world.leases.cut_off = {A.name};
+  const auto away = drop(touching(A));
+  D.node().change_goal(
+      "vm", [](VmRecord record) { return record.goal.deleted = true, record.goal; }, [](const auto&) {});
+  ASSERT_TRUE(within(kPromptly, [&] { return vm().record().goal.deleted; }));
+  operate.create("vm", {32, 32}, {B.name, C.name, D.name});
+  ASSERT_TRUE(within(kPromised, [&] { return vm().record().id != old; }));
+  const Request& request = settle({&A});
+  wait(kPromptly);
+  lift(away);
+  EXPECT_TRUE(answered(request, kPromised));
 }
 
 TEST_F(Sickness, ABackupsFirstAnswerSaysWhichOutletsItReaches) {

@@ -36,6 +36,25 @@ TEST_F(ThreeSites, ABackupIsStoodInForWithinItsSite) {
   EXPECT_TRUE(within(kPromised, [&] { return is_member(E); }));
 }
 
+TEST_F(ThreeSites, ASpareThatReturnsJustBeforeTheBackupIsNotCalled) {
+  B.lose_power();
+  E.lose_power();
+  wait(4s);
+  E.start();
+  wait(700ms);
+  B.start();
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(count(EventKind::replica_created), 0);
+}
+
+TEST_F(ThreeSites, OneThatReturnsAloneIs) {
+  B.lose_power();
+  E.lose_power();
+  wait(1500ms);
+  E.start();
+  EXPECT_NE(await(EventKind::stand_in_recruited, 4s), nullptr);
+}
+
 TEST_F(ThreeSites, OutputWaitsForASecondSiteThoughItsOwnHasRoomForACopy) {
   C.lose_power();
   wait(120s);

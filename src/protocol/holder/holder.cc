@@ -85,6 +85,10 @@ void Holder::add_heartbeats(std::map<HostId, Heartbeat>& heartbeats) {
   group_.add_renewals(heartbeats);
   for (const Spare& spare : recruiter_.candidates()) heartbeats.try_emplace(spare.host);
   const Health present = health();
+  // It is about to let go. If its invitations are lost, the backups must wait out what it asks for now.
+  if (complaints_.has(Complaint::bad_links) && choose_heir(present, Complaint::bad_links)) {
+    for (const auto& [host, follower] : group_.followers()) heartbeats[host].wanted = timing::kLease;
+  }
   const bool doubts_links = context_.now() - links_doubted_at_ < timing::kLongestLease;
   if (doubts_links || may_be_stuck(present)) {
     for (const Member& asked : group_.record().members) {

@@ -32,6 +32,7 @@ class Holder {
   void on(const HostId& from, const Prepared& prepared);
   // The later claim will not be followed up, so this host should claim again at once.
   void on_claim_given_up() { outbid_since_ = kLongAgo; }
+  // If it sets `wanted`, that is the most to ask for.
   void add_heartbeats(std::map<HostId, Heartbeat>& heartbeats);
 
   // The backups that should claim the VM, as this host can neither serve it nor hand it over.

@@ -5,14 +5,21 @@ namespace {
 
 // A speed is that of a single answer, which may have waited behind a burst.
 constexpr Duration kSlowerFor = 500ms;
+// A spare that has been away too has probably come back with its site, and the backup is just behind it.
+constexpr Duration kReturnTogether = 3s;
 
 }  // namespace
 
 void Recruiter::advance() {
   const Time now = context_.now();
   seeks_relief_ = false;
-  if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare)
+  if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare) {
     candidate_since_ = now;
+    candidate_away_at_ = kLongAgo;
+  }
+  // Only a candidate is sure to be sent heartbeats.
+  if (candidate_ && now - candidate_since_ > timing::kSilence && context_.peers[candidate_->host].silent(now))
+    candidate_away_at_ = now;
   if (!candidate_ || !group_.is_much_slower(candidate_->seat)) kept_up_at_ = now;
   const std::optional<Spare>& stand_in = group_.record().goal.stand_in;
   const bool idle = stand_in && is_idle(*stand_in);
@@ -88,7 +95,7 @@ bool Recruiter::is_well(const Spare& spare) const {
 
 bool Recruiter::may_call(const Spare& spare) const {
   const Time now = context_.now();
-  if (!is_well(spare)) return false;
+  if (!is_well(spare) || now - candidate_away_at_ < kReturnTogether) return false;
   if (group_.fitness(spare.seat) == Fitness::stalled)
     return now - candidate_since_ > flow::kRecruitForStalled;
   // One that is being filled is far behind already.

@@ -34,6 +34,7 @@ class Recruiter {
   bool seeks_relief_ = false;
   Time kept_up_at_ = kLongAgo;  // When the candidate's seat was last not much slower than the others.
   Time candidate_since_;
+  Time candidate_away_at_ = kLongAgo;
   std::optional<Time> idle_since_;
   Time next_try_ = kLongAgo;
   Lifetime life_;

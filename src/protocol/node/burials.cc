@@ -34,12 +34,17 @@ void Burials::judge(Burial burial, const std::map<HostId, HostReport>& reports) 
   const VmRecord& tombstone = burial.tombstone;
   // By then the network has had time to look up any host that it did not know.
   const bool late = context_.now() >= burial.give_up_at;
+  const auto removed = [&](const HostId& host) {
+    return late && std::ranges::count(context_.ports.network.hosts(), host) == 0;
+  };
+  const auto may_hold = [&](const HostId& host) {
+    const auto found = reports.find(host);
+    return found == reports.end() ? !removed(host)
+                                  : std::ranges::count(found->second.vms, tombstone.id, &VmStatus::id) > 0;
+  };
   const auto standing = [&](const Member& member) {
     const auto found = reports.find(member.host);
-    if (found == reports.end()) {
-      const bool removed = late && std::ranges::count(context_.ports.network.hosts(), member.host) == 0;
-      return removed ? Standing::trusted : Standing::absent;
-    }
+    if (found == reports.end()) return removed(member.host) ? Standing::trusted : Standing::absent;
     const HostReport& report = found->second;
     if (std::ranges::count(report.replicas, tombstone.id, &ReplicaStatus::vm) > 0) return Standing::absent;
     // Otherwise it may be one of two machines under that name, and the other may still have the replica.
@@ -47,8 +52,12 @@ void Burials::judge(Burial burial, const std::map<HostId, HostReport>& reports) 
                       std::ranges::count(report.dropped, member.replica) > 0;
     return sure ? Standing::trusted : Standing::suspect;
   };
-  if (is_quorum(tombstone.members, standing)) return burial.done({});
-  if (!late) return ask_again_.push_back(std::move(burial));
+  if (!burial.leases_end && is_quorum(tombstone.members, standing))
+    burial.leases_end = context_.now() + timing::on_slowest_clock(timing::kLongestLease);
+  if (burial.leases_end &&
+      (context_.now() >= *burial.leases_end || std::ranges::none_of(tombstone.hosts(), may_hold)))
+    return burial.done({});
+  if (!late || burial.leases_end) return ask_again_.push_back(std::move(burial));
   burial.done(fail(
       Errc::unavailable,
       "the deleted VM named {} may still run on {}: wait for those hosts, remove them, or use another name",

@@ -1,5 +1,5 @@
-// Waits until a deleted VM can commit nothing more. Its hosts may not have heard of the deletion, and a
-// request for the next VM of that name could otherwise run on both.
+// Waits until a deleted VM can commit and answer nothing more. Its hosts may not have heard of the deletion,
+// and a request for the next VM of that name could otherwise run on both, or be refused by the old one.
 #pragma once
 
 #include "base/lifetime.h"
@@ -11,7 +11,8 @@ class Burials {
  public:
   Burials(Context& context, Surveys& surveys) : context_(context), surveys_(surveys) {}
 
-  // Succeeds once a quorum of the tombstone's members have deleted their replicas, or have left the cluster.
+  // Succeeds once a quorum of the tombstone's members have deleted their replicas, or have left the cluster,
+  // and none of its hosts can still have a lease.
   void await(const VmRecord& tombstone, Callback<> done);
   void tick();
 
@@ -20,6 +21,7 @@ class Burials {
     VmRecord tombstone;
     Time give_up_at;
     Callback<> done;
+    std::optional<Time> leases_end;  // Known once a quorum grants no more.
   };
 
   void ask(Burial burial);

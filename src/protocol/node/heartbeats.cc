@@ -63,7 +63,8 @@ bool Heartbeats::tick() {
     heartbeat.sent_at = now;
     heartbeat.mine = context_.life;
     heartbeat.yours = context_.peers[host].life;
-    if (host != context_.self()) heartbeat.wanted = context_.ports.pulse.ask(host, now);
+    const Duration most = heartbeat.wanted > Duration{} ? heartbeat.wanted : timing::kLongestLease;
+    if (host != context_.self()) heartbeat.wanted = std::min(context_.ports.pulse.ask(host, now), most);
     // It may be held up like those before it, and a long lease would then only delay the failover.
     const Peer& peer = context_.peers[host];
     if (!stalled && now - peer.answered > timing::kHeartbeat + kHeldUp + peer.link.round_trip())

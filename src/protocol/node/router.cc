@@ -1,5 +1,6 @@
 #include "protocol/node/router.h"
 
+#include "base/codec.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/records/names.h"
@@ -77,11 +78,17 @@ void Router::on(const HostId& from, Submit submit) {
 }
 
 void Router::on(const HostId& from, Submitted submitted) {
+  const auto found = calls_.find(submitted.call);
+  if (found == calls_.end()) return;
+  const std::set<uint64_t> repeats = std::move(found->second.repeats);
   if (auto* reply = std::get_if<std::string>(&submitted.answer)) {
+    for (const uint64_t id : repeats) finish(id, Answer{*reply, from});
     finish(submitted.call, Answer{std::move(*reply), from});
     return;
   }
   finish(submitted.call, tl::unexpected(std::get<Error>(std::move(submitted.answer))));
+  // A refusal speaks only for its own try.
+  for (const uint64_t id : repeats) route(id);
 }
 
 void Router::on(const HostId& from, const Remind& remind) {
@@ -201,7 +208,8 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   }
   if (const Result<> named = check_names_its_vm(call.submission, record.name_reused); !named)
     return finish(id, pass_on(named));
-  if (!begin_try(id, call)) return;
+  if (waits_for_same_call(id, call, record) || !begin_try(id, call)) return;
+  waiting_[record.name].sent_on[{call.submission.client, call.submission.number}] = id;
   call.tried_on = record.id;
   call.sent_to = record.generation;
   call.sent_at = call.reminded_at = now;
@@ -211,6 +219,21 @@ void Router::send_on(uint64_t id, Call& call, const VmRecord& record) {
   submit.submission.id_is_the_hosts = !call.submission.vm_id;
   if (!call.submission.vm_id) submit.submission.vm_id = record.id;
   context_.send(record.holder, std::move(submit));
+}
+
+// Clients repeat a request whose reply is late. If a narrow link is the cause, a reply to each would jam it.
+bool Router::waits_for_same_call(uint64_t id, const Call& call, const VmRecord& record) {
+  const auto& sent_on = waiting_[record.name].sent_on;
+  const auto found = sent_on.find({call.submission.client, call.submission.number});
+  if (found == sent_on.end() || found->second == id || call.submission.is_question) return false;
+  Call& first = calls_.at(found->second);
+  if (first.tried_on != record.id || first.sent_to != record.generation ||
+      encode(first.submission) != encode(call.submission))
+    return false;
+  // That one may have been lost.
+  if (first.repeats.insert(id).second)
+    context_.send(record.holder, Remind{found->second, record.name, first.tries});
+  return true;
 }
 
 void Router::end_with_its_vm(uint64_t id) {
@@ -306,6 +329,9 @@ std::optional<Router::Call> Router::remove(uint64_t id) {
   Call& call = node.mapped();
   Waiting& waiting = waiting_[call.submission.vm];
   waiting.calls.erase(id);
+  if (const auto sent = waiting.sent_on.find({call.submission.client, call.submission.number});
+      sent != waiting.sent_on.end() && sent->second == id)
+    waiting.sent_on.erase(sent);
   if (--waiting.by_owner[call.submission.owner] == 0) waiting.by_owner.erase(call.submission.owner);
   bytes_ -= call.submission.body.size() + kCallOverhead;
   if (call.origin) origins_.erase(*call.origin);

@@ -144,7 +144,6 @@ void Vm::on(const HostId& from, const AskAnswer& answer) {
   watchdog_.on(from, answer);
   const VmRecord* known = record();
   if (known == nullptr || holder_ || swapping_ || !watchdog_.should_claim(*known)) return;
-  if (known->goal.run) warmup_.begin();
   fail_over(*known);
 }
 

@@ -113,6 +113,7 @@ void Vm::force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stu
 
 // Hosts that have all restarted may agree with a lease store that is as old as they are.
 void Vm::fail_over(const VmRecord& record) {
+  if (record.goal.run) warmup_.begin();
   if (ran_until_rebuild_) return claim(record, released_, Reason::failover);
   const bool unwitnessed = record.members.size() == kReplicas && watchdog_.only_suspects_answer(record);
   if (unwitnessed && service_agrees_ != record.generation) return ask_services(record);
@@ -289,8 +290,12 @@ void Vm::tend_holder() {
   }
   // Its renewals would keep the members from taking over, although it can never finish a change of members.
   const bool outbid = record() != nullptr && record()->generation > group.generation();
-  if (outbid && holder_->primary() != nullptr && !holder_->has_lease())
-    return depose("it has no lease, and a later generation has been claimed");
+  if (outbid && holder_->primary() != nullptr && !holder_->has_lease()) {
+    const VmRecord claimed = *record();
+    depose("it has no lease, and a later generation has been claimed");
+    // The claimant may have heard this host again and stood back, and would now wait out a long lease.
+    return context_.send(claimed.holder, Handover{claimed, released_});
+  }
   // Two members cannot be replaced one at a time. But a primary that has run on has every commit, so it loses
   // nothing by going on alone. The swap fails if any later generation has been claimed.
   if (holder_->primary() != nullptr && holder_silent() && is_sole_survivor(group, context_.self()) &&
