@@ -156,7 +156,7 @@ void LostHosts::listen(const std::shared_ptr<Inquiry>& inquiry, int surveys) {
         plan.declared.push_back(host);
         continue;
       }
-      plan.as_of = std::max(plan.as_of, life->second.revision);
+      plan.as_of = std::max(plan.as_of, life->second.first_revision());
       if (inquiry->accepted && plan.as_of > *inquiry->accepted) return inquiry->done(has_run(host));
     }
     inquiry->accepted ? write_next(inquiry) : inquiry->done(plan);
@@ -167,12 +167,18 @@ void LostHosts::listen(const std::shared_ptr<Inquiry>& inquiry, int surveys) {
 void LostHosts::write_next(const std::shared_ptr<Inquiry>& inquiry) {
   if (inquiry->to_declare.empty()) return mark_site(inquiry, 0);
   const auto next = inquiry->to_declare.extract(inquiry->to_declare.begin());
-  const auto written = [this, inquiry, host = next.key()](const Result<Swapped>& swapped) {
+  const auto written = [this, inquiry, host = next.key(),
+                        life = next.mapped().life](const Result<Swapped>& swapped) {
     if (!swapped) return inquiry->done(fail(Errc::unknown, "{}", swapped.error().message));
-    // Another attempt of the same request may have written it.
-    if (const Result<LifeRecord> now = decode_life(swapped->now); !now || !now->lost)
-      return inquiry->done(has_run(host));
-    inquiry->plan.declared.push_back(host);
+    const Result<LifeRecord> now = decode_life(swapped->now);
+    if (!now || (!now->lost && now->life != life)) return inquiry->done(has_run(host));
+    // Another attempt of the same request may have written it. A host that is cut from all others may still
+    // reach the lease store, and then its latest record is the one to keep.
+    if (now->lost) {
+      inquiry->plan.declared.push_back(host);
+    } else {
+      inquiry->to_declare[host] = *now;
+    }
     write_next(inquiry);
   };
   leases_.swap(life_key(next.key()), next.mapped().revision, encode_life(next.mapped().declared_lost()),

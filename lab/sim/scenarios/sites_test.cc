@@ -84,6 +84,19 @@ TEST_F(ThreeSites, ADeclaredLossIsRepairedAndTheSitesReturnUndoesThat) {
   EXPECT_EQ(count(EventKind::replica_created), copies);
 }
 
+TEST_F(ThreeSites, ASiteIsDeclaredLostThoughItsHostStillWritesToTheLeaseStore) {
+  drop(touching(C));
+  wait(2s);
+  Lifetime writing;
+  for (Duration at{}; at < 20s; at += 300ms)
+    world.sim.after(at, writing.guard([&] { C.run([&] { C.node().receive(C.name, Witness{}); }); }));
+  const auto record = [&] { return decode_life(world.leases.get(life_key(C.name))).value(); };
+  const uint64_t serial = record().serial;
+  EXPECT_TRUE(declare_lost("s2"));
+  EXPECT_TRUE(record().lost);
+  EXPECT_GT(record().serial, serial + 2);
+}
+
 TEST_F(ThreeSites, AHostThatRunsTakesBackAMarkThatLandsLate) {
   const auto is_marked = [&] { return decode_host(world.leases.get(host_key(C.name)))->site_lost; };
   const auto mark = [](HostRecord& record) -> Result<> { return record.site_lost = true, Result<>{}; };

@@ -246,6 +246,7 @@ void Lives::write_if_due() {
     news_ = false;
     unwritten_ = record_;
     ++unwritten_->serial;
+    unwritten_->began = record_.first_revision();
     if (std::exchange(new_commits_, false))
       commits_paid_until_ = std::max(commits_paid_until_, now) + kBetweenNews;
     forget_old_commits();

@@ -34,7 +34,8 @@ LifeRecord parse_life(json in) {
                     .version = take_or(in, "version", kUnstatedVersion),
                     .reached = take_or(in, "reached", uint64_t{0}),
                     .place = {from_hex(take_or(in, "place", "0"))},
-                    .former_place = {from_hex(take_or(in, "former_place", "0"))}};
+                    .former_place = {from_hex(take_or(in, "former_place", "0"))},
+                    .began = take_or(in, "began", Revision{0})};
   if (in.contains("stopped_at")) {
     record.left = Evidence{record.life, disk, take(in, "stopped_at")};
     for (const json& vm : take(in, "suspects")) record.left->suspects.push_back({from_hex(vm)});
@@ -69,6 +70,7 @@ std::string encode_life(const LifeRecord& record) {
            {"lost", record.lost},
            {"version", record.version}};
   if (record.reached > 0) out["reached"] = record.reached;
+  if (record.began != 0) out["began"] = record.began;
   if (record.place) out["place"] = to_hex(record.place.value);
   if (record.former_place) out["former_place"] = to_hex(record.former_place.value);
   for (const auto& [vm, at] : record.commits)

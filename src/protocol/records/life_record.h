@@ -41,7 +41,9 @@ struct LifeRecord {
   // `version` is below 7.
   PlaceId place;
   PlaceId former_place;
+  Revision began = 0;  // Of the write that began this life. It is 0 in that write, and void as they are.
 
+  Revision first_revision() const { return began != 0 && version >= kSeventhLevel ? began : revision; }
   // It counts as a new life, so a daemon that is in fact running has no vote, and exits.
   LifeRecord declared_lost() const;
   bool operator==(const LifeRecord&) const = default;
