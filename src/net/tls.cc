@@ -13,6 +13,7 @@ namespace keel {
 namespace {
 
 constexpr size_t kHandshakeThreads = 3;
+constexpr long kResumableSessions = 1024;  // Each can hold a certificate of a few KiB.
 
 using Context = std::shared_ptr<SSL_CTX>;
 
@@ -90,7 +91,11 @@ Result<Loaded> load_context(const TlsFiles& files, bool for_outside) {
   // Idle connections hold no buffers, and the authority that the peer already has is not sent to it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // A ticket only names a session that the server keeps. If it held the session, OpenSSL would parse the
+  // client's certificate to read each ticket and again to write the next, which triples the server's work.
+  SSL_CTX_set_session_cache_mode(context, for_outside ? SSL_SESS_CACHE_OFF : SSL_SESS_CACHE_SERVER);
+  if (!for_outside) SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_sess_set_cache_size(context, kResumableSessions);
   SSL_CTX_set_session_id_context(context, reinterpret_cast<const unsigned char*>("keel"), 4);
   SSL_CTX_set_num_tickets(context, 1);
   SSL_CTX_set_alpn_select_cb(context, agree_to_http2, nullptr);
@@ -208,7 +213,10 @@ Result<Tls> Tls::for_anyone(const TlsFiles& files, std::function<bool(std::strin
 bool Tls::is_for_anyone() const { return state_->asks != nullptr; }
 
 Tls::Session Tls::new_session() const {
-  Session session(SSL_new(state_->current().get()), SSL_free);
+  Session session(SSL_new(state_->current().get()), [](SSL* ended) {
+    SSL_set_shutdown(ended, SSL_SENT_SHUTDOWN);  // Or it could not be resumed.
+    SSL_free(ended);
+  });
   KEEL_ASSERT(session);
   return session;
 }

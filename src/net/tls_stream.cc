@@ -132,6 +132,8 @@ void TlsStream::connect(const TlsClient& client, Callback<> done) {
 void TlsStream::accept(bool give_ticket, Callback<> done) {
   SSL_set_accept_state(session_.get());
   if (!give_ticket) SSL_set_num_tickets(session_.get(), 0);
+  // A client that simply closes keeps its ticket. HTTP itself shows whether a request was cut short.
+  if (give_ticket) SSL_set_options(session_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
   handshake_->done = std::move(done);
   handshake_->is_new_client = give_ticket;  // Other hosts get none.
   stepped(Next::read);
