@@ -5,10 +5,7 @@
 namespace keel::backup {
 
 std::string Draft::seal(const VmFolder& vm) {
-  std::vector<Bytes> changes = std::exchange(pages, {});
-  for (const Checkpoint& checkpoint : std::exchange(checkpoints, {}))
-    std::ranges::copy(checkpoint.changes(), std::back_inserter(changes));
-  return backup::seal(vm, name, key, description, changes);
+  return backup::seal(vm, name, key, description, std::exchange(changes, {}));
 }
 
 Chain::Chain(Backlog& backlog, const PublicKey& key, const std::optional<ObjectName>& newest,
@@ -55,20 +52,16 @@ void Chain::count(const PagesRead& read) {
   pass_->bytes += read.patches.size();
 }
 
-Draft Chain::cut(std::optional<PagesRead> read, const Description& description, int64_t time_ms) {
+Draft Chain::cut(const std::optional<PagesRead>& read, const Description& description, int64_t time_ms) {
   ++highest_;
   described_ = description;
-  Draft draft{.key = key_, .description = description};
-  if (read) {
-    count(*read);
-    draft.bytes = read->patches.size();
-    draft.pages.push_back(std::move(read->patches));
-  }
+  if (read) count(*read);
+  const Bytes pages = read ? read->patches : Bytes();
   // What was folded during the read may have changed its pages again, or cleared them.
   owed_.add(backlog_.take_folded());
-  draft.pages.push_back(owed_.take_clears());
-  draft.bytes += backlog_.bytes();
-  draft.checkpoints = backlog_.take_checkpoints();
+  Draft draft{.key = key_, .description = description, .bytes = pages.size() + backlog_.bytes()};
+  draft.changes = backlog_.take_checkpoints();
+  draft.changes.push_front({.guest = pages, .devices = owed_.take_clears()});
 
   allowance_ -= std::min(allowance_, std::max<uint64_t>(draft.bytes, kLeastCost));
   if (pass_ && pass_->cursor.at_end() && owed_.empty()) {

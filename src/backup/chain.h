@@ -22,8 +22,7 @@ struct Draft {
   ObjectName name;
   VmKey key;
   Description description;
-  std::vector<Bytes> pages;
-  std::deque<Checkpoint> checkpoints;
+  std::deque<Checkpoint> changes;  // Whole pages too, in one that has no position.
   size_t bytes = 0;
 };
 
@@ -53,7 +52,7 @@ class Chain {
   std::optional<ReadPlan> plan_read(size_t most_pages) const;
 
   // The backlog must have every checkpoint that the images were given before the read ended.
-  Draft cut(std::optional<PagesRead> read, const Description& description, int64_t time_ms);
+  Draft cut(const std::optional<PagesRead>& read, const Description& description, int64_t time_ms);
   void stored(const ObjectName& name);  // Before the next cut.
 
  private:

@@ -12,6 +12,7 @@ constexpr std::string_view kSecretPrefix = "keel-backup-secret-";
 constexpr size_t kWrappedSize = crypto_box_SEALBYTES + sizeof(KeyBytes);
 constexpr size_t kNonceSize = crypto_aead_xchacha20poly1305_ietf_NPUBBYTES;
 constexpr size_t kTagSize = crypto_aead_xchacha20poly1305_ietf_ABYTES;
+static_assert(VmKey::kRoomBefore == kWrappedSize + kNonceSize && VmKey::kRoomAfter == kTagSize);
 
 void start_sodium() {
   static const int started = sodium_init();
@@ -110,14 +111,12 @@ VmKey::VmKey(const PublicKey& wrap_to) : wrapped_(kWrappedSize, '\0') {
   KEEL_ASSERT(crypto_box_seal(raw(wrapped_), bytes_.data(), bytes_.size(), wrap_to.bytes_.data()) == 0);
 }
 
-std::string VmKey::encrypt(std::string_view plain, std::string_view context) const {
-  std::string sealed = wrapped_;
-  sealed.resize(kWrappedSize + kNonceSize + plain.size() + kTagSize);
-  unsigned char* const nonce = raw(sealed) + kWrappedSize;
+void VmKey::encrypt(std::span<char> bytes, std::string_view context) const {
+  auto* const nonce = reinterpret_cast<unsigned char*>(std::ranges::copy(wrapped_, bytes.data()).out);
+  unsigned char* const text = nonce + kNonceSize;
   randombytes_buf(nonce, kNonceSize);
-  crypto_aead_xchacha20poly1305_ietf_encrypt(nonce + kNonceSize, nullptr, raw(plain), plain.size(),
+  crypto_aead_xchacha20poly1305_ietf_encrypt(text, nullptr, text, bytes.size() - kRoomBefore - kRoomAfter,
                                              raw(context), context.size(), nullptr, nonce, bytes_.data());
-  return sealed;
 }
 
 }  // namespace keel::backup

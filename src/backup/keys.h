@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "base/result.h"
 
@@ -41,8 +42,11 @@ class VmKey {
  public:
   explicit VmKey(const PublicKey& wrap_to);
 
-  // Gives the wrapped key, a random nonce and the ciphertext. `context` is authenticated, and not included.
-  std::string encrypt(std::string_view plain, std::string_view context) const;
+  // In place: `bytes` has the plaintext, with this much room before and after it. It then has the wrapped
+  // key, a random nonce, the ciphertext and its tag. `context` is authenticated, and not included.
+  static constexpr size_t kRoomBefore = 104;
+  static constexpr size_t kRoomAfter = 16;
+  void encrypt(std::span<char> bytes, std::string_view context) const;
 
  private:
   KeyBytes bytes_{};

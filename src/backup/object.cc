@@ -68,15 +68,32 @@ Result<Description> decode_description(std::string_view text) {
   }
 }
 
-Bytes compress(std::string_view plain) {
+// Each part is unpacked only as its turn comes. Whole copies of an object would each cost a page fault for
+// every 4 KiB.
+void append_frame(std::string& bytes, std::string_view first, const std::deque<Checkpoint>& changes) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
-  const size_t room = ZSTD_compressBound(plain.size());
-  const auto packed = std::make_shared_for_overwrite<char[]>(room);
-  const size_t size =
-      ZSTD_compressCCtx(context.get(), packed.get(), room, plain.data(), plain.size(), kCompressionLevel);
-  KEEL_ASSERT(ZSTD_isError(size) == 0);
-  return {packed, {packed.get(), size}};
+  thread_local std::string piece(ZSTD_CStreamOutSize(), '\0');
+  size_t size = first.size();
+  for (const Checkpoint& part : changes) size += part.unpacked_size != 0 ? part.unpacked_size : part.size();
+  KEEL_ASSERT(size <= kLargestObject * 3 / 4);
+  bytes.reserve(bytes.size() + ZSTD_compressBound(size) + VmKey::kRoomAfter);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), size);
+  const auto add = [&](std::string_view plain, ZSTD_EndDirective then) {
+    ZSTD_inBuffer in{plain.data(), plain.size()};
+    for (size_t unflushed = 1; then == ZSTD_e_end ? unflushed > 0 : in.pos < in.size;) {
+      ZSTD_outBuffer out{piece.data(), piece.size()};
+      unflushed = ZSTD_compressStream2(context.get(), &out, &in, then);
+      KEEL_ASSERT(ZSTD_isError(unflushed) == 0);
+      bytes.append(piece, 0, out.pos);
+    }
+  };
+  add(first, ZSTD_e_continue);
+  for (const Checkpoint& part : changes) {
+    for (const Bytes& patches : part.changes()) add(patches.view(), ZSTD_e_continue);
+  }
+  add({}, ZSTD_e_end);
 }
 
 Result<Bytes> expand(std::string_view packed) {
@@ -146,14 +163,11 @@ std::string Mark::text() const {
 }
 
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,
-                 const std::vector<Bytes>& changes) {
-  std::string plain = encode(description) + '\n';
-  size_t size = plain.size();
-  for (const Bytes& part : changes) size += part.size();
-  KEEL_ASSERT(size <= kLargestObject * 3 / 4);
-  plain.reserve(size);
-  for (const Bytes& part : changes) plain += part.view();
-  std::string bytes = std::string(kMagic) + key.encrypt(compress(plain).view(), context_of(vm, name));
+                 const std::deque<Checkpoint>& changes) {
+  std::string bytes = std::string(kMagic).append(VmKey::kRoomBefore, '\0');
+  append_frame(bytes, encode(description) + '\n', changes);
+  bytes.append(VmKey::kRoomAfter, '\0');
+  key.encrypt(std::span(bytes).subspan(kMagic.size()), context_of(vm, name));
   name.hash = hash_of(bytes);
   return bytes;
 }

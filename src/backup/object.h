@@ -1,12 +1,13 @@
 // The objects of a VM's backup, and their names. docs/formats.md describes both.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "backup/keys.h"
-#include "base/changes.h"
 #include "protocol/wire/backups.h"
+#include "protocol/wire/checkpoint.h"
 
 namespace keel::backup {
 
@@ -74,7 +75,7 @@ struct Contents {
 
 // Gives the object's bytes, and sets the name's hash.
 std::string seal(const VmFolder& vm, ObjectName& name, const VmKey& key, const Description& description,
-                 const std::vector<Bytes>& changes);
+                 const std::deque<Checkpoint>& changes);
 Result<Contents> unseal(const VmFolder& vm, const ObjectName& name, const SecretKey& key,
                         std::string_view bytes);
 

@@ -14,7 +14,7 @@ struct Sealed {
   Sealed() {
     const std::string content(kPageSize, 's');
     patch.resize(write_page_patch(patch.data(), Space::disk, 1, content.data()) - patch.data());
-    bytes = seal(kVm, name, VmKey(key.public_key()), description, {Bytes(patch)});
+    bytes = seal(kVm, name, VmKey(key.public_key()), description, {{.guest = Bytes(patch)}});
   }
 
   SecretKey key = SecretKey::generate();

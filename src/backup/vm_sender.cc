@@ -137,6 +137,11 @@ void VmSender::on_listed(const std::optional<ObjectName>& newest, uint64_t highe
   if (!chain_->parent()) backlog_.forget_through(std::max(backlog_.start(), in_images));
 }
 
+// VMs that began together would otherwise be due together for good, and take every processor at once.
+int64_t VmSender::turn_at(Time time) const {
+  return (time.time_since_epoch() + Duration(source_.images.vm.value % kBatchEvery.count())) / kBatchEvery;
+}
+
 void VmSender::go_on(bool may_cut, bool may_read) {
   const Time now = world_.now();
   if (order_.stale_base != 0) chain_->replace_base(order_.stale_base);
@@ -147,7 +152,7 @@ void VmSender::go_on(bool may_cut, bool may_read) {
     std::optional<ReadPlan> plan = chain_->plan_read(world_.pages_in_object);
     return plan ? read(std::move(*plan)) : cut({});
   }
-  const bool due = now >= cut_at_ + kBatchEvery || backlog_.bytes() >= kBatchBytes;
+  const bool due = turn_at(now) != turn_at(cut_at_) || backlog_.bytes() >= kBatchBytes;
   if (due && chain_->could_be_whole() && chain_->has_news(*source_.description)) cut({});
 }
 
@@ -170,9 +175,9 @@ void VmSender::read(ReadPlan plan) {
                then] { return std::bind_front(then, read_pages(*reader, sizes, plan, most)); });
 }
 
-void VmSender::cut(std::optional<PagesRead> read) {
+void VmSender::cut(const std::optional<PagesRead>& read) {
   cut_at_ = world_.now();
-  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(std::move(read), *source_.description, time_ms_)});
+  parcel_ = std::make_shared<Parcel>(Parcel{chain_->cut(read, *source_.description, time_ms_)});
   bytes_under_way_ = parcel_->draft.bytes;
   store();
 }

@@ -53,9 +53,10 @@ class VmSender {
   void drop_chain();
   void list();
   void on_listed(const std::optional<ObjectName>& newest, uint64_t highest);
+  int64_t turn_at(Time time) const;  // It has one batch in each.
   void go_on(bool may_cut, bool may_read);
   void read(ReadPlan plan);
-  void cut(std::optional<PagesRead> read);
+  void cut(const std::optional<PagesRead>& read);
   void store();
 
   const World& world_;
