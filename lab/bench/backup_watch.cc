@@ -9,16 +9,14 @@ constexpr Duration kAskEvery = 1s;  // As often as the hosts judge it.
 constexpr Duration kPatience = 10min;
 constexpr double kUsualLagS = 6;
 
-Json backups_in_status(ApiClient& api) {
-  return api.get("/v1/status").value_or(Json::object()).value("backups", Json());
-}
+Json status_of(ApiClient& api) { return api.get("/v1/status").value_or(Json::object()); }
 
 }  // namespace
 
 Result<> await_backups(const Site& site, size_t vms, const std::function<bool()>& cancelled) {
   ApiClient api = site.api();
   for (const Time deadline = steady_now() + kPatience;; std::this_thread::sleep_for(kAskEvery)) {
-    const Json now = backups_in_status(api);
+    const Json now = status_of(api).value("backups", Json());
     if (!now.is_null() && now.at("vms") == vms && now.at("without_base") == 0 && now.at("lag_s") < kUsualLagS)
       return {};
     if (cancelled() || steady_now() > deadline)
@@ -29,10 +27,13 @@ Result<> await_backups(const Site& site, size_t vms, const std::function<bool()>
 BackupWatch::BackupWatch(const Site& site)
     : thread_([this, api = site.api()](const std::stop_token& stop) mutable {
         for (; !stop.stop_requested(); std::this_thread::sleep_for(kAskEvery)) {
-          const Json now = backups_in_status(api);
+          const Json status = status_of(api);
+          const Json now = status.value("backups", Json());
           if (now.is_null()) continue;
           longest_lag_s_ = std::max<double>(longest_lag_s_, now.at("lag_s"));
-          was_late_ = was_late_ || now.at("behind") != 0;
+          if (now.at("behind") == 0) continue;
+          was_late_ = true;
+          progress("a backup is late: " + to_text(status.at("problems")));
         }
       }) {}
 

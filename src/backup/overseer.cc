@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kReportLasts = 5 * Overseer::kRound / 2;
 // How long a sender may be unfit before it is replaced. A new base is worth a longer wait.
 constexpr Duration kPatience = 3 * Overseer::kRound / 2;
-constexpr Duration kPatienceForBase = 5s;
+constexpr Duration kPatienceForBase = 7 * Overseer::kRound / 2;
 
 ReplicaState state_of(const VmStatus& status, const HostId& host) {
   const auto follower = std::ranges::find(status.replicas, host, &FollowerStatus::host);
@@ -77,7 +77,15 @@ void Overseer::choose_sender(Vm& vm, const VmStatus& status) const {
   // Ids are random, so this spreads the work.
   std::ranges::rotate(fit, fit.begin() + static_cast<ptrdiff_t>(status.id.value % fit.size()));
   const HostId best = std::ranges::max(fit, {}, std::bind_front(&Vm::can_go_on, &vm));
-  if (sender && now < vm.sender_fit_at + (vm.can_go_on(best) ? kPatience : kPatienceForBase)) return;
+  // A stand-in may be the first to report, and would have to send a base.
+  const auto may_go_on = [&](const FollowerStatus& other) {
+    return other.host != world_.self && state_of(status, other.host) <= ReplicaState::behind &&
+           (vm.heard.contains(other.host) ? vm.can_go_on(other.host) : vm.order.head.number != 0);
+  };
+  const bool may_spare_base =
+      !vm.can_go_on(best) && (sender || std::ranges::any_of(status.replicas, may_go_on));
+  if (now < vm.sender_fit_at + (may_spare_base ? kPatienceForBase : kPatience) && (sender || may_spare_base))
+    return;
   sender = best;
   vm.sender_fit_at = now;
 }
