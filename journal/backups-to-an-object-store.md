@@ -1,0 +1,54 @@
+# Backups to an object store
+
+## The problem
+An export is whole, in clear and of one VM: 8 TiB a round for 4,000 VMs. Users need history in another place, at most 10 s old, and no guest may wait for that place.
+Hosts may have only a public key, so a host that takes over cannot read what the last one sent.
+
+Figures here are from a machine that others were using, except those under "What it costs". Options that have none were judged by reasoning.
+
+## What an object holds
+| Option | Why not, or why |
+|---|---|
+| An export as the base, and then checkpoints | An export holds a view of the host's store, which then reuses no space. A slow object store would end it, or hold commits up. And the checkpoints of a long base must wait somewhere |
+| Only the pages that changed in each 4 s | One mechanism, but a change of 16 bytes costs 4 KiB, and a read of the disk |
+| Checkpoints, spooled to the disk in an outage | Unbounded, and on the disk that commits need |
+| **Pages read at any time, with the checkpoints around them** | Chosen. A patch holds bytes, so a page is right once the checkpoints have been applied over it. Copies between replicas rest on the same fact |
+
+So a base, a burst and an outage are one case: some pages are owed, and an object is an instant when none is. A new base is sent inside the running chain, and costs no lag.
+
+The first draft sent a folded `clear` with the next object, where it would have wiped the checkpoints that had gone between. It now goes in the object that meets it.
+
+## Who sends, and from where
+| Option | Why not, or why |
+|---|---|
+| The first member that is not the primary, by the record | It needs no message. But a host that has just returned would take the job back and need a base, and nobody would report a VM that has no sender |
+| Both backups | Twice the traffic |
+| **The primary appoints one, each second** | Chosen. It knows which replicas are current, and can judge the lag whoever fails |
+
+Appointments need not be certain. Each object names its parent's hash, so two senders only make two branches, and a restore takes the one with the later checkpoint.
+
+A new sender must know what has changed since the store's last object. Page checksums in the store would say, but would have to be readable by hosts. So all three hosts keep a backlog
+since that object, and fold it into a set of pages if it grows. The backlog is only in memory. If both backups restart within one batch, a busy VM sends a new base.
+
+I first meant to pass the last object's hash between hosts, so that they would need no right to list. An emptied bucket would then have got children of objects that it lacks.
+The new sender lists instead, and the names carry all that it needs.
+
+| Run | Worst lag | Bases because no sender could go on |
+|---|---|---|
+| `workloads/backups.toml`: six faults in turn, 28 failovers | 6.0 s | 0, for 18 VMs |
+| A burst of 570 MiB of random bytes in 1.4 s | 5.2 s | 0 |
+| `keel bench --chaos --seed 5 --duration 90 --backups` on four cores: 51 overlapping faults | **16 s** | 20, for 12 VMs |
+| The same, once the primary waited for a sender that could go on, and did not take a stand-in that had reported first | **23 s**, and 13 s in another run | 14 |
+
+So the bench fails that chaos run for its lag, and the 10 s hold for one fault at a time. All of 230 sampled instants of these runs passed `verify`.
+
+## Priority
+`SCHED_IDLE` would give no processor at all on a saturated host, where the 10 s must hold too. So sealing and sending run at nice 19, beside guests at 10. Reading pages takes the
+store's lock, and copying checkpoints takes the allocator's, so those two threads have the usual priority: a starved holder of either would stall commits.
+
+## Drills
+An import asks each outlet about the original, and fences a deleted one. A held copy also cannot run, and a backup is not tested until it has. So a drill is a mark in the VM's state: it has no origin,
+and awaits its first start for ever, which already kept a copy's streams and calls shut. A copy that is still held is not backed up, or a trial would take its original's name in the store.
+
+## What it costs
+The first `seal` made five whole copies of an object. With 13 VMs that was 9,300 to 10,300 page faults a second and 0.07 to 0.08 cores in the sending threads. One buffer takes 1,700 and 0.05.
