@@ -171,3 +171,17 @@ def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(clus
             loop.result()
     cluster.keel("vm", "restart", "vm", program="/filer")  # So that no file is on its way out.
     check_disk(cluster, "vm", tmp_path / "export")
+
+
+def test_a_host_that_has_yet_to_learn_the_level_passes_copies_on(cluster, tmp_path):
+    create(cluster, "vm", tmp_path, hosts="h1,h2,h3")
+    cluster.wait_until_protected("vm", via=["h4"])
+    known = cluster.directory / "servers/h4/log/known-hosts"
+    wait_for(lambda: known.exists() and all(h in known.read_text() for h in cluster.hosts[:3]), "addresses")
+    cluster.dev("kill", *cluster.lease_members)
+    cluster.dev("restart", "h4")
+    for method, body in [("PUT", b"text"), ("GET", b"")]:
+        response = cluster.call(method, "/v1/vms/vm/file?path=/a", body, via=["h4"], patience=30, timeout=90)
+        assert response.status == 200, response.body
+    assert response.body == b"text"
+    cluster.dev("restart", *cluster.lease_members)

@@ -19,6 +19,7 @@ using files::Copy;
 constexpr size_t kLargestExchange = 64 * MiB;
 constexpr size_t kSmallCopy = 1 * MiB;
 constexpr Duration kCopyPatience = 120s;
+constexpr Duration kStoreWait = 500ms;
 
 enum class Form : uint8_t { file, archive };
 
@@ -60,9 +61,20 @@ uint64_t draw() {
   return std::uniform_int_distribution<uint64_t>()(random);
 }
 
-Result<std::string> read_path(const Services& services, const Exchange& exchange) {
-  if (services.node.level() < kSeventhLevel)
-    return fail(Errc::conflict, reason::kOlderHost, "files can be copied only after `keel host raise-level`");
+// A host that has just started knows no level, so it refuses only on the lease store's word.
+void copy_on_holder(const Services& services, const Exchange& original, Duration work, WithRecord next) {
+  if (services.node.level() >= kSeventhLevel)
+    return with_record_on_holder(services, original, work, std::move(next));
+  const auto decide = [&services, original, work, next = std::move(next)](const Result<>& checked) {
+    if (!checked || services.node.level() >= kSeventhLevel)
+      return with_record_on_holder(services, original, work, next);
+    original.refuse(
+        fail(Errc::conflict, reason::kOlderHost, "files can be copied only after `keel host raise-level`"));
+  };
+  services.node.check_lease_store(with_deadline<void>(services.core, kStoreWait, kStoreIsLate, decide));
+}
+
+Result<std::string> read_path(const Exchange& exchange) {
   std::string path = exchange.parameter("path").value_or("");
   if (path.starts_with('/') && path.size() < PATH_MAX && path.find('\0') == std::string::npos) return path;
   return fail(Errc::invalid, "path must begin with /, and have under {} bytes, none of them zero", PATH_MAX);
@@ -81,7 +93,7 @@ Result<HttpResponse> response_with(const Copy& copy, Form form, const std::strin
 
 template <Form form>
 void copy_out(const Services& services, const Exchange& original) {
-  const Result<std::string> path = read_path(services, original);
+  const Result<std::string> path = read_path(original);
   if (!path) return original.refuse(path.error());
   const auto read = [&services, path = *path](const Exchange& exchange, const VmRecord& record) {
     const auto reply = exchange.then([&services, exchange, path](std::vector<Bytes> pieces) {
@@ -95,7 +107,7 @@ void copy_out(const Services& services, const Exchange& original) {
     ask_about_files(services, exchange, record, files::Ask::copy_out, Bytes(path), files::kLargestCopyArchive,
                     reply);
   };
-  with_record_on_holder(services, original, kQuestionPatience, read);
+  copy_on_holder(services, original, kQuestionPatience, read);
 }
 
 struct Order {
@@ -105,8 +117,8 @@ struct Order {
   int64_t modified = 0;
 };
 
-Result<Order> read_order(const Services& services, const Exchange& exchange, Form form) {
-  const Result<std::string> path = read_path(services, exchange);
+Result<Order> read_order(const Exchange& exchange, Form form) {
+  const Result<std::string> path = read_path(exchange);
   if (!path) return pass_on(path);
   Order order{form, {.path = *path, .name = exchange.parameter("name").value_or("")}};
   const std::string& name = order.begin.name;
@@ -164,7 +176,7 @@ void deliver(const Services& services, const Exchange& exchange, const VmRecord&
 
 template <Form form>
 void copy_in(const Services& services, const Exchange& original) {
-  const Result<Order> order = read_order(services, original, form);
+  const Result<Order> order = read_order(original, form);
   if (!order) return original.refuse(order.error());
   // This host may itself repeat the request, to follow the VM.
   original.request().query.try_emplace("request", to_hex(draw()));
@@ -178,7 +190,7 @@ void copy_in(const Services& services, const Exchange& original) {
           [=, &services, copy = std::move(*copy)] { deliver(services, exchange, record, copy); });
     });
   };
-  with_record_on_holder(services, original, kCopyPatience, write);
+  copy_on_holder(services, original, kCopyPatience, write);
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ constexpr size_t kMostBytes = 2 * limits::kCopyBytes;
 }  // namespace
 
 Result<> Primary::may_copy_in() const {
+  // A runner of 0.4.0 could not end a copy that a failover had cut short.
+  if (context_.level() < kSeventhLevel)
+    return fail(Errc::unavailable, "the VM's primary does not know the cluster to be at level 7");
   const bool comes_back = policy_restarts() && !restart_;
   if (restarting()) return fail(Errc::conflict, reason::kAlreadyRestarting, "the VM is restarting");
   if (replicated() && !should_run() && !comes_back) {
