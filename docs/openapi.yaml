@@ -52,7 +52,7 @@ paths:
                 type: object
                 properties:
                   vm: {$ref: "#/components/schemas/Name"}
-                  client: {$ref: "#/components/schemas/Name"}
+                  client: {$ref: "#/components/schemas/Client"}
                   number: {type: integer}
                   owner: {type: [string, "null"]}
                   state: {enum: [not_run, queued, taken, replied, abandoned, too_old]}
@@ -152,7 +152,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        client: {$ref: "#/components/schemas/Name"}
+                        client: {$ref: "#/components/schemas/Client"}
                         number: {type: integer}
                         owner: {type: [string, "null"]}
                         state: {enum: [queued, taken]}
@@ -164,7 +164,7 @@ paths:
       operationId: abandonRequests
       summary: End the open requests of a client or an owner
       parameters:
-        - {name: client, in: query, schema: {$ref: "#/components/schemas/Name"}}
+        - {name: client, in: query, schema: {$ref: "#/components/schemas/Client"}}
         - {name: owner, in: query, example: "client:branch-7", schema: {type: string}}
         - {name: number, in: query, schema: {type: integer}}
       responses: *done
@@ -1165,7 +1165,7 @@ components:
     certificate: {type: mutualTLS}
   parameters:
     vm: {name: vm, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
-    client: {name: client, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    client: {name: client, in: path, required: true, schema: {$ref: "#/components/schemas/Client"}}
     host: {name: host, in: path, required: true, description: "`-` is the host that you ask", schema: {type: string}}
     args:
       name: args
@@ -1226,6 +1226,7 @@ components:
         base: {type: integer}
         trouble: {type: string}
     Name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Client: {type: string, pattern: "^(vm:)?[A-Za-z0-9][A-Za-z0-9._-]{0,62}$", description: "Only a VM can send under a name that begins with `vm:`"}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Id: {type: string, pattern: "^[0-9a-f]{16}$"}
     VmState: {enum: [starting, running, paused, stopped, exited, halted, unknown]}

@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -32,10 +33,11 @@ class Pair:
     def runs(self):
         return self.callee.json(path="/runs")
 
-    def call_and_leave(self, tag):
+    def call_and_leave(self, tag, query=""):
         """The callee holds it until the tag is released."""
-        head = f"POST /swaps/{self.outlet}/?tag={tag}&hold HTTP/1.1\r\nIdempotency-Key: {tag}\r\n"
-        self.caller.json(json.dumps({"raw": True, "body": head + "Content-Length: 3\r\n\r\npay"}).encode())
+        head = f"POST /swaps/{self.outlet}/?tag={tag}&hold{query} HTTP/1.1\r\n"
+        rest = f"Idempotency-Key: {tag}{query}\r\nContent-Length: 3\r\n\r\npay"
+        self.caller.json(json.dumps({"raw": True, "body": head + rest}).encode())
         wait_for(lambda: tag in self.runs(), "the call to arrive")
 
     def fetch(self, tag):
@@ -139,6 +141,30 @@ def test_a_call_waits_for_a_stopped_callee_and_is_in_doubt_if_it_crashes_the_pro
     assert pair.call(f"/?tag=large&size={MIB + 1}").verdict == (502, "too-large")
     assert pair.runs() == {"mute": 1, "read": 1, "large": 1}
     assert [call["state"] for call in pair.caller.calls()] == ["in_doubt"] * 3
+
+
+@pytest.mark.parametrize("remedy", ["start", "delete", "forget"])
+def test_a_callee_waits_only_while_a_stopped_caller_has_all_its_room(c, pair, remedy):
+    caller, callee = pair.caller.name, pair.callee.name
+    for number in range(24):
+        pair.call_and_leave("large", f"&size={MIB}&n={number}")
+    wait_for(lambda: pair.runs() == {"large": 24}, "the calls to arrive")
+    c.keel("vm", "stop", caller)
+    with ThreadPoolExecutor() as pool:
+        released = pool.submit(pair.callee.ask, path="/release?tag=large")
+        reason = c.wait_for_vm(callee, lambda vm: "to fetch replies" in vm["reason"])["reason"]
+        [client] = re.findall(r"vm:\S+", reason)
+        if remedy == "forget":
+            c.keel("vm", "abandon", callee, "--client", client)
+            c.keel("vm", "forget", callee, client)
+        else:
+            c.keel("vm", remedy, caller, *["--accept-loss"] * (remedy == "delete"))
+        released.result()
+    if remedy == "start":
+        pair.caller.await_answers()
+        assert pair.caller.calls() == []
+    c.wait_for_vm(callee, lambda vm: vm["open_requests"] == 0)
+    assert pair.runs() == {"large": 24}
 
 
 def test_a_copy_of_the_callee_is_held_and_gets_none_of_its_originals_calls(c, pair, tmp_path):

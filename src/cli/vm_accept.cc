@@ -182,8 +182,8 @@ std::string describe_review(const Json& report) {
                        calls ? ", and may repeat calls" : "");
   if (calls) {
     details += fmt::format(
-        "{} knows nothing of the calls to HTTP outlets that were made after its checkpoint, and could make "
-        "them again under new keys. Compare its books with each service's.\n",
+        "{} knows nothing of the calls that it made or took after its checkpoint, and could make its own "
+        "again as new ones. Compare its books with those of each service and VM at the other end.\n",
         vm);
   }
   const std::string accept = fmt::format("keel vm accept {}{}{}{}", vm, swaps.empty() ? "" : ' ' + swaps,
