@@ -41,3 +41,8 @@ A VM's call to itself is refused. Each would hold one of its places for requests
 One of its first 40 seeds paid twice. The program had repeated a key seven seconds after it had had the 201. Meanwhile over 4 MiB of other responses had made the caller forget that call, so it
 was sent as a new one. The manual stated that limit, but only a service with keys makes it harmless. At other outlets the response now goes and the key stays, so the repeat gets 409.
 The storm allows that answer to a repeat, and nothing else in it changed. `OwedCallsOutlastTheirResponsesAndAllThatIsNotOwed` now gives its calls an outlet with keys, where the old rule holds.
+
+## Figures
+
+From one run of `harness.gateway_bench --only vms`, on four cores of a busy machine with disks in RAM, so they only show the way. A request through the gateway that made one call to another VM took
+2.4 ms at the median, against 2.0 ms with a call to an HTTPS service. With 64 clients there were 1,519 a second, against 1,699.
