@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -49,6 +50,7 @@ def await_backups(cluster, *names):
     due = {}
 
     def stored():
+        time.sleep(len(names) / 400)  # A long list is dear.
         vms = {vm["name"]: vm for vm in cluster.get("/v1/vms")["vms"] if vm["name"] in names and vm["backup"]}
         done = [(vm["backup"]["checkpoint"] or 0) >= due.setdefault(name, max(vm["checkpoint"], 1))
                 for name, vm in vms.items()]

@@ -86,7 +86,10 @@ def each_vm(job):
 
 
 def wait_for_all(cluster, condition, what):
-    wait_for(lambda: sum(map(condition, cluster.get("/v1/vms")["vms"])) == len(VMS), what, 120)
+    def holds():
+        time.sleep(0.25)  # The list is dear.
+        return sum(map(condition, cluster.get("/v1/vms")["vms"])) == len(VMS)
+    wait_for(holds, what, 120)
 
 
 def is_well(vm):
