@@ -11,6 +11,7 @@ from backup_store import Store, await_backups, needs_s3
 from conftest import running_cluster
 from harness import BUILD, CommandFailed, wait_for
 from harness.s3 import S3Server
+from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 
 FAILED, USAGE, REFUSED = 1, 2, 3
 
@@ -140,6 +141,23 @@ def test_a_restore_beside_its_original_is_held_and_takes_labels_and_hostnames(c,
     assert (exposure["vm"], exposure["settings"]["key_lifetime_s"]) == ("shop-2", 77)
     await_backups(c, "shop-2")
     assert restore(0, replace=True)["held"] is False
+
+
+def test_a_caller_and_its_callee_are_both_held(c, store, program, callee_program):  # noqa: F811
+    pair = Pair(c, program, callee_program)
+    names = pair.caller.name, pair.callee.name
+    assert pair.call("/?tag=before").verdict == (200,)
+    await_backups(c, *names)
+    for name in names:
+        c.keel("vm", "delete", name, accept_loss=True)
+        assert store.of_one("restore", name, into=c, start=True, exits=REFUSED)["review"]["calls"]
+    for name in names:
+        with pytest.raises(CommandFailed):
+            c.keel("vm", "accept", name, listed=True)
+        c.keel("vm", "accept", name, listed=True, calls=True)
+        c.wait_until_protected(name)
+    assert pair.call("/?tag=after").verdict == (200,)
+    assert pair.runs() == {"before": 1, "after": 1}
 
 
 def test_damage_and_a_wrong_key_are_named_and_a_new_base_gets_past_damage(c, store, tmp_path):
