@@ -53,6 +53,7 @@ enum class Variant : uint8_t {
   several_lanes,
   without_twins,
   upgraded_to_twins,  // From format 2, at any moments, with hurried frames and much rot.
+  slow_and_hurried,
   older_format,
   upgraded_and_unreadable,  // The level rises at any moment, and blocks become unreadable where they would
                             // rot.
@@ -63,6 +64,10 @@ class CrashRun {
   CrashRun(uint64_t seed, Variant variant) : host_(seed), random_(seed * 31 + 5), variant_(variant) {
     if (variant != Variant::newest_format) host_.level = kFirstLevel;
     if (variant == Variant::without_twins) host_.level = kLevelOfReleases;
+    if (variant == Variant::slow_and_hurried) {
+      host_.level = kSeventhLevel;
+      host_.time_for_byte = 10us;
+    }
     host_.options.settings.least = (1 + random_() % 16) * host_.options.settings.segment;
     if (variant == Variant::several_lanes) {
       host_.level = kSeventhLevel;
@@ -171,7 +176,8 @@ class CrashRun {
       const Position position{Generation{random_() % 1000}, next.last() + 1};
       next.log.push_back(
           next.images(next.last()).mutate(random_, position, random_() % (chance(4) ? 30 : 4)));
-      if (variant_ == Variant::upgraded_to_twins && !chance(4)) store.hurry(vm.id, position.number);
+      const bool hurries = variant_ == Variant::upgraded_to_twins || variant_ == Variant::slow_and_hurried;
+      if (hurries && !chance(4)) store.hurry(vm.id, position.number);
       store.append(vm.id, next.log.back(), logged(vm, next));
     } else {
       apply_some(vm);
@@ -277,6 +283,7 @@ TEST(Crash, RecoveryKeepsAllThatWasAcknowledged) { run_seeds(Variant::newest_for
 TEST(Crash, SoItDoesWithSweepsInSeveralLanes) { run_seeds(Variant::several_lanes); }
 TEST(Crash, SoItDoesWithoutTwins) { run_seeds(Variant::without_twins); }
 TEST(Crash, SoItDoesThroughAnUpgradeToTwins) { run_seeds(Variant::upgraded_to_twins); }
+TEST(Crash, SoItDoesOnASlowDisk) { run_seeds(Variant::slow_and_hurried); }
 TEST(Crash, SoItDoesBeforeAnUpgrade) { run_seeds(Variant::older_format); }
 TEST(Crash, SoItDoesThroughAnUpgradeAndUnreadableBlocks) { run_seeds(Variant::upgraded_and_unreadable); }
 

@@ -104,6 +104,7 @@ Result<> TestHost::try_open() {
   close();
   auto workers = std::make_unique<FakeWorkers>(random_());
   workers_ = workers.get();
+  workers->time_in_tasks = [this] { return time_for_byte * static_cast<int64_t>(files->bytes_written()); };
   return open_store(files, std::move(workers), options, random_()).map([this](OpenedStore opened) {
     store = std::move(opened.store);
     recovered = std::move(opened.recovered);

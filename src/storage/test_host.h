@@ -83,6 +83,7 @@ class TestHost {
   std::shared_ptr<FakeFileSystem> files;
   Options options{.scrub_bytes_per_s = 0};
   Version level = kSeventhLevel;  // Allowed at each start.
+  Duration time_for_byte{};       // That the disk seems to take, for each that is written.
   std::vector<std::string> failures;
   Recovered recovered;
   std::unique_ptr<DiskStore> store;

@@ -37,7 +37,10 @@ class FakeWorkers final : public Workers {
     return std::exchange(hung_, {}).size();
   }
 
-  Time now() override { return Time(now_); }
+  // Adds to what `now` says, so that writes can seem to take time. It makes no timer due.
+  std::function<Duration()> time_in_tasks = [] { return Duration(); };
+
+  Time now() override { return Time(now_ + time_in_tasks()); }
   void after(Duration delay, Task then) override { timers_.emplace(now_ + delay, std::move(then)); }
 
   // Runs one task or callback, or else a timer that is due within `patience`. False if there is none.

@@ -30,26 +30,33 @@ Mark decode_acknowledged(std::string_view bytes, uint64_t salt) {
           std::string(decode_mark(mark(2), hash64(echoes, salt)) == size ? echoes : "")};
 }
 
-Result<> Acknowledged::add(const FrameHead& head, std::string echo, bool has_twin) {
+void Acknowledged::add(const FrameHead& head, std::string echo, bool has_twin) {
   const std::lock_guard lock(mutex_);
   if (!has_twin) unproven_.insert(head.sequence);
   echoes_.erase(echoes_.begin(), echoes_.lower_bound(head.acknowledged));
   echoes_[head.sequence] = std::move(echo);
-  if (head.sequence > next_) return {};
   while (echoes_.contains(next_)) ++next_;
+}
+
+Result<uint64_t> Acknowledged::prove() {
+  const std::lock_guard writing(writing_);
+  std::unique_lock lock(mutex_);
+  if (proven_ == next_) return proven_;
   Mark mark{next_};
   for (const auto& [sequence, own] : echoes_) {
     if (sequence < next_) mark.echoes += own;
   }
-  // The zeros cover older echoes, which may name a key that is gone.
-  KEEL_TRY(file_.write_whole_blocks(encode_acknowledged(mark, salt_)));
-  const auto uncovered = unproven_.lower_bound(next_);
-  if (uncovered == unproven_.begin()) return {};
+  const bool must_sync = !unproven_.empty() && *unproven_.begin() < next_;
+  lock.unlock();
+  std::string block = encode_acknowledged(mark, salt_);
+  block.resize(kBlockSize);  // The zeros cover older echoes, which may name a key that is gone.
   // No bytes of a single frame tell damage from a tear. Only a mark that was written after it, and kept,
   // does.
-  KEEL_TRY(pool_.attempt(kBlockSize, [this] { return file_.sync(); }));
-  unproven_.erase(unproven_.begin(), uncovered);
-  return {};
+  const auto write_durably = [&] { return file_.write_durably(0, block); };
+  KEEL_TRY(must_sync ? pool_.attempt(kBlockSize, write_durably) : file_.write(0, block));
+  lock.lock();
+  unproven_.erase(unproven_.begin(), unproven_.lower_bound(mark.next));
+  return proven_ = mark.next;
 }
 
 }  // namespace keel::storage::segments

@@ -23,15 +23,19 @@ Mark decode_acknowledged(std::string_view bytes, uint64_t salt);
 class Acknowledged {
  public:
   Acknowledged(Pool& pool, File& file, uint64_t next, uint64_t salt)
-      : pool_(pool), file_(file), next_(next), salt_(salt) {}
+      : pool_(pool), file_(file), proven_(next), next_(next), salt_(salt) {}
 
-  // Takes note of a durable frame. Once this has succeeded for a frame and for all before it, the file covers
-  // them, and durably so for those that have no twin. It may be repeated after a failure.
-  Result<> add(const FrameHead& head, std::string echo, bool has_twin);
+  // Takes note of a durable frame. It never waits for the disk.
+  void add(const FrameHead& head, std::string echo, bool has_twin);
+  // Marks the durable frames up to the first that is not, durably unless all have twins. They may then be
+  // acknowledged. Returns the number of that first one, and may be repeated after a failure.
+  Result<uint64_t> prove();
 
  private:
   Pool& pool_;
   File& file_;
+  std::mutex writing_;  // Held while the file is written. It is taken first.
+  uint64_t proven_;     // Under that.
   std::mutex mutex_;
   uint64_t next_;
   const uint64_t salt_;

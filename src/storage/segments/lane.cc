@@ -12,11 +12,10 @@ void Lane::take_segment() {
 }
 
 void Lane::step() {
+  // On a slow disk its writes alternate with the log's, which should keep the larger share.
+  const size_t size = pool_.write_size() / (pool_.is_slow() ? 2 : 1);
   disk_.run(
-      Crew::sweeps,
-      [this, size = pool_.write_size(), frugal = hooks_.must_be_frugal()] {
-        return sweep_.step(size, frugal);
-      },
+      Crew::sweeps, [this, size, frugal = hooks_.must_be_frugal()] { return sweep_.step(size, frugal); },
       [this](Sweep::Step step) { stepped(std::move(step)); });
 }
 
@@ -34,14 +33,10 @@ void Lane::stepped(Sweep::Step step) {
 
 void Lane::write(uint64_t address, std::string bytes) {
   writing_ = true;
-  hooks_.on_write(bytes.size());
-  disk_.run(
-      Crew::log, [this, address, bytes = std::move(bytes)] { return pool_.write(address, bytes); },
-      [this](Pool::Written written) {
-        pool_.note(written);
-        writing_ = false;
-        if (auto next = std::exchange(next_, std::nullopt)) stepped(std::move(*next));
-      });
+  hooks_.write(address, std::move(bytes), [this] {
+    writing_ = false;
+    if (auto next = std::exchange(next_, std::nullopt)) stepped(std::move(*next));
+  });
 }
 
 }  // namespace keel::storage::segments

@@ -13,7 +13,7 @@ class Lane {
 
   struct Hooks {
     std::function<bool()> must_be_frugal;
-    std::function<void(uint64_t bytes)> on_write;
+    std::function<void(uint64_t address, std::string bytes, std::function<void()> done)> write;
     std::function<void()> on_stop;  // It needs a segment, or all of its bytes are durable.
   };
 

@@ -171,7 +171,10 @@ void Sweeper::go_on() {
   const bool short_of_room = pool_.used().size() > target_ || full();
   // What has been logged may all be dead, and must be counted before the rest of the room has gone too.
   const uint64_t left = minus(pool_.room(), kept_ + soon_owed_ + 1);
-  if (logged >= period_ || memory_ > settings_.memory / 2 || counts_are_old_ ||
+  // A slow disk is spared the sweeps that nothing calls for yet.
+  const bool may_wait = pool_.is_slow() && pool_.used().size() + 2 * period_ < target_ &&
+                        logged < settings_.replay / pool_.segment_size() / 2;
+  if ((logged >= period_ && !may_wait) || memory_ > settings_.memory / 2 || counts_are_old_ ||
       (short_of_room && more_to_gain_ && !stuck) || logged > left || pool_.purged() != purge_recorded_ ||
       !choose_purging().segments.empty())
     start();
@@ -321,7 +324,11 @@ void Sweeper::share_out(const Sweep::Plan& whole) {
   // room.
   const Lane::Hooks hooks{
       [this] { return pool_.room() < std::min(owed_ + round_->lanes.size() - 1, still_needed()); },
-      [this](uint64_t bytes) { written_bytes_ += bytes; }, [this] { lane_stopped(); }};
+      [this](uint64_t address, std::string bytes, std::function<void()> done) {
+        written_bytes_ += bytes.size();
+        writer_.write_beside(address, std::move(bytes), std::move(done));
+      },
+      [this] { lane_stopped(); }};
   for (Sweep::Plan& plan : plans) {
     plan.fold_budget /= plans.size();
     round.lanes.emplace_back(disk_, pool_, Sweep(std::move(plan), settings_), hooks);

@@ -1,13 +1,15 @@
 #include "storage/segments/write_size.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/bytes.h"
 
 namespace keel::storage::segments {
 namespace {
 
-constexpr Duration kAllowed = 3ms;  // For all that is under way, beyond what two syncs take in any case.
+constexpr Duration kAllowed = 2ms;  // For all that is under way, beyond what two syncs take in any case.
+constexpr double kUnderWay = 2;     // Writes.
 constexpr size_t kSmall = 16 * KiB;
 constexpr size_t kLeastShare = 16;
 // One write moves the size, and the time of a sync, only so far. So a single stall costs little.
@@ -24,12 +26,13 @@ void WriteSize::took(Duration time, size_t bytes, size_t ahead) {
     const Duration usual = sync_.value_or(time);
     sync_ = usual + (std::min(time, kSyncWeight * usual + kAllowed) - usual) / kSyncWeight;
   }
-  const double scale = to_ms(kAllowed + 2 * sync_.value_or(0s)) / to_ms(time);
-  if (scale < 1 && bytes <= kSmall) return;  // The writes ahead of it have told as much.
+  if (bytes <= kSmall && ahead > 0) return;  // The writes ahead of it tell more.
   const auto size = static_cast<double>(size_);
-  // A write that was in time vouches only for what its own speed would have brought.
-  const double next = scale < 1 ? size * std::max(scale, kMostShrinking)
-                                : std::clamp(static_cast<double>(bytes) * scale, size, size * kMostGrowth);
+  const auto through = static_cast<double>(bytes + ahead);
+  const Duration for_bytes = std::max<Duration>(time - 2 * sync_.value_or(0s), 1us);
+  const double fits = through * to_ms(kAllowed) / to_ms(for_bytes) / kUnderWay;
+  const double scale = std::clamp(fits / size, bytes <= kSmall ? 1 : kMostShrinking, kMostGrowth);
+  const double next = size * std::pow(scale, std::min(through / size, 1.0));  // A small write says little.
   size_ = std::clamp(static_cast<size_t>(next), most_ / kLeastShare, most_);
 }
 

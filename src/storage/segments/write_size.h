@@ -17,6 +17,7 @@ class WriteSize {
   explicit WriteSize(size_t most) : most_(most), size_(most) {}
 
   size_t get() const { return size_; }
+  bool is_slow() const { return size_ < most_ / 2; }
 
   // Learns from a durable write, which found `ahead` bytes of others under way.
   void took(Duration time, size_t bytes, size_t ahead);

@@ -28,7 +28,7 @@ auto between(size_t least, size_t most) { return testing::AllOf(testing::Ge(leas
 TEST(WriteSize, ShrinksOnlyWhileThatMakesWritesQuicker) {
   WriteSize size(512 * KiB);
   EXPECT_EQ(settle_on(size, 200us, GiB), 512 * KiB);
-  EXPECT_THAT(settle_on(size, 200us, 120 * MiB), between(180 * KiB, 260 * KiB));
+  EXPECT_THAT(settle_on(size, 200us, 120 * MiB), between(120 * KiB, 175 * KiB));
   EXPECT_THAT(settle_on(size, 200us, 16 * MiB), between(32 * KiB, 48 * KiB));
   EXPECT_EQ(settle_on(size, 200us, GiB), 512 * KiB);
   for (const Duration sync : {3ms, 100ms}) EXPECT_EQ(settle_on(size, sync, GiB), 512 * KiB);

@@ -16,6 +16,9 @@ constexpr uint64_t kEchoesShare = 8;
 // A VM that has more than this to write has bulk.
 constexpr uint64_t kLittle = 2 * kBlockSize;
 
+// Full frames share a mark until they have this many bytes, of which it is then a small part.
+constexpr uint64_t kBytesForMark = 32 * kBlockSize;
+
 bool has_bulk(const LogQueue::Line* line) { return line->size > kLittle; }
 
 // No less than the record takes in a frame, if the rest of its body is one more extent.
@@ -63,6 +66,20 @@ void Writer::go_on() {
   });
 }
 
+void Writer::write_beside(uint64_t address, std::string bytes, std::function<void()> done) {
+  right_of_way_.queue_sweep([this, address, bytes = std::move(bytes), done = std::move(done)]() mutable {
+    disk_.run(
+        Crew::log, [this, address, bytes = std::move(bytes)] { return pool_.write(address, bytes); },
+        [this, done = std::move(done)](Pool::Written written) {
+          pool_.note(written);
+          right_of_way_.sweep_ended();
+          done();
+          begin_frames();
+        });
+  });
+  right_of_way_.let_sweeps_go();
+}
+
 void Writer::pause() {
   paused_ = true;
   in_stretch_ = false;
@@ -75,7 +92,10 @@ void Writer::resume() {
 }
 
 void Writer::begin_frames() {
-  while (!paused_ && (begin_frame(Kind::hurried) || begin_frame(Kind::plain))) {
+  while (!paused_ && begin_frame(Kind::hurried)) {
+  }
+  right_of_way_.let_sweeps_go();
+  while (!paused_ && begin_frame(Kind::plain)) {
   }
   if (waiting_) hooks_.on_change();
 }
@@ -86,13 +106,21 @@ bool Writer::must_leave_segment() const {
          !pool_.tainted_and_free() && hooks_.may_take_segment() && hooks_.has_room({}, pool_.segment_size());
 }
 
+size_t Writer::being_written(Kind kind) const {
+  return std::ranges::count_if(in_flight_,
+                               [kind](const Frame& frame) { return frame.kind == kind && !frame.written; });
+}
+
 // Each kind has its own number of frames in flight, so neither can keep the other out. But entries that are
 // small and in no hurry are not worth a frame beyond the usual number.
 bool Writer::may_begin(Kind kind, std::span<LogQueue::Line* const> lines) const {
-  if (std::cmp_equal(std::ranges::count(in_flight_, kind, &Frame::kind), settings_.frames)) return false;
-  if (kind == Kind::hurried) return !lines.empty() && lines.front()->hurried_size;
+  const size_t hurried = being_written(Kind::hurried);
+  const size_t plain = being_written(Kind::plain);
+  if (kind == Kind::hurried)
+    return hurried < settings_.frames && !lines.empty() && lines.front()->hurried_size;
+  if (plain >= right_of_way_.plain_places()) return false;
   const auto needs_plain = [](const LogQueue::Line* line) { return has_bulk(line) && !line->hurried_size; };
-  return in_flight_.size() < settings_.frames || std::ranges::any_of(lines, needs_plain);
+  return hurried + plain < settings_.frames || std::ranges::any_of(lines, needs_plain);
 }
 
 bool Writer::begin_frame(Kind kind) {
@@ -135,8 +163,9 @@ bool Writer::fill(Kind kind, std::span<LogQueue::Line* const> lines, uint64_t ad
     }
     more = fill_from(*line, share) || more;
   }
+  frame_.full = more && frame_.payload_size + kMaxPatchSize > most;
   // A slow disk makes all frames small, and has no time for zeros.
-  if (more && frame_.payload_size + kMaxPatchSize > most) frames_in_segment_ = 0;
+  if (frame_.full || pool_.is_slow()) frames_in_segment_ = 0;
   return more;
 }
 
@@ -184,7 +213,7 @@ void Writer::place(Entry& entry, uint64_t size) {
 }
 
 // On a worker.
-Result<Pool::Written> Writer::store(Frame& frame, const FrameHead& head) {
+Result<Writer::Stored> Writer::store(Frame& frame, const FrameHead& head) {
   thread_local std::string buffer;  // A new one would cost a fault for each page, and growing clears it.
   buffer.resize(std::max(buffer.size(), frame.size));
   size_t at = sizeof(FrameHead);
@@ -199,13 +228,17 @@ Result<Pool::Written> Writer::store(Frame& frame, const FrameHead& head) {
   // A full disk may have no room for the twin. The mark has its own.
   if (!written && written.error().code == Errc::busy && std::exchange(frame.twin, std::nullopt))
     written = pool_.write(frame.address, bytes);
-  if (written) KEEL_TRY(acknowledged_.add(head, frame.echo, frame.twin.has_value()));
-  return written;
+  KEEL_TRY(written);
+  acknowledged_.add(head, frame.echo, frame.twin.has_value());
+  if (!frame.proves_itself) return Stored{*written};
+  return acknowledged_.prove().map([&](uint64_t proven) { return Stored{*written, proven}; });
 }
 
 // Only after a purge, which would not reach an echo of format 2 in a twin.
 void Writer::place_twin(Frame& frame) {
   if (frame.kind != Kind::hurried || format_ <= kFormatWithoutTwins || !pool_.purged()) return;
+  // It would wait for the mark of that bulk in any case.
+  if (std::ranges::any_of(in_flight_, &Frame::full)) return;
   const uint64_t size = frame.size_with(kAddressBound);
   if (size > std::max(kLittle, pool_.write_size() / kTwinShare)) return;
   if (const auto offset = twins_.place(next_.sequence, size)) {
@@ -221,7 +254,10 @@ void Writer::write() {
   if (std::exchange(first_unechoed_, open_.end.sequence) < first_new_ && !pool_.tainted().empty())
     pool_.taint(frame.address / pool_.segment_size());
   place_twin(frame);
+  frame.proves_itself =
+      frame.kind == Kind::hurried ? !frame.full : std::ranges::none_of(in_flight_, &Frame::full);
   frame.size = frame.size_with(0);
+  frame.kind == Kind::hurried ? right_of_way_.hurried_began(frame.size) : right_of_way_.plain_began();
   const FrameHead head{next_.sequence, open_.end.sequence, open_.run, next_.run,
                        static_cast<uint32_t>(frame.payload_size)};
   frame.acknowledged = head.acknowledged;
@@ -229,18 +265,31 @@ void Writer::write() {
   ++frames_in_segment_;
   disk_.run(
       Crew::log, [this, &frame, head] { return store(frame, head); },
-      [this, &frame](Pool::Written written) {
-        frame.written = written;
-        acknowledge();
+      [this, &frame](Stored stored) {
+        frame.written = stored.written;
+        acknowledge(stored.proven);
       });
 }
 
-void Writer::acknowledge() {
+// Whether the frames that lack only a mark can share that of one which is still being written.
+bool Writer::mark_may_wait() const {
+  uint64_t bytes = 0;
+  auto frame = in_flight_.begin();
+  for (; frame != in_flight_.end() && frame->written; ++frame) {
+    if (!frame->full || frame->kind == Kind::hurried) return false;
+    bytes += frame->size;
+  }
+  return frame != in_flight_.end() && bytes < kBytesForMark;
+}
+
+void Writer::acknowledge(uint64_t proven) {
+  proven_ = std::max(proven_, proven);
   acknowledging_ = true;
-  while (!in_flight_.empty() && in_flight_.front().written) {
+  while (!in_flight_.empty() && in_flight_.front().written && open_.end.sequence < proven_) {
     const Frame frame = std::move(in_flight_.front());
     in_flight_.pop_front();
     pool_.note(*frame.written);
+    if (frame.kind == Kind::hurried) right_of_way_.hurried_ended();
     twins_.release_before(frame.acknowledged);
     open_.end = {open_.end.sequence + 1, frame.address + frame.size, open_.run};
     open_.echoes += frame.echo;
@@ -249,6 +298,15 @@ void Writer::acknowledge() {
     for (const Entry& entry : frame.finished) entry.done();
   }
   acknowledging_ = false;
+  if (!in_flight_.empty() && in_flight_.front().written && !mark_may_wait() &&
+      !std::exchange(marking_, true)) {
+    disk_.run(
+        Crew::log, [this] { return acknowledged_.prove(); },
+        [this](uint64_t marked) {
+          marking_ = false;
+          acknowledge(marked);
+        });
+  }
   begin_frames();
   hooks_.on_change();
 }

@@ -5,6 +5,7 @@
 #include "storage/segments/acknowledged.h"
 #include "storage/segments/log_queue.h"
 #include "storage/segments/pool.h"
+#include "storage/segments/right_of_way.h"
 #include "storage/segments/twins.h"
 
 namespace keel::storage::segments {
@@ -47,6 +48,8 @@ class Writer {
   // Between these it begins no frame, and the next one begins a stretch.
   void pause();
   void resume();
+  // Writes a sweep's bytes, in their turn among the frames.
+  void write_beside(uint64_t address, std::string bytes, std::function<void()> done);
   // The roots on the disk are now of this format.
   void take_format(uint32_t format) { format_ = format; }
 
@@ -71,8 +74,10 @@ class Writer {
     uint64_t address = 0;
     uint64_t payload_size = 0;
     uint64_t size = 0;
-    uint64_t left = 0;          // Of its segment, allowing for the records.
-    uint64_t acknowledged = 0;  // As in its head.
+    uint64_t left = 0;           // Of its segment, allowing for the records.
+    uint64_t acknowledged = 0;   // As in its head.
+    bool full = false;           // More would have gone into it.
+    bool proves_itself = false;  // Its worker goes on to the mark, which saves a hand-off.
     std::optional<Pool::Twin> twin;
     std::vector<Piece> pieces;
     stored::Frame records;
@@ -88,6 +93,12 @@ class Writer {
     bool empty() const { return pieces.empty() && finished.empty(); }
   };
 
+  struct Stored {
+    Pool::Written written;
+    uint64_t proven = 0;
+  };
+
+  size_t being_written(Kind kind) const;
   void begin_frames();
   bool must_leave_segment() const;
   bool may_begin(Kind kind, std::span<LogQueue::Line* const> lines) const;
@@ -95,10 +106,11 @@ class Writer {
   bool fill(Kind kind, std::span<LogQueue::Line* const> lines, uint64_t address, uint64_t room);
   bool fill_from(LogQueue::Line& line, uint64_t share);
   void place(Entry& entry, uint64_t size);
-  Result<Pool::Written> store(Frame& frame, const FrameHead& head);
+  Result<Stored> store(Frame& frame, const FrameHead& head);
   void place_twin(Frame& frame);
   void write();
-  void acknowledge();
+  bool mark_may_wait() const;
+  void acknowledge(uint64_t proven);
 
   Disk& disk_;
   Pool& pool_;
@@ -107,6 +119,7 @@ class Writer {
   const Hooks hooks_;
   Acknowledged acknowledged_{pool_, *open_.acknowledged, open_.end.sequence, open_.salt};
   LogQueue queue_{settings_.frames * settings_.write};
+  RightOfWay right_of_way_{pool_, settings_.frames};
   uint32_t format_ = pool_.format();
   Twins twins_{settings_.frames * settings_.write};
   Frame frame_;                     // The one being filled.
@@ -116,6 +129,8 @@ class Writer {
   bool in_stretch_ = false;
   uint64_t first_new_ = next_.sequence;  // The echo of an earlier frame may be of format 2.
   uint64_t first_unechoed_ = 0;
+  uint64_t proven_ = 0;  // Frames before this one need no further mark.
+  bool marking_ = false;
   bool paused_ = false;
   bool acknowledging_ = false;
   bool gathering_ = false;

@@ -80,6 +80,47 @@ TEST_F(Turns, AVmThatIsAlwaysHurriedGetsNoMoreThanItsShare) {
   for (const VmId vm : {kBulk, kOtherBulk}) EXPECT_NEAR(durable_pages[vm], 2000, 150);
 }
 
+class SlowTurns : public Turns {
+ protected:
+  void SetUp() override {
+    time_for_byte = 100ns;
+    Turns::SetUp();
+    ASSERT_TRUE(append(filling(++last[kBulk], 0, 100, 'b'), kBulk));
+  }
+};
+
+TEST_F(SlowTurns, NoBulkBeginsWhileAnOutputIsBeingWritten) {
+  workers().hang(Crew::log);
+  store->hurry(kVm, 1);
+  store->append(kVm, filling(1, 0, 1, 'a'), [] {});
+  bool done = false;
+  store->append(kOtherBulk, filling(1, 0, 100, 'b'), [&] { done = true; });
+  settle();
+  EXPECT_EQ(workers().release(), 1);
+  settle();
+  EXPECT_TRUE(done);
+}
+
+TEST_F(SlowTurns, OutputsThatNeverPauseStarveNeitherBulkNorSweeps) {
+  keep_writing(kVm, 1, true);
+  keep_writing(kBulk, 10, false);
+  store->remove(kOtherBulk, [] {});  // That calls for a sweep, which has this to write.
+  store->apply(kBulk, filling(1, 0, 100, 'b'), [] {});
+  while (durable_pages[kVm] < 1000) ASSERT_TRUE(step());
+  EXPECT_NEAR(durable_pages[kBulk], 1000, 100);
+  EXPECT_GT(store->stats().swept_bytes, 0);
+}
+
+TEST_F(SlowTurns, SmallFramesOfBulkShareTheirMarks) {
+  const StoreStats before = store->stats();
+  const uint64_t written = files->bytes_written();
+  ASSERT_TRUE(append(filling(1, 0, 500, 'b'), kOtherBulk));
+  const StoreStats after = store->stats();
+  const uint64_t marks =
+      (files->bytes_written() - written - (after.log_bytes - before.log_bytes)) / kBlockSize;
+  EXPECT_LT(marks, (after.syncs - before.syncs) * 2 / 5);
+}
+
 TEST_F(Turns, ALargeCheckpointIsSplitOnlyBetweenItsPages) {
   ASSERT_TRUE(commit(filling(1, 0, 500, 'b'), kBulk));
   ASSERT_TRUE(save(test_meta(kVm, kLarge)));  // The store then takes stock.
