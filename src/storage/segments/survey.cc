@@ -234,7 +234,7 @@ class Surveyor {
 
   // A crash may have undone the growth of the file. But if the root has other bytes there, it is too old.
   bool has_its_place(const Twin& twin) const {
-    if (twin.address % size_ + twin.bytes.size() > size_) return false;
+    if (!data_ || twin.address % size_ + twin.bytes.size() > size_) return false;
     if (twin.address % size_ != 0) return twin.address == survey_.end.address;
     const auto used = survey_.pool.used.find(twin.address / size_);
     if (used != survey_.pool.used.end()) return used->second.first_sum == witness(twin.bytes.view());
@@ -246,7 +246,7 @@ class Surveyor {
     const auto twin = std::ranges::find_if(twins_, [this](const Twin& one) { return is_next(one.head); });
     if (twin == twins_.end()) return false;
     if (!has_its_place(*twin))
-      damaged(fmt::format("the twin of frame {} is of another age than the root", twin->head.sequence));
+      damaged(fmt::format("the twin of frame {} has no place in the data file", twin->head.sequence));
     if (!survey_.damage.empty() || !take_frame(twin->address, twin->bytes)) return false;
     survey_.restored.push_back({twin->address, twin->bytes});
     return true;

@@ -240,6 +240,18 @@ TEST_F(Twinned, DataThatIsPutBackAfterAPowerCutHidesNoAcknowledgedFrame) {
   }
 }
 
+TEST_F(Twinned, NoTwinMakesUpForAMissingDataFile) {
+  close();
+  stored::Frame records;
+  records.set_address(0);
+  std::string first(kBlockSize, '\0');
+  finish_frame(first, 0, records, {}, {.sequence = 1}, read_root(*files).value().value().root.salt());
+  overwrite(kAcknowledgedName, Twins::kStart, first);
+  ASSERT_TRUE(files->remove(kDataName));
+  open();
+  EXPECT_THAT(recovered.damage, HasSubstr("no place"));
+}
+
 TEST_F(Twinned, TheFormatWaitsForTheLevelAndRisesWhereverThePowerIsCut) {
   start_at(kSeventhLevel - 1);
   ASSERT_TRUE(append_hurried(filling(1, 0, 1, 'a')));
