@@ -21,3 +21,21 @@ Nor is a count kept for a leaf whose pages lie in over 32 segments. That could t
 
 A new order of tasks made `AFullStoreStillCleansDeletesAndServesTheOthers` stall, by a fault that was there before. The log ran out of room just short of a period, and the rule that sweeps when room is gone
 did not allow for the room that is kept for votes and for logged checkpoints. A sweep now starts once more has been logged than the log has left.
+
+## What is left
+
+`storage-bench dense` gives one store 300,000 blocks a second, in RAM. On a shared machine it logged 290,000 to 450,000 a second while it cleaned, on about 2 cores beside the generator's.
+It fell seconds behind only while its file was growing, although a free segment was always ready. The whole of dense.toml was not run.
+
+In the 12 VMs, sweeps took 0.91 of the runners' time where they had taken 1.06. Such a store is small and all of its leaves change, so only the third change applies. This is that profile, in µs for a block on its three hosts, at a load that made all of them a third dearer than on a quiet machine:
+
+| | All | Of which |
+|---|---|---|
+| Writes | 12.7 | The kernel's copy and its work for each page, 4.0. Spinning on the kernel's lock of the file, 1.9. The cipher and checksum, which read cold memory, 2.0. Wake-ups, 1.5 |
+| Sweeps | 8.4 | Reading and encrypting the 0.3 pages that move for each one logged, 2.8. Leaves, 1.6 in their five largest functions |
+| Guests' reads | 4.1 | Wake-ups, 1.0. Finding the page in memory, 0.5. The rest is spread thin |
+| The index | 1.0 | Cache misses |
+
+So the store alone is over the 20 µs that were the aim for all of a block's way, and no one part is large. Its ceiling in RAM is the lock: every write and every allocation of `data` holds it. Several data files would lift that.
+
+A guest's read is still two `pread`s, of the leaf and of the pages. It no longer asks the kernel to prefetch a single run. Each leaf is read about once between two sweeps, so a cache of them would seldom be hit, and the kernel's already has them.

@@ -47,3 +47,7 @@ A throwaway program timed 256 KiB writes and reads of four pages on ext4, once, 
 
 Cleaning reads about 0.4 blocks for each one logged, and reads the oldest. So while a store fits in memory, direct writes would save 0.8 µs and cost 5, unless a cache of our own held all of it.
 A store that is far larger than memory may gain, and was not measured.
+
+A second program wrote 512 KiB with `O_DSYNC` on two threads, beside a commit of 8 KiB every 2 ms, in alternate rounds of 192 MiB. In the seven rounds of each that overwrote,
+cached writes gave 1,840 to 2,280 MiB/s at 1.0 to 1.2 µs a block, and direct ones 1,670 to 2,660 at 0.5 to 0.8. The commit's median was 0.3 to 0.4 ms against 0.4 to 0.5.
+On new blocks it was 0.7 against 1.3. That is no reason to change. A disk that had taken 30 GB in the same run was not measured.

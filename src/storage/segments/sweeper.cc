@@ -308,6 +308,7 @@ void Sweeper::share_out(const Sweep::Plan& whole) {
   round.most += plans.size() - 1;
 
   std::vector<std::pair<uint64_t, VmId>> by_work;
+  by_work.reserve(contents_.replicas.size());
   for (const auto& [vm, held] : contents_.replicas)
     by_work.emplace_back(held.unswept + held.index->owed() + 1, vm);
   if (plans.size() > 1) std::ranges::sort(by_work, std::greater());
