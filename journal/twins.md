@@ -33,7 +33,8 @@ Twins in `acknowledged` cost 55 µs more here, and are simpler. They need no seg
 For each acknowledged frame, `acknowledged` durably holds a mark beyond it, its twin, or a later twin that says it was acknowledged. A twin's place is reused only once one of the others holds.
 So losing a frame in silence still takes harm to both files.
 
-Only hurried frames have twins. Nobody waits for the others, and a mark is fewer bytes.
+Only hurried frames have twins. Nobody waits for the others, and a mark is fewer bytes. Nor have those over 32 KiB.
+Most of a busy writer's blocks can go in hurried frames, and a second 128 KiB takes about as long as the twin saves.
 
 ## A test that was replaced
 

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kNonceBound = 9;
 constexpr uint64_t kAddressBound = 12;
 // A twin takes up to this share of the largest write, which is sized by the disk's speed.
-constexpr uint64_t kTwinShare = 4;
+constexpr uint64_t kTwinShare = 16;
 // Echoes that would take more than this share of a segment are left out, so that a frame always has room.
 constexpr uint64_t kEchoesShare = 8;
 // A VM that has more than this to write has bulk.
