@@ -215,6 +215,51 @@ def test_stores_through_a_mapping_last_through_restarts_with_no_sync(cluster, tm
     assert ask(cluster, "") == "4"
 
 
+def test_a_root_may_be_larger_than_what_one_restart_can_change(cluster, tmp_path):
+    root = python_root(tmp_path / "root")
+    write(root / "app", service=SERVICE, version="VERSION = 'first'")
+    (root / "data").mkdir()
+
+    def fill_large():
+        (root / "large").write_bytes(content := os.urandom(1 << 20) * 530)
+        return hashlib.sha256(content).hexdigest()
+
+    def deploy(verb, *more):
+        cluster.keel("vm", verb, "py", "--root", root, "--program", PYTHON, "--start-within", 300,
+                     "--timeout", 110, *more, "--", "-B", "/app/service.py")
+
+    digest = fill_large()
+    deploy("create", "--memory", 128, "--http", 8080)
+    assert cluster.vm("py")["disk_mib"] == 3072
+    fail_over(cluster, "py")
+    assert ask(cluster, "hash /large") == digest
+
+    cluster.wait_until_protected("py")
+    write(root / "app", version="VERSION = 'second'")
+    deploy("restart")
+    fill_large()
+    with pytest.raises(CommandFailed, match="530 MiB that the VM lacks, and a restart brings at most 512"):
+        deploy("restart")
+    assert ask(cluster, "add one") == "second 1 1 ok"
+
+
+def test_a_root_that_only_its_primary_unpacks_is_checked_and_can_be_sent_again(cluster, tmp_path):
+    (tmp_path / "large").write_bytes(os.urandom(40 << 20))
+    with tarfile.open(tmp_path / "root.tar", "w") as archive:
+        archive.add(STARTER, "app")
+        archive.add(tmp_path / "large", "large")
+
+    def create(program, hosts="h2,h3,h1", request=1):
+        query = f"program={program}&memory_mib=64&disk_mib=128&hosts={hosts}&request={request}"
+        return cluster.call("PUT", f"/v1/vms/files/root?{query}", (tmp_path / "root.tar").read_bytes(),
+                            via=["h1"], patience=100, timeout=100)
+
+    assert b"/missing in the root: No such file" in create("/missing").body
+    assert b"must name three hosts" in create("/app", hosts="h2").body
+    assert [create("/app").status, create("/app").status, create("/app", request=2).status] == [201, 200, 409]
+    cluster.wait_until_protected("files")
+
+
 def test_mistakes_with_roots_are_refused(cluster, tmp_path):
     root = tmp_path / "root"
     root.mkdir()

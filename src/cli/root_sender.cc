@@ -1,6 +1,7 @@
 #include "cli/root_sender.h"
 
 #include "base/codec.h"
+#include "protocol/limits.h"
 #include "protocol/program/program.h"
 #include "protocol/wire/reasons.h"
 
@@ -44,6 +45,16 @@ Result<Compared> compare(ApiClient& api, const std::string& vm, const files::Tre
       });
 }
 
+Result<> check_size(const files::Parcel& parcel) {
+  size_t bytes = 0;
+  for (const files::Content& content : parcel.contents) {
+    for (const files::Piece& piece : content.pieces) bytes += piece.literal.size();
+  }
+  if (bytes <= limits::kRootChanges) return {};
+  return fail(Errc::too_large, "the root has {} MiB that the VM lacks, and a restart brings at most {} MiB",
+              (bytes + MiB - 1) / MiB, limits::kRootChanges / MiB);
+}
+
 }  // namespace
 
 Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files::Tree& tree,
@@ -66,6 +77,7 @@ Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions
     // The same files under a new name would push out the release before.
     if (comparison.changes > 0 || files::root_of(parcel.base.value_or("")) != tree.id()) {
       tree.add_contents(parcel, comparison);
+      if (const Result<> small = check_size(parcel); !small) return pass_on(small);
       spec.program = encode(parcel);
       spec.differences_of = tree.id();
     }

@@ -17,12 +17,19 @@
 namespace keel::cli {
 namespace {
 
+Bytes all_changes(NewProgram loaded) {
+  std::string all(loaded.image.view());
+  if (!loaded.disk.empty()) all.reserve(all.size() + (loaded.disk.size() + 1) * loaded.disk.front().size());
+  for (Bytes& piece : loaded.disk) all += std::exchange(piece, {}).view();
+  return Bytes(std::move(all));
+}
+
 Result<Bytes> load(const VmSpec& spec, const ImageSizes& sizes) {
   const Environment base = spec.has_root ? host::environment_with_files() : Environment();
   return host::change_environment(base, host::settings_of(spec))
       .and_then([&](const Environment& environment) {
-        Program program{spec.program_name, "", spec.arguments, environment};
-        return spec.has_root ? host::load_first_root(program, spec.program, sizes)
+        const Program program{spec.program_name, "", spec.arguments, environment};
+        return spec.has_root ? host::load_first_root(program, spec.program, sizes).map(all_changes)
                              : load_program(spec.program, spec.arguments, sizes.memory_pages, environment);
       });
 }

@@ -14,7 +14,7 @@ inline constexpr uint64_t kRootDiskMib = 1024;
 
 // Room for three releases that have nothing in common, and for data.
 constexpr uint64_t default_disk_mib(size_t root_bytes) {
-  return 4 * root_bytes <= kRootDiskMib * MiB ? kRootDiskMib : 2 * kRootDiskMib;
+  return std::max(kRootDiskMib, (4 * root_bytes + GiB - 1) / GiB * (GiB / MiB));
 }
 
 inline Duration seconds(double count) {

@@ -80,6 +80,7 @@ std::string declaration_parameters(const Declarations& declarations) {
   return query;
 }
 
+// Without its body, which is `spec.program`.
 HttpCall program_call(std::string method, std::string_view target, const VmSpec& spec, Duration timeout) {
   std::string query = new_request() + "&program=" + url_escape(spec.program_name);
   if (!spec.environment.empty()) query += "&env=" + url_escape(to_text(spec.environment));
@@ -94,7 +95,6 @@ HttpCall program_call(std::string method, std::string_view target, const VmSpec&
   if (spec.up_after) query += fmt::format("&up_after_ms={}", *spec.up_after / 1ms);
   return {.method = std::move(method),
           .target = fmt::format("{}?{}", target, query),
-          .body = spec.program,
           .content_type = "application/octet-stream",
           .timeout = timeout};
 }
@@ -140,9 +140,10 @@ class ApiClient::Session {
 
   void add_host(const HostId& host, Address address) { hosts_[host] = std::move(address); }
 
-  Result<HttpResponse> ask_any(const HttpCall& call, Kind kind) {
+  // Each attempt sends a copy of the call. A `large_body` stands in for its body, to spare yet another.
+  Result<HttpResponse> ask_any(const HttpCall& call, Kind kind, std::string_view large_body = {}) {
     Time forgotten_at = kLongAgo;
-    Result<HttpResponse> response = ask_in_turn(call, kind, forgotten_at);
+    Result<HttpResponse> response = ask_in_turn(call, kind, large_body, forgotten_at);
     was_in_doubt_ = forgotten_at != kLongAgo;
     // A host that was cut off with the change may make it until then, which must not be after the next one.
     if (steady_now() < forgotten_at) context_.run_until(forgotten_at);
@@ -152,7 +153,8 @@ class ApiClient::Session {
   bool was_in_doubt() const { return was_in_doubt_; }
 
  private:
-  Result<HttpResponse> ask_in_turn(const HttpCall& call, Kind kind, Time& forgotten_at) {
+  Result<HttpResponse> ask_in_turn(const HttpCall& call, Kind kind, std::string_view large_body,
+                                   Time& forgotten_at) {
     const int attempts = kind == Kind::once ? 1 : kind == Kind::inbox ? kAttempts + 2 : kAttempts;
     std::optional<HttpResponse> unavailable;
     Error last;
@@ -165,8 +167,8 @@ class ApiClient::Session {
       }
       Result<HttpResponse> response =
           kind == Kind::inbox
-              ? ask_chosen(call, kFirstPatience, kFirstPatience * (1 << attempt), &may_have_acted)
-              : ask_chosen(call, kSuspicion, kFrozen);
+              ? ask_chosen(call, {}, kFirstPatience, kFirstPatience * (1 << attempt), &may_have_acted)
+              : ask_chosen(call, large_body, kSuspicion, kFrozen);
       // That may be this host's own trouble, such as a cut from the lease store, so one more is asked.
       if (response && response->status == kUnavailable && !unavailable && !may_have_acted &&
           kind != Kind::once && order_.size() > 1) {
@@ -237,10 +239,12 @@ class ApiClient::Session {
 
   // A slow answer is normal, as when a VM is failing over. A host that also ignores a probe is frozen.
   // One that is cut from the VM's primary answers probes, so with `in_doubt` the next host is asked as well.
-  Result<HttpResponse> ask_chosen(const HttpCall& call, Duration suspicion, Duration frozen,
-                                  bool* in_doubt = nullptr) {
+  Result<HttpResponse> ask_chosen(const HttpCall& call, std::string_view large_body, Duration suspicion,
+                                  Duration frozen, bool* in_doubt = nullptr) {
     const Address host = order_.front();
-    const Pending pending(*this, host, call);
+    HttpCall whole = call;
+    whole.body += large_body;
+    const Pending pending(*this, host, std::move(whole));
     std::optional<Pending> second;
     const Time second_due = steady_now() + kSecondOpinion;
     const auto second_won = [&] { return second && second->answered() && (*second->result)->status == 200; };
@@ -349,14 +353,18 @@ Result<Json> ApiClient::create_vm(const VmSpec& spec) {
   if (spec.key_room_mib != 0) create.target += fmt::format("&key_room_mib={}", spec.key_room_mib);
   if (!spec.hosts.empty())
     create.target += "&hosts=" + url_escape(fmt::to_string(fmt::join(spec.hosts, ",")));
-  return call(create).and_then(body_json);
+  return session_->ask_any(create, Kind::repeatable, spec.program)
+      .and_then(check_response)
+      .and_then(body_json);
 }
 
 Result<Json> ApiClient::restart_vm(const VmSpec& spec, const RestartOptions& options) {
   HttpCall restart = program_call("POST", vm_target(spec.name) + "/restart", spec, options.timeout);
   if (!options.keep_arguments) restart.target += "&argv=" + argv_parameter(spec.arguments);
   restart.target += stop_parameters(options);
-  return call(restart).and_then(body_json);
+  return session_->ask_any(restart, Kind::repeatable, spec.program)
+      .and_then(check_response)
+      .and_then(body_json);
 }
 
 Result<Json> ApiClient::restart_back(std::string_view vm, uint64_t release, const RestartOptions& options) {

@@ -31,17 +31,17 @@ std::string collect(size_t packed_bytes, size_t most_bytes,
 // libarchive reads gzip too, but does not compare its checksum.
 std::string gunzip(std::string& bytes, size_t most_bytes) {
   constexpr int kOnlyGzip = 16;
-  KEEL_ASSERT(bytes.size() <= UINT_MAX);
-  z_stream stream{.next_in = reinterpret_cast<Bytef*>(bytes.data()),
-                  .avail_in = static_cast<uInt>(bytes.size())};
+  auto* const first = reinterpret_cast<Bytef*>(bytes.data());
+  z_stream stream{.next_in = first};
   if (inflateInit2(&stream, MAX_WBITS + kOnlyGzip) != Z_OK) throw std::bad_alloc();
   const std::unique_ptr<z_stream, decltype(&inflateEnd)> owner(&stream, inflateEnd);
   int status = Z_OK;
   return collect(bytes.size(), most_bytes, [&](std::span<char> piece) -> std::optional<size_t> {
+    const size_t done = stream.next_in - first;
+    stream.avail_in = std::min<size_t>(bytes.size() - done, UINT_MAX);
     // A file may have several members, and zeros after the last.
     if (status == Z_STREAM_END) {
-      if (bytes.find_first_not_of('\0', bytes.size() - stream.avail_in) == std::string::npos)
-        return std::nullopt;
+      if (bytes.find_first_not_of('\0', done) == std::string::npos) return std::nullopt;
       inflateReset(&stream);
     }
     stream.next_out = reinterpret_cast<Bytef*>(piece.data());

@@ -155,8 +155,9 @@ TEST(Copy, AProgramGetsEachCopyOnceAndWholeWhereverItsRunnerDies) {
   ASSERT_TRUE(
       unpack_root(make_tar({{"filer", vm::read_guest("filer")}, {"in", "", S_IFDIR}}), "/filer", disk, GiB));
   vm::TestVm vm({.guest = "/filer", .environment = {"KEEL_FILES=1"}, .memory = 16 * MiB, .disk = 16 * MiB});
-  const std::string changes = disk.take_changes();
-  for (std::string_view rest = changes; !rest.empty();) vm.disk.apply(take_patch(rest).value());
+  for (const Bytes& piece : disk.take_changes()) {
+    for (std::string_view rest = piece.view(); !rest.empty();) vm.disk.apply(take_patch(rest).value());
+  }
   vm.epoch_bytes = 0;
   vm.window = 1;
   vm.resume();

@@ -21,8 +21,9 @@ class Files : public NativeTest {
     options.disk = blocks * kPageSize;
     options.tracker = GetParam();
     vm = std::make_unique<TestVm>(options);
-    const std::string changes = disk.take_changes();
-    for (std::string_view rest = changes; !rest.empty();) vm->disk.apply(take_patch(rest).value());
+    for (const Bytes& piece : disk.take_changes()) {
+      for (std::string_view rest = piece.view(); !rest.empty();) vm->disk.apply(take_patch(rest).value());
+    }
   }
 
   void start_native(TestVmOptions options) override {

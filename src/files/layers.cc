@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kScratchBlocks = 4 * GiB / kBlockSize;  // Enough inodes for any root.
+constexpr uint32_t kScratchBlocks = 10 * GiB / kBlockSize;  // Enough for any image.
 constexpr size_t kPiece = 1 * MiB;
 constexpr std::string_view kWhiteout = ".wh.";        // Before a name: the layers below lose that name.
 constexpr std::string_view kOpaque = ".wh..wh..opq";  // They lose all that they have in this folder.
@@ -158,7 +158,7 @@ Result<std::string> Layers::pack(size_t most_bytes) {
   };
   const Result<> packed = attempt([&] {
     unpacker_.check_paths();
-    tar.reserve(std::min(most_bytes, 2 * disk_.blocks().size() * kBlockSize));
+    tar.reserve(std::min(most_bytes, 2 * disk_.bytes_held()));
     const Archive sink = write_gnu_tar(tar);
     walk(volume_, [&](const std::string& path, Inode inode, mode_t) {
       write(sink, "." + path, inode);

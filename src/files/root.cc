@@ -6,13 +6,13 @@
 #include <memory>
 #include <utility>
 
-#include "base/changes.h"
 #include "files/unpacker.h"
 
 namespace keel::files {
 namespace {
 
 constexpr size_t kPiece = 1 * MiB;
+constexpr size_t kLargeArchive = 512 * MiB;
 
 timespec wall_clock() {
   timespec time{};
@@ -75,32 +75,6 @@ std::string pack_sparse_file(const Archive& source, archive_entry* entry, const 
 
 }  // namespace
 
-void SparseDisk::read(uint32_t block, Block& out) const {
-  const auto found = blocks_.find(block);
-  out = found != blocks_.end() ? found->second : Block{};
-}
-
-void SparseDisk::write_together(const BlockMap& blocks) {
-  for (const auto& [number, content] : blocks) {
-    if (all_zeros(content.data())) {
-      blocks_.erase(number);
-    } else {
-      blocks_[number] = content;
-    }
-  }
-}
-
-std::string SparseDisk::take_changes(std::string_view before) {
-  std::string changes(before);
-  changes.reserve(before.size() + blocks_.size() * kMaxPatchSize);
-  for (; !blocks_.empty(); blocks_.erase(blocks_.begin())) {
-    const auto& [number, content] = *blocks_.begin();
-    std::array<char, kMaxPatchSize> patch;
-    changes.append(patch.data(), write_page_patch(patch.data(), Space::disk, number, content.data()));
-  }
-  return changes;
-}
-
 Result<> unpack_root(std::string_view tar, const std::optional<std::string>& program, Blocks& disk,
                      size_t most_bytes) {
   std::string current;
@@ -130,8 +104,9 @@ Result<> unpack_root(std::string_view tar, const std::optional<std::string>& pro
 Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most_bytes,
                                 const std::vector<std::filesystem::path>& left_out) try {
   std::string tar;
-  tar.reserve(most_bytes);   // Only what is used takes memory, and to grow would copy all of that again.
-  std::string sparse_files;  // Those that fit only without their holes.
+  const size_t plain_bytes = std::min(most_bytes, kLargeArchive);
+  tar.reserve(plain_bytes);  // Only what is used takes memory, and to grow would copy all of that again.
+  std::string sparse_files;  // Those whose holes would make the archive large.
   const Archive source(archive_read_disk_new(), archive_free);
   const Archive sink = write_gnu_tar(tar);
   const std::unique_ptr<archive_entry_linkresolver, decltype(&archive_entry_linkresolver_free)> links(
@@ -153,9 +128,11 @@ Result<std::string> pack_folder(const std::filesystem::path& folder, size_t most
     archive_entry* spare = nullptr;
     archive_entry_linkify(links.get(), &entry, &spare);
     const size_t used = sparse_files.size() + tar.size();
-    if (used + archive_entry_size(entry) > most_bytes) {
-      if (used + data_bytes(entry) > most_bytes)
-        return fail(Errc::too_large, "{} holds more than {} MiB", folder.native(), most_bytes / MiB);
+    const uint64_t whole = archive_entry_size(entry);
+    const uint64_t data = std::min(whole, data_bytes(entry));
+    if (used + data > most_bytes)
+      return fail(Errc::too_large, "{} holds more than {} MiB", folder.native(), most_bytes / MiB);
+    if (data < whole && used + whole > plain_bytes) {
       sparse_files += pack_sparse_file(source, entry, piece);
       continue;
     }

@@ -7,6 +7,8 @@
 namespace keel::files {
 namespace {
 
+constexpr unsigned kCachedInodes = 16;
+
 // The library's copy of one block of the groups' descriptors.
 char* descriptors(ext2_filsys fs, uint32_t index) {
   return reinterpret_cast<char*>(fs->group_desc) + index * kBlockSize;
@@ -131,7 +133,9 @@ void Volume::open() {
                     0, Channel::manager(), &fs_));
   fs_->get_alloc_block = Channel::find_block;
   fs_->block_alloc_stats = Channel::mark_block;
-  load(kRoot);  // The library makes its cache of inodes now, while there is memory.
+  // By default it holds four inodes, which one path can displace.
+  check(ext2fs_create_inode_cache(fs_, kCachedInodes));
+  load(kRoot);
 }
 
 // The VM's disk has checksums of its own, and its inode tables are zeros already.

@@ -9,7 +9,7 @@
 namespace keel::files {
 namespace {
 
-constexpr uint32_t kScratchBlocks = 4 * GiB / kBlockSize;  // Enough inodes for any root.
+constexpr uint32_t kScratchBlocks = 5 * GiB / kBlockSize;  // Enough for any root.
 
 timespec no_time() { return {}; }
 

@@ -25,6 +25,7 @@ struct NewVm {
   ImageSizes sizes;
   std::vector<HostId> hosts;  // Three, this host among them.
   Bytes image;                // Changes that turn images of zeros into the loaded program.
+  std::vector<Bytes> disk;    // More, which set whole blocks. Each is small enough for the core thread.
   uint64_t fingerprint = 0;
   // For a VM that is to be imported, and has no `image`: the generation that cut the export. The inbox's
   // tickets come from generations, so the copy's must be later.

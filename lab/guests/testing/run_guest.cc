@@ -33,8 +33,9 @@ int main(int count, char** arguments) {
       return unpack_root(tar, arguments[3], disk, GiB);
     });
     if (!unpacked) return fmt::print(stderr, "{}\n", unpacked.error().message), 2;
-    const std::string changes = disk.take_changes();
-    for (std::string_view rest = changes; !rest.empty();) vm.disk.apply(take_patch(rest).value());
+    for (const Bytes& piece : disk.take_changes()) {
+      for (std::string_view rest = piece.view(); !rest.empty();) vm.disk.apply(take_patch(rest).value());
+    }
   }
   const auto ended = [&] {
     fmt::print("{}", std::exchange(vm.console, {}));

@@ -56,6 +56,7 @@ void AuditedStore::apply(VmId vm, const Checkpoint& checkpoint, Done done) {
 }
 
 void AuditedStore::begin_copy(VmId vm, Position start, Done done) {
+  audit_.vm(vm).copying_from(start);
   audit_.vm(vm).overwriting(host_);
   writing(vm).cutting(0);
   writing(vm).appending(start);

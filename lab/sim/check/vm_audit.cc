@@ -54,7 +54,7 @@ void VmAudit::add_cut(const HostId& host, const Checkpoint& checkpoint,
   // The first checkpoint is stored before there is a record. A namesake that an old lease store let in has
   // none that counts, and may note a client as long as its guest never runs.
   const bool never_ran = holders_.empty() && epochs.empty();
-  if (position.number > 1 && !never_ran && !holders_.contains(position.generation)) {
+  if (position.number > first_number_ && !never_ran && !holders_.contains(position.generation)) {
     return sim_.fail("promise 4: {} was cut under a generation that nobody claimed", describe(position));
   }
   Lineage::Cut cut = parent.number == 0 ? Lineage::Cut{} : *lineage_.find(parent);
@@ -96,6 +96,12 @@ void VmAudit::applying(const HostId& host, Position position) {
       sim_.fail("promise 2: {} applies {} under a guest that did not cut it", host, describe(position));
     }
   }
+}
+
+void VmAudit::copying_from(Position start) {
+  if (start != Position{Generation{}, 1} || lineage_.find(start) != nullptr) return;
+  lineage_.add(start, {}, {});  // A new VM's root takes this number.
+  first_number_ = 2;
 }
 
 void VmAudit::overwriting(const HostId& host) {

@@ -35,6 +35,7 @@ class VmAudit {
   void appending(const HostId& host, const Checkpoint& checkpoint, const std::vector<GuestState>& epochs);
   void applying(const HostId& host, Position position);
   // The host is about to replace its images, or to delete its replica.
+  void copying_from(Position start);
   void overwriting(const HostId& host);
   void removing(const HostId& host);
 
@@ -85,6 +86,7 @@ class VmAudit {
   std::map<Generation, HostId> holders_;
   std::map<HostId, ReplicaAudit> replicas_;
   Lineage lineage_;
+  CheckpointNumber first_number_ = 1;
   std::map<EpochId, Position> cut_as_;
   Position final_;
   Position released_;

@@ -201,6 +201,44 @@ TEST_F(CatchUpUnderLoad, ACopyThatAFailoverBreaksOffSendsThePagesThatWereOnlyPat
   EXPECT_EQ(count(EventKind::replica_damaged), 0);
 }
 
+using CreatorLosesPower = ScenarioWith<int>;
+INSTANTIATE_TEST_SUITE_P(, CreatorLosesPower, testing::Range(0, 24));
+
+TEST_P(CreatorLosesPower, AVmWithARootHasAllOfItOrDoesNotExist) {
+  constexpr ImageSizes kSizes{4, 4};
+  const auto create = [&] {
+    // The program's second page stands for the root, and the guest's audit would miss it.
+    const Bytes image = load_program(world.sim, world.audit, kSizes).image;
+    const size_t half = image.size() / 2;
+    D.node().create({"new", kSizes, {D.name, A.name, B.name}, image.slice(0, half), {image.slice(half)}},
+                    [](const Result<VmRecord>&) {});
+  };
+  create();
+  wait(GetParam() * GetParam() * 100us);
+  D.lose_power();
+  D.start();
+  wait(30s);
+  if (operate.find("new") == nullptr) {
+    EXPECT_TRUE(D.node().report("new").replicas.empty());
+    create();
+  }
+  ASSERT_TRUE(world.poll_until([&] { return operate.find("new") && world.fully_protected(vm("new")); }, 10s));
+  world.host(vm("new").record().holder).crash();
+  EXPECT_TRUE(answered(clients.send("new", {}), kPromised));
+}
+
+TEST_F(CatchUp, HalfOfARootIsClearedAway) {
+  constexpr ImageSizes kSizes{4, 4};
+  const Bytes image = load_program(world.sim, world.audit, kSizes).image;
+  D.node().create({"new", kSizes, {D.name, A.name, B.name}, image, std::vector(100'000, image)},
+                  [](const Result<VmRecord>&) { ADD_FAILURE() << "it was stored whole"; });
+  wait(30ms);
+  D.crash();
+  D.start();
+  EXPECT_EQ(await(EventKind::replica_removed), &D);
+  launch("new", {D.name, A.name, B.name});
+}
+
 TEST_F(CatchUp, ANewVmNeedsNoCopy) {
   const uint64_t copies = world.sim.counters[EventKind::copy_started];
   launch("new", {D.name, E.name, A.name});

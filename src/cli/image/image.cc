@@ -18,7 +18,7 @@ namespace keel::cli {
 namespace image {
 namespace {
 
-constexpr size_t kLargestArchive = 4 * limits::kRoot;
+constexpr size_t kLargestArchive = 2 * limits::kRoot;
 // Of a layer, and of all so far. A later layer may remove some of the files.
 constexpr size_t kLargestLayer = 2 * limits::kRoot;
 constexpr const char* kDockersPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";

@@ -46,17 +46,16 @@ Result<NewProgram> load_given(const Exchange& exchange, const OutletNames& http_
     return fail(Errc::invalid, "only a VM with a root has a user");
   const std::string& file = exchange.request().body;
   Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
-  if (has_files(program.environment) && !new_disk_pages) {
-    Result<NewProgram> loaded = load_later_root(exchange, std::move(program), memory_pages, previous);
+  if (has_files(program.environment)) {
+    Result<NewProgram> loaded =
+        new_disk_pages ? load_first_root(std::move(program), file, {memory_pages, *new_disk_pages})
+                       : load_later_root(exchange, std::move(program), memory_pages, previous);
     if (loaded) std::tie(loaded->up_after, loaded->start_within) = std::pair(*up_after, *start_within);
     return loaded;
   }
-  Result<Bytes> image = has_files(program.environment)
-                            ? load_first_root(program, file, {memory_pages, *new_disk_pages})
-                            : load_program(file, program.arguments, memory_pages, program.environment);
+  Result<Bytes> image = load_program(file, program.arguments, memory_pages, program.environment);
   if (!image) return pass_on(image);
-  Bytes executable(has_files(program.environment) ? std::string() : file);
-  return NewProgram{std::move(program), std::move(*image), *up_after, *start_within, std::move(executable)};
+  return NewProgram{std::move(program), std::move(*image), *up_after, *start_within, Bytes(file)};
 }
 
 }  // namespace
@@ -87,9 +86,9 @@ Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& htt
   Result<NewProgram> loaded = load_given(exchange, http_outlets, std::move(arguments), memory_pages,
                                          old_environment, new_disk_pages, previous);
   if (!loaded) return loaded;
-  return hold(loaded->image.size() + (loaded->files ? loaded->files->image.size() : 0)).map([&] {
-    return std::move(*loaded);
-  });
+  size_t bytes = loaded->image.size() + (loaded->files ? loaded->files->image.size() : 0);
+  for (const Bytes& piece : loaded->disk) bytes += piece.size();
+  return hold(bytes).map([&] { return std::move(*loaded); });
 }
 
 Json program_json(const ProgramStatus& status) {

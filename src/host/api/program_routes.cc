@@ -19,7 +19,9 @@ namespace keel::host {
 namespace {
 
 constexpr uint64_t kLastImported = UINT32_MAX;   // Leaves the copy all the generations that it can use.
-constexpr size_t kSlowestBytesPerS = 128 * KiB;  // For the primary to receive a root, and unpack it again.
+constexpr size_t kSlowestBytesPerS = 128 * KiB;  // For the primary to receive a root, and unpack it.
+
+constexpr size_t kQuickRoot = 8 * MiB;  // Up to here, a request is checked whole before it is placed.
 
 enum class Source : uint8_t { program, root, import };
 
@@ -54,8 +56,8 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
   if (key_room != 0) asked.push_back({"key_room", key_room});
   return NewVm{.name = exchange.names().vm,
                .sizes = *sizes,
-               .hosts = exchange.hosts("hosts"),
                .image = std::move(loaded->image),
+               .disk = std::move(loaded->disk),
                .fingerprint = hash64(exchange.request().body, hash64(to_text(asked))),
                .import_after = for_import ? std::optional(Generation{*generation}) : std::nullopt,
                .program = std::move(loaded->program),
@@ -67,6 +69,26 @@ Result<NewVm> read_new_vm(const Exchange& exchange, Source source, const OutletN
                .concurrency = *concurrency};
 }
 
+// Settles the parameter `hosts`. Then it calls `here`, or passes the request on to the first of them.
+void on_primary(const Services& services, const Exchange& exchange, const ImageSizes& sizes,
+                const std::function<void()>& here) {
+  const auto placed = [&services, exchange, here] {
+    const HostId primary = exchange.hosts("hosts").front();
+    if (primary == services.config.name) return here();
+    forward(services, exchange, primary, 10s + exchange.request().body.size() / kSlowestBytesPerS * 1s);
+  };
+  const auto note_places = [exchange, placed](const Placement& hosts) {
+    exchange.request().query["hosts"] = fmt::format("{}", fmt::join(hosts, ","));
+    placed();
+  };
+  const std::string site = exchange.parameter("prefer_site").value_or("");
+  check_preferred_site(services, site, exchange.then([=, &services] {
+    if (exchange.parameter("hosts"))
+      return check_chosen_hosts(services, exchange.hosts("hosts"), exchange.then(placed));
+    services.control.place({exchange.names().vm, sizes, {}, site}, exchange.then(note_places));
+  }));
+}
+
 // Takes a loaded program to a VM's record: through the host that was asked, and then the chosen primary.
 class Creation : public std::enable_shared_from_this<Creation> {
  public:
@@ -75,9 +97,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void start() {
     unless_name_taken([this] {
-      check_preferred_site(services_, vm_.prefer_site, exchange_.then([this, self = shared_from_this()] {
-        exchange_.parameter("hosts") ? use_chosen_hosts() : place();
-      }));
+      on_primary(services_, exchange_, vm_.sizes, [this, self = shared_from_this()] { create_on_primary(); });
     });
   }
 
@@ -105,26 +125,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
         fail(Errc::conflict, "this request has created {} already, and that VM was deleted", vm_.name));
   }
 
-  void place() {
-    services_.control.place({vm_.name, vm_.sizes, {}, vm_.prefer_site},
-                            exchange_.then([this, self = shared_from_this()](Placement hosts) {
-                              vm_.hosts = std::move(hosts);
-                              exchange_.request().query["hosts"] =
-                                  fmt::format("{}", fmt::join(vm_.hosts, ","));
-                              create_on_primary();
-                            }));
-  }
-
-  void use_chosen_hosts() {
-    check_chosen_hosts(services_, vm_.hosts,
-                       exchange_.then([this, self = shared_from_this()] { create_on_primary(); }));
-  }
-
   void create_on_primary() {
-    if (vm_.hosts.front() != services_.config.name) {
-      const Duration timeout = 10s + exchange_.request().body.size() / kSlowestBytesPerS * 1s;
-      return forward(services_, exchange_, vm_.hosts.front(), timeout);
-    }
+    vm_.hosts = exchange_.hosts("hosts");
     check_name_unused(services_.node, services_.node.leases(), services_.addresses.hosts(), vm_.name,
                       exchange_.then([this, self = shared_from_this()](Generation remembered) {
                         vm_.remembered = remembered;
@@ -178,6 +180,17 @@ void load_and_create(const Services& services, const Exchange& exchange, Source 
   });
 }
 
+// Only the primary need unpack a root. But if the name is taken, it takes that to recognise a repeat.
+void place_and_load_root(const Services& services, const Exchange& exchange, const std::string& delete_mark) {
+  const auto load = [=, &services] { load_and_create(services, exchange, Source::root, delete_mark); };
+  services.node.read_record(exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
+    const Result<ImageSizes> sizes = read_sizes(exchange);
+    const bool is_new = !record && record.error().code == Errc::not_found &&
+                        services.node.known_record(exchange.names().vm) == nullptr;
+    is_new&& sizes ? on_primary(services, exchange, *sizes, load) : load();
+  });
+}
+
 // The host that was asked reads the name's mark before any slow work, and passes it on to the primary.
 template <Source source>
 void create(const Services& services, const Exchange& exchange) {
@@ -187,6 +200,8 @@ void create(const Services& services, const Exchange& exchange) {
   names::read_delete_mark(services.leases, exchange.names().vm,
                           exchange.then([&services, exchange](const std::string& mark) {
                             exchange.request().headers[kDeleteMarkHeader] = mark;
+                            if (source == Source::root && exchange.request().body.size() > kQuickRoot)
+                              return place_and_load_root(services, exchange, mark);
                             load_and_create(services, exchange, source, mark);
                           }));
 }

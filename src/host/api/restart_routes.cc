@@ -246,7 +246,7 @@ void add_restart_routes(Router& router, const Services& services) {
                              "once",     "probe",       "kill",
                              "kind",     "run",         "reconciles",
                              "rollout"},
-              .max_body = limits::kRoot});
+              .max_body = limits::kRootChanges});
 }
 
 }  // namespace keel::host

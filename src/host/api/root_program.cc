@@ -1,5 +1,7 @@
 #include "host/api/root_program.h"
 
+#include <fstream>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "files/tree.h"
@@ -35,6 +37,14 @@ void name_release(Program& program, const std::string& release) {
   variables.insert(std::ranges::find_if(variables, follows), prefix + release);
 }
 
+size_t available_memory() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word && word != "MemAvailable:";) continue;
+  size_t kib = 0;
+  file >> kib;
+  return kib * KiB;
+}
+
 struct GivenRoot {
   std::string id;
   Bytes parcel;
@@ -51,23 +61,29 @@ Result<GivenRoot> read_root(const Exchange& exchange) {
                   kRootIdDigits);
     return GivenRoot{*id, body};
   }
-  return files::Tree::from_tar(body, limits::kRoot).map([&](const auto& tree) {
+  return files::Tree::from_tar(body, limits::kRootChanges).map([&](const auto& tree) {
     return GivenRoot{tree->id(), Bytes(encode(tree->everything(*whole)))};
   });
 }
 
 }  // namespace
 
-Result<Bytes> load_first_root(Program& program, std::string_view tar, const ImageSizes& sizes) {
+Result<NewProgram> load_first_root(Program program, std::string_view tar, const ImageSizes& sizes) {
   if (sizes.disk_pages == 0) return fail(Errc::invalid, "a VM with a root needs a disk");
+  // Linux would make room by killing the host's guests.
+  const size_t room = std::clamp(available_memory() / 4 * 3, limits::kRootChanges, limits::kRoot);
+  if (tar.size() > room)
+    return fail(Errc::busy, "this host has too little free memory to unpack {} MiB", tar.size() / MiB);
   files::SparseDisk disk(sizes.disk_pages);
-  return files::unpack_root(tar, program.name, disk, limits::kRoot)
+  return files::unpack_root(tar, program.name, disk, room)
       .and_then([&] { return files::record_first_release(disk); })
       .and_then([&](const std::string& release) {
         name_release(program, release);
         return load(program, sizes.memory_pages);
       })
-      .map([&](const Bytes& memory) { return Bytes(disk.take_changes(memory.view())); });
+      .map([&](const Bytes& memory) {
+        return NewProgram{.program = std::move(program), .image = memory, .disk = disk.take_changes()};
+      });
 }
 
 Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const Program& program,

@@ -11,7 +11,7 @@ namespace keel::host {
 // variable that names them too.
 
 // The changes that start `program`, and fill a disk of zeros from the archive.
-Result<Bytes> load_first_root(Program& program, std::string_view tar, const ImageSizes& sizes);
+Result<NewProgram> load_first_root(Program program, std::string_view tar, const ImageSizes& sizes);
 
 // A machine that is thrown away, and whose kernel runs an errand. Its memory has room for that.
 using ErrandImage = NewProgram::Files;

@@ -10,6 +10,8 @@ namespace {
 // An answer can be some MiB, and a request that is passed on takes one of 256 connections to the other host.
 constexpr size_t kMostForViewers = 96;
 constexpr uint64_t kMostBytes = 1 * GiB;
+// A larger root counts as this much, so that there is one at a time.
+constexpr uint64_t kMostForOne = kMostBytes / 4 * 3;
 
 struct Bound {
   const char* name;
@@ -61,6 +63,7 @@ Result<std::shared_ptr<void>> Shares::take(Kind kind, const std::string& holder,
                                                       held != share.by_holder.end() &&
                                                       held->second.open >= share.most / 16)
     return fail(Errc::busy, "this host has too many open requests of {}; try again", holder);
+  bytes = std::min(bytes, kMostForOne);
   if (bytes_ + bytes > kMostBytes)
     return fail(Errc::busy, "this host has too many uploads and exports under way; try again");
   return std::make_shared<Place>(*this, share, holder, bytes);

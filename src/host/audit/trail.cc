@@ -108,8 +108,11 @@ void AuditTrail::record(const ApiRoute& route, const Exchange& exchange, std::fu
   if (!is_action(route, exchange.request())) return serve();
   if (route.pattern.ends_with("/console"))
     return services_.on_core([this, &route, exchange, serve] { record_reader(route, exchange, serve); });
-  // The digest of a large body would hold up the errands.
-  const Executor& thread = exchange.request().body.size() > MiB ? services_.worker : services_.errands;
+  // The digest of a large body would hold up the errands, and that of a large root the worker.
+  const size_t size = exchange.request().body.size();
+  const Executor& thread = size > limits::kRootChanges ? services_.roots
+                           : size > MiB                ? services_.worker
+                                                       : services_.errands;
   run_soon(thread, [this, &route, exchange, serve = std::move(serve)] {
     services_.on_core(
         [this, action = action_json(route, exchange), exchange, serve] { write(action, exchange, serve); });

@@ -107,7 +107,7 @@ void Node::Parts::store_and_record(const NewVm& vm, const VmRecord& old, bool na
   NewVm loaded = vm;  // A host that has just started knows the level only now.
   loaded.record_program();
   creating_[record.id] = done;
-  add_vm(record).create(record, vm.import_after ? awaiting_import() : loaded.recorded,
+  add_vm(record).create(record, {vm.import_after ? awaiting_import() : loaded.recorded, vm.disk},
                         names::while_delete_mark_is(vm.name, vm.delete_mark),
                         [this, done, id = record.id](const Result<VmRecord>& created) {
                           creating_.erase(id);

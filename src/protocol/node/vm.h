@@ -21,7 +21,7 @@ class Vm {
         on_primary_(std::move(on_primary)) {}
 
   // Stores the program, and only then the record, so that a record never lacks its VM.
-  void create(VmRecord record, Bytes image, Entry condition, Callback<VmRecord> done);
+  void create(VmRecord record, Replica::Seed seed, Entry condition, Callback<VmRecord> done);
 
   // Makes this replica the only member. `seen` is the record that the operator's decision was about.
   void force(const VmRecord& seen, Callback<VmRecord> done, bool holder_is_stuck = false);

@@ -37,10 +37,10 @@ bool is_sole_survivor(const Group& group, const HostId& self) {
 
 }  // namespace
 
-void Vm::create(VmRecord record, Bytes image, Entry condition, Callback<VmRecord> done) {
+void Vm::create(VmRecord record, Replica::Seed seed, Entry condition, Callback<VmRecord> done) {
   swapping_ = true;
   record.members = {{context_.self(), replica_.id()}};
-  replica_.seed(record.generation, std::move(image),
+  replica_.seed(record.generation, std::move(seed),
                 [this, record, condition = std::move(condition), done = std::move(done)] {
                   publish(record, condition, context_.now() + kCreatePatience, done);
                 });

@@ -38,8 +38,12 @@ void Vm::on_read(const Result<VmRecord>& read) {
     if (!removable_ && read->id == meta.vm) ask_whether_needed(*read);
     return;
   }
-  const bool unpublished = record() == nullptr && replica_.freshness() == Freshness{{}, 1, true};
+  // Only `seed` makes checkpoints of no generation.
+  const Position last = replica_.log().last();
+  const bool unpublished = record() == nullptr && !meta.stamp && !last.generation && last.number > 0;
   if (!unpublished || (read && !read->goal.deleted)) return;
+  // No record is written before all of the root is. A replica that a holder was filling has had one.
+  if (!replica_.whole()) return void(removable_ = meta.copying_over == 0 && meta.promised_to.value.empty());
   // A program was stored for a record that has not appeared. It still may, so a tombstone must take its
   // place before the program can go.
   bury({.name = meta.name,

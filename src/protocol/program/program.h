@@ -41,6 +41,7 @@ struct NewProgram {
   Duration start_within = kDefaultStartWithin;  // With a port, it has failed unless it listens by then.
   Bytes executable;                             // Without a root: the file that `image` was made from.
   std::optional<Files> files;                   // If it needs any that the disk may lack.
+  std::vector<Bytes> disk;                      // For a new VM with a root, as in NewVm.
 };
 
 // Those of an image's patches that are to one space.

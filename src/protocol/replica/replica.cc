@@ -19,12 +19,33 @@ Replica::Replica(Context& context, const VmRecord& record)
   note(EventKind::replica_created, record.generation);
 }
 
-void Replica::seed(Generation generation, Bytes image, std::function<void()> done) {
+// A root is too large for a checkpoint, which the core thread sums and applies in one go. So it is written as
+// a copy would be. The log then starts after it, and so no other replica can be fed from the log alone.
+void Replica::seed(Generation generation, Seed seed, std::function<void()> done) {
   meta_.promised = generation;
-  save();
-  log_.push(Checkpoint::seal({Generation{}, 1}, std::move(image), {}), context_.now());
-  context_.ports.store.append(meta_.vm, log_.at(1), track_write());
   seeding_ = true;
+  if (!seed.disk.empty()) meta_.copying_over = 0;
+  save();
+  if (!seed.disk.empty()) {
+    restart_log({Generation{}, 1});
+    context_.ports.store.begin_copy(meta_.vm, log_.base(), track_write());
+  }
+  std::ranges::reverse(seed.disk);
+  go_on_seeding(std::move(seed), std::move(done));
+}
+
+void Replica::go_on_seeding(Seed rest, std::function<void()> done) {
+  constexpr size_t kBytesAtOnce = 32 * MiB;
+  for (size_t bytes = 0; bytes < kBytesAtOnce && !rest.disk.empty(); rest.disk.pop_back()) {
+    bytes += rest.disk.back().size();
+    context_.ports.store.write_pages(meta_.vm, rest.disk.back(), track_write());
+  }
+  if (!rest.disk.empty())
+    return when_durable(std::bind_front(&Replica::go_on_seeding, this, std::move(rest), std::move(done)));
+  const CheckpointNumber number = log_.last().number + 1;
+  log_.push(Checkpoint::seal({Generation{}, number}, std::move(rest.program), {}), context_.now());
+  context_.ports.store.append(meta_.vm, log_.at(number), track_write());
+  if (std::exchange(meta_.copying_over, std::nullopt)) save();
   when_durable([this, done = std::move(done)] {
     seeding_ = false;
     done();

@@ -24,8 +24,12 @@ class Replica {
   Replica(Context& context, RecoveredReplica recovered);
   Replica(Context& context, const VmRecord& record);  // An empty one.
 
+  struct Seed {
+    Bytes program;            // Its first checkpoint.
+    std::vector<Bytes> disk;  // As in NewVm.
+  };
   // Gives a new VM's first replica its program. `done` runs when that is durable.
-  void seed(Generation generation, Bytes image, std::function<void()> done);
+  void seed(Generation generation, Seed seed, std::function<void()> done);
 
   // A life of its host has begun.
   void begin_life(bool suspect);
@@ -96,6 +100,7 @@ class Replica {
   std::function<void(const Checkpoint&)> on_applying;
 
  private:
+  void go_on_seeding(Seed rest, std::function<void()> done);
   struct Write {
     Time started;
     std::vector<std::function<void()>> then;
