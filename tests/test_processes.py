@@ -3,6 +3,7 @@
 import base64
 import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -115,6 +116,18 @@ def move(cluster, vm):
     cluster.keel("vm", "move", vm)
 
 
+def wait_until_quiet(cluster, vm):
+    """Until it has sent under 50 KiB a second for two of an idle guest's longest epochs."""
+    primary, samples = cluster.wait_until_protected(vm)["primary"], []
+
+    def quiet():
+        sent, now = cluster.metric(primary, "keel_checkpoint_bytes_total"), time.monotonic()
+        samples.append((now, sent))
+        return any(now - then > 11 and sent - before < 11 * (50 << 10) for then, before in samples)
+
+    wait_for(quiet, "an idle rate of under 50 KiB a second", 120)
+
+
 def test_a_script_with_pipelines_prints_what_it_would_on_linux(tmp_path):
     root = make_shell_root(tmp_path / "root")
     (root / "script").write_text(PIPELINES)
@@ -147,6 +160,7 @@ def test_a_service_keeps_its_books_through_a_move_a_crash_and_a_restart(cluster,
             fault(c, "shop")
     assert sorted(ask("/ledger").split()) == sorted(confirmed) == keys_at_bank(c)
     assert owed(c, "shop")["swaps"] == []
+    wait_until_quiet(c, "shop")
 
 
 def test_a_cobol_batch_pays_through_a_script_once_for_each_run(cluster, tmp_path):
@@ -156,6 +170,8 @@ def test_a_cobol_batch_pays_through_a_script_once_for_each_run(cluster, tmp_path
         for paid, fault in (10, move), (30, fail_over), (50, move):
             wait_for(lambda: len(keys_at_bank(c)) > len(booked) + paid - 10, "payments", 120)
             fault(c, "batch")
+            if (month, paid) == ("may", 50):
+                wait_until_quiet(c, "batch")
             assert c.send("batch", "go") == "on"
         assert c.wait_for_vm("batch", lambda vm: vm["state"] == "exited")["exit"] == {"code": 0, "signal": 0}
         booked += re.findall(rf"booked ({month}\S+)", console(c, "batch"))
