@@ -11,6 +11,9 @@ using vm::Stop;
 
 // An interrupt costs about 10 us under a hypervisor, so this loses 1% while several threads compute.
 constexpr int64_t kTurn = 1'000'000;
+// Requests that take turns all end late, and at once. So then a thread that has just woken may finish its
+// own.
+constexpr int64_t kTurnInBacklog = 3 * kTurn;
 // Processes that need the same pages would otherwise spend their turns on taking them from each other.
 constexpr int64_t kTimeForPage = 100'000;
 constexpr int64_t kLongestTurn = 10 * kTurn;
@@ -115,7 +118,7 @@ void give_turn(Thread& thread) {
   thread.watches.clear();
   thread.timer.set(kNever);
   int64_t time = now();
-  turn_ends = time + kTurn;
+  turn_ends = time + (thread.in_call && has_backlog() ? kTurnInBacklog : kTurn);
   for (bool goes_on = !thread.in_call || try_call(thread); goes_on;) {
     if (!ready.empty() && time >= turn_ends) return ready.push_back(thread);
     deliver_signals(thread);

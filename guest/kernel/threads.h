@@ -54,6 +54,8 @@ void become_first_thread();
 void wake(Thread& thread);
 // Ends the current thread's turn when its call returns.
 void yield_turn();
+// Whether the program has several requests to answer.
+inline bool (*has_backlog)() = [] { return false; };
 
 // From now on `look` is called between system calls whenever there is an input of these InputKinds. It must
 // take that input, or stop watching for its kind, and must not throw.

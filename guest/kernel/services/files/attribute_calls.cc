@@ -13,15 +13,18 @@
 namespace keel::kernel {
 namespace {
 
-struct stat status_of(int folder, uint64_t path, int flags) {
+std::optional<struct stat> status_of(int folder, uint64_t path, int flags) {
   const std::string_view text = user_string(path);
   if ((flags & AT_EMPTY_PATH) != 0 && text.empty() && folder != AT_FDCWD) return file_at(folder).status();
   const Target target = find_target(folder, path, flags, O_PATH);
+  if (target.is_missing()) return std::nullopt;
   return target.special ? target.special->status() : volume().status(target.inode);
 }
 
 int64_t sys_newfstatat(int folder, uint64_t path, User<struct stat> out, int flags) {
-  out.write(status_of(folder, path, flags));
+  const auto status = status_of(folder, path, flags);
+  if (!status) return -ENOENT;
+  out.write(*status);
   return 0;
 }
 
@@ -31,7 +34,9 @@ int64_t sys_stat(uint64_t path, User<struct stat> out) {
 }
 
 int64_t sys_statx(int folder, uint64_t path, int flags, unsigned, User<struct statx> out) {
-  const auto status = status_of(folder, path, flags);
+  const auto found = status_of(folder, path, flags);
+  if (!found) return -ENOENT;
+  const struct stat& status = *found;
   const auto time = [](timespec at) { return statx_timestamp{at.tv_sec, static_cast<uint32_t>(at.tv_nsec)}; };
   out.write({.stx_mask = STATX_BASIC_STATS,
              .stx_blksize = static_cast<uint32_t>(status.st_blksize),
@@ -56,7 +61,9 @@ int64_t sys_faccessat2(int folder, uint64_t path, int wanted, int flags) {
   Identity who = current_process().identity;
   if ((flags & AT_EACCESS) == 0)
     std::tie(who.user.effective, who.group.effective) = std::pair(who.user.real, who.group.real);
-  struct stat status = status_of(folder, path, flags);
+  const auto found = status_of(folder, path, flags);
+  if (!found) return -ENOENT;
+  struct stat status = *found;
   if (status.st_dev == 0) status.st_uid = who.user.effective;  // The console and pipes are everybody's own.
   return permits(status, wanted, who) ? 0 : -EACCES;
 }

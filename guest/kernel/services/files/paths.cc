@@ -84,6 +84,7 @@ int64_t sys_openat(int folder, uint64_t path, int flags, mode_t mode) {
   Place place;  // Where to make it, if it is missing.
   const Target target = find_to_open(folder, path, flags, place);
   if (target.special) return add_descriptor(target.special, flags);
+  if (target.is_missing() && (flags & O_CREAT) == 0) return -ENOENT;
   const Inode inode = target.inode;
   FilePointer file;
   const auto open = [&](Inode opened) {
@@ -209,7 +210,7 @@ Target find_target(int folder, uint64_t path, int flags, int open_flags) {
                                 : Target{std::make_shared<Link>()};
   const Place place = locate_any(folder, path, follows(path, flags));
   if (FilePointer special = special_at(place, open_flags)) return {std::move(special)};
-  return {.inode = existing(place)};
+  return {.inode = place.inode != 0 ? existing(place) : 0};
 }
 
 mode_t without_umask(mode_t mode) { return mode & ALLPERMS & ~current_process().umask; }

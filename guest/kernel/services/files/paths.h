@@ -18,7 +18,10 @@ files::Inode find_inode(int folder, uint64_t path, int flags = 0);
 struct Target {
   FilePointer special;
   files::Inode inode = 0;
+
+  bool is_missing() const { return !special && inode == 0; }
 };
+// Programs look for missing files all the time, so that throws only if a folder on the way is missing.
 Target find_target(int folder, uint64_t path, int flags, int open_flags);
 mode_t without_umask(mode_t mode);
 

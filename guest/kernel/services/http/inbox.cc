@@ -21,6 +21,7 @@ using vm::KernelCall;
 
 // Each open request may need more descriptors than its own, for the outlet or for files.
 constexpr size_t kDescriptorsEach = 4;
+constexpr size_t kBacklog = 4;
 constexpr int64_t kWaitForMemory = 5 * kSecond;
 
 struct Request {
@@ -208,6 +209,7 @@ void start_http() {
   });
   no_memory_reply = error_reply(http::status::bad_gateway, "no-response",
                                 "the VM had no memory for the response; the request may have run");
+  has_backlog = [] { return running.size() >= kBacklog; };
   open_outlet();
   at_end = [](Ending ending) {
     owed::note_end(ending);

@@ -24,14 +24,12 @@ size_t bytes_for(size_t share) { return std::min<size_t>(keel_memory_size() / sh
 // They take about ten bytes each, and so up to a sixth of the memory.
 size_t most_scattered() { return keel_memory_size() / 64; }
 
-size_t cost_of(const Swap& swap) {
-  constexpr size_t kBookkeeping = 200;
-  return kBookkeeping + swap.response.size();
-}
-
 SwapVerdict verdict_of(bool made) { return made ? SwapVerdict::made : SwapVerdict::refused; }
 
-std::string made_text() { return response_text(http::status::ok, ""); }
+const std::string& made_text() {
+  static const std::string kText = response_text(http::status::ok, "");
+  return kText;
+}
 
 std::string refused_text(const std::string& found, std::string_view value = "") {
   return response_text(http::status::conflict, value, "Keel-Found: " + found + "\r\n");
@@ -63,10 +61,24 @@ SwapBook::SwapBook(unsigned outlet)
   forward(SYS_getrandom, &seed_, sizeof seed_);
 }
 
+size_t SwapBook::Outcome::cost() const {
+  constexpr size_t kBookkeeping = 200;
+  return kBookkeeping + (refusal ? *refusal : made_text()).size();
+}
+
+// With numbers from a counter, a new one's search ends after those that have overtaken it.
+const SwapBook::Outcome* SwapBook::find_outcome(uint64_t number) const {
+  for (auto one = decided_.rbegin(); one != decided_.rend() && one->highest_number >= number; ++one) {
+    if (one->verdict.number == number) return &*one;
+  }
+  return nullptr;
+}
+
 SwapPointer SwapBook::ask(const SwapForm& form) {
   // Forked workers inherit one counter, and two of them may mean two payments by the same fields.
   const uint64_t hash = form.hash(seed_ + current_process().serial);
-  const bool is_new = !recent_.contains(form.number) && old_numbers_.has(form.number) == NumberSet::Has::no;
+  const bool is_new = !undecided_.contains(form.number) && find_outcome(form.number) == nullptr &&
+                      old_numbers_.has(form.number) == NumberSet::Has::no;
   if (is_new) return send(form, hash);
   SwapPointer swap = ask_again(form, hash);
   // A caller that asks again has not had the outcome, whatever it has read.
@@ -76,8 +88,16 @@ SwapPointer SwapBook::ask(const SwapForm& form) {
 }
 
 SwapPointer SwapBook::ask_again(const SwapForm& form, uint64_t hash) const {
-  if (const auto known = recent_.find(form.number); known != recent_.end())
+  if (const auto known = undecided_.find(form.number); known != undecided_.end())
     return known->second->hash == hash ? known->second : answered(taken_text());
+  if (const Outcome* known = find_outcome(form.number)) {
+    if (known->verdict.hash != hash) return answered(taken_text());
+    SwapPointer swap = answered(known->refusal ? *known->refusal : made_text());
+    swap->stream_number = known->stream_number;
+    swap->is_outcome = true;
+    swap->made = known->verdict.made != 0;
+    return swap;
+  }
   const auto verdict = std::find_if(verdicts_.rbegin(), verdicts_.rend(),
                                     [&](const Verdict& one) { return one.number == form.number; });
   if (verdict != verdicts_.rend()) {
@@ -114,7 +134,7 @@ SwapPointer SwapBook::send(const SwapForm& form, uint64_t hash) {
   owed::note_made({outlet_, number}, swap->stream_number);
   entry.key() = sent;
   open_.insert(std::move(entry));
-  recent_.merge(fresh);
+  undecided_.merge(fresh);
   return swap;
 }
 
@@ -135,29 +155,31 @@ void SwapBook::on_outcome(const keel_event& event) {
                          : event.found != 0            ? refused_text("value", {event.data, event.size})
                                                        : refused_text("nothing");
   Swap& swap = *entry->second;
-  decided_.push_back(swap.number);
+  decided_.push_back({{swap.number, event.swapped != 0 ? 1U : 0U, swap.hash},
+                      swap.stream_number,
+                      std::max(swap.number, decided_.empty() ? 0 : decided_.back().highest_number),
+                      event.swapped != 0 ? nullptr : std::make_unique<std::string>(response)});
   swap.response = std::move(response);
   swap.made = event.swapped != 0;
   swap.decided.wake();
-  decided_bytes_ += cost_of(swap);
+  decided_bytes_ += decided_.back().cost();
+  undecided_.erase(swap.number);
   open_.erase(entry);
   wake_writers(open_.empty());
   while (decided_bytes_ > (may_grow ? kRecentBytes : kLeastRecentBytes)) forget_oldest(may_grow);
 }
 
 void SwapBook::forget_oldest(bool may_grow) {
-  const auto oldest = recent_.find(decided_.front());
-  const Swap& swap = *oldest->second;
+  const Outcome& oldest = decided_.front();
   const bool had_scattered = old_numbers_.has_scattered();
-  old_numbers_.add(swap.number, may_grow);
+  old_numbers_.add(oldest.verdict.number, may_grow);
   if (!had_scattered && old_numbers_.has_scattered()) {
     note("swap numbers are scattered, and each now takes memory: new ones get 416 after about " +
          std::to_string(most_scattered()) + " more; take them from a counter");
   }
-  verdicts_.push_back({swap.number, swap.made ? 1U : 0U, swap.hash});
+  verdicts_.push_back(oldest.verdict);
   if (verdicts_.size() > (may_grow ? most_verdicts_ : kLeastVerdicts)) verdicts_.pop_front();
-  decided_bytes_ -= cost_of(swap);
-  recent_.erase(oldest);
+  decided_bytes_ -= oldest.cost();
   decided_.pop_front();
 }
 

@@ -51,6 +51,18 @@ class SwapBook {
     uint64_t hash;
   };
 
+  // These lie side by side. As objects of their own, thousands would be mingled with each request's
+  // short-lived ones, and every checkpoint would have changes to all of the heap's pages.
+  struct Outcome {
+    Verdict verdict;
+    uint64_t stream_number;
+    uint64_t highest_number;               // Of this one and all before it.
+    std::unique_ptr<std::string> refusal;  // The response, unless it was made.
+
+    size_t cost() const;
+  };
+
+  const Outcome* find_outcome(uint64_t number) const;
   SwapPointer ask_again(const SwapForm& form, uint64_t hash) const;
   SwapPointer send(const SwapForm& form, uint64_t hash);
   void wake_writers(bool all);
@@ -58,11 +70,11 @@ class SwapBook {
 
   unsigned outlet_;
   uint64_t seed_ = 0;
-  Swaps recent_;                  // The open ones, and those in `decided_`.
-  Swaps open_;                    // By the numbers of the VM's stream.
-  std::deque<uint64_t> decided_;  // The oldest first.
+  Swaps undecided_;
+  Swaps open_;                   // The same, by the numbers of the VM's stream.
+  std::deque<Outcome> decided_;  // The oldest first.
   size_t decided_bytes_ = 0;
-  std::deque<Verdict> verdicts_;  // Of the latest to leave `recent_`, the oldest first.
+  std::deque<Verdict> verdicts_;  // Of the latest to leave `decided_`, the oldest first.
   size_t most_verdicts_;
   NumberSet old_numbers_;  // Of all that have left it.
 };

@@ -273,12 +273,20 @@ bool ProcessMemory::bring_in(uint64_t address, size_t size) {
 }
 
 // A page with a saved copy is one that processes take from each other, so it comes alone, and never unasked.
+// But what a process has left behind is taken from nobody.
 PageRun ProcessMemory::worth_taking(uint32_t page) {
+  const PageRun chunk{page / kChunk * kChunk, (page / kChunk + 1) * kChunk};
+  PageRun unheld = chunk;
+  for (const ProcessMemory& memory : memories) {
+    const Region region = memory.region_at(page);
+    unheld = is_held(region.kind) ? PageRun{} : unheld.within(region.pages);
+  }
+  if (!unheld.empty()) return unheld;
   if (saved_.contains(page) || (holds(page) && ++pages_split_ <= kSplitSingly)) return {page, page + 1};
   const auto next = saved_.upper_bound(page);
   const PageRun unsaved{next == saved_.begin() ? 0 : std::prev(next)->first + 1,
                         next == saved_.end() ? UINT32_MAX : next->first};
-  return unsaved.within({page / kChunk * kChunk, (page / kChunk + 1) * kChunk});
+  return unsaved.within(chunk);
 }
 
 // The run is within one region of those shown.
