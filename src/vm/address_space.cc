@@ -85,10 +85,10 @@ void AddressSpace::store(size_t offset, const T& value) {
 }
 
 Region AddressSpace::region_at(uint32_t page) const {
-  if (last_found_.pages.contains(page)) return last_found_;
+  Region& found = regions_found_[frame_around(page).first % regions_found_.size()];
+  if (found.pages.contains(page)) return found;
   const auto above = index_.upper_bound(page);
-  if (above != index_.end() && above->second.region.pages.contains(page))
-    return last_found_ = above->second.region;
+  if (above != index_.end() && above->second.region.pages.contains(page)) return found = above->second.region;
   return {{above == index_.begin() ? 0 : std::prev(above)->first,
            above == index_.end() ? UINT32_MAX : above->second.region.pages.first}};
 }
@@ -158,7 +158,7 @@ void AddressSpace::add(Region region) {
 
 // The last slot fills the hole, so that a change rewrites a few bytes however large the table is.
 void AddressSpace::remove(Index::iterator entry) {
-  last_found_ = {};
+  regions_found_ = {};
   used_pages_ -= entry->second.region.pages.within(direct()).count();
   const size_t last_offset = offset_of(--state_.regions);
   const auto last = fetch<Region>(last_offset);
@@ -203,9 +203,19 @@ PageRun AddressSpace::frame_around(uint32_t page) const {
 
 std::optional<uint32_t> AddressSpace::image_page(uint32_t page) const {
   if (page < memory_pages_) return page;
-  const auto loan = loans_.find(frame_around(page).first);
-  if (loan == loans_.end()) return std::nullopt;
-  return loan->second + (page - loan->first);
+  const uint32_t borrower = frame_around(page).first;
+  auto& found = loans_found_[borrower % loans_found_.size()];
+  if (found.first != borrower) {
+    const auto loan = loans_.find(borrower);
+    if (loan == loans_.end()) return std::nullopt;
+    found = *loan;
+  }
+  return found.second + (page - borrower);
+}
+
+uint32_t AddressSpace::place_of(uint32_t image_page) const {
+  const auto borrower = fetch<uint32_t>(image_page / frame_pages_ * sizeof(uint32_t));
+  return borrower != 0 ? borrower + image_page % frame_pages_ : image_page;
 }
 
 // A frame beside another adds no region. Failing that, the longest gap has room for the most neighbours.
@@ -236,6 +246,7 @@ std::optional<PageRun> AddressSpace::lend(uint32_t page) {
 
 PageRun AddressSpace::take_back(uint32_t page) {
   const PageRun frame = frame_around(loans_.extract(frame_around(page).first).mapped());
+  loans_found_ = {};
   set(frame, kUnmapped);
   store(frame.first / frame_pages_ * sizeof(uint32_t), uint32_t{0});
   return frame;

@@ -67,6 +67,8 @@ class AddressSpace {
   const std::map<uint32_t, uint32_t>& loans() const { return loans_; }
   // Where a page is in the image. Nothing if it is sparse and has no frame.
   std::optional<uint32_t> image_page(uint32_t page) const;
+  // The reverse.
+  uint32_t place_of(uint32_t image_page) const;
   // Finds a frame for the sparse pages around `page`. Nothing if memory has run out.
   std::optional<PageRun> lend(uint32_t page);
   // Frees the frame of the sparse pages around `page`, and returns it.
@@ -98,7 +100,9 @@ class AddressSpace {
   Index index_;
   uint32_t used_pages_ = 0;  // Of the direct ones.
   std::map<uint32_t, uint32_t> loans_;
-  mutable Region last_found_;  // A guest that polls names the same buffer each time.
+  // Each system call names a few buffers, and usually the same ones. Both are indexed by a page's frame.
+  mutable std::array<Region, 31> regions_found_;
+  mutable std::array<std::pair<uint32_t, uint32_t>, 31> loans_found_;
 };
 
 }  // namespace keel::vm

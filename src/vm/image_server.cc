@@ -36,6 +36,17 @@ PagesGiven answer(const PagesWanted& wanted, const ReadPages& read, const ImageS
   return given;
 }
 
+void fill(PageBatch& batch, uint32_t first, uint32_t count, const ReadPages& read) {
+  batch.with_data = {};
+  const auto result = read(Space::memory, first, count, [&](uint32_t page, const char* content) {
+    const uint32_t index = page - first;
+    batch.with_data.at(index / PagesWanted::kMost) |= 1U << index % PagesWanted::kMost;
+    std::memcpy(batch.pages.data() + index * kPageSize, content, kPageSize);
+  });
+  batch.zeros_until = result.value_or(0);
+  batch.state = result ? PageBatch::kRead : PageBatch::kUnreadable;
+}
+
 }  // namespace
 
 ReadPages pages_made_by(const Bytes& changes) {
@@ -74,17 +85,21 @@ ReadPages with_snapshot(ReadPages read, std::shared_ptr<const DiskSnapshot> snap
 }
 
 Result<std::shared_ptr<ImageServer>> ImageServer::start(std::shared_ptr<PageDesk> desk, ReadPages read,
-                                                        ImageSizes sizes, std::optional<Bytes> trial) {
+                                                        ImageSizes sizes, std::optional<Bytes> trial,
+                                                        Background background) {
   try {
-    return std::make_shared<ImageServer>(std::move(desk), std::move(read), sizes, std::move(trial));
+    return std::make_shared<ImageServer>(std::move(desk), std::move(read), sizes, std::move(trial),
+                                         std::move(background));
   } catch (const std::system_error& error) {
     return fail(Errc::io, "cannot start a thread for a runner: {}", error.what());
   }
 }
 
 ImageServer::ImageServer(std::shared_ptr<PageDesk> desk, ReadPages read, ImageSizes sizes,
-                         std::optional<Bytes> trial)
-    : desk_(std::move(desk)), thread_([this, read = std::move(read), sizes, trial = std::move(trial)] {
+                         std::optional<Bytes> trial, Background background)
+    : desk_(std::move(desk)),
+      background_(std::move(background)),
+      thread_([this, read = std::move(read), sizes, trial = std::move(trial)] {
         pthread_setname_np(pthread_self(), "keel-pages");
         serve(trial ? with_program(read, *trial) : read, sizes);
       }) {}
@@ -100,12 +115,33 @@ Duration ImageServer::read_wait() const {
   return now - std::min(now, read_began_.load());
 }
 
+void ImageServer::start_batch(const PagesWanted& wanted, const std::shared_ptr<const ReadPages>& read,
+                              uint32_t pages) {
+  if (wanted.batch > desk_->batches.size()) return;
+  const std::shared_ptr<PageBatch> batch(desk_, &desk_->batches.at(wanted.batch - 1));
+  // Each batch under way holds `read`. An overwritten runner must not make the queue grow without end.
+  if (wanted.first >= pages || std::cmp_greater(read.use_count(), 4 * desk_->batches.size())) {
+    batch->state = PageBatch::kUnreadable;
+    return;
+  }
+  background_([weak = std::weak_ptr(batch), first = wanted.first, pages, read] {
+    if (const auto alive = weak.lock())
+      fill(*alive, first, std::min(PageBatch::kPages, pages - first), *read);
+  });
+}
+
 void ImageServer::serve(const ReadPages& read, const ImageSizes& sizes) {
+  const auto for_batches = std::make_shared<const ReadPages>(read);
   for (PagesWanted wanted; !closing_;) {
     desk_->wait_out(PageDesk::kRunners, wanted.in_a_row != 0);
     if (closing_) return;
     wanted = desk_->wanted;
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler may not read the original again.
+    if (wanted.batch != 0) {
+      desk_->pass(PageDesk::kRunners);
+      start_batch(wanted, for_batches, sizes.memory_pages);
+      continue;
+    }
     read_began_ = Time::clock::now();
     desk_->given = answer(wanted, read, sizes, desk_->pages.data());
     read_began_ = Time::max();

@@ -15,11 +15,16 @@ ReadPages with_snapshot(ReadPages read, std::shared_ptr<const DiskSnapshot> snap
 
 class ImageServer {
  public:
+  // Runs a read for which no guest waits.
+  using Background = std::function<void(std::function<void()>)>;
+
   // With `trial`, the memory image is what those changes make of zeros: no replica holds that program yet.
   static Result<std::shared_ptr<ImageServer>> start(std::shared_ptr<PageDesk> desk, ReadPages read,
-                                                    ImageSizes sizes, std::optional<Bytes> trial);
+                                                    ImageSizes sizes, std::optional<Bytes> trial,
+                                                    Background background);
 
-  ImageServer(std::shared_ptr<PageDesk> desk, ReadPages read, ImageSizes sizes, std::optional<Bytes> trial);
+  ImageServer(std::shared_ptr<PageDesk> desk, ReadPages read, ImageSizes sizes, std::optional<Bytes> trial,
+              Background background);
   ImageServer(const ImageServer&) = delete;
   ImageServer& operator=(const ImageServer&) = delete;
   ~ImageServer();  // For when the runner is gone. It waits for a read that is under way.
@@ -28,8 +33,10 @@ class ImageServer {
 
  private:
   void serve(const ReadPages& read, const ImageSizes& sizes);
+  void start_batch(const PagesWanted& wanted, const std::shared_ptr<const ReadPages>& read, uint32_t pages);
 
   const std::shared_ptr<PageDesk> desk_;
+  const Background background_;
   std::atomic<bool> closing_ = false;
   std::atomic<Time> read_began_ = Time::max();
   std::thread thread_;

@@ -42,7 +42,8 @@ struct Shared {
   MachineOptions options;
   asio::thread_pool workers{2};  // Every running guest needs them, so they never wait for the store.
   asio::thread_pool readers{2};
-  asio::thread_pool reaper{1};  // A large runner takes a tenth of a second to die.
+  asio::thread_pool preloaders{3};  // However many VMs have just come, they take no more than these.
+  asio::thread_pool reaper{1};      // A large runner takes a tenth of a second to die.
 };
 
 class RunnerMachine final : public Machine {
@@ -161,7 +162,9 @@ class RunnerMachine final : public Machine {
     if (!link) return pass_on(link);
     auto images = shared_.options.open_images(start_.vm).and_then([&](ReadPages read) {
       if (start_.disk) read = with_snapshot(std::move(read), start_.disk);
-      return ImageServer::start({*link, &(*link)->desk()}, std::move(read), start_.sizes, start_.trial);
+      return ImageServer::start(
+          {*link, &(*link)->desk()}, std::move(read), start_.sizes, start_.trial,
+          [&pool = shared_.preloaders](auto work) { asio::post(pool, std::move(work)); });
     });
     if (!images) return pass_on(images);
     link_ = std::move(*link);
@@ -329,6 +332,7 @@ class RunnerMachines final : public Machines {
     shared_.workers.join();
     shared_.readers.join();
     shared_.reaper.join();
+    shared_.preloaders.join();
   }
 
   Standby prepare(VmId vm, const std::string& name, ImageSizes sizes) override {

@@ -23,6 +23,8 @@ struct PagesWanted {
   uint16_t count = 0;
   Space space = Space::memory;
   uint8_t in_a_row = 0;
+  // If not 0, the runner does not wait. It wants that batch, counted from 1, filled from `first` on.
+  uint8_t batch = 0;
 };
 
 struct PagesGiven {
@@ -31,6 +33,17 @@ struct PagesGiven {
   bool failed = false;
   Errc code = Errc::io;
   std::array<char, 124> why{};
+};
+
+// Pages of memory that the daemon reads while the guest runs.
+struct PageBatch {
+  static constexpr uint32_t kPages = 256;
+  enum State : uint32_t { kUnused, kWanted, kRead, kUnreadable };
+
+  std::atomic<uint32_t> state;
+  uint32_t zeros_until;  // These two are as in PagesGiven.
+  std::array<uint16_t, kPages / PagesWanted::kMost> with_data;
+  alignas(kPageSize) std::array<char, kPages * kPageSize> pages;
 };
 
 struct PageDesk {
@@ -61,6 +74,7 @@ struct PageDesk {
   PagesWanted wanted;
   PagesGiven given;
   alignas(64) std::array<char, PagesWanted::kMost * kPageSize> pages;  // Each at its place in the range.
+  std::array<PageBatch, 4> batches;
 };
 
 }  // namespace keel::vm

@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "os/descriptor.h"
 #include "vm/channel.h"
 #include "vm/testing/machine_test.h"
 
@@ -213,6 +214,56 @@ TEST_P(Resume, AReaderOutsideChangesNoPageWhileABurstChangesTheTracker) {
     ASSERT_EQ(ask("peek", address), 77);
     ASSERT_TRUE(reader.sees(77)) << "cannot read the runner's memory through /proc";
   }
+}
+
+// Whether the runner has the image's content at each 64 KiB of these pages.
+bool has_loaded(const TestVm& vm, uint32_t first, int64_t count) {
+  const keel::Descriptor memory(
+      open(fmt::format("/proc/{}/mem", vm.runner_pid()).c_str(), O_RDONLY | O_CLOEXEC));
+  std::string content(kPageSize, '\0');
+  for (int64_t page = first + count - 1; page >= first; page -= PagesWanted::kMost) {
+    if (pread(*memory, content.data(), kPageSize, static_cast<off_t>(address_of(page))) < 0 ||
+        content != vm.memory.read(page))
+      return false;
+  }
+  return true;
+}
+
+TEST_P(Resume, ALargeMemoryIsLoadedUntouchedAndNoWriteIsUndone) {
+  start({.memory = 128 * MiB});
+  const int64_t pages = ask("pages");
+  const int64_t address = ask("address", 0);
+  const uint64_t in_stack = address_of(kEndOfPages) - MiB;  // It borrows a frame.
+  ask("scribble", 0, pages, 1, 8, 1);
+  ask("poke", in_stack, 77);
+  vm->resume();
+  const Time end = std::chrono::steady_clock::now() + 120s;
+  for (int64_t round = 0; !has_loaded(*vm, page_of(address), pages); ++round) {
+    ASSERT_LT(std::chrono::steady_clock::now(), end);
+    const int64_t page = round * 397 % (pages / 2);
+    ask("scribble", page, page + 1, 1, 4096, round + 2);
+    vm->run_for(3ms);
+  }
+  EXPECT_TRUE(OutsideReader(*vm, in_stack).sees(77));
+  EXPECT_EQ(ask("digest", 0, pages), image_digest(vm->memory, address, pages));
+  EXPECT_EQ(ask("peek", in_stack), 77);
+}
+
+TEST_P(Resume, ADamagedPageEndsTheRunnerOnlyWhenItIsTouched) {
+  start({.memory = 128 * MiB});
+  const int64_t pages = ask("pages");
+  const uint32_t first = page_of(ask("address", 0));
+  ask("scribble", 0, pages, 1, 8, 1);
+  vm->crash();
+  vm->memory.change(first + 1000, [](TestImage::Page& stored) { stored.content[80] ^= 1; });
+  vm->resume();
+  const Time end = std::chrono::steady_clock::now() + 120s;
+  while (!vm->failure && !has_loaded(*vm, first + 2000, pages - 2000)) {
+    ASSERT_LT(std::chrono::steady_clock::now(), end);
+    vm->run_for(20ms);
+  }
+  ASSERT_FALSE(vm->failure);
+  EXPECT_THAT(vm->call("digest 1000 1"), testing::HasSubstr("fails its checksum"));
 }
 
 TEST_P(Resume, IdleVmFailsOverFromHostToHost) {

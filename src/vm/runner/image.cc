@@ -27,8 +27,24 @@ void Image::Answer::copy(uint32_t index, char* out) const {
   }
 }
 
+std::optional<Image::Answer> Image::Batch::find(PageRun run) const {
+  if (given == nullptr || !PageRun{first, first + PageBatch::kPages}.contains(run)) return std::nullopt;
+  const uint32_t skipped = run.first - first;
+  return Answer{given->with_data[skipped / kMaxRead], run.end, given->pages.data() + address_of(skipped)};
+}
+
+bool Image::order(const Batch& batch) {
+  PageDesk& desk = channel().desk;
+  if (desk.turn == PageDesk::kDaemons) return false;
+  batch.given->state = PageBatch::kWanted;
+  desk.wanted = {.first = batch.first, .batch = static_cast<uint8_t>(batch.given - desk.batches.data() + 1)};
+  desk.pass(PageDesk::kDaemons);
+  return true;
+}
+
 Image::Answer Image::ask(PageRun run) const {
   PageDesk& desk = channel().desk;
+  desk.wait_out(PageDesk::kDaemons, false);  // It may hold an order.
   const Time asked_at = host_now();
   questions_in_a_row_ = asked_at - answered_at_ < PageDesk::kLookFor ? questions_in_a_row_ + 1 : 0;
   const bool in_a_row = questions_in_a_row_ >= kManyQuestions;

@@ -25,6 +25,16 @@ class Image {
   };
   Answer ask(PageRun run) const;  // For at most kMaxRead pages.
 
+  struct Batch {
+    uint32_t first = 0;
+    PageBatch* given = nullptr;
+
+    // For a run that could be asked for, and starts at a multiple of kMaxRead.
+    std::optional<Answer> find(PageRun run) const;
+  };
+  // Has the daemon fill a batch with pages of memory. False if it has yet to take the last question.
+  static bool order(const Batch& batch);
+
  private:
   Space space_;
   mutable Time answered_at_;

@@ -68,7 +68,8 @@ class Runner {
     system_calls_.finish();
     scheduler_.yield();
     kernel_.check_turn();
-    const Trap trap = guest_.cpu.run();
+    Trap trap = guest_.cpu.run();
+    for (; only_asks(trap); trap = guest_.cpu.run()) on_call(trap);
     switch (trap.kind) {
       case TrapKind::interrupt:
         return;
@@ -88,6 +89,14 @@ class Runner {
     if (!kernel_can_end_at(page_of(error.address))) throw;
     note_no_memory(error.address);
     termination_.kill_at_once();
+  }
+
+  // Most calls are of these. They change nothing that the scheduler looks at.
+  bool only_asks(const Trap& trap) const {
+    const auto call = static_cast<uint32_t>(guest_.registers.rdi);
+    return trap.kind == TrapKind::call &&
+           (call == KEEL_CALL_NOW || call == kWallClockCall || call == KEEL_CALL_DISK_BLOCKS ||
+            KernelCall{call} == KernelCall::allows);
   }
 
   void on_call(const Trap& trap) {
@@ -126,10 +135,12 @@ class Runner {
       trap.signal = SIGSEGV;
       trap.code = mapped ? SEGV_ACCERR : SEGV_MAPERR;
       on_crash(trap);
-    } else if (trap.access() == PROT_WRITE) {
-      memory.writable(trap.address, 1);
-    } else {
+    } else if (trap.access() != PROT_WRITE) {
       memory.readable(trap.address, 1);
+    } else if (kernel_.loaded()) {
+      memory.open_ahead(trap.address);
+    } else {
+      memory.writable(trap.address, 1);
     }
   }
 

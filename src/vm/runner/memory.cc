@@ -44,6 +44,13 @@ Memory::Memory(const Image& image, AddressSpace& space, Tracker tracker)
 void Memory::start() {
   crowded_ = space_.regions() > kCrowdedRegions;
   apply_protections(kEverything);
+  preloader_.start(host_now());
+}
+
+void Memory::preload_some() {
+  preloader_.step([this](uint32_t page, const Image::Batch& batch) {
+    apply_protections(pager_.load(page, space_.place_of(page), batch));
+  });
 }
 
 bool Memory::allows(uint64_t address, uint64_t size, uint32_t access) const {
@@ -131,9 +138,18 @@ std::string_view Memory::readable(uint64_t address, size_t size) {
 char* Memory::writable(uint64_t address, size_t size) {
   if (readable(address, size).empty()) return at(address);
   for (uint32_t place = page_of(address); place < pages_for(address + size); ++place) {
-    if (!burst_.tracks(place)) open_.open(load(place), place);
+    if (!burst_.tracks(place)) open_.open(load(place), {place, place + 1});
   }
   return at(address);
+}
+
+void Memory::open_ahead(uint64_t address) {
+  const uint32_t place = page_of(address);
+  if (crowded_ || burst_.tracks(place)) return static_cast<void>(writable(address, 1));
+  const uint32_t page = load(place);
+  // These are loaded together, and lie in one frame.
+  const PageRun near{place, (place / Image::kMaxRead + 1) * Image::kMaxRead};
+  open_.open(page, sweeps_.fault_in(space_.leading(near, PROT_WRITE, kAbsent)));
 }
 
 bool Memory::holds_zeros(uint32_t place) {
@@ -175,6 +191,7 @@ void Memory::after_cut(Time now, Duration held, size_t epoch_pages, bool had_out
   hid_pages_ = !revealed_.empty();
   for (const PageRun run : std::exchange(revealed_, {})) apply_protections(run);
   burst_.after_cut(now, held, whole_pages_, epoch_pages);
+  if (!had_output) sweeps_ = {};  // Or a sleeping guest's next epoch would not count as quiet.
   counted_ = 0;
   note_crowding();
 }

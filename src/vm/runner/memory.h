@@ -2,7 +2,8 @@
 #pragma once
 
 #include "vm/runner/burst_tracker.h"
-#include "vm/runner/pager.h"
+#include "vm/runner/preloader.h"
+#include "vm/runner/sweeps.h"
 
 namespace keel::vm {
 
@@ -41,11 +42,17 @@ class Memory {
   // ready until the next cut or `between_steps`.
   std::string_view readable(uint64_t address, size_t size);
   char* writable(uint64_t address, size_t size);
+  // As `writable`, and for the following pages too if they are likely to be written next.
+  void open_ahead(uint64_t address);
   // Whether a page holds zeros. It loads the page only if it must.
   bool holds_zeros(uint32_t place);
   void between_steps() {
     if (crowded_) limit_mappings();
   }
+
+  Time preloading_due() const { return preloader_.due(); }
+  // For wherever the guest could be cut.
+  void preload_some();
 
   // Changes what pages are mapped as, but not what they hold.
   void set(PageRun run, uint32_t kind);
@@ -80,8 +87,10 @@ class Memory {
   Protections protections_{space_};
   std::unique_ptr<Mapping> mapping_;
   Pager pager_;
+  Preloader preloader_{space_, pager_};
   OpenPages open_;
   BurstTracker burst_;
+  Sweeps sweeps_;
   mutable std::optional<uint64_t> met_absent_;
   size_t counted_ = 0;
   size_t whole_pages_ = 0;  // In the last cut, apart from hot ones.

@@ -16,6 +16,11 @@ constexpr uint64_t kIdleComparisons = 1024;
 // If this many hot pages fault in one epoch, the faults themselves are filling epochs. A guest that is short
 // of CPU would then find each page closed again on every round, so pages get as long as it takes to be hot.
 constexpr size_t kThrashing = 16;
+// A page can be written all the time and never change, as with counts of references and locks. So one that
+// faults again just after it was closed stays open this many times longer.
+constexpr uint64_t kMorePatience = 4;
+constexpr uint64_t kMostPatience = 256;
+constexpr uint32_t kJustClosedInCuts = 4;
 // While a guest only computes, and keeps changing this many pages all over, their twins would double the
 // cost of a cut and save nothing. They are then kept up only now and again, to see if that still holds.
 constexpr ptrdiff_t kChurning = 256;
@@ -43,7 +48,9 @@ void OpenPages::add(uint32_t page, uint32_t place, bool with_twin) {
                     .twin = std::make_unique_for_overwrite<Content>()});
   if (with_twin) {
     std::memcpy(pages_.back().twin->data(), at(address_of(place)), kPageSize);
-    mapping_.unprotect({place, place + 1});
+    const Written written = written_[page % written_.size()];
+    if (written.page == page && static_cast<uint32_t>(cuts_) - written.cut < kJustClosedInCuts)
+      pages_.back().patience = written.patience;
   }
   is_open_[page / 64] |= bit_of(page);
   ++opened_since_cut_;
@@ -95,7 +102,7 @@ void OpenPages::close_if(Predicate should_close) {
   std::erase_if(pages_, [&](Page& page) {
     if (!should_close(page)) return false;
     is_open_[page.number / 64] &= ~bit_of(page.number);
-    note_written(page.number);
+    note_written(page.number, std::min(kMorePatience * (cuts_ - page.changed_in_cut), kMostPatience));
     closing_.push_back(page.place);
     return true;
   });
@@ -121,7 +128,8 @@ void OpenPages::close_cold(Time now, bool had_output) {
       page.changed_in_cut = cuts_;
       page.changed_at = now;
     }
-    const bool idle = cuts_ - page.changed_in_cut > idle_cuts && now - page.changed_at > kLeastIdleTime;
+    const bool idle = cuts_ - page.changed_in_cut > std::max<uint64_t>(idle_cuts, page.patience) &&
+                      now - page.changed_at > kLeastIdleTime;
     page.hot = page.hot && !idle && kept++ < kMaxEpochPages;
     const bool was_stale = std::exchange(page.twin_stale, churning && page.sent_whole);
     if (page.hot && was_stale && !page.twin_stale) {

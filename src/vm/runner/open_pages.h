@@ -20,9 +20,11 @@ class OpenPages {
  public:
   OpenPages(Mapping& mapping, uint32_t memory_pages);
 
-  // `page` is in the image, and present at the guest's page `place`.
-  void open(uint32_t page, uint32_t place) {
-    if (!is_open(page)) add(page, place, true);
+  // The image's pages from `page` on are present at the guest's `places`. It stops at one that is open.
+  void open(uint32_t page, PageRun places) {
+    uint32_t end = places.first;
+    while (end < places.end && !is_open(page)) add(page++, end++, true);
+    if (end != places.first) mapping_.unprotect({places.first, end});
   }
   bool is_open(uint32_t page) const { return (is_open_[page / 64] & bit_of(page)) != 0; }
   // The image's pages are now present from `place` on, with new content that must be sent whole.
@@ -34,8 +36,8 @@ class OpenPages {
 
   // Whether a write to a page that is not open would make it hot, and a note that it has just been written.
   bool written_lately(uint32_t page) const;
-  void note_written(uint32_t page) {
-    written_[page % written_.size()] = {page, static_cast<uint32_t>(cuts_)};
+  void note_written(uint32_t page, uint16_t patience = 0) {
+    written_[page % written_.size()] = {page, static_cast<uint32_t>(cuts_), patience};
   }
 
   // Returns how many pages that are not hot had to be sent whole.
@@ -54,6 +56,7 @@ class OpenPages {
     bool changed = false;
     bool sent_whole = false;
     bool twin_stale = false;
+    uint16_t patience = 0;  // It stays open for at least so many cuts without a change.
     uint64_t changed_in_cut = 0;
     Time changed_at;
     std::unique_ptr<Content> twin;
@@ -61,6 +64,7 @@ class OpenPages {
   struct Written {
     uint32_t page;
     uint32_t cut;
+    uint16_t patience;  // What it gets if closing it turns out to have been a waste.
   };
 
   static uint64_t bit_of(uint32_t page) { return uint64_t{1} << page % 64; }

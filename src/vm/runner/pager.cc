@@ -50,7 +50,7 @@ void Pager::move(PageRun frame, uint32_t place) {
   displacements_[frame.first / frame.count()] = place - frame.first;
 }
 
-PageRun Pager::load(uint32_t page, uint32_t place) {
+PageRun Pager::load(uint32_t page, uint32_t place, const Image::Batch& at_hand) {
   // A frame that was lent before this runner started has no page loaded yet.
   const PageRun frame = space_.frame_around(page);
   const bool moves = place_of(page) != place;
@@ -59,7 +59,7 @@ PageRun Pager::load(uint32_t page, uint32_t place) {
   const uint32_t first = page / chunk_pages_ * chunk_pages_;
   const PageRun chunk = space_.direct().within({first, first + chunk_pages_});
   for (uint32_t next = chunk.first; next < chunk.end; next += Image::kMaxRead) {
-    load_run(chunk.within({next, next + Image::kMaxRead}));
+    load_run(chunk.within({next, next + Image::kMaxRead}), at_hand);
   }
   loaded_[page / chunk_pages_] = true;
   if (!moves && !mapping_.shares_protections()) return {};
@@ -72,11 +72,12 @@ void Pager::load_zeros(PageRun frame, uint32_t place) {
   std::fill_n(loaded_.begin() + frame.first / chunk_pages_, frame.count() / chunk_pages_, true);
 }
 
-void Pager::load_run(PageRun run) {
+void Pager::load_run(PageRun run, const Image::Batch& at_hand) {
   if (blank_[run.first / Image::kMaxRead]) {
     return mapping_.fill({place_of(run.first), place_of(run.first) + run.count()}, nullptr);
   }
-  const auto [with_data, zeros_until, pages] = image_.ask(run);
+  const auto found = at_hand.find(run);
+  const auto [with_data, zeros_until, pages] = found ? *found : image_.ask(run);
   const size_t blank_end = std::min<size_t>(zeros_until / Image::kMaxRead, blank_.size());
   const size_t blank_first = std::min<size_t>(run.first / Image::kMaxRead + 1, blank_end);
   std::fill_n(blank_.begin() + static_cast<ptrdiff_t>(blank_first), blank_end - blank_first, true);

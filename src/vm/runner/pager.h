@@ -23,8 +23,10 @@ class Pager {
   }
   // Whether a page that is not present is known to hold zeros.
   bool blank(uint32_t page) const { return !loaded_[page / chunk_pages_] && blank_[page / Image::kMaxRead]; }
+  // Whether only the image knows what a page holds.
+  bool lacks(uint32_t page) const { return !loaded_[page / chunk_pages_] && !blank_[page / Image::kMaxRead]; }
   // Makes a page present. Returns the guest's pages that need their protections applied, if any.
-  PageRun load(uint32_t page, uint32_t place);
+  PageRun load(uint32_t page, uint32_t place, const Image::Batch& at_hand = {});
   // Makes a whole frame present from `place` on, as zeros, whatever it held.
   void load_zeros(PageRun frame, uint32_t place);
 
@@ -43,7 +45,7 @@ class Pager {
   }
   void attach(PageRun places);
   void move(PageRun frame, uint32_t place);
-  void load_run(PageRun run);
+  void load_run(PageRun run, const Image::Batch& at_hand);
 
   const Image& image_;
   const AddressSpace& space_;

@@ -65,18 +65,23 @@ char* write_sequence(char* out, std::string_view bytes, size_t repeats) {
 
 Differences::Differences(char* twin, const char* content, const char* next_twin, const char* next_content)
     : content_(content) {
+  // This loop has no branch to mispredict, which would stop the fetching. What it fetches should not push the
+  // guest's own data out of the cache.
+  uint64_t lines = 0;
   for (size_t piece = 0; piece < kPieces; piece += 2) {
-    const size_t offset = piece * kPiece;
-    _mm_prefetch(next_twin + offset, _MM_HINT_T1);
-    _mm_prefetch(next_content + offset, _MM_HINT_T1);
-    const __m256i low = _mm256_cmpeq_epi8(load(twin, piece), load(content, piece));
-    const __m256i high = _mm256_cmpeq_epi8(load(twin, piece + 1), load(content, piece + 1));
-    if (_mm256_movemask_epi8(low & high) == -1) continue;
-    differing_[piece] = ~_mm256_movemask_epi8(low);
-    differing_[piece + 1] = ~_mm256_movemask_epi8(high);
-    const uint64_t both = (differing_[piece] != 0 ? 1 : 0) | (differing_[piece + 1] != 0 ? 2 : 0);
-    pieces_[piece / 64] |= both << piece % 64;
-    std::memcpy(twin + offset, content + offset, 2 * kPiece);
+    _mm_prefetch(next_twin + piece * kPiece, _MM_HINT_NTA);
+    _mm_prefetch(next_content + piece * kPiece, _MM_HINT_NTA);
+    const __m256i bits =
+        (load(twin, piece) ^ load(content, piece)) | (load(twin, piece + 1) ^ load(content, piece + 1));
+    lines |= static_cast<uint64_t>(_mm256_testz_si256(bits, bits) == 0) << piece / 2;
+  }
+  for (; lines != 0; lines &= lines - 1) {
+    const size_t first = size_t{2} * std::countr_zero(lines);
+    for (const size_t piece : {first, first + 1}) {
+      differing_[piece] = ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(twin, piece), load(content, piece)));
+      pieces_[piece / 64] |= static_cast<uint64_t>(differing_[piece] != 0) << piece % 64;
+    }
+    std::memcpy(twin + first * kPiece, content + first * kPiece, 2 * kPiece);
   }
 }
 
