@@ -21,6 +21,10 @@ In a real create they took 700 ms: this machine is itself a VM, and gives free h
 
 A root of over 8 MiB with a new name is placed first, and only its primary unpacks it. If the name is taken, the host that was asked still must, since a repeat is known by the root's id.
 
+## Figures
+One run with 3.97 GiB, three hosts on four busy cores, and stores in RAM: 94 s until it was protected, and the guest read back the right bytes. The primary held 8.1 GiB at most, the host that was asked 4.0, and `keel` 7.9.
+That run also stalled the primary's core thread for 1.8 s, and a neighbour failed over. I had overlooked the freeing of those 8 GiB, which another thread now does.
+
 ## What is left
 - A restart still brings at most 512 MiB that the VM lacks. The differences travel in the memory of a machine on trial, which may write 1 GiB.
 - `keel` holds the archive twice while it sends it.

@@ -1,5 +1,6 @@
 // Creating a VM, from a program, from a root or for an import.
 #include <algorithm>
+#include <thread>
 
 #include "base/hash.h"
 #include "client/client.h"
@@ -94,9 +95,22 @@ class Creation : public std::enable_shared_from_this<Creation> {
  public:
   Creation(const Services& services, Exchange exchange, NewVm vm)
       : services_(services), exchange_(std::move(exchange)), vm_(std::move(vm)) {}
+  Creation(const Creation&) = delete;
+
+  // To free a large root takes a second, which on the core thread would cost the host's VMs their leases.
+  // The daemon's own threads may have gone by now.
+  ~Creation() {
+    if (vm_.disk.size() <= 1) return;
+    std::string body = may_be_passed_on_ ? std::string() : std::move(exchange_.request().body);
+    try {
+      std::thread([disk = std::move(vm_.disk), body = std::move(body)] {}).detach();
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): they have been freed here.
+    }
+  }
 
   void start() {
     unless_name_taken([this] {
+      may_be_passed_on_ = true;
       on_primary(services_, exchange_, vm_.sizes, [this, self = shared_from_this()] { create_on_primary(); });
     });
   }
@@ -126,6 +140,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void create_on_primary() {
+    may_be_passed_on_ = false;
     vm_.hosts = exchange_.hosts("hosts");
     check_name_unused(services_.node, services_.node.leases(), services_.addresses.hosts(), vm_.name,
                       exchange_.then([this, self = shared_from_this()](Generation remembered) {
@@ -161,6 +176,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   Exchange exchange_;
   NewVm vm_;
   int tries_ = 3;
+  bool may_be_passed_on_ = false;
 };
 
 void load_and_create(const Services& services, const Exchange& exchange, Source source,
