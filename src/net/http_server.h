@@ -68,7 +68,8 @@ struct HttpServerOptions {
   // Other threads to share the connections, and so TLS and the three above. The handler stays on the
   // server's. Stop them before destroying the server, and keep them until its own context is gone.
   std::vector<Executor> connection_loops;
-  // If set, it picks the requests for which the handler runs on those threads too.
+  // If set, it picks the requests for which the handler runs on those threads too. They are the many, and
+  // are spared the system call for `unread_for`.
   std::function<bool(const HttpRequest&)> handled_in_place;
 };
 

@@ -221,7 +221,8 @@ void HttpSession::handle() {
   request_.body = std::move(reader_.message().body);
   request_.executor = executor_;
   request_.place = place_.value_or(nullptr);
-  request_.unread_for = since_last_arrival(stream_.socket().descriptor());
+  if (!options_.handled_in_place || !options_.handled_in_place(request_))
+    request_.unread_for = since_last_arrival(stream_.socket().descriptor());
   request_.caller_has_left = [line = line_] { return line->closed(); };
   request_.watch_caller = [line = line_] { line->watch(Watch::closely); };
   const Role role = request_.caller.role;
@@ -242,10 +243,10 @@ void HttpSession::handle() {
   auto watch = lifetime_.guard([this] {
     if (phase_ == Phase::answering) read();
   });
-  const auto respond = reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); });
+  auto respond = reply_to<HttpResponse>([this](HttpResponse response) { answer(std::move(response)); });
   // The work goes on if the caller leaves, so the place stays taken.
-  options_.handler(std::move(request_),
-                   [respond, place = place_](HttpResponse response) { respond(std::move(response)); });
+  options_.handler(std::move(request_), [respond = std::move(respond), place = place_](
+                                            HttpResponse response) { respond(std::move(response)); });
   watch();
 }
 

@@ -27,11 +27,27 @@ constexpr size_t kReadBuffer = 96 * KiB;
 // AES-GCM is good for about 24 million records under one key, and OpenSSL does not count them. This is far
 // lower, so that changing keys is an everyday event: every 512 MiB or less.
 constexpr size_t kRecordsPerKey = 32768;
-constexpr size_t kKeptWhileIdle = 8 * KiB;
+constexpr size_t kLargestSpare = 256 * KiB;
 
-void empty(std::string& buffer) {
+// A thread lends its streams the same two buffers, which so stay in its cache.
+struct Spares {
+  std::string plain;
+  std::string encrypted;
+};
+
+Spares& spares() {
+  thread_local Spares own;
+  return own;
+}
+
+void borrow(std::string& buffer, std::string& spare) {
+  if (buffer.empty() && buffer.capacity() < spare.capacity()) buffer.swap(spare);
+}
+
+void give_back(std::string& buffer, std::string& spare) {
   buffer.clear();
-  if (buffer.capacity() > kKeptWhileIdle) buffer.shrink_to_fit();
+  if (buffer.capacity() <= kLargestSpare && buffer.capacity() > spare.capacity()) buffer.swap(spare);
+  buffer.shrink_to_fit();
 }
 
 bool has_hung_up(const Socket& socket) {
@@ -253,10 +269,14 @@ bool TlsStream::is_quiet() {
   return error_ == 0;
 }
 
-void TlsStream::reserve(size_t size) { encrypted_.reserve(encrypted_.size() + size + size / 256 + 64); }
+void TlsStream::reserve(size_t size) {
+  borrow(encrypted_, spares().encrypted);
+  encrypted_.reserve(encrypted_.size() + size + size / 256 + 64);
+}
 
 void TlsStream::write(std::string_view bytes) {
   if (bytes.size() < kOwnRecord) {
+    borrow(plain_, spares().plain);
     plain_ += bytes;
     return;
   }
@@ -280,7 +300,7 @@ void TlsStream::encrypt(std::string_view bytes) {
 
 Result<bool> TlsStream::flush() {
   encrypt(plain_);
-  empty(plain_);
+  give_back(plain_, spares().plain);
   if (error_ == 0 && sent_ < encrypted_.size()) {
     const ssize_t sent =
         ::send(socket_->descriptor(), encrypted_.data() + sent_, encrypted_.size() - sent_, MSG_NOSIGNAL);
@@ -290,7 +310,7 @@ Result<bool> TlsStream::flush() {
   if (error_ != 0) return fail(Errc::io, "{}", std::strerror(error_));
   if (sent_ < encrypted_.size()) return false;
   sent_ = 0;
-  empty(encrypted_);
+  give_back(encrypted_, spares().encrypted);
   return true;
 }
 

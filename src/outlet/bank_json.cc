@@ -16,6 +16,13 @@ const value& require(const Object& in, const char* field, std::string_view what,
   return *found;
 }
 
+void append_base64(std::string& text, std::string_view bytes) {
+  const size_t start = text.size();
+  text.resize(start + (bytes.size() + 2) / 3 * 4);
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data() + start),
+                  reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size()));
+}
+
 void write_outcome(Object& out, const Outcome& outcome) {
   out["number"] = outcome.number;
   out["swapped"] = outcome.swapped;
@@ -51,9 +58,8 @@ const boost::json::array& read_array(const Object& in, const char* field) {
 }
 
 std::string to_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), reinterpret_cast<const uint8_t*>(bytes.data()),
-                  static_cast<int>(bytes.size()));
+  std::string text;
+  append_base64(text, bytes);
   return text;
 }
 
@@ -90,18 +96,25 @@ Object write_opened(const Opened& opened) {
 
 Opened read_opened(const Object& in) { return {read_count(in, "last_applied"), read_outcomes(in)}; }
 
-Object write_send(Token token, const Batch& batch) {
-  Object out = write_token(token);
-  out["first"] = batch.first;
-  out["settled"] = batch.settled;
-  auto& requests = out["requests"].emplace_array();
+// Straight as text, since it has only numbers and base64, and carries most of the bytes.
+std::string send_text(Token token, const Batch& batch) {
+  constexpr size_t kForNames = 128;
+  size_t room = 2 * kForNames;
   for (const SwapRequest& request : batch.requests) {
-    Object& item = requests.emplace_back(nullptr).emplace_object();
-    item["key"] = to_base64(request.key);
-    if (request.expected) item["expected"] = to_base64(*request.expected);
-    item["value"] = to_base64(request.value);
+    const size_t expected = request.expected ? request.expected->size() : 0;
+    room += (request.key.size() + expected + request.value.size()) / 3 * 4 + kForNames;
   }
-  return out;
+  std::string text = fmt::format(R"({{"generation":{},"attempt":{},"first":{},"settled":{},"requests":[)",
+                                 token.generation.value, token.attempt, batch.first, batch.settled);
+  text.reserve(room);
+  for (const SwapRequest& request : batch.requests) {
+    append_base64(text += R"({"key":")", request.key);
+    if (request.expected) append_base64(text += R"(","expected":")", *request.expected);
+    append_base64(text += R"(","value":")", request.value);
+    text += &request == &batch.requests.back() ? R"("})" : R"("},)";
+  }
+  text += "]}";
+  return text;
 }
 
 Send read_send(const Object& in) {

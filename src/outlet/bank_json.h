@@ -24,7 +24,7 @@ Object write_token(Token token);
 Token read_token(const Object& in);
 Object write_opened(const Opened& opened);
 Opened read_opened(const Object& in);
-Object write_send(Token token, const Batch& batch);
+std::string send_text(Token token, const Batch& batch);
 Send read_send(const Object& in);
 Object write_outcomes(const std::vector<Outcome>& outcomes);
 std::vector<Outcome> read_outcomes(const Object& in);

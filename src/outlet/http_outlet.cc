@@ -64,7 +64,7 @@ class HttpOutlet final : public Outlet {
   }
 
   void open(const std::string& stream, Token token, Callback<Opened> done) override {
-    post(stream, "open", bank::write_token(token), [done = std::move(done)](const auto& response) {
+    post(stream, "open", serialize(bank::write_token(token)), [done = std::move(done)](const auto& response) {
       auto opened = bank::parse_response(response, bank::read_opened);
       const auto valid = opened.and_then(check_opened);
       done(valid ? std::move(opened) : pass_on(valid));
@@ -73,7 +73,7 @@ class HttpOutlet final : public Outlet {
 
   void send(const std::string& stream, Token token, Batch batch,
             Callback<std::vector<Outcome>> done) override {
-    post(stream, "send", bank::write_send(token, batch),
+    post(stream, "send", bank::send_text(token, batch),
          [done = std::move(done), first = batch.first, count = batch.requests.size()](const auto& response) {
            auto outcomes = bank::parse_response(response, bank::read_outcomes);
            const auto valid = outcomes.and_then([&](auto& all) { return check_outcomes(all, first, count); });
@@ -104,8 +104,7 @@ class HttpOutlet final : public Outlet {
     Error why;
   };
 
-  void post(const std::string& stream, std::string_view verb, const bank::Object& body,
-            Callback<HttpResponse> done) {
+  void post(const std::string& stream, std::string_view verb, std::string body, Callback<HttpResponse> done) {
     std::erase_if(pauses_, [](const auto& pause) { return pause.second.until <= steady_now(); });
     if (const auto pause = pauses_.find(stream); pause != pauses_.end()) {
       return run_soon(executor_, lifetime_.guard([done = std::move(done), why = pause->second.why] {
@@ -115,7 +114,7 @@ class HttpOutlet final : public Outlet {
     client_.send(bank_,
                  {.method = "POST",
                   .target = fmt::format("/v1/streams/{}/{}", url_escape(stream), verb),
-                  .body = serialize(body),
+                  .body = std::move(body),
                   .timeout = kCallTimeout},
                  [this, stream, verb, done = std::move(done)](Result<HttpResponse> response) {
                    if (!response || response->status / 100 == 2) return done(std::move(response));

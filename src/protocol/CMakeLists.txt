@@ -14,7 +14,7 @@ keel_library(keel_protocol
           holder/primary_programs.cc program/program_trial.cc holder/takeover.cc
           program/places.cc holder/primary_admission.cc holder/primary_rollout.cc program/rollout_mark.cc holder/recruiter.cc holder/reply_tally.cc holder/warmup.cc
           holder/activity.cc program/secrets.cc devices/guest_sizes.cc devices/releases.cc devices/shelf.cc
-          devices/debts.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
+          devices/debts.cc devices/extensions.cc devices/runs.cc holder/primary_debts.cc holder/restart.cc holder/restart_ending.cc holder/restart_starting.cc
           holder/group_lease.cc holder/group_seating.cc lease/grants.cc lease/length.cc lease/pulse.cc
           holder/health.cc holder/succession.cc
           calls/call_book.cc calls/call_clock.cc calls/call_text.cc calls/calls.cc calls/calls_doubts.cc calls/calls_sending.cc
@@ -26,7 +26,7 @@ keel_library(keel_protocol
 
 keel_test(protocol_test
   SOURCES holder/activity_test.cc program/places_test.cc wire/checkpoint_test.cc flow/convoy_test.cc flow/flow_test.cc devices/inbox_test.cc devices/journal_test.cc
-          devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
+          devices/extensions_test.cc devices/origin_test.cc devices/replies_test.cc devices/ties_test.cc wire/formats_test.cc
           devices/console_test.cc devices/key_table_test.cc devices/paged_clients_test.cc devices/table_test.cc
           records/place_test.cc holder/succession_test.cc
           calls/call_book_test.cc calls/call_text_test.cc

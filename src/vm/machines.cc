@@ -30,7 +30,7 @@ namespace asio = boost::asio;
 using namespace vm;
 
 // The core thread copies this much from one runner in a turn. A worker takes anything larger.
-constexpr size_t kCoreBudget = 128 * KiB;
+constexpr size_t kCoreBudget = 1 * MiB;
 constexpr size_t kWorkerBudget = sizeof(Channel::outputs) + kPageSize;
 // Only a runner that its guest has overwritten is this slow to finish, or rings this often for nothing.
 constexpr Duration kFinishTimeout = 5s;

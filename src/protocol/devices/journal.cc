@@ -119,21 +119,24 @@ Bytes Journal::take_changes() {
 // A page is written whole when the run first reaches it, which clears what an older run left there and so
 // supplies the closing zero.
 Bytes Journal::write(std::string_view events) {
-  std::string changes((events.size() / kPageSize + 2) * kMaxPatchSize, '\0');
-  char* out = changes.data();
+  std::string changes;
+  changes.reserve(events.size() + KiB);
+  std::array<char, kMaxPatchSize> patch;
+  char* const out = patch.data();
   for (bool more = true; more;) {
     const auto page = static_cast<uint32_t>(length_ / kPageSize);
     const size_t offset = last_page_.size();
     const size_t count = std::min(events.size(), kPageSize - offset);
     last_page_.append(events.substr(0, count)).resize(kPageSize);
-    out = offset == 0 ? write_page_patch(out, Space::state, page, last_page_.data())
-                      : write_range_patch(out, Space::state, page, last_page_.data(), offset, count);
+    changes.append(out, offset == 0
+                            ? write_page_patch(out, Space::state, page, last_page_.data())
+                            : write_range_patch(out, Space::state, page, last_page_.data(), offset, count));
     events.remove_prefix(count);
     length_ += count;
     last_page_.resize(length_ % kPageSize);
     more = offset + count == kPageSize;
   }
-  return Bytes(changes.substr(0, out - changes.data()));
+  return Bytes(std::move(changes));
 }
 
 }  // namespace keel

@@ -26,60 +26,60 @@ OutletNames DeviceState::outlets_in_use() const {
 }
 
 void DeviceState::apply(DeviceEvent event) {
-  std::visit(
-      Overloaded{
-          [&](device::Taken& taken) { open[taken.ticket] = std::move(taken); },
-          [&](device::Replied& replied) {
-            const auto taken = open.extract(replied.ticket);
-            if (!taken) return;
-            const RequestKey& key = taken.mapped().key;
-            Replies::Reply reply{taken.mapped().digest, std::move(replied.reply)};
-            awaited.lists(key) ? awaited.keep(key, std::move(reply)) : replies.add(key, std::move(reply));
-          },
-          [&](device::Filed& filed) { open.erase(filed.ticket); },
-          [&](device::TableMarks& marks) { tables[marks.table] = marks; },
-          [&](device::TableEnd& moved) {
-            if (const auto marks = tables.find(moved.table); marks != tables.end())
-              marks->second.end = moved.end;
-          },
-          [&](Replies::Saved& saved) { replies = Replies(std::move(saved)); },
-          [&](ClientTable::Owners& owners) { replies.load_owners(owners); },
-          [&](device::Claimed& claimed) { replies.claim(claimed.client, claimed.owner); },
-          [&](ClientTable::Retired& retired) { replies.retire(retired); },
-          [&](device::ClientRemoved& removed) { replies.remove_client(removed.client); },
-          [&](device::OnOutlet& on) {
-            std::visit([&](auto& inner) { streams[on.outlet].apply(std::move(inner)); }, on.event);
-          },
-          [&](auto& alone) { streams[kDefaultOutlet].apply(std::move(alone)); },
-          [&](device::Salvaged& now) { unchecked = now.unchecked; },
-          [&](device::Printed& printed) {
-            console += printed.text;
-            if (console.size() > limits::kConsole) console.erase(0, console.size() - limits::kConsole);
-          },
-          [&](device::Ended& ended) { exit = ended.exit; },
-          [&](device::Halted& now) { halted = std::move(now.reason); },
-          [&](Program& now) {
-            outlets = outlets_in(now.environment);
-            for (const std::string& outlet : swap_outlets_in(now.environment)) streams.try_emplace(outlet);
-            program = std::move(now);
-          },
-          [&](device::Starting& starting) { up_after = starting.up_after; },
-          [&](device::Restarted& restarted) {
-            std::erase_if(restarts, [&](const auto& past) { return past.id == restarted.id; });
-            restarts.push_back(std::move(restarted));
-            if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
-          },
-          [](device::SnapshotEnd&) {},
-          [&](device::Import& now) { import = now; },
-          [&](device::Held& now) { origin = std::move(now.origin); },
-          [&](device::Extension& now) {
-            if (now.kind == extension::kAwaited)
-              return awaited.apply(now.key, now.value, has_paged_clients() ? nullptr : &replies);
-            const std::pair name(now.kind, now.key);
-            now.value.empty() ? void(extensions.erase(name)) : void(extensions[name] = std::move(now.value));
-          },
-      },
-      event);
+  std::visit(Overloaded{
+                 [&](device::Taken& taken) { open[taken.ticket] = std::move(taken); },
+                 [&](device::Replied& replied) {
+                   const auto taken = open.extract(replied.ticket);
+                   if (!taken) return;
+                   const RequestKey& key = taken.mapped().key;
+                   Replies::Reply reply{taken.mapped().digest, std::move(replied.reply)};
+                   awaited.lists(key) ? awaited.keep(key, std::move(reply))
+                                      : replies.add(key, std::move(reply));
+                 },
+                 [&](device::Filed& filed) { open.erase(filed.ticket); },
+                 [&](device::TableMarks& marks) { tables[marks.table] = marks; },
+                 [&](device::TableEnd& moved) {
+                   if (const auto marks = tables.find(moved.table); marks != tables.end())
+                     marks->second.end = moved.end;
+                 },
+                 [&](Replies::Saved& saved) { replies = Replies(std::move(saved)); },
+                 [&](ClientTable::Owners& owners) { replies.load_owners(owners); },
+                 [&](device::Claimed& claimed) { replies.claim(claimed.client, claimed.owner); },
+                 [&](ClientTable::Retired& retired) { replies.retire(retired); },
+                 [&](device::ClientRemoved& removed) { replies.remove_client(removed.client); },
+                 [&](device::OnOutlet& on) {
+                   std::visit([&](auto& inner) { streams[on.outlet].apply(std::move(inner)); }, on.event);
+                 },
+                 [&](auto& alone) { streams[kDefaultOutlet].apply(std::move(alone)); },
+                 [&](device::Salvaged& now) { unchecked = now.unchecked; },
+                 [&](device::Printed& printed) {
+                   console += printed.text;
+                   if (console.size() > limits::kConsole) console.erase(0, console.size() - limits::kConsole);
+                 },
+                 [&](device::Ended& ended) { exit = ended.exit; },
+                 [&](device::Halted& now) { halted = std::move(now.reason); },
+                 [&](Program& now) {
+                   outlets = outlets_in(now.environment);
+                   for (const std::string& outlet : swap_outlets_in(now.environment))
+                     streams.try_emplace(outlet);
+                   program = std::move(now);
+                 },
+                 [&](device::Starting& starting) { up_after = starting.up_after; },
+                 [&](device::Restarted& restarted) {
+                   std::erase_if(restarts, [&](const auto& past) { return past.id == restarted.id; });
+                   restarts.push_back(std::move(restarted));
+                   if (restarts.size() > limits::kRememberedRestarts) restarts.pop_front();
+                 },
+                 [](device::SnapshotEnd&) {},
+                 [&](device::Import& now) { import = now; },
+                 [&](device::Held& now) { origin = std::move(now.origin); },
+                 [&](device::Extension& now) {
+                   if (now.kind == extension::kAwaited)
+                     return awaited.apply(now.key, now.value, has_paged_clients() ? nullptr : &replies);
+                   extensions.set({now.kind, std::move(now.key)}, std::move(now.value));
+                 },
+             },
+             event);
 }
 
 void DeviceState::snapshot(const std::function<void(const DeviceEvent&)>& emit) const {

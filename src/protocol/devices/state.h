@@ -7,6 +7,7 @@
 
 #include "protocol/devices/awaited.h"
 #include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/extensions.h"
 #include "protocol/ports/machine.h"
 #include "protocol/program/program.h"
 
@@ -190,7 +191,7 @@ struct DeviceState {
   std::string console;
   std::optional<GuestExit> exit;
   std::string halted;
-  std::map<std::pair<uint32_t, std::string>, std::string> extensions;  // By kind and key.
+  Extensions extensions;
 };
 
 // Gives the events to record, given the state as it is.

@@ -20,7 +20,8 @@ Checkpoint Checkpoint::pack(Position position, Bytes guest, Bytes devices) {
   // Kept, so that it is in the cache and need not be cleared.
   thread_local std::string scratch(2 * kLargestPacked, '\0');
   char* const plain = scratch.data();
-  std::ranges::copy(devices.view(), std::ranges::copy(guest.view(), plain).out);
+  guest.view().copy(plain, guest.size());  // GCC 12's ranges::copy would go byte by byte.
+  devices.view().copy(plain + guest.size(), devices.size());
   const size_t packed =
       LZ4_compress_default(plain, plain + size, static_cast<int>(size), static_cast<int>(size * 7 / 8));
   if (packed == 0) return seal(position, std::move(guest), std::move(devices));

@@ -38,9 +38,18 @@ void Disk::read_cached(PageRun blocks, char* out) {
   }
 }
 
+Disk::Block& Disk::overlaid(uint32_t number) {
+  if (spare_.empty() || overlay_.contains(number)) return overlay_[number];
+  Overlay::node_type node = std::move(spare_.back());
+  spare_.pop_back();
+  node.key() = number;
+  node.mapped().epoch = 0;
+  return overlay_.insert(std::move(node)).position->second;
+}
+
 void Disk::write(PageRun blocks, const char* content) {
   for (uint32_t number = blocks.first; number < blocks.end; ++number, content += kPageSize) {
-    Block& block = overlay_[number];
+    Block& block = overlaid(number);
     if (block.epoch != kUncut) {
       if (block.epoch != 0) block.before = std::make_unique<Content>(block.content);
       block.epoch = kUncut;
@@ -80,7 +89,9 @@ void Disk::send_changes(DaemonLink& link, Packer& packer) {
 void Disk::forget_applied(uint64_t applied_epochs) {
   for (; sent_.size() > kKeptWrites && sent_.front().epoch <= applied_epochs; sent_.pop_front()) {
     const auto block = overlay_.find(sent_.front().block);
-    if (block->second.epoch == sent_.front().epoch) overlay_.erase(block);
+    if (block->second.epoch != sent_.front().epoch) continue;
+    Overlay::node_type node = overlay_.extract(block);
+    if (spare_.size() < kMostSpare) spare_.push_back(std::move(node));
   }
 }
 

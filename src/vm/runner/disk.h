@@ -24,8 +24,11 @@ class Disk {
 
   size_t dirty_blocks() const { return dirty_.size(); }
   size_t unapplied_blocks() const { return overlay_.size(); }
-  size_t cached_blocks() const { return cache_.size(); }
-  void drop_cache() { cache_ = {}; }
+  size_t cached_blocks() const { return cache_.size() + spare_.size(); }
+  void drop_cache() {
+    cache_ = {};
+    spare_.clear();
+  }
   // The guest must wait for the replica to apply more.
   bool full() const {
     return !trial_ && (overlay_.size() >= kMaxUnapplied || sent_.size() >= 16 * kMaxUnapplied);
@@ -39,6 +42,7 @@ class Disk {
 
   // Writes kept after they are applied, so that a block written again soon is sent as its differences.
   static constexpr size_t kKeptWrites = 32;
+  static constexpr size_t kMostSpare = 256;
 
   using Content = std::array<char, kPageSize>;
 
@@ -54,12 +58,16 @@ class Disk {
     uint32_t block;
   };
 
+  using Overlay = std::unordered_map<uint32_t, Block>;
+
+  Block& overlaid(uint32_t number);
   void fetch(uint32_t block);
 
   const Image& image_;
   const uint32_t blocks_;
   const bool trial_;  // No write ever reaches the image.
-  std::unordered_map<uint32_t, Block> overlay_;
+  Overlay overlay_;
+  std::vector<Overlay::node_type> spare_;  // The C library is slow to allocate this size.
   std::vector<uint32_t> dirty_;
   std::deque<Sent> sent_;
   BlockCache cache_;  // Each write keeps it up to date.
