@@ -247,8 +247,9 @@ class Daemon : Observer {
         return make_outlet(api_.executor(), config_, name, tls_, lasting_.outlet_trust);
       });
     });
-    machines_ = make_machines(
-        core, {.runner = lasting_.runner, .open_images = [this](VmId vm) { return open_images(vm); }});
+    machines_ = make_machines(core, {.runner = lasting_.runner,
+                                     .open_images = [this](VmId vm) { return open_images(vm); },
+                                     .load = [this] { return core_.load(); }});
     const HttpClientOptions to_hosts{.source = source, .spare_connections = 0};
     http_.emplace(worker_.executor(), tls_, to_hosts);
     errand_http_.emplace(errands_.executor(), tls_, to_hosts);

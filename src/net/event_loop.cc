@@ -171,6 +171,8 @@ class EventLoop::State {
   Poller& poller() { return poller_; }
   void poll_for(Duration longest) { poll_ = longest; }
 
+  double load() const { return load_; }
+
   void run() {
     const bool leads = works_ == Works::as_leader && take_lead();
     Spell spell;
@@ -321,6 +323,9 @@ class EventLoop::State {
   }
 
   void review(double load) {
+    Duration of_all = 1ns;
+    for (const State* loop : served_) of_all += loop->busy_;
+    load_ += (load * to_ms(busy_) / to_ms(of_all) - load_) / 2;
     const auto busiest = std::max_element(served_.begin() + 1, served_.end(),
                                           [](const State* a, const State* b) { return a->busy_ < b->busy_; });
     const State* const leaves = load > kTooBusy && busiest != served_.end() ? *busiest : nullptr;
@@ -372,6 +377,7 @@ class EventLoop::State {
 
   // For its own thread.
   std::vector<State*> served_{this};
+  double load_ = 0;
   Duration poll_ = kUsualPoll;
   Duration usual_idle_ = kPollsInLongIdle * poll_;
 
@@ -414,6 +420,8 @@ EventLoop::~EventLoop() = default;
 Executor EventLoop::executor() const { return LoopExecutor{state_.get()}; }
 
 void EventLoop::poll_for(Duration longest) { state_->poll_for(longest); }
+
+double EventLoop::load() const { return state_->load(); }
 
 void EventLoop::run() { state_->run(); }
 

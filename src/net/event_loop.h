@@ -31,6 +31,9 @@ class EventLoop {
   // than half of that and no other needs the processor.
   void poll_for(Duration longest);
 
+  // For a leader's handlers: the share of the time in which it has lately had work of its own.
+  double load() const;
+
   // Until `stop`. No handler runs before the call, or after it returns.
   void run();
   void stop();  // From any thread.

@@ -31,6 +31,26 @@ TEST_P(Devices, SettleExampleAnswersEachInstructionWithItsOutcome) {
   EXPECT_EQ(vm->console, "ready to settle\n");
 }
 
+TEST_P(Devices, ABusyHostDeliversEveryInputInOrderThroughAFullRingAndAMove) {
+  constexpr size_t kRequests = limits::kOpenRequests;
+  start({.guest = "settle", .memory = 8 * MiB, .host_load = 1});
+  ASSERT_EQ(vm->call("count"), "settled 0 refused 0");
+  while (!vm->machine->is_idle()) vm->run_for(1ms);
+  uint64_t last = vm->send("count");
+  vm->move();
+  EXPECT_EQ(vm->await_reply(last), "settled 0 refused 0");
+  for (size_t sent = 1; sent <= kRequests; ++sent)
+    last = vm->send(fmt::format("settle {} {}", sent, std::string(limits::kValue, 'v')));
+  for (uint64_t answered = 0; answered < kRequests;) {
+    ASSERT_TRUE(vm->run_until([&] { return vm->swaps.size() > answered; }));
+    for (; answered < vm->swaps.size(); ++answered) {
+      ASSERT_EQ(vm->swaps[answered].key, std::to_string(answered + 1));
+      vm->deliver(Outcome{answered + 1, true});
+    }
+  }
+  EXPECT_EQ(vm->await_reply(last), fmt::format("settled {}", kRequests));
+}
+
 TEST_P(Devices, SettleExampleLeavesABacklogInTheInbox) {
   start({.guest = "settle", .memory = 8 * MiB});
   const std::string instruction = fmt::format("settle key {0} {0}", std::string(limits::kValue, 'v'));

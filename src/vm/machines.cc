@@ -22,6 +22,7 @@
 #include "vm/loader.h"
 #include "vm/runner_link.h"
 #include "vm/services.h"
+#include "vm/wake_ups.h"
 
 namespace keel {
 namespace {
@@ -35,11 +36,14 @@ constexpr size_t kWorkerBudget = sizeof(Channel::outputs) + kPageSize;
 // Only a runner that its guest has overwritten is this slow to finish, or rings this often for nothing.
 constexpr Duration kFinishTimeout = 5s;
 constexpr size_t kMaxIdleRings = 1000;
+// An input that comes this long after the last would wait for company in vain.
+constexpr Duration kRareInputs = 20ms;
 
 // What a host's machines have in common.
 struct Shared {
   asio::any_io_executor core;
   MachineOptions options;
+  WakeUps wake_ups{core, options.load};
   asio::thread_pool workers{2};  // Every running guest needs them, so they never wait for the store.
   asio::thread_pool readers{2};
   asio::thread_pool preloaders{3};  // However many VMs have just come, they take no more than these.
@@ -88,6 +92,14 @@ class RunnerMachine final : public Machine {
     fresh_input_ = true;
     link_->process().set_slice(kShortSlice);
     link_->deliver(input);
+    const Time now = steady_now();
+    const bool is_rare = std::exchange(input_at_, now) < now - kRareInputs;
+    if (is_rare || !link_->is_idle() || !shared_.wake_ups.are_gathered()) return link_->wake_for_input();
+    if (std::exchange(awaits_wake_up_, true)) return;
+    shared_.wake_ups.add(lifetime_.guard([this] {
+      awaits_wake_up_ = false;
+      link_->wake_for_input();
+    }));
   }
 
   void abandon(uint64_t ticket) override {
@@ -116,7 +128,7 @@ class RunnerMachine final : public Machine {
     return link_ ? cpu_time() + link_->time_asleep() : own_time_at_exit_;
   }
 
-  bool is_idle() const override { return link_ != nullptr && link_->is_idle(); }
+  bool is_idle() const override { return link_ != nullptr && link_->is_idle() && !awaits_wake_up_; }
 
   Duration read_wait() const override { return images_ ? images_->read_wait() : Duration{}; }
 
@@ -273,6 +285,8 @@ class RunnerMachine final : public Machine {
   std::optional<Vitals> vitals_at_exit_;
   std::optional<Duration> own_time_at_exit_ = Duration{};
   bool fresh_input_ = false;  // Since the last epoch.
+  Time input_at_ = kLongAgo;
+  bool awaits_wake_up_ = false;
   bool started_ = false;
   bool finishing_ = false;
   bool runner_gone_ = false;

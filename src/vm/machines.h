@@ -25,6 +25,7 @@ struct MachineOptions {
   std::filesystem::path runner;  // The keel-runner program.
   OpenImages open_images;
   Tracker tracker = Tracker::automatic;
+  std::function<double()> load = [] { return 0.0; };  // Of the core's thread, as EventLoop gives it.
 };
 
 // Use it, and its machines, only on the executor's one thread; callbacks run there too. It must outlive

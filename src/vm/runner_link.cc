@@ -157,7 +157,7 @@ void RunnerLink::show_inherited(std::span<const InheritedSwap> swaps) {
 }
 
 void RunnerLink::deliver(const GuestInput& input) {
-  if (held_.empty() && write_input(input)) return notify(kWakeInput);
+  if (held_.empty() && write_input(input)) return;
   held_.push_back(input);
   deliver_held();
 }

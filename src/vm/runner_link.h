@@ -23,7 +23,8 @@ class RunnerLink {
   Process& process() { return process_; }
   PageDesk& desk() { return channel_.desk; }
 
-  void deliver(const GuestInput& input);
+  void deliver(const GuestInput& input);  // The runner may not notice it until `wake_for_input`.
+  void wake_for_input() { notify(kWakeInput); }
   void abandon(uint64_t ticket);
   // Moves inputs that did not fit before into the ring, and says whether any went.
   bool deliver_held();

@@ -87,7 +87,8 @@ TestVm::TestVm(const TestVmOptions& options)
     };
   };
   machines_ =
-      make_machines(io.get_executor(), {KEEL_BUILD_DIR "/bin/keel-runner", open_images, options.tracker});
+      make_machines(io.get_executor(), {KEEL_BUILD_DIR "/bin/keel-runner", open_images, options.tracker,
+                                        [load = options.host_load] { return load; }});
 }
 
 void TestVm::apply(std::string_view changes) {

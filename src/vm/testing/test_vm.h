@@ -37,6 +37,7 @@ struct TestVmOptions {
   size_t memory = 32 * MiB;
   size_t disk = 64 * MiB;
   Tracker tracker = Tracker::automatic;
+  double host_load = 0;
 };
 
 class TestVm {
