@@ -215,7 +215,7 @@ def test_mistakes_get_clear_errors(c, store, tmp_path):
     assert "nowhere" in complaint("list", store=tmp_path / "nowhere", exits=FAILED)
     key = shutil.copy(store.options["key"], tmp_path)
     assert subprocess.run([BUILD / "bin/keel", "backup", "keygen", key]).returncode == USAGE
-    (tmp_path / "saved").write_text("\ufeff" + open(key).read() + "\r\n")
+    (tmp_path / "saved").write_text("\ufeff" + open(key).read() + " \r\n\r\n")
     store.run("list", key=tmp_path / "saved")
 
     settings = (c.directory / "servers/h1/keeld.toml").read_text()

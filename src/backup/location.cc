@@ -43,6 +43,7 @@ Result<Credentials> Credentials::read(const std::filesystem::path& file) {
     return boost::trim_copy_if(text, boost::is_any_of(" \t\r\"'\xEF\xBB\xBF"));
   };
   for (std::string line; std::getline(lines, line);) {
+    line.resize(std::min({line.size(), line.find(" #"), line.find(" ;")}));
     const size_t equals = line.find('=');
     const auto field = fields.find(boost::to_lower_copy(bare(line.substr(0, equals))));
     if (equals == std::string::npos || field == fields.end()) continue;

@@ -1,6 +1,7 @@
 #include "outlet/https_service.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 
 #include "config/files.h"
 #include "protocol/calls/call_text.h"
@@ -22,7 +23,7 @@ Result<HttpsService> HttpsService::load(const HttpOutletConfig& config) {
   for (const auto& [name, given, file] : config.headers) {
     const Result<std::string> text = file ? read_file(*file, limits::kCallHead) : given;
     if (!text) return pass_on(text);
-    const CallField field{name, std::string(as_typed(*text))};
+    const CallField field{name, boost::trim_copy(std::string(as_typed(*text)))};
     if (file && (field.value.empty() || !is_field_value(field.value)))
       return fail(Errc::invalid, "{} must have the value of {}, on one line", file->native(), name);
     service.fields.push_back(field);

@@ -1,5 +1,7 @@
 #include "cli/backup/archive.h"
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "backup/replay.h"
 #include "cli/backup/bulk.h"
 #include "cli/backup/times.h"
@@ -20,7 +22,8 @@ Result<backup::SecretKey> read_key(const std::string& file) {
   if (file.empty()) return fail(Errc::invalid, "give the key's file with --key, or in KEEL_BACKUP_KEY");
   const Result<std::string> text = read_file(file, KiB);
   if (!text) return fail(Errc::invalid, "{}", text.error().message);
-  const Result<backup::SecretKey> key = backup::SecretKey::parse(as_typed(*text));
+  const Result<backup::SecretKey> key =
+      backup::SecretKey::parse(boost::trim_copy(std::string(as_typed(*text))));
   if (!key) return reword(key.error(), "{} {}", file, key.error().message);
   return *key;
 }
