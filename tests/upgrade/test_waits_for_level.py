@@ -68,10 +68,10 @@ def test_a_forget_and_imports_of_what_an_older_holder_would_ignore_are_refused_u
 
 
 def wait_until_it_passes(c, command):
-    """Hosts learn of a level a moment apart."""
+    """Hosts learn of a level a moment apart, and meanwhile refuse nothing for good."""
     def passes():
         try:
             return c.keel("vm", *command)
         except CommandFailed as refusal:
-            assert "raise-level" in refusal.message
+            assert refusal.code in (4, 5) and "level" in refusal.message
     wait_for(passes, command[0])

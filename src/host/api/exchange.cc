@@ -44,10 +44,15 @@ Result<> Exchange::still_wanted() const {
 }
 
 void Exchange::when_answered(std::function<void(const HttpResponse&)> observe) const {
-  state_->respond = [observe = std::move(observe),
-                     inner = std::move(state_->respond)](HttpResponse response) {
+  review_answer([observe = std::move(observe)](HttpResponse response, const HttpRespond& send) {
     observe(response);
-    inner(std::move(response));
+    send(std::move(response));
+  });
+}
+
+void Exchange::review_answer(std::function<void(HttpResponse, const HttpRespond&)> review) const {
+  state_->respond = [review = std::move(review), inner = std::move(state_->respond)](HttpResponse response) {
+    review(std::move(response), inner);
   };
 }
 

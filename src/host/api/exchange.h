@@ -49,6 +49,8 @@ class Exchange {
 
   // Shows it the answer before that is sent. Only for the thread that has the exchange at present.
   void when_answered(std::function<void(const HttpResponse&)> observe) const;
+  // The same, but `review` has to send it, or another.
+  void review_answer(std::function<void(HttpResponse, const HttpRespond& send)> review) const;
   void respond(HttpResponse response) const;
   void reply(const Json& body, int status = 200) const;
   void refuse(const Error& error) const;

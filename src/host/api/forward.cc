@@ -1,6 +1,8 @@
 #include "host/api/forward.h"
 
+#include "client/errors.h"
 #include "host/api/routes.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 namespace {
@@ -103,6 +105,24 @@ void begin(const Services& services, const Exchange& exchange, const std::functi
   run_after(services.core, kListen, [=, &services] { begin(services, exchange, work, waited + kListen); });
 }
 
+// A host that has just started takes the level for the lowest, and any host hears of a rise a moment late. So
+// a refusal for the level is final only on the lease store's word.
+void doubt_refusals_for_level(const Services& services, const Exchange& exchange) {
+  if (services.node.level() >= kSeventhLevel) return;
+  exchange.review_answer([&services](HttpResponse response, const HttpRespond& send) {
+    constexpr int kConflict = 409;
+    if (response.status != kConflict || !check_response(response).error().is(reason::kOlderHost))
+      return send(std::move(response));
+    const auto decide = [&services, response, send](const Result<>& checked) {
+      if (checked && services.node.level() < kSeventhLevel) return send(response);
+      send(error_response(
+          {Errc::unavailable, checked ? "this host has only now learnt the cluster's level; try again"
+                                      : "the cluster's level is not known: " + checked.error().message}));
+    };
+    services.on_core([&services, decide] { services.node.check_lease_store(decide); });
+  });
+}
+
 }  // namespace
 
 void begin_on_core(const Services& services, const Exchange& exchange, std::function<void()> work) {
@@ -151,7 +171,10 @@ void find_record(const Services& services, const std::string& vm, Callback<VmRec
 
 std::function<void(const Exchange&)> on_core(const Services& services, Handler* handler) {
   return [&services, handler](const Exchange& exchange) {
-    begin_on_core(services, exchange, [&services, handler, exchange] { handler(services, exchange); });
+    begin_on_core(services, exchange, [&services, handler, exchange] {
+      doubt_refusals_for_level(services, exchange);
+      handler(services, exchange);
+    });
   };
 }
 

@@ -149,7 +149,9 @@ void identify(const Services& services, const Exchange& exchange) {
     find_record(services, there.names().vm,
                 there.then([=](const VmRecord& record) { reply(there, record.id); }));
   };
+  const Version level = services.node.level();
   read_record(services, exchange.names().vm, [=, &services](const Result<VmRecord>& record) {
+    if (services.node.level() > level) return identify(services, exchange);  // The read has shown that.
     if (record) return reply(exchange, record->id);
     const Result<> held = Shares::hold(exchange.request().place, Shares::Use::look_up, 1);
     held ? on_holder(services, exchange, on_its_holder) : exchange.refuse(held.error());

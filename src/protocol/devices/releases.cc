@@ -4,6 +4,7 @@
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
+#include "protocol/wire/reasons.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {
@@ -90,7 +91,7 @@ std::optional<GuestExit> stays_ended(const DeviceState& state, const Release& re
 
 // A host of 0.4.0 would run the job again.
 tl::unexpected<Error> too_early_for_jobs() {
-  return fail(Errc::conflict, "a job can be declared only after `keel host raise-level`");
+  return fail(Errc::conflict, reason::kOlderHost, "a job can be declared only after `keel host raise-level`");
 }
 
 device::Starting start_of(const Program& program, Duration up_after) {

@@ -3,12 +3,13 @@
 #include "protocol/devices/import.h"
 #include "protocol/devices/lineage.h"
 #include "protocol/holder/primary.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel {
 namespace {
 
 tl::unexpected<Error> too_new() {
-  return fail(Errc::conflict,
+  return fail(Errc::conflict, reason::kOlderHost,
               "the export is from a cluster at a higher level: run `keel host raise-level` first");
 }
 
