@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "client/client.h"
+#include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "host/api/spool.h"
 #include "host/api/views.h"
@@ -44,13 +45,14 @@ void describe(const Services& services, const Exchange& exchange) {
       });
 }
 
-void export_images(const Services& services, const Exchange& exchange) {
+void export_images(const Services& services, const Exchange& exchange,
+                   const std::shared_ptr<flow::CopyBudget>& budget) {
   if (exchange.names().host != services.config.name) {
     return exchange.refuse(fail(Errc::invalid, "ask {} itself for an export", exchange.names().host));
   }
   const Result<ReplicaStatus> replica = find_replica(services, exchange.names().vm);
   if (!replica) return exchange.refuse(replica.error());
-  const auto spool = std::make_shared<Spool>(services.config.data_dir, services.files);
+  const auto spool = std::make_shared<Spool>(services.config.data_dir, services.files, budget);
   // The answer waits until the spool is full, so that an export which fails early can say why.
   const auto answer = [&services, exchange, vm = replica->vm](const Result<Position>& at,
                                                               HttpBodySource pages) {
@@ -134,11 +136,17 @@ void discard(const Services& services, const Exchange& exchange) {
 
 void add_replica_routes(Router& router, const Services& services) {
   const std::string replica = "/v1/hosts/{host}/replicas/{vm}";
+  const auto budget = std::make_shared<flow::CopyBudget>(services.config.copy_mib_per_s * MiB);
   router.add({"GET", "/v1/hosts/{host}/report", on_named_host(services, report)});
   router.add({"GET", replica, on_named_host(services, describe)});
   router.add({.method = "GET",
               .pattern = replica + "/export",
-              .handler = on_core(services, export_images),
+              .handler =
+                  [&services, budget](const Exchange& exchange) {
+                    begin_on_core(services, exchange, [&services, exchange, budget] {
+                      export_images(services, exchange, budget);
+                    });
+                  },
               .awaited = false});
   router.add({"POST", replica + "/stale-write", on_named_host(services, offer_stale_write), {"generation"}});
   router.add({"GET", "/v1/vms/{vm}/discard", on_core(services, discard<false>), {"id"}});

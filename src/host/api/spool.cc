@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/changes.h"
-#include "net/timer.h"
+#include "net/run_after.h"
 
 namespace keel::host {
 namespace {
@@ -21,9 +21,10 @@ constexpr size_t kKeepFree = 1 * GiB;  // The store may want it.
 
 }  // namespace
 
-Spool::Spool(std::filesystem::path folder, Executor files)
+Spool::Spool(std::filesystem::path folder, Executor files, std::shared_ptr<flow::CopyBudget> budget)
     : folder_(std::move(folder)),
       files_(std::move(files)),
+      budget_(std::move(budget)),
       cipher_(nullptr, std::make_shared<storage::segments::Nonces>(GiB), storage::segments::random_key()) {}
 
 Spool::~Spool() {
@@ -71,12 +72,17 @@ void Spool::answer(const Result<Position>& at) {
   const auto client = std::make_shared<char>();
   client_ = client;
   std::exchange(answer_, nullptr)(at, [self = shared_from_this(), client](Callback<std::string> done) {
-    run_soon(self->files_, [self, done = std::move(done)] {
-      const std::lock_guard lock(self->mutex_);
-      self->waiting_ = done;
-      self->serve();
-    });
+    run_soon(self->files_, [self, done = std::move(done)] { self->ask(done); });
   });
+}
+
+void Spool::ask(Callback<std::string> done) {
+  run_after(files_, budget_->reserve(kPiece, steady_now()),
+            [self = shared_from_this(), done = std::move(done)] {
+              const std::lock_guard lock(self->mutex_);
+              self->waiting_ = done;
+              self->serve();
+            });
 }
 
 bool Spool::disk_has_room() const {

@@ -8,6 +8,7 @@
 #include "net/executor.h"
 #include "net/http.h"
 #include "os/descriptor.h"
+#include "protocol/flow/copy_budget.h"
 #include "storage/disk_store.h"
 #include "storage/segments/vault.h"
 
@@ -21,8 +22,9 @@ class Spool : public std::enable_shared_from_this<Spool> {
   // Called once, when the spool is first full or the export has ended. Dropping `pages` ends the export.
   using Answer = std::function<void(const Result<Position>& at, HttpBodySource pages)>;
 
-  // `files` reads the file, and closes it, which can take seconds.
-  Spool(std::filesystem::path folder, Executor files);
+  // `files` reads the file, and closes it, which can take seconds. A host's exports share `budget`, on that
+  // thread. It paces the client, so pages that the VM overwrites can still come early.
+  Spool(std::filesystem::path folder, Executor files, std::shared_ptr<flow::CopyBudget> budget);
   Spool(const Spool&) = delete;
   ~Spool();
 
@@ -38,6 +40,7 @@ class Spool : public std::enable_shared_from_this<Spool> {
   Result<storage::ExportSink::Room> room();
   Result<> append(Space space, uint32_t page, std::string_view bytes);
   void answer(const Result<Position>& at);
+  void ask(Callback<std::string> done);
   bool disk_has_room() const;
   Result<> write_to_file(std::string piece);
   Result<std::string> take();
@@ -45,6 +48,7 @@ class Spool : public std::enable_shared_from_this<Spool> {
 
   const std::filesystem::path folder_;
   const Executor files_;
+  const std::shared_ptr<flow::CopyBudget> budget_;
   const storage::segments::Vault cipher_;
   Position at_;  // Set before any other thread uses the spool.
 

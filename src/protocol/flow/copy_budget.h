@@ -8,6 +8,7 @@
 namespace keel::flow {
 
 // The token bucket that a host's background copies share, and a limit on how many run at once.
+// Its exports have another.
 class CopyBudget {
  public:
   using Slot = std::shared_ptr<const void>;
@@ -24,6 +25,12 @@ class CopyBudget {
   bool has_room(Time now) const { return spent_until_ <= now; }
   void spend(uint32_t bytes, Time now) {
     spent_until_ = std::max(spent_until_, now - kSavedUp) + Duration(1s) * bytes / bytes_per_s_;
+  }
+  // Spends them in advance, and says how long they must wait.
+  Duration reserve(uint32_t bytes, Time now) {
+    const Duration wait = std::max(spent_until_, now) - now;
+    spend(bytes, now);
+    return wait;
   }
 
  private:

@@ -264,6 +264,15 @@ TEST(CopyBudget, KeepsToItsRateAndSavesLittleUp) {
   EXPECT_NEAR(static_cast<double>(sent) / MiB, 800, 5);
 }
 
+TEST(CopyBudget, ReservationsWaitForThoseBeforeThem) {
+  CopyBudget budget(10 * MiB);
+  const Time now = Time{} + 1h;
+  EXPECT_EQ(budget.reserve(1 * MiB, now), 0ms);
+  EXPECT_EQ(budget.reserve(1 * MiB, now), 100ms - kSavedUp);
+  EXPECT_EQ(budget.reserve(1 * MiB, now + 50ms), 150ms - kSavedUp);
+  EXPECT_EQ(budget.reserve(1 * MiB, now + 1s), 0ms);
+}
+
 TEST(CopyBudget, AllowsAFewCopiesAtOnce) {
   const CopyBudget budget(1 * MiB);
   std::vector<CopyBudget::Slot> slots;
