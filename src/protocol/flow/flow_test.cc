@@ -104,6 +104,17 @@ TEST_F(WindowTest, OpensAgainOnceALongerRoundTripHasLasted) {
     EXPECT_GT(burst({.link = 100 * KiB, .round_trip = round_trip}, 3s), 100 * KiB * (round_trip / 1ms));
 }
 
+TEST_F(WindowTest, LearnsOfASlightlyLongerRoundTripWhileVmsWait) {
+  burst({.link = 1000 * KiB});
+  const Way way{.link = 1000 * KiB, .round_trip = 2500us};
+  for (const Time end = now + 3s; now < end; now += 1ms) {
+    Window::Answer answer = way.answer(window.bytes(now));
+    answer.waiting = 1;
+    window.observe(answer, now);
+  }
+  EXPECT_GT(window.bytes(now), 2500 * KiB);
+}
+
 TEST_F(WindowTest, AQueueThatStandsForMinutesIsNotTakenForThePathsOwnDelay) {
   EXPECT_LE(burst({.disk = 10 * KiB}, 10min), 1500 * KiB);
   EXPECT_LE(burst({.link = 100 * KiB}, 10min), 200 * KiB);

@@ -35,6 +35,7 @@ void Window::observe(const Answer& answer, Time now) {
   const Duration took = std::max<Duration>(answer.took, 1us);
   const Duration stored = std::clamp(answer.stored.value_or(took - distance_), Duration{}, took);
   const Duration wire = took - stored;
+  if (answer.load >= 2 * kCheapEpoch) wire_of_much_ = wire;
   if (answer.stored) note_wire(wire, now);
   note_store(stored, answer.load, now);
   if (answer.load < kLeastBytes) return;  // Its time says nothing about how many bytes fit.
@@ -44,7 +45,11 @@ void Window::observe(const Answer& answer, Time now) {
   loads_ = kept * loads_ + static_cast<double>(answer.load);
   took_ms_ = kept * took_ms_ + to_ms(took);
 
-  const Duration store_queue = std::min(kWireQueue + round_trip() + kSyncsInWrite * usual_sync_, kStoreQueue);
+  // A slow disk would spend too much of its time on the overhead of smaller writes.
+  const Duration store_queue =
+      answer.load < kCheapEpoch
+          ? kStoreQueue
+          : std::min(kWireQueue + round_trip() + kSyncsInWrite * usual_sync_, kStoreQueue);
   Duration aim = std::min(wire, wire_aim()) + store_aim(store_queue);
   // Beside a slow store, a little more queue on the wire hardly shows.
   if (answer.stored) aim = std::min(aim, wire_aim() + stored + std::min(stored, 3 * wire_aim()) / 4);
@@ -65,12 +70,14 @@ void Window::observe(const Answer& answer, Time now) {
 
 void Window::note_wire(Duration wire, Time now) {
   round_trip_ = std::min({wire, round_trip_.value_or(wire), kNear});
+  const bool shrank_in_vain =
+      bytes_ < kCheapEpoch && wire_of_much_ > wire_aim() && wire > wire_of_much_ - kWireQueue;
   // A window that is settling on its aim can be a little late for long.
-  if (wire <= (bytes_ > kLeastBytes ? 2 : 1) * wire_aim()) return queue_.reset();
+  if (wire <= (bytes_ > kLeastBytes && !shrank_in_vain ? 2 : 1) * wire_aim()) return queue_.reset();
   if (!queue_) queue_ = {now, wire};
   queue_->least = std::min(queue_->least, wire);
   if (now - queue_->since < kLongestQueue) return;
-  // The window has been as small as it can be, so the delay is not of its making.
+  // A smaller window has not helped, so the delay is not of its making.
   round_trip_ = std::min(queue_->least, kNear);
   queue_.reset();
 }

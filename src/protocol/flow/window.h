@@ -51,6 +51,7 @@ class Window {
   Duration wake_up_{};                  // The recent mean.
   std::optional<Duration> round_trip_;  // With no queue.
   std::optional<Queue> queue_;
+  Duration wire_of_much_{};  // In the latest answer to a large load.
   Duration quickest_sync_ = kMostDelay;
   Duration usual_sync_ = kStoreQueue;  // What the store has lately needed with little under way.
   Time synced_at_ = kLongAgo;
