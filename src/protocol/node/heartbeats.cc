@@ -13,6 +13,7 @@ constexpr Duration kStoreTestEvery = 150ms;
 constexpr Duration kStoreTestHolds = 500ms;
 constexpr const char* kNeverWritten = "/keel/never-written";
 constexpr Duration kGreetEvery = 10s;  // Well before an idle connection is closed.
+constexpr int kTicksInMean = 8;
 constexpr uint64_t kBulk = 2 * kBallast;
 
 size_t bulk_flows_of(const Group& group, const HostId& self) {
@@ -37,6 +38,8 @@ void Heartbeats::extend_lease(Holder& holder) {
 
 bool Heartbeats::tick() {
   const Time now = context_.now();
+  const Duration late = now - std::exchange(ticked_at_, now).value_or(now) - timing::kTick;
+  lateness_ += (std::clamp(late, Duration{}, timing::kHeartbeat) - lateness_) / kTicksInMean;
   context_.ports.pulse.tell(context_.life, context_.peers, now);
   for (const auto& [id, vm] : vms_) {
     if (vm->holder() != nullptr) extend_lease(*vm->holder());
@@ -140,7 +143,10 @@ void Heartbeats::time_links(const std::map<HostId, Heartbeat>& heartbeats, bool 
     }
     if (stalled) peer.link.excuse();
     if (!beats) peer.link.end_heartbeats();
-    peer.link.sample(now);
+    // What this host's own waits for a processor explain is not held against the link.
+    if (const Duration delay = peer.link.delay(now);
+        delay <= peer.link.usual() || delay > flow::kWakeUps * lateness_)
+      peer.link.sample(now);
     if (Worst& worst = worst_[host];
         checked && (peer.link.delay(now) >= worst.delay || now - worst.at > kWorstHolds))
       worst = {peer.link.delay(now), now};

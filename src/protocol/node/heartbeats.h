@@ -57,6 +57,8 @@ class Heartbeats {
   Vms& vms_;
   Lives& lives_;
   Time sent_at_ = kLongAgo;
+  std::optional<Time> ticked_at_;
+  Duration lateness_{};  // Of the recent ticks, on average.
   bool disk_prompt_ = true;
   std::map<std::string, Pings> pings_;  // By outlet.
   std::map<HostId, Time> checked_at_;   // When a holder last asked about each.
