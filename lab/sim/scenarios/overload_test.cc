@@ -135,8 +135,35 @@ TEST_F(Overload, APrimaryWhoseOwnVmsStallItsLinkKeepsThem) {
   EXPECT_EQ(count(EventKind::deposed), 0);
 }
 
+TEST_F(Overload, APrimaryThatWaitsForAProcessorDoesNotBlameItsLinks) {
+  for (int turn = 0; turn < 60; ++turn) {
+    settle({&B});
+    A.stall();
+    wait(280ms);
+    A.wake();
+    A.node().tick();  // The simulator may drop the tick that fell due meanwhile.
+    wait(10us);
+  }
+  EXPECT_EQ(count(EventKind::deposed), 0);
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(Overload, AWriterDoesNotOutrunASlowBackupThatHasNoSpare) {
   launch_writers(1);
+  world.habits.pages = 32;
+  C.disk.queue = disk_of(512 * KiB);
+  for (const Duration end = world.sim.now() + 20s; world.sim.now() < end;)
+    ASSERT_TRUE(answered(clients.send("writer0", {.kind = Order::Kind::settle}, {&B}), kPromised));
+  EXPECT_LT(to_ms(outage_after_losing(A)), to_ms(kPromised));
+}
+
+// Whether a backlog comes to feed itself depends on the schedule.
+class ShiftedOverload : public Overload, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Each, ShiftedOverload, testing::Range(1, 25));
+
+TEST_P(ShiftedOverload, AWriterDoesNotOutrunASlowBackup) {
+  launch_writers(1);
+  wait(GetParam() * 1ms);
   world.habits.pages = 32;
   C.disk.queue = disk_of(512 * KiB);
   for (const Duration end = world.sim.now() + 20s; world.sim.now() < end;)

@@ -231,9 +231,14 @@ std::optional<Feeder::Credit> Feeder::credit() const {
   const uint64_t ahead =
       sender_.path().distance() > flow::kLate ? std::max(slack_.bytes(), slack_.most()) : slack_.bytes();
   // What was only forgiven earns outputs no larger share.
-  const uint64_t for_outputs = std::min(ahead, slack_.most()) / (flow::kOutputShare - 1);
-  const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
+  uint64_t for_outputs = std::min(ahead, slack_.most()) / (flow::kOutputShare - 1);
   const Time now = feed_.context.now();
+  // A share that grew with the backlog would come to be more than the replica takes until it is next
+  // forgiven.
+  if (lag(now) > kLongestHold + sender_.path().distance())
+    for_outputs = std::min(for_outputs,
+                           std::max(window().bytes_in(kLongestHold / flow::kOutputShare), flow::kLeastBytes));
+  const int64_t left = static_cast<int64_t>(ahead) - static_cast<int64_t>(feed_.log.bytes_after(taken()));
   // The last epoch that fits may overshoot, even with an overdraft, by less than the outputs' share.
   return Credit{left, left + static_cast<int64_t>(for_outputs),
                 std::min(for_outputs / Pace::kOverdraft, window().epoch_bytes(now)), sender_.share(now)};
