@@ -27,6 +27,6 @@ No run lost or repeated an instruction, or had a needless failover.
 
 ## What it shows
 - On the busy machine `busy-links` had once given a p99 of 15 ms with the same work done. Here it lost 11 to 18% of its work, and its tail varies sixfold.
-- `dense` does much more work with a lower median, but its p99 is three to four times worse. That is not traced. Its work rose from round to round in both releases, for a reason that is not known, so compare within a round.
+- `dense` does much more work with a lower median, but its p99 is three to four times worse. That was [traced later](an-empty-epoch.md). Its work rose from round to round in both releases, for a reason that is not known, so compare within a round.
 - `peak` still collapses, and its generator alone is later than the target allows.
 - The changes were timed only together.
