@@ -10,7 +10,7 @@ namespace {
 std::string figure(const Report& value) { return value.is_null() ? "-" : value.dump(); }
 
 std::string line(std::string_view key, std::string_view text) {
-  return fmt::format("  {:<26}{}\n", key, text);
+  return fmt::format("  {:<25} {}\n", key, text);
 }
 
 std::string spread_line(const std::string& key, const Report& spread) {
