@@ -526,6 +526,10 @@ paths:
                   held: {type: boolean}
                   calls: {type: boolean, description: It could repeat calls to HTTP outlets}
                   original_may_run: {type: boolean}
+                  taken_requests:
+                    type: array
+                    description: Those that the guest will go on with, whatever their clients do
+                    items: {type: object, properties: {client: {type: string}, number: {type: integer}}}
                   risks:
                     type: array
                     description: One for each outlet, or none if the VM was not held before

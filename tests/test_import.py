@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, CommandFailed, Teller, tally, wait_for
+from harness.cluster import run
 
 USAGE = 2
 
@@ -263,3 +264,22 @@ def test_a_page_that_changes_after_its_check_never_reaches_the_copy(start_cluste
     c.keel("vm", "import", "copy", export)
     c.keel("vm", "export", "copy", tmp_path / "again")
     assert (tmp_path / "again/disk.img").read_bytes() == good
+
+
+def test_a_review_lists_the_requests_that_a_copy_would_go_on_with_and_a_restart_drops_them(cluster, tmp_path):
+    c = cluster
+    c.create_vm("original")
+    c.dev("pause", "bank")
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(put, c, "original", 1, "settle a paid")
+        c.wait_for_vm("original", lambda vm: vm["swaps_issued"] and vm["committed"] == vm["checkpoint"])
+        c.keel("vm", "export", "original", tmp_path / "export")
+        c.dev("resume", "bank")
+        assert reply.result() == "settled 1"
+    said = run(BUILD / "bin/keel", "--profile", c.profile, "vm", "import", "copy", tmp_path / "export")
+    assert "may have paid them: clerk/1." in said
+    review = c.keel("vm", "accept", "copy", replace=True)
+    assert review["taken_requests"] == [{"client": "clerk", "number": 1}]
+    c.keel("vm", "restart", "copy", program=BUILD / "guests/settle", kill=True, finish_within=0)
+    c.keel("vm", "start", "copy")
+    assert json.loads(put(c, "copy", 1, "settle a paid"))["error"] == "abandoned"

@@ -20,13 +20,44 @@ VMS = [f"vm{number:02}" for number in range(100)]
 MOST_LAG_S = 10
 
 
-def test_a_restore_drill(tmp_path):
+@contextmanager
+def site_with_backups(tmp_path):
     store = Store(tmp_path / "key", tmp_path / "backups")
     store.folder.mkdir()
     with open_site(tmp_path) as site:
         with open(tmp_path / "cluster.toml", "a") as description:
             description.write(store.make_key())
         site.start()
+        yield site, store
+
+
+def test_a_request_that_the_guest_had_taken_is_shown_and_can_be_dropped(tmp_path):
+    with site_with_backups(tmp_path) as (site, store), ThreadPoolExecutor() as pool:
+        c = site.cluster
+        c.create_vm("books", "bookkeeper", disk_mib=1)
+        request = "PUT", "/v1/vms/books/inbox/clerk/1", b"due rent"
+        answer = pool.submit(c.call, *request, patience=60, timeout=120)
+        wait_for(lambda: any(one["state"] == "taken" for one in c.get("/v1/vms/books/requests")["requests"]),
+                 "the guest to take the request")
+        await_backups(c, "books")
+        instant = store.of_one("list")["latest"]["time"]
+        c.send("books", "go")
+        assert answer.result().body == b"paid 1"
+        c.keel("vm", "delete", "books")
+
+        blocks = SECTIONS["Restoring from backups"]
+        site.shell(store.variables() + blocks[0].replace("--replace", f"--replace --at {instant}"))
+        assert "may have paid them: clerk/1." in site.follow("Restoring from backups", 1)
+        c.wait_for_vm("books", lambda vm: vm["state"] == "halted")
+        site.shell(f"vm=books program={BUILD}/guests/bookkeeper\n" + SECTIONS["Restoring from backups"][2])
+        c.keel("vm", "start", "books")
+        assert c.send("books", "go") == "sound 0"
+        assert json.loads(c.call(*request, patience=30).body)["error"] == "abandoned"
+        assert sum(entry["kind"] == "applied" for entry in c.audit()) == 1
+
+
+def test_a_restore_drill(tmp_path):
+    with site_with_backups(tmp_path) as (site, store):
         c = site.cluster
         c.create_vm("teller")
         with Teller(c, "teller") as teller:
@@ -157,6 +188,7 @@ def test_a_hundred_vms_are_restored_on_a_new_cluster_and_none_pays_twice(start_c
         restored = {line["name"]: line for line in report["vms"]}
         assert (list(restored), report["failed"]) == (VMS, [])
         site.follow("Restoring from backups", 1)
+        site.follow("Restoring from backups", 3)
         wait_for_all(new, lambda vm: is_well(vm) and vm["labels"] == {"app": "books"}, "the copies to run")
 
         def check_and_go_on(vm):

@@ -21,6 +21,7 @@ struct Options {
   bool calls = false;
   bool withdrawn = false;
   bool listed = false;
+  bool with_taken = false;
   std::string outcomes_file;
 };
 
@@ -64,6 +65,17 @@ std::string describe_risk(const std::string& vm, const Json& risk) {
   return text;
 }
 
+std::string describe_taken(const Json& report) {
+  std::vector<std::string> names;
+  for (const Json& request : report.value("taken_requests", Json::array()))
+    names.push_back(word(request.at("client")) + '/' + word(request.at("number")));
+  if (names.empty()) return "";
+  return fmt::format(
+      "Its guest will go on by itself with the requests that it had taken, though the original may have paid "
+      "them: {}.\n",
+      some_of(names));
+}
+
 Result<GivenDecisions> given_outcomes(ApiClient& api, const Options& options) {
   if (options.outcomes_file.empty()) return {};
   const Result<Json> report = review_copy(api, options.vm);
@@ -85,22 +97,30 @@ Result<GivenDecisions> given_outcomes(ApiClient& api, const Options& options) {
 }
 
 // Only those of fenced streams, which are final. An endless range has to be asked for by name.
-Result<std::string> listed_swaps(ApiClient& api, const std::string& vm) {
-  return review_copy(api, vm).map([](const Json& report) {
-    std::vector<std::string> ranges;
-    for (const Json& risk : report.at("risks")) {
-      const Json& swaps = risk.at("swaps");
-      if (!swaps.is_null() && !swaps.get<std::string>().ends_with('-')) ranges.push_back(swaps);
-    }
-    return fmt::to_string(fmt::join(ranges, ","));
-  });
+std::string listed_swaps(const Json& report) {
+  std::vector<std::string> ranges;
+  for (const Json& risk : report.at("risks")) {
+    const Json& swaps = risk.at("swaps");
+    if (!swaps.is_null() && !swaps.get<std::string>().ends_with('-')) ranges.push_back(swaps);
+  }
+  return fmt::to_string(fmt::join(ranges, ","));
 }
 
 Result<> accept(Cli& cli, ApiClient& api, const Options& options) {
   std::string query = fmt::format("?resend_open={}", options.resend_open);
-  const Result<std::string> swaps = options.listed ? listed_swaps(api, options.vm) : options.swaps;
-  if (!swaps) return pass_on(swaps);
-  if (!swaps->empty()) query += "&swaps=" + url_escape(*swaps);
+  std::string swaps = options.swaps;
+  if (options.listed) {
+    const Result<Json> report = review_copy(api, options.vm);
+    if (!report) return pass_on(report);
+    const std::string taken = describe_taken(*report);
+    if (report->at("held") && !taken.empty() && !options.with_taken) {
+      cli.print(*report, fmt::format("{} stays held without --with-taken. {}", options.vm, taken));
+      cli.set_exit(Exit::refused);
+      return {};
+    }
+    swaps = listed_swaps(*report);
+  }
+  if (!swaps.empty()) query += "&swaps=" + url_escape(swaps);
   if (options.withdrawn) query += "&withdrawn=true";
   if (options.replace) query += "&replace=true";
   if (options.beside_original) query += "&beside_original=true";
@@ -186,6 +206,7 @@ std::string describe_review(const Json& report) {
         "again as new ones. Compare its books with those of each service and VM at the other end.\n",
         vm);
   }
+  details += describe_taken(report);
   const std::string accept = fmt::format("keel vm accept {}{}{}{}", vm, swaps.empty() ? "" : ' ' + swaps,
                                          open ? " --resend-open" : "", calls ? " --calls" : "");
   if (!may_live) return details + fmt::format("It will not run until you accept that: {}\n", accept);
@@ -226,6 +247,10 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
           "--listed", options->listed,
           "Accept the final range of a fenced original, whatever it is. VM can then be a selector of many")
       ->excludes(swaps, replace);
+  command
+      .add_flag("--with-taken", options->with_taken,
+                "Let --listed accept a guest that will go on with requests too")
+      ->needs("--listed");
   add_outcomes_option(command, options->outcomes_file);
 }
 

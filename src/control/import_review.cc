@@ -1,6 +1,7 @@
 #include "control/import_review.h"
 
 #include "protocol/calls/call_book.h"
+#include "protocol/devices/inbox.h"
 #include "protocol/devices/inquiry.h"
 #include "protocol/devices/stream.h"
 #include "protocol/program/secrets.h"
@@ -83,6 +84,8 @@ class Review : public std::enable_shared_from_this<Review> {
   void read_copy(const DeviceState& state) {
     origin_ = *state.origin;
     secrets_ = Secrets(state);
+    for (const auto& [ticket, taken] : state.open)
+      taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
     OutletNames outlets = state.outlets_in_use();
     in_use_ = outlets.size();
     add_missing(outlets, ports_.outlets.names());
@@ -237,7 +240,10 @@ class Review : public std::enable_shared_from_this<Review> {
 
   void conclude(bool may_run) {
     const std::string reason = may_run ? "" : reason_to_hold();
-    Reviewed result{.held = !may_run, .may_repeat_calls = has_calls_, .original_may_run = !origin_.end};
+    Reviewed result{.held = !may_run,
+                    .may_repeat_calls = has_calls_,
+                    .original_may_run = !origin_.end,
+                    .taken_requests = taken_requests_};
     for (const Case& each : cases_) {
       result.risks.push_back(each.risk);
       result.findings.push_back(*each.findings);
@@ -278,6 +284,7 @@ class Review : public std::enable_shared_from_this<Review> {
   bool has_calls_ = false;
   device::Origin origin_;
   Secrets secrets_;
+  std::vector<RequestKey> taken_requests_;
   std::optional<Generation> forced_;
   std::map<std::string, std::optional<Generation>> senders_;  // By outlet.
   std::vector<Case> cases_;

@@ -32,6 +32,8 @@ struct Reviewed {
   std::vector<Findings> findings;
   bool may_repeat_calls = false;  // As may a VM that has been recovered by force.
   bool original_may_run = false;
+  // Its guest has taken these and not answered. It goes on with them by itself, whatever their clients do.
+  std::vector<RequestKey> taken_requests;
 };
 
 // On the copy's holder. It answers once the result is committed, so never if the host loses the VM first.

@@ -2,6 +2,7 @@
  * one instant.
  *
  *   pay KEY  ->  paid N | refused N      It sets KEY at the bank, where that must be absent.
+ *   due KEY  ->  The same, but only once the request "go" has come.
  *   audit    ->  sound N | torn N        N payments are booked. */
 #include <inttypes.h>
 #include <keel/guest.h>
@@ -52,13 +53,20 @@ static int is_sound(void) {
 
 int main(void) {
   static struct keel_event event;
+  static struct keel_event due;
   for (;;) {
     const int type = keel_wait(&event, KEEL_FOREVER);
     if (type == KEEL_OUTCOME) {
       reply(tickets[event.number % KEEL_MAX_OPEN_SWAPS], event.swapped ? "paid" : "refused", event.number);
     } else if (type == KEEL_REQUEST && strncmp(event.data, "pay ", 4) == 0) {
       pay(&event);
+    } else if (type == KEEL_REQUEST && strncmp(event.data, "due ", 4) == 0) {
+      due = event;
     } else if (type == KEEL_REQUEST) {
+      if (due.size > 0 && strncmp(event.data, "go", 2) == 0) {
+        pay(&due);
+        due.size = 0;
+      }
       reply(event.ticket, is_sound() ? "sound" : "torn", payments);
     }
   }

@@ -120,7 +120,9 @@ class Restore {
       if (!risk.at("swaps").is_null()) parts.push_back("swaps " + word(risk.at("swaps")));
     }
     if (report.value("calls", false)) parts.emplace_back("calls");
-    return fmt::to_string(fmt::join(parts, " and "));
+    const size_t taken = report.value("taken_requests", Json::array()).size();
+    return fmt::to_string(fmt::join(parts, " and ")) +
+           (taken == 0 ? "" : fmt::format(", and will go on with {} taken requests", taken));
   }
 
   Archive& archive_;

@@ -47,9 +47,13 @@ Json review_json(const std::string& vm, const Reviewed& review) {
   Json risks = Json::array();
   for (size_t i = 0; i < review.risks.size(); ++i)
     risks.push_back(risk_json(review.risks[i], review.findings[i]));
+  Json taken = Json::array();
+  for (const RequestKey& key : review.taken_requests)
+    taken.push_back({{"client", key.client}, {"number", key.number}});
   return {{"name", vm},
           {"held", review.held},
           {"risks", std::move(risks)},
+          {"taken_requests", std::move(taken)},
           {"calls", review.may_repeat_calls},
           {"original_may_run", review.original_may_run}};
 }
