@@ -40,10 +40,11 @@ void Vm::on_read(const Result<VmRecord>& read) {
   }
   // Only `seed` makes checkpoints of no generation.
   const Position last = replica_.log().last();
-  const bool unpublished = record() == nullptr && !meta.stamp && !last.generation && last.number > 0;
+  const bool unpublished = record() == nullptr && !meta.stamp && !last.generation;
   if (!unpublished || (read && !read->goal.deleted)) return;
   // No record is written before all of the root is. A replica that a holder was filling has had one.
-  if (!replica_.whole()) return void(removable_ = meta.copying_over == 0 && meta.promised_to.value.empty());
+  if (meta.promised && meta.promised_to.value.empty() && meta.copying_over == 0) removable_ = true;
+  if (!replica_.whole() || last.number == 0) return;
   // A program was stored for a record that has not appeared. It still may, so a tombstone must take its
   // place before the program can go.
   bury({.name = meta.name,
