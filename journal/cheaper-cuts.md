@@ -38,6 +38,8 @@ Alone, the larger epoch removed all full cuts and gained under 10%. The price: w
 The cache serves only the kernel. A guest that uses the disk itself has its own, and would pay 4 MiB for nothing. It replaced the kernel's cache for switching releases, which was in checkpoints.
 
 ## What is left
+[A later entry](services-on-a-quiet-machine.md) has figures from a quiet machine.
+
 The goals of 35% for Go and 55% for the others are **not shown**. The best shares seen were 27% for Go and 33% for Python. Java never had time to compile its code here, and Node was timed only before the changes.
 A profile, with turns of six cuts:
 

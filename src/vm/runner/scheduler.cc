@@ -16,6 +16,9 @@ constexpr Duration kLinger = 100us;
 // After a cut, a busy guest runs for as long as that took, or kServingTurn times as long.
 constexpr Duration kLongestTurn = 2ms;
 constexpr int kServingTurn = 6;
+// A service's runtime keeps thousands of pages hot. A cut compares them all, and so empties the processor's
+// cache.
+constexpr int kServicesTurn = 16;
 constexpr size_t kHotPagesForEachNew = 4;
 constexpr Duration kTrimAfter = 1s;
 // Enough for any one instruction.
@@ -60,7 +63,7 @@ size_t Scheduler::epoch_limit() const {
 Time Scheduler::output_due() const {
   if (output_ == Output::none) return Time::max();
   const Duration cut = std::ranges::min(cuts_took_);
-  const int factor = is_service() ? service_turn_.in_cuts() : kServingTurn;
+  const int factor = is_service() ? kServicesTurn : kServingTurn;
   const Duration turn = serving() ? std::min(factor * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
   return std::max(cut_ended_ + turn, output_ == Output::lingering ? output_at_ + kLinger : output_at_);
 }
@@ -177,7 +180,6 @@ void Scheduler::wait(int64_t deadline, uint32_t inputs) {
     if (parked) link.falls_asleep(now);
     link.sleep(seen, reasons, wake);
     if (parked) link.wakes(std::min(host_now(), until));
-    if (parked && is_service()) service_turn_.slept(host_now() - now);
     if (dozing) cut_due_ = std::min(cut_due_ + (host_now() - now), quiet_ends_);
     if (!full) continue;
     const Duration held = host_now() - now;
@@ -216,7 +218,6 @@ void Scheduler::cut(Time now) {
   const Time done = host_now();
   cut_ended_ = done;
   cuts_took_ = {cuts_took_[1], done - now};
-  service_turn_.after_cut(done - now);
   cut_due_ = Time::max();
   follows_output_ = std::exchange(output_, Output::none) != Output::none;
   if (large || guest_.uses_much_memory()) trim_due_ = done + kTrimAfter;

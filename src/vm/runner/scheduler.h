@@ -13,11 +13,10 @@
 //
 // A guest that is serving inputs runs on. Its epoch may be Pace::kOverdraft times as large, so an input wakes
 // a guest that its other work has had held. And an output waits for six times as long as a cut takes, up to
-// 25 ms, so that one epoch serves many requests. An HTTP service's waits for up to sixteen times as long.
+// 25 ms, so that one epoch serves many requests. An HTTP service's waits for sixteen times as long.
 #pragma once
 
 #include "vm/runner/guest.h"
-#include "vm/runner/service_turn.h"
 
 namespace keel::vm {
 
@@ -77,7 +76,6 @@ class Scheduler {
   DaemonLink::Uncut counted_;
   Time cut_ended_;
   std::array<Duration, 2> cuts_took_{};  // The shorter counts, since the runner may have been preempted.
-  ServiceTurn service_turn_;
   Time trim_due_ = Time::max();
 };
 
