@@ -69,22 +69,24 @@ class Faults:
         self.vm = self.random.choice(VMS)
         self.primary = self.cluster.wait_until_protected(self.vm, timeout=PATIENCE_S)["primary"]
         self.other = self.random.choice([host for host in self.cluster.hosts if host != self.primary])
-        start = time.time()
+        start, end = time.time(), float("inf")
         print(f"{start:.3f} {fault.__name__} ({self.vm} on {self.primary})", flush=True)
         try:
             fault()
             self.dev("heal")
-            self.await_calm()
+            end = self.await_calm()
         finally:
-            self.inflicted.append(Fault(fault.__name__, harm, start, time.time()))
+            self.inflicted.append(Fault(fault.__name__, harm, start, end))
 
-    def await_calm(self) -> None:
+    def await_calm(self) -> float:
+        """Gives the time from which new payments met no fault."""
         for host in self.cluster.hosts:
             self.cluster.call("GET", "/readyz", via=[host], timeout=PATIENCE_S)
         for vm in VMS:
             self.cluster.wait_until_protected(vm, timeout=PATIENCE_S)
         now = time.time()
         wait_for(lambda: all(payer.served > now for payer in self.payers), "all clients to pay", PATIENCE_S)
+        return now
 
     def ride_out(self, *command: object, **options: object) -> None:
         self.dev(*command, **options)
