@@ -4,7 +4,7 @@
 An export is whole, in clear and of one VM: 8 TiB a round for 4,000 VMs. Users need history in another place, at most 10 s old, and no guest may wait for that place.
 Hosts may have only a public key, so a host that takes over cannot read what the last one sent.
 
-Figures here are from a machine that others were using, except those under "What it costs". Options that have none were judged by reasoning.
+Figures here are from a machine that others were using. Options that have none were judged by reasoning.
 
 ## What an object holds
 | Option | Why not, or why |
@@ -52,3 +52,14 @@ and awaits its first start for ever, which already kept a copy's streams and cal
 
 ## What it costs
 The first `seal` made five whole copies of an object. With 13 VMs that was 9,300 to 10,300 page faults a second and 0.07 to 0.08 cores in the sending threads. One buffer takes 1,700 and 0.05.
+
+`steady.toml`, cut down to 13 VMs on three hosts and twelve cores, was then run with and without `--backups` in turn. Other work shared the machine, so the spread is larger than the effect.
+
+| | p99 in ms | Median |
+|---|---|---|
+| Without | 3.72, 3.70, 3.07, 3.71 | 3.71 |
+| With | 2.90, 3.06, 3.58, 3.97, 3.60 | 3.58 |
+
+## Requests that a copy had taken
+The independent check restored VMs as the runbook said, and six instructions were paid twice although no client repeated one. Their guests had taken them before the instant, and the originals had paid them after it.
+The ranges were right, but nothing showed the operator those requests. The review now lists them, and a bulk acceptance leaves such VMs held. Keel cannot take one request out of a guest's memory, so the only way not to go on with it is a restart.
