@@ -120,6 +120,73 @@ TEST_F(Calling, AKeyWhoseAgeNoClockCanBoundIsNotSentAgain) {
   EXPECT_EQ(arrivals(), 1);
 }
 
+// B takes the VM by a move, and crashes before it has read all the members' clocks.
+class BriefHolder : public Calling {
+ protected:
+  void reboot(Host& host) {
+    host.lose_power();
+    host.start();
+    wait(3s);
+    ASSERT_TRUE(world.poll_until([&] { return world.fully_protected(vm()); }, 10s));
+  }
+  void hold_briefly(Match unheard) {
+    const auto deaf = drop(std::move(unheard) & a<HeartbeatAnswer>());
+    ASSERT_TRUE(move_to(B));
+    wait(kPromptly);
+    B.lose_power();
+    lift(deaf);
+  }
+};
+
+TEST_F(BriefHolder, LeavesNoUnsentCallWithAKeyInDoubt) {
+  reboot(B);
+  receiver.down = true;
+  const uint32_t order = call({.keyed = true});
+  wait(1s);
+  hold_briefly(to(B));
+  receiver.down = false;
+  EXPECT_EQ(told(order), kPaid);
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(BriefHolder, LeavesNoSentCallWithAKeyInDoubt) {
+  const uint32_t order = slow_call({.keyed = true}, 20s);
+  hold_briefly(to(B));
+  EXPECT_EQ(told(order, 30s), kPaid);
+  EXPECT_EQ(applied(), 1);
+}
+
+TEST_F(BriefHolder, KeepsTheReadingOfAMemberThatItHasNotHeard) {
+  const uint32_t order = slow_call({.keyed = true}, 20s);
+  hold_briefly(from(C) & to(B));
+  A.lose_power();
+  for (Host* host : {&A, &B}) host->start();
+  EXPECT_EQ(told(order, 30s), kPaid);
+  EXPECT_EQ(applied(), 1);
+}
+
+class BriefHolderAgain : public BriefHolder, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(EitherBackup, BriefHolderAgain, testing::Bool());
+
+TEST_P(BriefHolderAgain, AgesNoKeyByAReadingFromItsEarlierTurn) {
+  receiver.keyed_terms.key_lifetime = 40s;
+  for (Host* next : {&B, &A}) {
+    ASSERT_TRUE(move_to(*next));
+    wait(1s);
+  }
+  wait(30s);
+  drop(from(GetParam() ? A : C) & to(B) & a<HeartbeatAnswer>());
+  ASSERT_TRUE(move_to(B));
+  const uint32_t order = slow_call({.keyed = true}, 1s);
+  B.lose_power();
+  world.leases.cut_off = {(GetParam() ? C : A).name};  // So the one that it has not heard takes over.
+  const auto deaf = drop(a<HeartbeatAnswer>());
+  ASSERT_TRUE(within(5s, [&] { return running_on() == (GetParam() ? &A : &C); }));
+  lift(deaf);
+  EXPECT_EQ(told(order), kPaid);
+  EXPECT_EQ(applied(), 1);
+}
+
 TEST_F(Calling, ARepeatWithTheProgramsKeyJoinsTheFirstEvenWithoutKeysAtTheOutlet) {
   slow_call({.own_key = true, .gives_up = true}, 2s);
   call({.own_key = true, .gives_up = true});

@@ -15,6 +15,23 @@ namespace {
 
 // Clocks drift apart with the anchor's age, and not only with a call's.
 constexpr Duration kAnchorLasts = 1s;
+// Room for the members' clocks and for those of the anchor before.
+constexpr size_t kMostReadings = 8;
+
+ClockAnchor anchor_in(const DeviceState& state) {
+  const auto stored = state.extensions.find({extension::kCallClock, ""});
+  if (stored == state.extensions.end()) return {};
+  return protobuf::decode<ClockAnchor>(Bytes(std::string(stored->second))).value_or(ClockAnchor{});
+}
+
+void add_reading(ClockAnchor& anchor, const ClockReading& reading) {
+  const auto same = std::ranges::find(anchor.readings, reading.clock, &ClockReading::clock);
+  if (same != anchor.readings.end()) {
+    same->time = std::max(same->time, reading.time);
+  } else if (reading.clock != 0 && anchor.readings.size() < kMostReadings) {
+    anchor.readings.push_back(reading);
+  }
+}
 
 }  // namespace
 
@@ -22,12 +39,23 @@ ClockReading Context::read_clock() const {
   return {config.clock != 0 ? config.clock : life ? hash64(self().value, life.value) : 0, now()};
 }
 
+// On a slow link even the latest answer is to a heartbeat of some time ago.
+bool CallClock::has_fresh_reading(const HostId& host) const {
+  if (host == context_.self()) return true;
+  const Peer& peer = context_.peers[host];
+  const Time now = context_.now();
+  return peer.clock.clock != 0 &&
+         (now - peer.answered < timing::kSilence || (peer.answered >= began_ && !peer.silent(now)));
+}
+
+bool CallClock::hears_majority() const {
+  const size_t heard = std::ranges::count_if(
+      record_.members, [this](const Member& member) { return has_fresh_reading(member.host); });
+  return 2 * heard > record_.members.size();
+}
+
 bool CallClock::try_to_set() {
-  const auto& all = journal_.state().extensions;
-  const auto stored = all.find({extension::kCallClock, ""});
-  if (stored == all.end()) return false;
-  const auto anchor =
-      protobuf::decode<ClockAnchor>(Bytes(std::string(stored->second))).value_or(ClockAnchor{});
+  const ClockAnchor anchor = anchor_in(journal_.state());
   // `later` was read no sooner than `asked_at`, by this host's clock.
   const auto bound = [&](const ClockReading& later, Time asked_at) {
     const auto earlier = std::ranges::find(anchor.readings, later.clock, &ClockReading::clock);
@@ -41,22 +69,31 @@ bool CallClock::try_to_set() {
 
 Duration CallClock::stamp() {
   if (context_.now() - anchored_at_ > kAnchorLasts) anchored_clocks_.clear();
-  follow_members();
+  renew_anchor();
   return context_.now() - *zero_;
 }
 
 void CallClock::follow_members() {
+  if (hears_majority()) renew_anchor();
+}
+
+void CallClock::renew_anchor() {
   ClockAnchor anchor{.readings = {context_.read_clock()}};
   const Time now = context_.now();
   std::vector<uint64_t> fresh{anchor.readings.front().clock};
   for (const Member& member : record_.members) {
     const Peer& peer = context_.peers[member.host];
     if (member.host == context_.self() || peer.clock.clock == 0) continue;
-    anchor.readings.push_back(peer.clock);
-    if (now - peer.answered < timing::kSilence) fresh.push_back(peer.clock.clock);
+    add_reading(anchor, peer.clock);
+    if (has_fresh_reading(member.host)) fresh.push_back(peer.clock.clock);
   }
   std::ranges::sort(fresh);
   if (std::ranges::includes(anchored_clocks_, fresh)) return;
+  // An earlier holder may have read a clock that this one has not. An old reading gives a looser bound.
+  if (fresh.size() < record_.members.size()) {
+    const ClockAnchor earlier = anchor_in(journal_.state());
+    for (const ClockReading& reading : earlier.readings) add_reading(anchor, reading);
+  }
   anchor.at = now - zero_.value();
   journal_.record(device::Extension{extension::kCallClock, "", protobuf::encode(anchor)});
   anchored_at_ = now;

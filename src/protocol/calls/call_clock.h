@@ -2,7 +2,8 @@
 //
 // The state has an anchor: a time of this clock, and for each member a reading of its monotonic clock from
 // before that time. A later holder that can read any of those clocks knows how much time has passed at most.
-// The clocks' rates differ by far less than the half of a key's lifetime that is left unused.
+// An anchor is written, and read, only with fresh readings from a majority, so the two have a member in
+// common. The clocks' rates differ by far less than the half of a key's lifetime that is left unused.
 #pragma once
 
 #include "protocol/context.h"
@@ -13,22 +14,28 @@ namespace keel {
 class CallClock {
  public:
   CallClock(Context& context, const VmRecord& record, Journal& journal)
-      : context_(context), record_(record), journal_(journal) {}
+      : context_(context), record_(record), journal_(journal), began_(context.now()) {}
 
   bool is_set() const { return zero_.has_value(); }
+  bool hears_majority() const;  // Whether it has fresh readings of most members' clocks.
   // From the anchor. False if each of its clocks has been reset, or is of a host that has not answered.
   bool try_to_set();
   void start_afresh() { zero_ = context_.now(); }  // No earlier time of it may be used after this.
 
   // The rest need it to be set.
   Time host_time(Duration time) const { return zero_.value() + time; }
-  Duration stamp();  // The time now, for the state. It records an anchor if that needs one.
+  // The time now, for the state. It records an anchor if that needs one, so it must hear a majority.
+  Duration stamp();
   void follow_members();
 
  private:
+  bool has_fresh_reading(const HostId& host) const;
+  void renew_anchor();
+
   Context& context_;
   const VmRecord& record_;
   Journal& journal_;
+  const Time began_;
   std::optional<Time> zero_;
   Time anchored_at_ = kLongAgo;
   std::vector<uint64_t> anchored_clocks_;  // Those whose readings were fresh.

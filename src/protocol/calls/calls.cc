@@ -160,7 +160,7 @@ void Calls::add(Call call, std::string request) {
   }
   if (call.is_to_vm()) call.lane = lanes_.with_room(call.callee);
   begin(call);
-  if ((!call.is_to_vm() || bind(call)) && call.has_effect && may_claim()) claim(call);
+  if ((!call.is_to_vm() || bind(call)) && call.has_effect && may_claim(call)) claim(call);
   book_.put(std::move(call), std::move(request), std::nullopt);
   await_commit(id);
 }

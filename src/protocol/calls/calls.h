@@ -108,7 +108,7 @@ class Calls {
   // calls_sending.cc
   bool is_mine(const Call& call) const;
   bool may_have_arrived(const Call& call) const;
-  bool may_claim() const { return !handed_over_ && !context_.leaving && clock_.is_set(); }
+  bool may_claim(const Call& call) const;
   Time key_expiry(const Call& call, const CallTerms& terms) const;
   void set_clock();
   void begin(const Call& call);

@@ -24,6 +24,11 @@ bool Calls::may_have_arrived(const Call& call) const {
   return call.maybe_sent || open_.at(call.id).maybe_sent || (!call.senders.empty() && !is_mine(call));
 }
 
+bool Calls::may_claim(const Call& call) const {
+  if (handed_over_ || context_.leaving || !clock_.is_set()) return false;
+  return call.key_header.empty() || clock_.hears_majority();
+}
+
 Time Calls::key_expiry(const Call& call, const CallTerms& terms) const {
   if (call.key_header.empty()) return Time::max();
   const Duration lifetime = terms.key_header.empty() ? call.key_lifetime : terms.key_lifetime;
@@ -37,7 +42,8 @@ void Calls::set_clock() {
     if (!call.key_header.empty() && may_have_arrived(call) && open.state != Open::State::answered)
       aged.push_back(call);
   }
-  if (!aged.empty() && (holds_program() || clock_.try_to_set() || context_.now() - began_ < kClockWait))
+  if (!aged.empty() && (holds_program() || !clock_.hears_majority() || clock_.try_to_set() ||
+                        context_.now() - began_ < kClockWait))
     return;
   for (Call& call : aged)
     doubt(std::move(call), "it may have been sent, and no clock that could bound its key's age has run on");
@@ -130,7 +136,7 @@ void Calls::step(const Call& call) {
     return !call.key_header.empty() && now - clock_.host_time(call.first_allowed) > expiry - now;
   };
   if (!call.has_effect || (is_mine(call) && (is_resend || !is_stale()))) return send(call, *outlet);
-  if (!may_claim()) return schedule(id, now + timing::kRetry);
+  if (!may_claim(call)) return schedule(id, now + timing::kRetry);
   Call claimed = call;
   claim(claimed);
   book_.put(std::move(claimed));

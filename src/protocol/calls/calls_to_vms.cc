@@ -18,7 +18,7 @@ bool Calls::bind(Call& call) const {
 void Calls::step_to_vm(Call call) {
   const CallId id = call.id;
   if (call.callee_id && (!call.has_effect || is_mine(call))) return submit(call);
-  if (!may_claim()) return schedule(id, context_.now() + timing::kRetry);
+  if (!may_claim(call)) return schedule(id, context_.now() + timing::kRetry);
   if (bind(call)) return commit_binding(std::move(call));
   ask_callee(id, submission_for(record_, call), [this, id](const Result<std::string>& answer) {
     const Result<Numbering> found = answer.and_then(decode_numbering);
@@ -30,7 +30,7 @@ void Calls::step_to_vm(Call call) {
 
 void Calls::commit_binding(Call call) {
   const CallId id = call.id;
-  if (call.has_effect && may_claim()) claim(call);
+  if (call.has_effect && may_claim(call)) claim(call);
   book_.put(std::move(call));
   await_commit(id);
 }
