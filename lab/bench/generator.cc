@@ -72,8 +72,10 @@ Generator::Generator(const Workload& workload, const Profile& profile, const Tls
   while (threads_.size() < count) {
     std::map<std::string, double> in_flight;
     for (VmIndex vm = 0; vm < workload.vms(); ++vm) {
-      if (thread_of_[vm] == threads_.size())
-        in_flight[routes[vm].primary] += expected_in_flight(workload, vm, highest[vm]);
+      if (thread_of_[vm] != threads_.size()) continue;
+      // Any of them can be its primary in a moment.
+      for (const std::string& host : routes[vm].members)
+        in_flight[host] += expected_in_flight(workload, vm, highest[vm]);
     }
     std::map<std::string, size_t> expected;
     for (const auto& [host, sum] : in_flight)
