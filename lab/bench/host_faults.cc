@@ -10,6 +10,9 @@ namespace {
 
 constexpr Seconds kPoll = 0.005;
 constexpr Seconds kRevivalPeriod = 0.1;
+// Servers that have crashed together are cleared away in turn, once their VMs have failed over.
+constexpr Seconds kClearAwayAfter = 1.5;
+constexpr Seconds kClearAwayEvery = 0.1;
 
 cluster::Fault as_fault(const FaultPlan& plan, const Names& servers, const std::vector<Names>& sides,
                         std::optional<cluster::SnapshotId> restore) {
@@ -99,6 +102,8 @@ Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::ve
   if (copies) restore = copies->of.extract(servers.front()).mapped();
   cluster::LocalCluster& local = *stage_.site.local;
   cluster::Fault fault = as_fault(plan, servers, sides, restore);
+  const bool linger = plan.kind == FaultKind::crash && servers.size() > 1;
+  if (linger) std::get<cluster::Crash>(fault).linger = true;
   if (plan.beside) {
     const Result<std::vector<Names>> neighbours = stage_.targets.servers(*plan.beside);
     if (!neighbours) return pass_on(neighbours);
@@ -113,6 +118,8 @@ Result<> HostFaults::strike(const FaultPlan& plan, const Names& servers, std::ve
                                                                .servers = servers,
                                                                .groups = std::move(sides)});
   probe_after(record);
+  for (Seconds at = record.at + kClearAwayAfter; const std::string& server : linger ? servers : Names{})
+    stage_.timeline.at(at += kClearAwayEvery, [&local, server] { local.clear_away(server); });
   const std::string what = fmt::format("{} of {}", to_string(plan.kind), fmt::join(servers, ","));
   stage_.tell(what);
 

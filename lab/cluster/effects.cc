@@ -53,7 +53,10 @@ void Effects::add(const Fault& fault) {
   for (const std::string& target : targets_of(fault)) {
     ServerEffects& server = servers[target];
     std::visit(Overloaded{
-                   [&](const Crash&) { server.crashed = true; },
+                   [&](const Crash& crash) {
+                     server.crashed = true;
+                     server.lingers = crash.linger;
+                   },
                    [&](const Kill&) { server.killed = true; },
                    [&](const Pause& pause) {
                      server.freeze =

@@ -26,6 +26,7 @@ struct ServerEffects {
   Freeze freeze = Freeze::none;
   LinkEffects link;
   std::optional<double> disk_mib_per_s;
+  bool lingers = false;  // See Crash.
 };
 
 // Nothing that a server in `from` sends reaches one in `to`.

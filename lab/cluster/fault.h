@@ -29,6 +29,9 @@ struct Crash {
   bool wipe = false;                  // They return with empty disks,
   std::optional<SnapshotId> restore;  // or with the disks in this snapshot, which is used up.
   bool by_etcd = false;               // The lease store is restored by etcd's own tool, as a new cluster.
+  // They are stopped and cut off, but their processes stay until `clear_away`. Ending a site's at once takes
+  // seconds of processor time from the hosts that are taking over, which no real crash does.
+  bool linger = false;
 };
 
 // Kills the targets' daemons, whose guests end with them; healing restarts them. The machines stay up, so

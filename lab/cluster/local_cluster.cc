@@ -319,6 +319,12 @@ std::map<FaultId, Fault> LocalCluster::faults() const {
   return state_->faults;
 }
 
+void LocalCluster::clear_away(const std::string& server) {
+  const std::lock_guard lock(state_->mutex);
+  if (const auto found = state_->servers.find(server); found != state_->servers.end())
+    found->second->clear_away();
+}
+
 Result<> LocalCluster::revive() {
   std::lock_guard lock(state_->mutex);
   return state_->reconcile().map([](State::Steps) {});

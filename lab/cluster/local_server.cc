@@ -98,14 +98,16 @@ void LocalServer::halt(const ServerEffects& effects) {
 }
 
 Result<> LocalServer::settle(const ServerEffects& effects) {
-  if (off_under(effects)) return stop(true);
+  if (off_under(effects)) return stop(true, effects.lingers);
   if (effects.killed || (down_ && effects.freeze != Freeze::none)) return stop(false);
   if (down_) KEEL_TRY(start());
   thaw(effects.freeze);
   return set_disk_rate(effects.disk_mib_per_s);
 }
 
-Result<> LocalServer::stop(bool machine) {
+Result<> LocalServer::stop(bool machine, bool lingers) {
+  if (lingers && !down_) down_ = off_ = lingering_ = true;
+  if (!lingers) clear_away();
   if (!down_) {
     add_work(*process_, spent_);
     process_->signal_daemon(SIGKILL);
@@ -118,7 +120,15 @@ Result<> LocalServer::stop(bool machine) {
   return set_disk_rate(std::nullopt);
 }
 
+void LocalServer::clear_away() {
+  if (!std::exchange(lingering_, false)) return;
+  add_work(*process_, spent_);
+  process_->signal_group(SIGKILL);
+  drop_memory(server_.data.parent_path());
+}
+
 Result<> LocalServer::start() {
+  clear_away();
   // As a service manager does, let the supervisor say that the daemon has ended.
   if (process_ && !off_ && freeze_ != Freeze::all) process_->wait_until_exited(timing::kLongestLease);
   process_.reset();                                   // Its ports and locks are free only once it has gone.
@@ -252,9 +262,8 @@ std::string LocalServer::awaited_store() const {
 
 Usage LocalServer::usage() const {
   Usage usage = spent_;
-  if (down_) return usage;
-  add_work(*process_, usage);
-  usage.overhead_bytes = overhead_bytes(*process_);
+  if (!down_ || lingering_) add_work(*process_, usage);
+  if (!down_) usage.overhead_bytes = overhead_bytes(*process_);
   return usage;
 }
 

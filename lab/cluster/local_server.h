@@ -20,6 +20,7 @@ class LocalServer {
 
   void halt(const ServerEffects& effects);
   Result<> settle(const ServerEffects& effects);
+  void clear_away();  // Ends the processes that a crash has left.
   // Whether its machine is off under these effects. One that is paused as its crash ends stays off for the
   // pause.
   bool off_under(const ServerEffects& effects) const;
@@ -44,7 +45,7 @@ class LocalServer {
   explicit LocalServer(Server server) : server_(std::move(server)) {}
   std::filesystem::path file(std::string_view name) const { return server_.data.parent_path() / name; }
   Result<> start();
-  Result<> stop(bool machine);
+  Result<> stop(bool machine, bool lingers = false);
   void thaw(Freeze wanted);
   Result<> set_disk_rate(std::optional<double> mib_per_s);
   Result<> delay_syncs(double mib_per_s);
@@ -56,7 +57,8 @@ class LocalServer {
   std::unique_ptr<Process> tracer_;
   size_t logged_before_ = 0;  // The length of the log at the last start.
   bool down_ = true;
-  bool off_ = true;     // The whole machine is down.
+  bool off_ = true;  // The whole machine is down.
+  bool lingering_ = false;
   bool wiped_ = false;  // At any time.
   bool to_adopt_ = false;
   Freeze freeze_ = Freeze::none;
