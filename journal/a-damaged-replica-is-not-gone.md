@@ -14,5 +14,4 @@ A model that read the change found that `vm recover` then refused while all thre
 but would have had to stay for the operator, and so would not have noticed that the suspect was cleared.
 `Damage.AClaimantMendsItsFresherLogBeforeItTrustsASuspect` has the schedule.
 
-The 200,000 seeds from 9000001 had five other failures before this change, none of them a loss, and none is mended. In 9049040, 9076128, 9093272 and 9166696 a VM beside a sick link was silent for over 3 s.
-In 9132478 the simulator's client named a VM that had just been replaced, and was refused.
+The 200,000 seeds from 9000001 had five other failures before this change, none of them a loss, and they were [mended later](six-seeds.md).
