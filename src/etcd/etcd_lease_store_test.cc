@@ -176,17 +176,24 @@ TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
   std::map<size_t, uint64_t> terms;
   Lookout lookout(context.get_executor(), members,
                   {[] { return true; }, [&](size_t member, uint64_t term) { terms[member] = term; }});
-  lookout.start(0);
-  ASSERT_TRUE(test::run_until(context, [&] { return terms.size() == 3; }));
+  // It stops whenever a leader answers.
+  const auto sees = [&](const std::function<bool()>& reached) {
+    for (int round = 0; round < 300 && !reached(); ++round) {
+      lookout.start(0);
+      test::run_for(context, 100ms);
+    }
+    return reached();
+  };
+  ASSERT_TRUE(sees([&] { return terms.size() == 3; }));
   const size_t leader = etcd.leader();
   const uint64_t before = terms.at(leader);
   etcd.signal(leader, SIGSTOP);
-  EXPECT_TRUE(test::run_until(context, [&] {
+  EXPECT_TRUE(sees([&] {
     return lookout.is_silent(leader) && terms.at((leader + 1) % 3) > before &&
            terms.at((leader + 2) % 3) > before;
   }));
   etcd.signal(leader, SIGCONT);
-  EXPECT_TRUE(test::run_until(context, [&] { return terms.at(leader) > before; }));
+  EXPECT_TRUE(sees([&] { return terms.at(leader) > before; }));
 }
 
 // Otherwise a fleet keeps a store that has once been slow from ever catching up.

@@ -6,6 +6,9 @@ namespace keel {
 namespace {
 
 constexpr Duration kAskEvery = 20ms;
+constexpr Duration kLongestPause = 500ms;
+// A whole fleet asks at once, and must not hold up the votes. So it waits this many times an answer's time.
+constexpr int kSparing = 4;
 
 }  // namespace
 
@@ -15,6 +18,7 @@ Lookout::Lookout(const Executor& executor, std::deque<GrpcChannel>& members, Hoo
 void Lookout::start(size_t first) {
   if (std::exchange(watching_, true)) return;
   turn_ = first;
+  last_took_ = {};
   for (size_t member = 0; member < members_.size(); ++member) ask(member);
   timer_.after(kAskEvery, [this] { ask_in_turn(); });
 }
@@ -22,11 +26,17 @@ void Lookout::start(size_t first) {
 // A new call also replaces a connection that has died, on which the old one would wait for good.
 void Lookout::ask(size_t member) {
   if (questions_[member]) members_[member].cancel(*questions_[member]);
-  const auto take = [this, member](const Result<std::string>& answer) {
+  const auto take = [this, member, asked_at = steady_now()](const Result<std::string>& answer) {
     questions_[member].reset();
     etcd::StatusResponse status;
-    if (answer && status.ParseFromString(*answer) && status.leader() != 0)
-      hooks_.has_leader(member, status.raftterm());
+    if (!answer || !status.ParseFromString(*answer)) return;
+    last_took_ = steady_now() - asked_at;
+    if (status.leader() == 0) return;
+    if (status.leader() == status.header().member_id()) {
+      watching_ = false;
+      timer_.cancel();
+    }
+    hooks_.has_leader(member, status.raftterm());
   };
   questions_[member] = members_[member].call({"/etcdserverpb.Maintenance/Status"}, take);
 }
@@ -40,7 +50,7 @@ void Lookout::ask_in_turn() {
     ask(member);
     break;
   }
-  timer_.after(kAskEvery, [this] { ask_in_turn(); });
+  timer_.after(std::clamp(kSparing * last_took_, kAskEvery, kLongestPause), [this] { ask_in_turn(); });
 }
 
 }  // namespace keel

@@ -19,7 +19,7 @@ class Lookout {
 
   Lookout(const Executor& executor, std::deque<GrpcChannel>& members, Hooks hooks);
 
-  // Asks all members, and then one at a time from `first` on, for as long as it is needed.
+  // Asks all members, and then one at a time from `first` on, until a leader answers or it is not needed.
   void start(size_t first);
   bool is_silent(size_t member) const { return questions_[member].has_value(); }
 
@@ -32,6 +32,7 @@ class Lookout {
   std::vector<std::optional<GrpcChannel::CallId>> questions_;  // The unanswered one to each member.
   bool watching_ = false;
   size_t turn_ = 0;
+  Duration last_took_{};
   Timer timer_;
 };
 
