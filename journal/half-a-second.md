@@ -16,6 +16,15 @@ and a third of the work was TLS handshakes.
 
 The second, fourth and fifth rows change the bench and not Keel.
 
+## On a quiet machine
+Three runs of each on 32 cores, before the crashed processes were left to linger and before the bench kept connections to backups. The earlier figures are from another day, so the two were not alternated. **The goal is missed.**
+
+| Outage, s | Worst VM | Median VM | Before, worst |
+|---|---|---|---|
+| `site.toml` | 0.75, 0.71, 0.70 | 0.55, 0.53, 0.53 | 0.88, 0.73, 1.37 |
+| `sites-apart.toml`, with no needless failover | 0.58, 0.80, 0.54 | 0.37, 0.38, 0.36 | 5.3 and 7.1 with 0.4.0 |
+| A freeze, and a crash 6 s after it ends, at the peak of a shortened `steady-crash.toml` | 1.27, 0.29, 1.34 | 0.23, 0.21, 1.16 | |
+
 ## Not built
 | Option | Why not |
 |---|---|
@@ -31,3 +40,13 @@ The second, fourth and fifth rows change the bench and not Keel.
 ## The question for separate machines
 On one machine 40 surviving hosts, etcd, the bank and the generator share 32 cores, which a failover saturates. With two cores for each host, is the outage of 1,333 VMs under 0.5 s,
 or do 132 hosts' claims at once, or the longest lease among 66 machines, set a later limit?
+
+## What they showed
+One run, whose figures are in [the manual](../docs/fleet.md#it-loses-a-site). It does not answer the whole question.
+
+- **The bench collapsed first.** 3.2 s before the freeze its pings began to time out, and within two seconds it had taken 159 silences of healthy hosts for faults. It probes each of their VMs ten times a second until one probe is answered,
+  which tripled its load and kept the pings late. Probes need a bound, and the generator more than one machine.
+- **etcd set the limit.** Its new leader came at 0.74 s, the claims from 1.0 to 2.1 s, and most VMs' second backups claimed as well, since 300 ms had passed. Reads took over 100 ms even before the freeze.
+  With 0.4.0 the median claim had come at 0.26 s.
+- **The new questions may have made that worse.** 132 hosts asked 50 times a second for as long as a request was overdue. They now stop once a leader answers, and pause for four times as long as an answer takes. That was not run on separate machines.
+- **2,638 stand-ins were called** from 4 s after the site's return, though none is on one machine. That was not traced.
