@@ -83,6 +83,7 @@ def test_the_daemon_alone_is_frozen(cluster):
     assert ran_ns < wait_for_resume_elsewhere(cluster)["time_ns"]
 
 
+@pytest.mark.no_stand_ins
 def test_a_backup_freezes_with_its_sockets_open(cluster):
     first = cluster.create_vm("teller", hosts=["h2", "h1", "h3"])
     with Teller(cluster, "teller", via=["h2"], per_s=1000) as teller:

@@ -6,6 +6,8 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pytest
+
 from harness import BUILD, wait_for
 from test_files import fail_over
 from test_restart import keel
@@ -72,6 +74,7 @@ def test_no_line_is_lost_or_repeated_through_moves_failovers_and_restarts(cluste
         assert b"has been deleted" in follower.communicate(timeout=60)[1] and follower.returncode == 0
 
 
+@pytest.mark.no_stand_ins
 def test_lines_that_a_lost_host_had_filed_or_could_not_file_come_from_the_next(cluster, tmp_path):
     c, folder = cluster, tmp_path / "console"
     folder.mkdir()

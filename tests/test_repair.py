@@ -59,6 +59,7 @@ def test_a_destroyed_controllers_replicas_are_rebuilt_and_its_stale_ones_deleted
     assert tally(cluster, teller).exactly_once()
 
 
+@pytest.mark.no_stand_ins
 def test_a_host_that_returns_within_the_grace_period_keeps_its_replicas(cluster):
     cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
     cluster.dev("kill", "h3")
