@@ -60,7 +60,7 @@ I guessed that running the stages in turn, with eight workers, would be safe. Th
 So the tests that run together now keep their files in RAM. None of them could tell whether a sync reached a disk, since a kill leaves the page cache as it is. The unit tests, the independent check and the benches stay on the disk.
 
 ## Stand-ins
-Only 18 files had them on. Then all had but 24, and now all tests have but the 28 marked `no_stand_ins`. Those files were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
+Only 18 files had them on. Then all had but 24, and now all tests have but some 30 marked `no_stand_ins`. Those files were run once with stand-ins: twelve cases failed, each of which expects a VM to stay unprotected,
 or a certain host to have or run it. The others passed, but a stand-in can take the place of the very replica that they put behind, damage or restore, and they would then show less.
 
 ## A failure that left no name

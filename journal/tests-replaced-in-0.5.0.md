@@ -75,3 +75,28 @@ Another model found that not quite as strict: a call that is slow only during or
 `Pacing.BurstBecomesSmallEpochsAndWaitsForThePace` does not require its one large epoch to be the one with the input.
 A bound of 10 ms is a timed test even in a VM that stays, so `test_epoll_does_not_wait_when_it_has_events` replaced that one. It allows half of the call's timeout of 1 s,
 which still catches a call that waits, and no longer one that is only slow.
+
+## From 57e160d to d0e42f75
+A model that had written none of them read the changes to old tests, and to new fault tests after their first runs. It ran nothing.
+
+**As strict, or stricter.**
+- `VmCallStorm` allows 409 only to a program's own key whose payment got 201, as docs/calls.md says. The callee still fails on a second run.
+- The call book's test has the same assertions, for outlets with keys. Another test has the rule without keys.
+- The audit's exceptions cover only new things: answers to questions, a service's rehearsal, and a root's first checkpoint.
+- The tests of windows and write sizes follow new aims, with bounds on both sides. The store's crash test keeps format 3 as a variant.
+- `wait_until_it_passes` and the span of a payment's fault are stricter. The wait for `outgrown` keeps its assertion. Both moved mutations make the same fault.
+
+**Not as strict.**
+
+| Change | What now escapes | What would mend it |
+|---|---|---|
+| The test of copies makes both moves before both failovers, where they alternated | A move just after a failover, with copies under way | Alternate them, and repeat a move that is refused |
+| Stand-ins are on in `test_a_host_that_returns_within_the_grace_period_keeps_its_replicas` and `test_a_backup_freezes_with_its_sockets_open` | A returned replica that never catches up, and a stall that a frozen member causes after its first second | Mark both `no_stand_ins` |
+| The `kept` case of the damaged frame compares only checkpoint numbers. `lost` has the old assertion | A frame that is mended with wrong bytes, which only unit tests would see | Bring h1 and h3 back, and compare the replicas |
+| The store's unit tests run on format 4 | A fault of format 3 alone, which a cluster has until its level rises, under files of mixed ages | Run `MixedAges` at `kLevelOfReleases` too |
+| A viewer's metrics are checked for one series, and no longer for all | Series that only an operator gets | Require the keys of `exact` too |
+| Every seventh seed of the simulator has two VMs that call, one bank and no restart policy | Whatever those seeds' old schedules showed. The other seeds still have the old workload | Give calls a range of seeds of their own |
+| The bench sends only its oldest request round a silent primary, and ends a crashed group's processes from 1.5 s later | A failover that is slow when every request opens a connection. Outages before and after are not comparable | Keep the old client as an option, and say so beside the figures |
+| epoll's calls may take 0.5 s, where they had 10 ms | A call that has events, and yet takes 10 to 500 ms | Also require the best of 20 such calls to take under 10 ms |
+
+The first two and the viewer's metrics were mended in those ways. The others were not.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BUILD, CommandFailed, wait_for
+from independent.payments.faults import insist
 from test_files import fail_over
 from test_root_growth import check_disk, filer_root
 
@@ -160,7 +161,7 @@ def test_each_copy_is_whole_and_made_once_while_the_vm_moves_and_fails_over(clus
     with ThreadPoolExecutor() as pool:
         loops = [pool.submit(write), pool.submit(read)]
         try:
-            for fault in [lambda *_: cluster.keel("vm", "move", "vm")] * 2 + [fail_over] * 2:
+            for fault in [fail_over, lambda *_: insist(cluster, "vm", "move", "vm")] * 2:
                 before = len(made)
                 wait_for(lambda: len(made) > before or loops[0].done(), "another copy", 90)
                 fault(cluster, "vm")

@@ -58,6 +58,7 @@ def test_the_old_release_gets_the_disk_that_a_failed_restart_has_grown(cluster, 
     c, root = cluster, filer_root(tmp_path / "root")
     c.keel("vm", "create", "vm", root=root, program="/filer", memory=16, disk=8, kind="worker")
     c.keel("vm", "grow", "vm", disk="40G")
+    c.send("vm", "size /filer")  # So it has its handler for SIGTERM.
     (root / "parting").write_text("The old program's is in its way, but only after the rehearsal.")
     with pytest.raises(CommandFailed, match="keeps its old program: it was started afresh"):
         c.keel("vm", "restart", "vm", program="/filer", root=root)

@@ -57,5 +57,6 @@ def test_each_vm_has_its_own_counts_which_move_with_it(cluster):
     with closing(Api([c.servers["h1"]["address"]], certificate, 30)) as viewer:
         text = viewer.call("GET", "/metrics").body.decode()
     assert series(text, "tenant")["restarts_total"] == 1
+    assert exact.keys() <= series(text, "tenant").keys()
     own = "".join(line for line in text.splitlines(True) if "keel_vm_" in line)
     subprocess.run(["promtool", "check", "metrics"], input=own, text=True, check=True)
