@@ -100,3 +100,6 @@ A model that had written none of them read the changes to old tests, and to new 
 | epoll's calls may take 0.5 s, where they had 10 ms | A call that has events, and yet takes 10 to 500 ms | Also require the best of 20 such calls to take under 10 ms |
 
 The first two and the viewer's metrics were mended in those ways. The others were not.
+
+On ba0bdc3a, 105 of 118 cases were right. Ten of the others are listed above. `one-restart-runs-the-new-program-twice`, `root-restart-is-refused-although-it-ran` and
+`rebuild-lets-a-refused-old-host-back-in` fail in their set-up, which runs hosts of 0.2.0.

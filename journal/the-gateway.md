@@ -69,3 +69,15 @@ The gateway and a call together added 0.8 to 1.9 ms, against a goal of 1, and 64
 
 The extra for 60,000 bytes may come from awaiting the reply, which the benchmark's inbox client does not do. That was not profiled. A large request was at first copied three times
 in the guest's kernel, and is now copied once. The machine was too uneven to say what that gained.
+
+## On an idle machine
+`harness.gateway_bench --only payments --runs 3 --seconds 4` on ba0bdc3a, with 32 cores and the stores in RAM. Each cell has the three runs.
+
+| | The inbox and the bank protocol | The gateway with keys, and an HTTP outlet |
+|---|---|---|
+| One client's median, ms | 2.10, 3.42, 2.61 | 2.31, 2.12, 2.41 |
+| 64 clients' median, ms | 23.2, 21.1, 20.5 | 24.5, 23.6, 25.4 |
+| Their payments a second | 2,660; 3,012; 3,085 | 2,519; 2,668; 2,494 |
+| The same at a bank of 200 ms | | 300, 300, 296 |
+
+So they add under 1 ms for one client, and 1.4 to 4.9 ms for 64 that keep the VM busy. The goal of 300 calls was met in two runs of three.

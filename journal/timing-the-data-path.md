@@ -66,3 +66,52 @@ In all 42 runs there was no copy, failover or finding. Duplicated, lost, violati
 - Peak held in two rounds of three. It still collapsed when the host was busiest.
 - Dense counted no work once on each commit, each time in its most disturbed pass. That is not traced. A guess is that the guests never finished the warm-up's work. That would also lower work, and raise CPU for a block, in the other short runs.
 - One quiet round gives no range. The host's waits are known only for a whole pass, so they do not prove the cause of any one bad run.
+
+## Churn, disk, moves and backups: 71ea108 (old) against ba0bdc3a (new)
+
+**Method.** As above, on a fresh machine of the same kind, with 73 GiB written and freed beforehand. Every warm-up was cut to 2 s.
+
+| Workload | `duration_s` | Other changes | Data |
+|---|---|---|---|
+| churn | 18, not 300 | VMs have a quarter of the memory and disk. This does not test minutes of cleaning | Disk |
+| disk | 16, not 60 | VMs have a quarter of the memory and disk. The slow disk starts at 11 s and lasts 4 s | Disk |
+| moves | 21, not 50 | The faults are at 2, 4, 10, 15 and 16 s. The drain and the crash last 4 s | RAM |
+| steady, new only | 12, not 40 | The spike starts at 5 s | RAM |
+
+**Round 2 was disturbed for both.** The cores waited 0.7 / **391** / 8.6 s for the host in old's passes, which took 109 / 123 / 112 s. They waited 26 / **350** / 6.1 s in new's, which took 183 / 205 / 189 s.
+
+**Every run**, as round 1 / 2 / 3.
+
+| Workload | | p50 | p99 | p99 of undisturbed VMs | Work | Cores | Lag | Copies | Bytes written for each sent |
+|---|---|---|---|---|---|---|---|---|---|
+| churn | old | 4.59 / 5.50 / 6.55 | 8.75 / 10.2 / 13.6 | The same | 1 | 4.24 / 4.84 / 5.38 | 1.5 / 1.7 / 2.0 | 0 | 4.13 / 4.14 / 4.09 |
+| | new | 4.34 / 7.48 / 4.57 | 8.04 / 37.7 / 8.02 | The same | 1 / .994 / 1 | 4.25 / 5.23 / 4.50 | 1.1 / 1.8 / .94 | 0 | 4.19 / 4.06 / 4.31 |
+| disk | old | 6.70 / 8.06 / 43.0 | 1,021 / 1,092 / 1,497 | 74.9 / 113 / 666 | .869 / .840 / .809 | 5.12 / 5.23 / 5.65 | .70 / .78 / 1.2 | 6 / 6 / 8 | 1.86 / 1.86 / 1.79 |
+| | new | 5.52 / 7.55 / 5.76 | 914 / 699 / 927 | 23.6 / 41.0 / 15.5 | .827 / .933 / .956 | 4.24 / 5.16 / 5.09 | .44 / .75 / .47 | 3 / 6 / 7 | 1.86 / 1.78 / 1.80 |
+| moves | old | 1.96 / 9.42 / 1.94 | 7.16 / 91.7 / 7.25 | 5.85 / 50.1 / 6.14 | 1 / .507 / 1 | 6.23 / 7.77 / 6.63 | .74 / 8.2 / .79 | 123 / 123 / 122 | |
+| | new | 1.81 / 2.51 / 1.89 | 6.25 / 13.1 / 6.54 | 5.76 / 10.8 / 5.53 | 1 | 5.65 / 7.25 / 6.57 | .55 / 1.3 / .65 | 123 / 124 / 122 | |
+
+| moves | A move's worst gap, ms | The drain's worst gap, ms | The drain, s | `outage_s` | `reprotect_s` | Failovers |
+|---|---|---|---|---|---|---|
+| old | 12.9 / 26.1 / 12.7 | 28.5 / 209 / 30.5 | .140 / .464 / .138 | .223 / .478 / .207 | 1.65 / 4.49 / 5.42 | 25 / 21 / 24 |
+| new | 15.1 / 19.1 / 17.2 | 41.5 / 47.8 / 30.7 | .155 / .170 / .174 | .209 / .235 / .215 | 1.57 / 5.26 / 5.18 | 22 / 21 / 24 |
+
+Steady ran with and without `--backups` in each of new's passes. The run with backups came first only in round 2. The backups went to a folder in RAM.
+
+| steady | p50 | p99 | Cores | Lag | Backups were behind by at most, s |
+|---|---|---|---|---|---|
+| Without | 2.45 / 8.48 / 2.45 | 6.50 / 23.5 / 6.17 | 8.75 / 8.40 / 8.49 | .75 / 3.0 / .74 | |
+| With `--backups` | 2.31 / 10.8 / 2.05 | 5.66 / 60.8 / 5.12 | 9.01 / 10.7 / 8.39 | .58 / 6.3 / .53 | 5.2 / 5.0 / 5.2 |
+
+Steady did all its work, with no copy. Only moves had failovers, and none was needless. In all 24 runs there was no finding, and the seven correctness counts were 0. Every run exited with 1, for a missed `[hold]` limit.
+
+### What it shows
+- Churn's wait is no worse in the two quiet rounds. It was worse in the disturbed one.
+- Disk's p99 is lower in every round, but still 0.7 to 0.9 s against a goal of 15 ms. The fault covers a quarter of this run, and a sixth of the whole file. Work fell in round 1 and rose in the others.
+- **A move's gap is 2 to 5 ms longer** in both quiet rounds. The drain took longer in both, and its gap was longer in one. Each run has few moves. The cause is not traced.
+- With backups, p99 was 13% lower, 159% higher and 17% lower. So the goal of under 10% more held in the two quiet rounds, and not in the disturbed one. Backups should not shorten a wait, so these runs cannot resolve 10%.
+
+## Not measured
+- Any workload at its full length, or churn and disk at their full size.
+- Burst, steady and moves on a real disk. Backups to S3.
+- The seven heavy workloads on ba0bdc3a, which is 15 commits after 3d3a2afa.
