@@ -68,3 +68,7 @@ One run on a slow machine failed one end-to-end test, and only the end of its lo
 None had ended early or timed out, so it was probably a test's last assertion, or a test with no cluster. The same commit then passed all of them, beside other heavy work.
 CPython's own tests were suspected, but on Linux all except those of interrupted writes outlast pauses of 150 ms. Its bound of 10 ms on epoll cannot, and was replaced. The failure is still unexplained.
 `scripts/test` now repeats each failure at its end.
+
+Two later failures had names, and either may have been that one. `test_an_old_number_never_runs_again` shared a bank with a test that sets 4,000 of its keys, and failed when that ran first. It now has its own.
+`test_a_removed_host_that_still_runs_sends_callers_elsewhere` shows an open bug: in 3 runs of 96, the host answered, and not that the VM ran on its primary.
+A host asks whether it was removed only if nobody answers it. Asking also when the primary does not still left 4 failures in 306 runs, so that was not kept.

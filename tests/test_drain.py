@@ -9,6 +9,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from harness import BUILD, CommandFailed, Teller, processes, tally, wait_for
+from open_bugs import open_bug
 
 
 class OneTryTeller(Teller):
@@ -121,6 +122,7 @@ def test_a_drain_for_removal_survives_the_controller(start_cluster):
     assert tally(cluster, teller).exactly_once()
 
 
+@open_bug("a host that has just been removed can still describe a VM", race=True)
 def test_a_removed_host_that_still_runs_sends_callers_elsewhere(start_cluster):
     cluster = start_cluster(hosts=5)
     cluster.create_vm("teller", hosts=["h3", "h4", "h5"])

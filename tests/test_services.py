@@ -248,9 +248,10 @@ def test_a_library_that_times_out_and_retries_makes_one_swap(start, shared_clust
     assert service.swaps_issued() == 1
 
 
-def test_an_old_number_never_runs_again(start, shared_cluster):
-    service = start("--memory", 256)
-    shared_cluster.bank("stall", seconds=2)  # So that more are asked for than may be open.
+def test_an_old_number_never_runs_again(cluster, program):
+    """It needs a bank of its own, since other tests set the same keys."""
+    service = Service(cluster, program, "--env", "LISTEN=:8080", "--memory", 256)
+    cluster.bank("stall", seconds=2)  # So that more are asked for than may be open.
     assert service.json(path="/many?count=17000&at_once=1100") == {"200": 8500, "409": 8500}
     for number in (5001, 5002, 7, 17000):
         assert service.swap(number=number, key="bob", value="v")[0] == 422
