@@ -13,7 +13,7 @@ and each fix needed the next: [a late mount](a-late-mount-set-the-real-store-asi
 All four need a host that votes from two folders. The protocol tolerates one old disk for each VM, but a mistake in `fstab` strikes every host at once.
 
 ## What was built
-docs/storage-format.md has the rules. `keeld init-disk` and `adopt-disk` write the file `place`, and the host's next life puts its id in the host's record. The transplant, the ranking of stores,
+docs/internals/storage-format.md has the rules. `keeld init-disk` and `adopt-disk` write the file `place`, and the host's next life puts its id in the host's record. The transplant, the ranking of stores,
 the setting aside under a mount and the root's owner are deleted. `data_folder.cc` and `transplant.cc` had 673 lines, and the first now has 368.
 
 | Question | Options | Chosen, and why |

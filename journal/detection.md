@@ -3,7 +3,7 @@
 ## The problem
 A crash cost 1.0 s, of which 0.92 s or more was the lease running out. A shorter lease alone would not do. Heartbeats left from the thread that also
 compresses, commits and talks to etcd, which is late by hundreds of milliseconds under load, and between overloaded machines even datagrams had shown gaps of 1 s.
-docs/leases.md has the rules that were built.
+docs/internals/leases.md has the rules that were built.
 
 ## The choices
 | Question | Options | Chosen, and why |

@@ -19,7 +19,7 @@ A rack was only a label: its machines shared no switch. The machines' speeds var
 
 ## Repeating it
 
-1. List 200 hosts, five lease members and the bank in a [cluster file](../docs/install.md#separate-machines). These runs set
+1. List 200 hosts, five lease members and the bank in a [cluster file](../docs/operations/install.md#separate-machines). These runs set
    `log_mib` to 512. Run `keel init`, copy the folders, and start each.
 2. Find the lease leader with `etcdctl endpoint status`, and start the load. Set-up took 18 to 23 s.
 
@@ -30,7 +30,7 @@ A rack was only a label: its machines shared no switch. The machines' speeds var
 3. About 20 s after warm-up, drop all of Keel's packets on that rack's machines, and note the time. Then cut their
    power. Here nftables cut all 20 at an agreed time, and a power cut that dropped unsynced writes followed within 3 s.
 4. Later, remove the filter and start them again on their old disks.
-5. Put the times in a [faults file](../docs/bench.md#a-running-cluster), and judge the run.
+5. Put the times in a [faults file](../docs/internals/bench.md#a-running-cluster), and judge the run.
 
    ```sh
    keel check run.history --faults faults.toml --json
@@ -103,7 +103,7 @@ fault, when images were being written back. The others are the 180 hosts that st
 | Memory of its guests, MiB | 374, 380 | 374, 386 | 377, 394 |
 
 An etcd member used at most 0.25 cores and 215 MiB. At the peak the bank used 3.8 cores, since its four threads
-then [poll](../docs/network.md#polling), and the bench 2.3.
+then [poll](../docs/internals/network.md#polling), and the bench 2.3.
 
 ## Full-size VMs on four machines
 

@@ -3,7 +3,7 @@
 In 0.1.0 a message was its struct's fields in order, hosts refused any wire version but their own, and a host that rewrote
 a record in etcd wrote only the fields that it knew. So one new field in one message meant stopping every host, and a new
 field in a record would have been erased by the first older host to claim the VM. This was plain from the code, and this
-very release changed enough messages to need the stop. docs/formats.md describes the result.
+very release changed enough messages to need the stop. docs/internals/formats.md describes the result.
 
 ## Messages
 

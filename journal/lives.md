@@ -7,7 +7,7 @@ noticed. A clone ran a second guest, and a restored etcd made hosts delete curre
 the simulator was written to roll a disk back only to before its recorded position, and only in a fully protected cluster.
 
 ## What was built
-Restart-rollback quorums: every restart is treated as a possible rollback. docs/replica-protocol.md has the rules. The choices within them:
+Restart-rollback quorums: every restart is treated as a possible rollback. docs/internals/replica-protocol.md has the rules. The choices within them:
 
 | Question | Options | Chosen, and why |
 |---|---|---|

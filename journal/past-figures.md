@@ -29,7 +29,7 @@ scripts/setup && scripts/build
 build/bin/keel bench workloads/steady.toml --json --series    # likewise each file named below
 ```
 
-[bench.md](../docs/bench.md) defines each figure. Runs numbered 1 to 3 are of commit d6ed6dc, alternated with the
+[bench.md](../docs/internals/bench.md) defines each figure. Runs numbered 1 to 3 are of commit d6ed6dc, alternated with the
 [baseline](baseline.md), which has textbook Remus timing. So are two of the three runs of steady-crash.
 All others are of f3682a0, and single runs unless several are given. The same machine
 [misses more of the targets](#after-hours-of-other-work) at other times.
@@ -78,7 +78,7 @@ All others are of f3682a0, and single runs unless several are given. The same ma
 | Baseline 3 | 25 | 639 | 950 | 4.2 | 16 | 33 |
 
 The baseline outruns the disk, so its p99 is the length of a backlog. While it keeps up, its p99 is about 30 ms.
-About 2.5 of Keel's cores go to [polling](../docs/network.md#polling), which [shortens the p99](threads.md).
+About 2.5 of Keel's cores go to [polling](../docs/internals/network.md#polling), which [shortens the p99](threads.md).
 
 The usual run ends before most of its own changes are written back to the images, and the long one does not. There, most
 seconds have a p99 of 2 to 8 ms, and three spells of 10 to 15 s have 20 to 90 ms, once 430 ms.
@@ -127,7 +127,7 @@ The limit is the one disk: a block goes to three logs and then to three images, 
 ## Guests that spin
 
 Three hosts share four processors with 64 guests that never pause, and keep their data in RAM. In three runs of
-[`harness.spinners`](../docs/runner.md#sharing-processors), on a build without polling, a quiet VM's median reply took 4.4 to 7.4 ms, against 4.1 to 5.9 ms alone.
+[`harness.spinners`](../docs/internals/runner.md#sharing-processors), on a build without polling, a quiet VM's median reply took 4.4 to 7.4 ms, against 4.1 to 5.9 ms alone.
 
 ## Overload
 
@@ -172,14 +172,14 @@ All replicas share that disk, so no majority can avoid its stalls.
 These runs are of release 0.1.0. In each, nothing was duplicated, lost or resent, and no check was violated. The first six are of commit
 `d938557`, and the last of `f3682a0`. The independent check's three runs shared one 32-core machine; the chaos and
 ledger runs each had an 8-core virtual machine with ext4. The simulator's
-[million seeds](../docs/simulator.md#many-seeds) have their own page.
+[million seeds](../docs/internals/simulator.md#many-seeds) have their own page.
 
 | Run | Faults | Instructions | Worst outage |
 |---|---|---|---|
 | `keel bench --chaos --duration 1200 --seed 8301` | 592 | 188,937 | 4.7 s |
 | The same with `--seed 8302` | 577 | 187,092 | 4.2 s |
 | The same with `--seed 8303` | 617 | 186,770 | 2.9 s |
-| The [independent check](../docs/testing.md#the-independent-check), `--fault-seconds 600 --fault-seed 91573` | 159 | 65,250 | 1.5 s |
+| The [independent check](../docs/internals/testing.md#the-independent-check), `--fault-seconds 600 --fault-seed 91573` | 159 | 65,250 | 1.5 s |
 | The same with `--fault-seed 48211` | 151 | 62,810 | 1.7 s |
 | The same with `--fault-seed 66029` | 148 | 63,828 | 1.3 s |
 | `KEEL_LEDGER_FAILOVERS=100 python3 -m pytest tests/test_ledger.py` | 100 crashes of the primary; SQLite's `integrity_check` passes | Each equal to the bank's record | Not measured |
@@ -190,12 +190,12 @@ those took 3.4 s.
 
 ## Long runs before release 0.5.0
 
-In each, nothing was duplicated, lost or resent. They shared one busy 32-core machine. The simulator's [seeds](../docs/simulator.md#many-seeds) have their own page.
+In each, nothing was duplicated, lost or resent. They shared one busy 32-core machine. The simulator's [seeds](../docs/internals/simulator.md#many-seeds) have their own page.
 
 | Run | Worst outage |
 |---|---|
 | `keel bench --chaos`, for 17 minutes | 4.8 s, when a host froze just after a rebuild had made every replica suspect |
-| The [independent check](../docs/testing.md#the-independent-check) with `--stand-ins`, each kind of fault for 150 s or more, but for the forced recovery | 2.1 s |
+| The [independent check](../docs/internals/testing.md#the-independent-check) with `--stand-ins`, each kind of fault for 150 s or more, but for the forced recovery | 2.1 s |
 
 ## Power loss on separate machines
 
@@ -203,7 +203,7 @@ Killing a process leaves its unsynced writes in the page cache, so this run cut 
 each and ext4 on a loop device. Three etcd members shared a fifth machine, the bank had a sixth, and the clients a seventh. Traffic went through
 software tunnels, with round trips of about 2 ms. Each boot emptied the host's files in `/dev/shm`. The run was made once, with 37 cuts.
 
-The [independent check](../docs/testing.md#the-independent-check)'s guests and clients ran throughout, beside [`keel bench`](../docs/bench.md#a-running-cluster) with
+The [independent check](../docs/internals/testing.md#the-independent-check)'s guests and clients ran throughout, beside [`keel bench`](../docs/internals/bench.md#a-running-cluster) with
 `workloads/power-loss.toml` or a load that overwrites full VMs. They made 124,505 requests and 180,782 instructions.
 **None was lost or repeated, no disk was found damaged, and no VM ran twice.** Promise 5 did not always hold.
 

@@ -5,7 +5,7 @@ A holder kept every name and reply in memory, as events of the state image's jou
 and 5 to 8 s for a host with 60 such VMs. A day of idempotency keys could not fit the journal's 64 MiB at all.
 
 ## What was built
-[The manual](../docs/inbox-tables.md) describes it. One class, a log with a linear hash index, holds names, replies and keys. Three needs shaped it.
+[The manual](../docs/internals/inbox-tables.md) describes it. One class, a log with a linear hash index, holds names, replies and keys. Three needs shaped it.
 - **A reply cannot wait for a read,** since it arrives in an epoch that must be cut at once. So adding an entry reads nothing, and the index and the names' records catch up later.
 - **A page that is not in memory must never pass for "not there".** A lookup is first rehearsed, and a miss outside a rehearsal is an assertion. The inbox's rules stayed synchronous.
 - **A steady client must not pay for an index.** A number above its name's highest is new, with no lookup. The index is written for 512 replies at a time.

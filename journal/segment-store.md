@@ -5,7 +5,7 @@
 Every byte went to a log and then to a flat image, and a patch of 50 bytes cost a scattered write of 4 KiB. Three replicas
 write what two are sent, so 1.5 bytes written for each byte sent is the floor. Release 0.1.0 wrote 2.4 under disk.toml
 and up to 10 under churn.toml. [host-log.md](host-log.md) and [image-write-back.md](image-write-back.md) describe that store,
-which is gone but for what the migration reads. [docs/storage-format.md](../docs/storage-format.md) describes the new one.
+which is gone but for what the migration reads. [docs/internals/storage-format.md](../docs/internals/storage-format.md) describes the new one.
 
 All figures below are from a 32-core virtual machine that was shared with other work, at load averages of 25 to 90.
 Counts of bytes do not depend on that. Times do, and are given only where both sides ran side by side or in turn.

@@ -2,7 +2,7 @@
 
 ## The problem
 The aim was a Go service at twice its native rate with a synced journal, and within twice the settle guest's p99. It reaches under half the native
-rate, and 2.3 to 2.6 times that p99. docs/services.md has the figures. **Both are open.**
+rate, and 2.3 to 2.6 times that p99. docs/guide/services.md has the figures. **Both are open.**
 
 ## Why the first aim is out of reach
 It assumed that the native service waits for its disk. With 32 in flight its syncs overlap, and it is bound by its one core: 2,100 to 3,800 a second

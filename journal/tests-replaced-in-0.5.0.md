@@ -80,7 +80,7 @@ which still catches a call that waits, and no longer one that is only slow.
 A model that had written none of them read the changes to old tests, and to new fault tests after their first runs. It ran nothing.
 
 **As strict, or stricter.**
-- `VmCallStorm` allows 409 only to a program's own key whose payment got 201, as docs/calls.md says. The callee still fails on a second run.
+- `VmCallStorm` allows 409 only to a program's own key whose payment got 201, as docs/guide/calls.md says. The callee still fails on a second run.
 - The call book's test has the same assertions, for outlets with keys. Another test has the rule without keys.
 - The audit's exceptions cover only new things: answers to questions, a service's rehearsal, and a root's first checkpoint.
 - The tests of windows and write sizes follow new aims, with bounds on both sides. The store's crash test keeps format 3 as a variant.

@@ -1,6 +1,6 @@
 # Two old disks undo commits
 
-Read out of the promises by the tester `journal`, a model. **For commits that the lease store has yet to hear of, it cannot be fixed.** docs/promises.md states it as a condition.
+Read out of the promises by the tester `journal`, a model. **For commits that the lease store has yet to hear of, it cannot be fixed.** docs/guide/promises.md states it as a condition.
 
 **How it shows.** Two of a VM's disks are put back together while the third is behind. The VM resumes without its last commits, and halts only if one of them sent a swap.
 

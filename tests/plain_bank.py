@@ -1,4 +1,4 @@
-"""Someone else's bank: only the required calls of docs/bank-protocol.md, and no settled outcomes."""
+"""Someone else's bank: only the required calls of docs/guide/bank-protocol.md, and no settled outcomes."""
 
 import base64
 import json

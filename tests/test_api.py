@@ -1,4 +1,4 @@
-"""The HTTP API, as docs/http-api.md describes it."""
+"""The HTTP API, as docs/guide/http-api.md describes it."""
 
 import io
 import json
@@ -109,7 +109,7 @@ def test_a_create_sent_to_every_host_at_once_makes_one_vm(shared_cluster):
 
 
 def documented_routes():
-    text = (DOCS / "http-api.md").read_text()
+    text = (DOCS / "guide/http-api.md").read_text()
     return re.findall(r"`(GET|PUT|POST|DELETE) (/[^`?]*)", text)
 
 
@@ -239,7 +239,7 @@ def test_every_documented_metric_is_served_and_costs_are_counted(teller):
     teller.send("teller", "count", via=["h1"])
     ask(teller, "PUT", "/v1/vms/nobody/inbox/f/1")
     text = ask(teller, "GET", "/metrics").body.decode()
-    documented = set(re.findall(r"`(keel_\w+)", (DOCS / "monitoring.md").read_text()))
+    documented = set(re.findall(r"`(keel_\w+)", (DOCS / "operations/monitoring.md").read_text()))
     alerted = set(re.findall(r"\b(keel_\w+?)(?:_bucket)?\b", (DOCS / "alerts.yml").read_text()))
     assert alerted <= documented == set(re.findall(r"# TYPE (\w+)", text))
     values = {name: float(value) for name, value in re.findall(r"^(keel\S+) (\S+)$", text, re.M)}

@@ -65,7 +65,7 @@ def changes(c):
 
 
 def test_the_documented_file_is_planned_applied_and_safe_to_repeat(c, tmp_path):
-    manual = (Path(__file__).parents[1] / "docs/apply.md").read_text()
+    manual = (Path(__file__).parents[1] / "docs/operations/apply.md").read_text()
     example = re.search("```toml\n(.*?)```", manual, re.S)[1]
     file = tmp_path / "vms.toml"
     file.write_text(example.replace("100", "3").replace("build/", f"{BUILD}/"))

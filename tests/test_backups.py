@@ -1,4 +1,5 @@
-"""Backups, as docs/backups.md describes them. src/backup has the tests of the senders' schedules."""
+"""Backups, as docs/operations/backups.md describes them. src/backup has the tests of the senders'
+schedules."""
 
 import json
 import shutil

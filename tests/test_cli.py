@@ -1,4 +1,4 @@
-"""The keel command, as docs/cli.md describes it."""
+"""The keel command, as docs/operations/cli.md describes it."""
 
 import base64
 import errno

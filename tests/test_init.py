@@ -1,4 +1,4 @@
-"""`keel init` and `keel cert issue`, used as docs/install.md says."""
+"""`keel init` and `keel cert issue`, used as docs/operations/install.md says."""
 
 import os
 import subprocess

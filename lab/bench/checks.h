@@ -1,4 +1,4 @@
-// The five checks of docs/bench.md.
+// The five checks of docs/internals/bench.md.
 #pragma once
 
 #include "bench/history.h"

@@ -1,4 +1,4 @@
-// The verdict on a history, and its figures. docs/bench.md describes each key.
+// The verdict on a history, and its figures. docs/internals/bench.md describes each key.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -1,4 +1,4 @@
-// The objects of a VM's backup, and their names. docs/formats.md describes both.
+// The objects of a VM's backup, and their names. docs/internals/formats.md describes both.
 #pragma once
 
 #include <deque>

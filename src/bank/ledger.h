@@ -1,5 +1,5 @@
 // The bank's rules, with no I/O: fenced streams of numbered compare-and-swaps on one set of keys.
-// docs/bank-protocol.md is the specification.
+// docs/guide/bank-protocol.md is the specification.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -1,5 +1,5 @@
 // Gives plain structs, variants and enums their numbers in Protobuf's wire format (protobuf.h). The macros
-// are for use in namespace keel. docs/formats.md has the rules for changing a number's meaning.
+// are for use in namespace keel. docs/internals/formats.md has the rules for changing a number's meaning.
 #pragma once
 
 #include <algorithm>

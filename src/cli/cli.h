@@ -8,7 +8,7 @@
 
 namespace keel::cli {
 
-// docs/cli.md lists these.
+// docs/operations/cli.md lists these.
 enum class Exit : int {
   ok = 0,
   failed = 1,        // Also a check that did not hold.

@@ -1,4 +1,4 @@
-// A blocking client of the HTTP API (docs/http-api.md), for commands and tools.
+// A blocking client of the HTTP API (docs/guide/http-api.md), for commands and tools.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The table [backup]. docs/backups.md describes each key.
+// The table [backup]. docs/operations/backups.md describes each key.
 #pragma once
 
 #include "backup/keys.h"

@@ -1,4 +1,4 @@
-// keeld.toml: one host's settings. docs/configuration.md describes each.
+// keeld.toml: one host's settings. docs/operations/configuration.md describes each.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// An outlet of `kind = "http"`. docs/calls.md describes each key.
+// An outlet of `kind = "http"`. docs/guide/calls.md describes each key.
 #pragma once
 
 #include "config/toml_reader.h"

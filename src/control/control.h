@@ -1,6 +1,6 @@
 // A host's part in managing the cluster: it registers the host, stands for election as the controller,
-// and carries out operators' commands. Like the Node it has no I/O of its own. docs/placement.md has the
-// rules.
+// and carries out operators' commands. Like the Node it has no I/O of its own. docs/operations/placement.md
+// has the rules.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// What each host carries, and where more should go. No I/O; docs/placement.md has the rules.
+// What each host carries, and where more should go. No I/O; docs/operations/placement.md has the rules.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Decides what the controller does about a fleet. No I/O; docs/placement.md has the rules.
+// Decides what the controller does about a fleet. No I/O; docs/operations/placement.md has the rules.
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// Where hosts stand, and so which of them fail together. No I/O; docs/sites.md has the rules.
+// Where hosts stand, and so which of them fail together. No I/O; docs/operations/sites.md has the rules.
 #pragma once
 
 #include <map>

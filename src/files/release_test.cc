@@ -364,7 +364,8 @@ TEST(Release, WhatAWithdrawnReleaseHasConsumedDoesNotComeAgain) {
   EXPECT_EQ(vm.files()["/unpaid"], "batch");
 }
 
-// One path, as docs/files.md and docs/apply.md describe it. A release is the content that it has there.
+// One path, as docs/guide/files.md and docs/operations/apply.md describe it. A release is the content that it
+// has there.
 class PathModel {
  public:
   std::optional<std::string> content() const { return file_ ? std::optional(file_->content) : std::nullopt; }

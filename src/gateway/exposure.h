@@ -1,4 +1,4 @@
-// Which VM a hostname leads to, and on what terms. docs/gateway.md describes both.
+// Which VM a hostname leads to, and on what terms. docs/guide/gateway.md describes both.
 #pragma once
 
 #include <optional>

@@ -21,7 +21,7 @@ Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, co
                                                   const std::optional<ClientCertificate>& certificate);
 
 enum class Ran : uint8_t { no, maybe };
-// An error of Keel's own. docs/gateway.md lists the codes.
+// An error of Keel's own. docs/guide/gateway.md lists the codes.
 HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran = Ran::no);
 HttpResponse response_for(Delivery delivery, bool to_head);
 

@@ -1,4 +1,4 @@
-// What /metrics serves. docs/monitoring.md lists the metrics.
+// What /metrics serves. docs/operations/monitoring.md lists the metrics.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
-// The bodies of docs/bank-protocol.md, for both of its ends. Every instruction passes through here, so it
-// uses Boost.JSON, which reads and writes long strings many times faster than the API's library.
+// The bodies of docs/guide/bank-protocol.md, for both of its ends. Every instruction passes through here, so
+// it uses Boost.JSON, which reads and writes long strings many times faster than the API's library.
 #pragma once
 
 #include <boost/json/parse.hpp>

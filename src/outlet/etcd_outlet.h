@@ -1,4 +1,4 @@
-// The outlet to a stock etcd. docs/etcd.md gives the layout of its keys.
+// The outlet to a stock etcd. docs/guide/etcd.md gives the layout of its keys.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The outlet to a service that speaks docs/bank-protocol.md.
+// The outlet to a service that speaks docs/guide/bank-protocol.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The limits that users meet. docs/limits.md lists them.
+// The limits that users meet. docs/guide/limits.md lists them.
 #pragma once
 
 #include <string_view>

@@ -1,5 +1,5 @@
-// The cluster file: every machine of a cluster, and the settings that they share. docs/install.md describes
-// it.
+// The cluster file: every machine of a cluster, and the settings that they share. docs/operations/install.md
+// describes it.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,5 @@
-// The Store of protocol/ports/store.h, kept in one directory. docs/storage-format.md describes the files.
+// The Store of protocol/ports/store.h, kept in one directory. docs/internals/storage-format.md describes the
+// files.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-"""Records payments to HTTPS banks under faults, and judges the record. docs/testing.md has the options."""
+"""Records payments to HTTPS banks under faults, and judges the record. docs/internals/testing.md
+has the options."""
 
 import json
 import pickle

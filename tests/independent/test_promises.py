@@ -1,4 +1,5 @@
-"""Records a cluster under load and faults, and judges the record. docs/testing.md describes the options."""
+"""Records a cluster under load and faults, and judges the record. docs/internals/testing.md
+describes the options."""
 
 import pickle
 import time

@@ -1,4 +1,4 @@
-// The file that `keel apply` reads. docs/apply.md describes it.
+// The file that `keel apply` reads. docs/operations/apply.md describes it.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// Whether VMs serve. docs/apply.md says what that means.
+// Whether VMs serve. docs/operations/apply.md says what that means.
 #pragma once
 
 #include <set>

@@ -1,4 +1,5 @@
-// A container image as a root and a program's settings. Hosts see only those. docs/images.md describes it.
+// A container image as a root and a program's settings. Hosts see only those. docs/guide/images.md describes
+// it.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The routes of docs/http-api.md, in groups. Handlers start on the core thread.
+// The routes of docs/guide/http-api.md, in groups. Handlers start on the core thread.
 #pragma once
 
 #include "host/api/router.h"

@@ -1,4 +1,4 @@
-// A console's text as the JSON lines of docs/logs.md.
+// A console's text as the JSON lines of docs/operations/logs.md.
 #pragma once
 
 #include "protocol/devices/console.h"

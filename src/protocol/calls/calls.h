@@ -1,4 +1,4 @@
-// A primary's calls to HTTP outlets and to other VMs. docs/calls.md has the rules as users see them.
+// A primary's calls to HTTP outlets and to other VMs. docs/guide/calls.md has the rules as users see them.
 //
 // Invariants:
 // - A holder begins an attempt only once a checkpoint is committed that names it as the call's last sender.

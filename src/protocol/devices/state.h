@@ -137,7 +137,7 @@ struct SnapshotEnd {};
 }  // namespace device
 
 // The state image names an event by its place here, so a new one goes last. The fields of each are fixed:
-// see docs/formats.md.
+// see docs/internals/formats.md.
 using DeviceEvent =
     std::variant<device::Taken, device::Replied, Replies::Saved, device::ClientRemoved, device::Issued,
                  device::Learned, device::Ceiling, device::Printed, device::Ended, device::Halted,

@@ -1,4 +1,4 @@
-// The KEEL_ variables that a client sets, as it would set any other. docs/images.md describes them.
+// The KEEL_ variables that a client sets, as it would set any other. docs/guide/images.md describes them.
 #pragma once
 
 #include <charconv>

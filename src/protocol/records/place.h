@@ -1,5 +1,5 @@
 // A host's store has one place: a folder that an operator has named, and that the host's record names in
-// turn. docs/storage-format.md has the rules.
+// turn. docs/internals/storage-format.md has the rules.
 #pragma once
 
 #include "base/ids.h"

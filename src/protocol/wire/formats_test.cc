@@ -1,4 +1,4 @@
-// Pins each format that two versions share. docs/formats.md says what may change.
+// Pins each format that two versions share. docs/internals/formats.md says what may change.
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>

@@ -1,4 +1,4 @@
-// What hosts say to each other. docs/replica-protocol.md describes the exchanges.
+// What hosts say to each other. docs/internals/replica-protocol.md describes the exchanges.
 #pragma once
 
 #include <variant>

@@ -1,5 +1,5 @@
 // Every reason that an Error can carry. Clients match these names, so none is changed or used again.
-// docs/http-api.md lists those that the API gives.
+// docs/guide/http-api.md lists those that the API gives.
 //
 // A host of 0.4.0 gives no reason, and drops one that it passes on. So a reason may only add knowledge: an
 // error without one gets the cautious answer.

@@ -1,5 +1,5 @@
 // One number names all that hosts exchange or share: messages, the lease store's records and state images.
-// docs/formats.md says when to raise it.
+// docs/internals/formats.md says when to raise it.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The number of each message and field on the wire. Never change one, or give it a new meaning:
-// docs/formats.md has the rules, and golden/wire.txt every number that has been used.
+// docs/internals/formats.md has the rules, and golden/wire.txt every number that has been used.
 //
 // Wire version 7 takes its new numbers, of messages and of fields, by subject:
 //   200-209 owed outcomes and jobs    210-219 requests and names    220-229 rollouts and concurrency

@@ -1,4 +1,5 @@
-"""Holds a record against docs/calls.md and docs/gateway.md. Each check yields what it finds wrong."""
+"""Holds a record against docs/guide/calls.md and docs/guide/gateway.md. Each check yields what it
+finds wrong."""
 
 import json
 from collections import defaultdict
