@@ -4,7 +4,7 @@
 function(keel_configure target)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/lab)
   if(KEEL_SANITIZE)
-    target_compile_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE} -fno-sanitize-recover=all -g)
+    target_compile_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE} -fno-sanitize-recover=all)
     target_link_options(${target} PRIVATE -fsanitize=${KEEL_SANITIZE})
   endif()
   if(KEEL_FUZZ)
