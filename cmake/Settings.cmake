@@ -17,7 +17,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -march=x86-64-
 add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=ggc-min-heapsize=786432>)
 
 # With paths made relative, checkouts in different folders share what they have compiled.
-# Precompiled headers gain too little: see journal/ci-time.md.
+# Precompiled headers gain too little: see journal/testing/ci-time.md.
 find_program(CCACHE ccache REQUIRED)
 set(CMAKE_CXX_COMPILER_LAUNCHER
     env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 CCACHE_IGNOREOPTIONS=--param=ggc-* ${CCACHE})

@@ -59,7 +59,7 @@ struct HostConfig {
   std::optional<uint64_t> disk_mib;
   // How long the core polls before it sleeps. 2000 takes a third off the median wait, but is off because it
   // fills a processor from a few hundred instructions a second. Set it where one is to spare. See
-  // journal/one-thread-while-quiet.md.
+  // journal/decisions/cost/one-thread-while-quiet.md.
   std::optional<uint64_t> poll_us;
   uint64_t copy_mib_per_s = 400;
   double repair_after_s = 30;
@@ -67,7 +67,7 @@ struct HostConfig {
   uint64_t log_mib = storage::segments::Settings::kDefaultLeast / MiB;
   uint64_t scrub_mib_per_s = storage::Options::kDefaultScrub / MiB;
   // It is off because the files hold guests' text unencrypted, outside `data_dir`. Set it where a shipper
-  // reads them. See journal/console.md.
+  // reads them. See journal/decisions/operations/console.md.
   std::optional<ConsoleFilesConfig> console;
   std::optional<BackupConfig> backup;
   std::optional<Address> gateway_address;

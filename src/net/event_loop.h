@@ -12,7 +12,7 @@ namespace keel {
 //
 // Waking a thread, which then finds its caches cold, costs more than most tasks do. So a process's loops can
 // work as a team: the leader's thread runs the other loops too for as long as it has time to spare, and sends
-// them back to their own threads as it gets busy. See journal/one-thread-while-quiet.md.
+// them back to their own threads as it gets busy. See journal/decisions/cost/one-thread-while-quiet.md.
 class EventLoop {
  public:
   enum class Works : uint8_t {

@@ -1,6 +1,6 @@
 // An event loop's sockets and timers. Asio's reactor makes a system call for each wait, and another after
 // each turn. This makes none for a socket that is waited for again, or a timer that is not the next to ring.
-// See journal/a-poller-for-the-loops.md.
+// See journal/decisions/cost/a-poller-for-the-loops.md.
 #pragma once
 
 #include <sys/epoll.h>

@@ -10,7 +10,8 @@
 namespace keel::vm {
 
 // Lets a busy host wake its sleeping guests together. Each then takes several inputs for one wake-up and
-// one checkpoint, and their checkpoints share messages and syncs. See journal/waking-guests-together.md.
+// one checkpoint, and their checkpoints share messages and syncs. See
+// journal/decisions/cost/waking-guests-together.md.
 class WakeUps {
  public:
   // `load` gives the share of the time in which the executor has lately had work.

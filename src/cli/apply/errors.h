@@ -1,4 +1,5 @@
-// Whether a new program gives more errors than the one before it. journal/rollouts.md has the trade-offs.
+// Whether a new program gives more errors than the one before it. journal/decisions/releases/rollouts.md has
+// the trade-offs.
 #pragma once
 
 #include "protocol/wire/status.h"

@@ -1,7 +1,7 @@
 // A rollout is one record in the lease store. It says which VMs the rollout owns, which way it is going, and
 // which command drives it. Each change gives it a higher revision, and a VM refuses a lower one than it has
-// seen, so a command that was frozen or overtaken restarts nothing later. journal/a-rollout-is-one-record.md
-// has the reasons.
+// seen, so a command that was frozen or overtaken restarts nothing later.
+// journal/decisions/releases/a-rollout-is-one-record.md has the reasons.
 #pragma once
 
 #include <set>

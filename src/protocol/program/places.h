@@ -1,6 +1,6 @@
 // How many requests an HTTP service is given at once. Such a program accepts whatever it is offered, and
 // nothing shows whether a handler will take much memory or is waiting for a later request. So an operator
-// declares the number. journal/concurrency-is-a-number.md has the reasons.
+// declares the number. journal/decisions/guests/concurrency-is-a-number.md has the reasons.
 #pragma once
 
 #include "protocol/devices/inbox.h"

@@ -2,7 +2,7 @@
 // the page then fails its sum. A wrong patch that was committed would damage every replica alike.
 //
 // It is off unless keeld has kCheckPatchesVariable, since it doubles a runner's memory and the time of a cut.
-// Turn it on after any change to the tracking of pages (journal/cheaper-cuts.md).
+// Turn it on after any change to the tracking of pages (journal/decisions/guests/cheaper-cuts.md).
 #pragma once
 
 #include <unordered_map>

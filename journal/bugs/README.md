@@ -1,0 +1,338 @@
+# Bugs
+
+Each entry says how a bug showed, its cause, its fix and what the fix left open. Many were found by testers. These were
+models, each named for the area that it tested, and a "case" is the script with which one reproduced a bug.
+The bugs that are open today are in the [known issues](../../docs/known-issues.md), and the key decisions are in the
+[journal's index](../README.md).
+
+## Swaps, outlets and banks
+
+- [A busy etcd key stopped a whole stream](swaps/a-busy-etcd-key-stopped-a-stream.md)
+- [A caller got one byte of its response in a restart](swaps/a-caller-got-one-byte.md)
+- [A dead name server stopped every dial](swaps/a-dead-name-server-stopped-every-dial.md)
+- [A dead second address ended the dial to a distant one](swaps/a-dead-second-address-ended-the-dial.md)
+- [A distant host seemed to lose the bank between pings](swaps/a-distant-host-seemed-to-lose-the-bank.md)
+- [A held swap was made for a caller that waited without reading](swaps/a-caller-that-had-not-read-was-paid.md)
+- [A parting swap was dropped because its socket was in an epoll](swaps/a-parting-swap-in-an-epoll-was-dropped.md)
+- [A program that crashed with its memory full lost its last swaps](swaps/full-program-lost-its-last-swaps.md)
+- [A restart between two tries of a call made a swap unknown to its service](swaps/swap-between-two-tries-was-made-unknown.md)
+- [A restart did not wait for a payer that gave other calls up](swaps/a-payer-that-gave-other-calls-up-was-not-awaited.md)
+- [A restart paid held swaps whose callers had given up](swaps/held-swaps-were-paid-when-callers-gave-up.md)
+- [A retry that only polled passed for a parting swap](swaps/a-retry-that-polled-passed-for-a-parting-swap.md)
+- [A retry that timed out at once passed for a parting swap](swaps/a-late-retry-passed-for-a-parting-swap.md)
+- [After a power cut or a rebuild, a VM waited for an outlet that it did not need](swaps/vm-waited-for-an-outlet-it-did-not-need.md)
+- [An abandonment never reached the program](swaps/an-abandonment-never-reached-the-program.md)
+- [An ended VM hid its unsent swaps](swaps/an-ended-vm-hid-unsent-swaps.md)
+- [`keel-bank conform` passed broken banks](swaps/conform-passed-broken-banks.md)
+- [One bad address of a name stopped all payments](swaps/one-bad-address-stopped-all-payments.md)
+- [One call that was given up hid the first retry](swaps/one-call-given-up-hid-the-first-retry.md)
+- [Payments for a dead outlet held up those for a healthy one](swaps/dead-outlet-held-up-another.md)
+- [Pings closed the way to a distant bank](swaps/pings-closed-the-way-to-a-distant-bank.md)
+- [Random swap numbers got 416](swaps/random-swap-numbers-got-416.md)
+- [Rebalancing and drains fed VMs to a host that could not reach the bank](swaps/vms-fed-to-a-host-without-the-bank.md)
+- [Swaps aborted a service that had used up its memory](swaps/swaps-aborted-a-full-service.md)
+- [Swaps that the kernel had accepted were dropped](swaps/accepted-swaps-were-dropped.md)
+- [The first look-up of a name came too late](swaps/the-first-look-up-came-too-late.md)
+
+## Clients, requests and replies
+
+- [A closed Python client refused a request that had been paid](clients/resend-refused-after-close.md)
+- [A forget that was made was called refused](clients/a-forget-that-was-made-was-called-refused.md)
+- [A forked child destroyed the Python client's journal](clients/forked-child-destroys-journal.md)
+- [A number of a reassigned name ran again](clients/a-reassigned-name-ran-again.md)
+- [A paid request got 404](clients/a-paid-request-got-404.md)
+- [A Python `call` paid again in a new VM](clients/a-python-call-paid-again-in-a-new-vm.md)
+- [A receipt of 20 KiB became a final 502](clients/large-reply-became-a-502.md)
+- [A request that was passed on late paid again in a new VM](clients/a-late-request-paid-in-a-new-vm.md)
+- [A retry ran again in a new VM of the same name](clients/a-retry-ran-in-a-new-vm.md)
+- [A stale id shut clients out while etcd was down](clients/a-stale-id-shut-clients-out.md)
+- [A stop during a failover forgot a caller that was away](clients/a-failover-forgot-an-absent-caller.md)
+- [A timeout came together with its outcome](clients/a-timeout-came-with-its-outcome.md)
+- [An abandoned request ran later](clients/an-abandoned-request-ran-later.md)
+- [An answered send ran again after a forget](clients/an-answered-send-ran-again-after-a-forget.md)
+- [An unknown Transfer-Encoding ran an empty request](clients/unknown-transfer-coding.md)
+- [Asking for a VM's id held requests up](clients/asking-for-an-id-held-requests-up.md)
+- [Callers could hold more than their share](clients/callers-could-hold-more-than-their-share.md)
+- [Headers that came in pieces had no limit](clients/headers-in-pieces.md)
+- [`keel vm send` gave wrong exit codes](clients/vm-send-gave-wrong-exit-codes.md)
+- [`keel vm send` read its input from the start](clients/vm-send-read-its-input-from-the-start.md)
+- [Large replies pushed each other out](clients/large-replies-pushed-each-other-out.md)
+- [Large replies that follow a small one are forgotten at a failover](clients/large-replies-after-a-small-one-are-forgotten.md)
+- [Later replies pushed a request out](clients/later-replies-pushed-a-request-out.md)
+- [No answer ever came over a slow line](clients/client-on-a-slow-line.md)
+- [One caller could take a host's connections and memory](clients/one-caller-took-a-whole-host.md)
+- [One crash lost a key's age](clients/one-crash-lost-a-keys-age.md)
+- [The journal's file held nothing after a crash, and a backup dropped its lock](clients/journal-file-lacks-requests.md)
+- [The Python client overran its timeout after a large reply](clients/a-timeout-was-ignored-behind-large-replies.md)
+- [Two `keel vm send` drew one number](clients/two-sends-drew-one-number.md)
+- [Waiting requests filled the link](clients/waiting-requests-filled-the-link.md)
+
+## Failover and repair
+
+- [A crash and a reboot together must pause the VM](failover/a-crash-and-a-reboot-together-must-pause.md)
+- [A distant backup, or a slow former primary, held the guest back](failover/distant-or-slow-backup-held-its-guest-back.md)
+- [A failover waits for a slow backup, a copy, or a host without descriptors](failover/failover-waits-for-a-second-copy.md)
+- [A former primary answered from its old state](failover/a-former-primary-answered-from-old-state.md)
+- [A frozen runner kept its VM](failover/frozen-runner-kept-its-vm.md)
+- [A hand-over that waited for etcd prevented the void of a mark](failover/an-open-claim-prevented-a-void.md)
+- [A hand-over to a distant host was always taken back](failover/a-distant-heir-was-never-waited-for.md)
+- [A member that was marked out could not count again without etcd](failover/a-marked-member-could-not-count-without-etcd.md)
+- [A move from a displaced host to its stand-in became a failover](failover/a-move-from-a-displaced-host-became-a-failover.md)
+- [A move was given up with a wrong reason](failover/a-move-was-given-up-with-a-wrong-reason.md)
+- [A paused primary gave way to a backup that could not take over](failover/a-paused-primary-gave-way-to-a-suspect.md)
+- [A primary let go when nobody could claim](failover/a-primary-let-go-while-etcd-was-down.md)
+- [A primary on a bad link or a slow disk kept its VMs](failover/primary-on-a-bad-link-kept-its-vms.md)
+- [A primary on a lossy or narrow link let go too late](failover/a-lossy-primary-let-go-too-late.md)
+- [A primary takes its own load for a bad link](failover/own-load-passed-for-a-bad-link.md)
+- [A primary that could not reach etcd kept VMs that it could not serve](failover/primary-without-etcd-kept-its-vms.md)
+- [A rack that was lost during a change of members was awaited](failover/a-rack-lost-in-a-move-was-awaited.md)
+- [A relayed primary got an heir without its outlet](failover/a-relayed-primary-got-an-heir-without-its-outlet.md)
+- [A relayed report kept a controller in office](failover/a-relayed-report-kept-a-controller-in-office.md)
+- [A sick primary let go too late, or never](failover/sick-primary-let-go-too-late.md)
+- [A silent host had the lease store to itself](failover/a-silent-host-had-the-lease-store-to-itself.md)
+- [A slow backup was left behind, and a failover waited for it](failover/a-slow-backup-was-left-behind.md)
+- [A very distant backup prevents a failover](failover/a-very-distant-backup-prevents-a-failover.md)
+- [A VM bounced between the bank and the better links](failover/a-vm-bounced-between-bank-and-links.md)
+- [A VM that could not be repaired kept a cut-off controller in office](failover/an-unrepairable-vm-kept-a-controller.md)
+- [A VM that waited under a void mark named no host](failover/a-void-mark-named-no-host.md)
+- [A VM whose primary was cut from etcd was never repaired](failover/a-primary-without-etcd-was-never-repaired.md)
+- [Equal loss on all links deposed primaries](failover/equal-loss-deposed-primaries.md)
+- [Every link seemed 100 ms slow](failover/every-link-seemed-100-ms-slow.md)
+- [No repair came for a second lost backup, or past a controller's broken link](failover/repair-that-never-came.md)
+- [One slow answer called a stand-in](failover/one-slow-answer-called-a-stand-in.md)
+- [One very slow backup silenced a guest for seconds](failover/a-very-slow-backup-silenced-a-guest.md)
+- [Readers of status prevented a failover](failover/status-readers-prevented-failover.md)
+- [Two emptied backups were never refilled](failover/two-emptied-backups-were-never-refilled.md)
+- [Two hosts that were cut off together vouched for each other](failover/two-cut-off-hosts-vouched-for-each-other.md)
+
+## Disks and stores
+
+- [A backup whose reads hung won failovers, and kept the VMs silent](storage/hung-reads-won-failovers.md)
+- [A copy of a store on XFS took the room that the store had kept](storage/copy-on-xfs-stops-every-vm.md)
+- [A create waited for a disk that had just hung](storage/a-create-waited-for-a-disk-that-had-just-hung.md)
+- [A damaged index could not be mended](storage/a-damaged-index-could-not-be-mended.md)
+- [A damaged replica is not gone](storage/a-damaged-replica-is-not-gone.md)
+- [A damaged tail passed for a torn one](storage/a-damaged-tail-passes-for-a-torn-one.md)
+- [A disk whose reads hung silenced a guest](storage/hung-reads-silenced-a-guest.md)
+- [A full disk kept its old store under the mount](storage/a-full-disk-kept-its-old-store-under-the-mount.md)
+- [A full store could not sweep](storage/a-full-store-could-not-sweep.md)
+- [A good disk that came back was overwritten](storage/a-good-disk-that-came-back-was-overwritten.md)
+- [A host cannot start on a full XFS that holds a copy of its store](storage/no-start-on-a-full-xfs-beside-a-copy.md)
+- [A host whose disk hung passed for well, and was chosen first](storage/hung-disk-passed-for-well.md)
+- [A host with a stalled disk never stopped](storage/a-stalled-disk-never-stopped.md)
+- [A late mount set the real store aside](storage/a-late-mount-set-the-real-store-aside.md)
+- [A late volume hid the bare folders' VMs](storage/a-late-volume-hid-the-bare-folders-vms.md)
+- [A mount displaced the live store](storage/a-mount-displaced-the-live-store.md)
+- [A passing read error ended a VM](storage/a-passing-read-error-ended-a-vm.md)
+- [A returning volume needs room for two stores](storage/a-returning-volume-needs-room-for-two-stores.md)
+- [A second mount moved nothing](storage/a-second-mount-moved-nothing.md)
+- [A store left its old copy under the mount](storage/a-store-left-its-copy-under-the-mount.md)
+- [A sweep that was behind silenced every VM of its host](storage/sweep-holds-every-vm.md)
+- [After a restart on a full XFS, a store could not use its reserve](storage/a-restart-on-a-full-xfs-lost-the-reserve.md)
+- [An unmounted volume kept its old store](storage/an-unmounted-volume-kept-its-old-store.md)
+- [Mended damage returned at the next start](storage/mended-damage-returned-at-the-next-start.md)
+- [One bad page disowned a replica](storage/one-bad-page-disowned-a-replica.md)
+- [One hung block took all of the store's readers](storage/one-hung-block-took-every-reader.md)
+- [One leaf was lost on both hosts](storage/one-leaf-was-lost-on-both-hosts.md)
+- [One refilled VM set a late volume aside](storage/one-refilled-vm-set-a-late-volume-aside.md)
+- [Read errors that came and went ended a VM](storage/read-errors-that-came-and-went-ended-a-vm.md)
+- [The scrub missed keys, roots and the last VMs](storage/the-scrub-missed-keys-roots-and-last-vms.md)
+- [Two hung reads silenced a host's other VMs](storage/hung-reads-took-the-machines-workers.md)
+- [Under the systemd unit, a lost state folder was not written back](storage/the-unit-hid-a-lost-state-folder.md)
+
+## Rebuilds, restores, exports and imports
+
+- [A copy of a copy ran with nothing to accept](recovery/second-copy-runs-unaccepted.md)
+- [A forced recovery chose a replica that could never take over](recovery/recover-chooses-a-non-member.md)
+- [A halted original was paused for good by the next power cut](recovery/halted-original-wedges.md)
+- [A lost host that nobody remembered blocked a second rebuild](recovery/a-forgotten-lost-host-blocked-a-rebuild.md)
+- [A paused VM was not exported if its primary was down](recovery/paused-vm-is-not-exported.md)
+- [A rebuild guessed who the members had been](recovery/a-rebuild-guessed-the-members.md)
+- [A rebuild lowered the level for a host that had been refused](recovery/rebuild-lowers-the-level.md)
+- [A rebuild paused every VM and then could not finish](recovery/rebuild-pauses-and-fails.md)
+- [A rebuild paused everything and waited for a full disk](recovery/a-rebuild-waited-for-a-full-disk.md)
+- [A rebuild started a VM that an operator had stopped](recovery/rebuild-starts-a-stopped-vm.md)
+- [A rebuild took two stale replicas for a majority](recovery/rebuild-trusts-two-stale-replicas.md)
+- [A recovery could give up more than its dry run showed](recovery/recover-can-give-up-more-than-its-dry-run.md)
+- [A restore failed on new machines](recovery/a-restore-failed-on-new-machines.md)
+- [A restored VM waited for an outlet that it never had](recovery/restored-vm-waits-for-strange-outlets.md)
+- [A resumed import kept a damaged page](recovery/resumed-import-keeps-damage.md)
+- [A second rebuild started a stopped VM](recovery/a-second-rebuild-started-a-stopped-vm.md)
+- [A slow export left plain pages on the disk](recovery/slow-export-left-plain-pages.md)
+- [After a restore, two VMs ran under one name](recovery/two-vms-of-one-name.md)
+- [An emptied member started as new](recovery/an-emptied-member-started-as-new.md)
+- [An export kept damage to itself](recovery/an-export-kept-damage-to-itself.md)
+- [An import or an export exited 0 and was useless](recovery/import-and-export-that-do-nothing.md)
+- [An import paid open swaps without being started](recovery/copy-pays-before-its-start.md)
+- [An overtaken rebuild exited 0, and every VM stayed paused](recovery/overtaken-rebuild-succeeds.md)
+- [Replicas that returned after a rebuild were ignored](recovery/returning-replicas-are-ignored.md)
+- [Two lost etcd members of five could not be replaced](recovery/two-of-five-etcd-members-could-not-rejoin.md)
+- [`vm recover` gave up a replica that was being mended](recovery/recover-gave-up-a-replica-that-was-being-mended.md)
+- [`vm recover` gave up on a passing read error](recovery/recover-gave-up-on-a-passing-read-error.md)
+- [`vm recover` waited for ever for a damaged survivor](recovery/recover-waited-for-a-damaged-survivor.md)
+
+## The guest's kernel and services
+
+- [A `connect` that must not block stopped an event loop](guests/connect-blocked-an-event-loop.md)
+- [A batch of requests waited for minutes](guests/a-batch-waited-for-minutes.md)
+- [A closed standard stream ended guests](guests/a-closed-standard-stream-ended-guests.md)
+- [A health check kept a batch waiting](guests/a-health-check-kept-a-batch-waiting.md)
+- [A kill lost waiting swaps, and left robust mutexes locked](guests/a-kill-bypassed-the-kernel.md)
+- [A log that linked to /dev/stdout filled the disk](guests/links-to-devices.md)
+- [A Node job that ended was run again](guests/node-aborts-at-exit.md)
+- [A robust mutex in a file stayed locked for the next program](guests/robust-mutex-outlived-its-program.md)
+- [A robust mutex never reported its dead owner](guests/robust-mutex-stays-locked.md)
+- [After a real reboot, a VM with threads never ran again](guests/turn-ends-before-the-boot.md)
+- [An awaited request was still shut out](guests/an-awaited-request-is-still-shut-out.md)
+- [Calls that did not fit kept the disk's room](guests/calls-that-do-not-fit.md)
+- [Calls that ended a guest, or half happened, at its limits](guests/last-ways-for-a-call-to-end-a-guest.md)
+- [Dear requests amid cheap ones ended a service](guests/dear-requests-ended-a-service.md)
+- [Deleted files did not fit twice](guests/deleted-files-did-not-fit-twice.md)
+- [Deleted files kept their room](guests/deleted-files-kept-their-room.md)
+- [Deleting a large or scattered file ended the program](guests/deleting-a-scattered-file.md)
+- [`epoll` never woke a writer whose socket had been full](guests/epoll-never-woke-a-writer.md)
+- [File calls half happened when the kernel's memory ran out](guests/file-calls-short-of-memory.md)
+- [Full pipes left the kernel no memory for the next request](guests/pipes-take-the-last-memory.md)
+- [Garbage ended a service whose requests fitted](guests/garbage-ended-a-service.md)
+- [Growing a mapped file killed the guest](guests/growing-a-mapped-file.md)
+- [Handlers that slept before they allocated ended a service](guests/sleeping-handlers-ended-a-service.md)
+- [Long polls held up a service](guests/long-polls-held-up-a-service.md)
+- [Long polls that had ended kept their places](guests/old-polls-vouched-for-ever.md)
+- [Memory that ran out inside a system call lost waiting swaps](guests/memory-ran-out-inside-a-system-call.md)
+- [mremap of a private mapping showed zeros for the file](guests/mremap-shows-zeros.md)
+- [Node's `process.memoryUsage()` threw](guests/node-could-not-read-its-memory.md)
+- [Ordinary programs and roots were refused](guests/ordinary-programs-refused.md)
+- [sendfile cut a copy at 64 KiB](guests/sendfile-stops-early.md)
+- [Sleeping handlers passed for long polls, and ended a service](guests/sleepers-passed-for-long-polls.md)
+- [Stores to a shared mapping were lost after a failed call](guests/stores-lost-after-a-failed-call.md)
+- [The monotonic clock went back to zero at a restart](guests/monotonic-clock-went-back-at-a-restart.md)
+- [The request that others waited for was shut out](guests/awaited-request-was-shut-out.md)
+- [What a service had sent was dropped when it left](guests/service-leaves-early.md)
+
+## Restarts, jobs and rollouts
+
+- [A busy service was refused a restart at a healthy bank](releases/busy-service-cannot-restart.md)
+- [A computing service was ended before it booked a payment](releases/a-computing-service-was-ended-before-it-booked.md)
+- [A failed apply left two groups on different releases](releases/a-failed-apply-left-two-groups-apart.md)
+- [A failed apply ran a finished job again](releases/apply-runs-a-finished-job-again.md)
+- [A failed rehearsal passed if the old program wrote much meanwhile](releases/rehearsal-passed-on-a-lost-disk.md)
+- [A going back that had nothing to do was not remembered](releases/going-back-was-not-remembered.md)
+- [A job that had been stopped still failed an apply](releases/a-stopped-job-still-failed-an-apply.md)
+- [A job that handled SIGTERM and finished ran again](releases/job-that-handled-sigterm-ran-again.md)
+- [A job that has waited for a request runs again](releases/a-job-that-waited-for-a-request-runs-again.md)
+- [A large root could not be passed on](releases/a-large-root-could-not-be-passed-on.md)
+- [A program counted as up before it was loaded](releases/program-was-up-before-it-ran.md)
+- [A program that its host held back counted as up](releases/held-program-counted-as-up.md)
+- [A read error dropped a deleted file](releases/a-read-error-dropped-a-deleted-file.md)
+- [A refused file split a group](releases/a-refused-file-split-a-group.md)
+- [A release that nothing had tried became the way back](releases/an-unprobed-release-became-the-way-back.md)
+- [A repeated apply passed a worker that was down](releases/a-repeated-apply-passed-a-worker-that-was-down.md)
+- [A repeated apply pruned on an untried release](releases/repeated-apply-pruned-on-an-untried-release.md)
+- [A restart beside a slow bank left payments out of the ledger](releases/restart-paid-behind-the-ledger.md)
+- [A restart paid behind a Node service's ledger](releases/node-paid-behind-its-ledger.md)
+- [A restart that changed nothing dropped the release before](releases/unchanged-restart-made-a-release.md)
+- [A restart undid what a quiet program had written](releases/restart-undid-quiet-writes.md)
+- [A restart's grace cut off the swaps of a program that had ended](releases/grace-cut-off-last-swaps.md)
+- [A root with a damaged header lost a file](releases/damaged-tar-header.md)
+- [A rotated or emptied batch was paid twice](releases/rotated-batch-was-paid-twice.md)
+- [A second apply made the bad release the way back](releases/two-applies-leave-the-bad-release.md)
+- [A second restart, or a stop, left a VM with no program](releases/restart-left-no-program.md)
+- [A server that polled for SIGTERM stayed down after a rollback](releases/server-that-polled-for-sigterm-stayed-down.md)
+- [A service passed its rehearsal by making a swap](releases/swap-passed-a-rehearsal.md)
+- [A service that was stopped between two tries lost a payment](releases/a-stopped-service-lost-a-payment.md)
+- [A slow bank kept a restart's grace from ending](releases/a-slow-bank-kept-a-grace-from-ending.md)
+- [A sparse file lost its long name in a root](releases/a-sparse-file-lost-its-long-name.md)
+- [A stopped service could not be restarted](releases/a-stopped-service-could-not-be-restarted.md)
+- [A stopped service was ended before it booked a payment](releases/a-stopped-service-was-ended-before-it-booked.md)
+- [A worker stayed down unreported, and a prompt job paid twice](releases/a-worker-stayed-down-unreported.md)
+- [Alternating jobs never ran again](releases/alternating-jobs-never-ran-again.md)
+- [An apply after a rollback paid twice, or replaced the guest's data](releases/apply-after-a-rollback.md)
+- [An apply blamed a release for a slow bank, and a VM for an old crash](releases/apply-blames-the-wrong-thing.md)
+- [An apply exited with 0 and pruned beside a crashed VM](releases/apply-prunes-beside-a-dead-vm.md)
+- [An apply overlooked a restart that waited for a start](releases/apply-overlooked-a-restart-that-waited.md)
+- [An apply passed a bad release that no request had reached](releases/apply-passes-an-idle-bad-release.md)
+- [An unchanged root brought back a batch that was paid](releases/unchanged-root-brings-back-a-paid-batch.md)
+- [Applying an earlier partial root undid the release after it](releases/partial-root-undoes-another.md)
+- [Arguments near their limit made every restart by policy fail](releases/full-arguments-broke-the-policy.md)
+- [Calls that a restart held after SIGTERM were paid behind the books](releases/held-calls-were-paid-after-sigterm.md)
+- [Going back did not return an overwritten ledger](releases/going-back-keeps-the-overwritten-ledger.md)
+- [In a failover, a restart read its program from the operator's machine](releases/restart-read-a-local-file.md)
+- [`keel apply` pruned beside a stopped guest](releases/apply-pruned-beside-a-stopped-guest.md)
+- [`keel apply` waited for a stopped service](releases/apply-waited-for-a-stopped-service.md)
+- [One retry blocked a service's restarts for ever](releases/one-retry-blocked-restarts.md)
+- [Small roots cost a host gigabytes, or its commands a minute](releases/roots-that-cost-the-host.md)
+- [The old file could not take back an interrupted overwrite](releases/an-overwrite-kept-the-old-file-from-going-back.md)
+- [`vm start` exited with 0 although the new program had failed](releases/start-hid-a-failed-restart.md)
+
+## Operators' commands
+
+- [`--yes=false` deleted](operations/yes-false-deleted.md)
+- [A blocked standard error kept keeld from ending](operations/blocked-standard-error-kept-keeld-alive.md)
+- [A change that had been answered was made again](operations/an-answered-change-was-made-again.md)
+- [A closed terminal kept a host uncordoned](operations/a-closed-terminal-kept-a-host-uncordoned.md)
+- [A confirmed stop was never obeyed](operations/a-confirmed-stop-was-never-obeyed.md)
+- [A daemon with no descriptors left died](operations/a-daemon-without-descriptors-died.md)
+- [A drain that had timed out landed after an uncordon](operations/a-timed-out-drain-landed-after-an-uncordon.md)
+- [A drain waited for ever beside a restart that could not go on](operations/drain-waited-for-a-parked-restart.md)
+- [A former primary vouched for a delete](operations/a-former-primary-vouched-for-a-delete.md)
+- [A host without the record skipped the guard of a delete](operations/a-host-without-the-record-skipped-the-guard-of-a-delete.md)
+- [A late change undid later ones](operations/a-late-change-undid-later-ones.md)
+- [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)
+- [A repeated change was answered wrongly](operations/a-repeated-change-was-answered-wrongly.md)
+- [A restart ended a cordon](operations/a-restart-ended-a-cordon.md)
+- [A restart ended a removal](operations/a-restart-ended-a-removal.md)
+- [A slow create landed after a delete](operations/a-slow-create-lands-after-a-delete.md)
+- [A stopped VM was deleted with its swaps while the bank hung](operations/a-stopped-vm-was-deleted-with-its-swaps.md)
+- [A timed-out start could land after a stop](operations/a-timed-out-start-could-land-after-a-stop.md)
+- [A trace forgot its swaps at a crash](operations/a-trace-forgot-its-swaps.md)
+- [A trace showed another request's payment](operations/a-trace-showed-anothers-payment.md)
+- [A waiting drain undid an uncordon](operations/a-waiting-drain-undid-an-uncordon.md)
+- [Advice to delete a VM left out its option](operations/advice-to-delete-left-out-its-option.md)
+- [Commands stayed at a backup that was cut from the primary](operations/commands-stayed-at-a-cut-off-backup.md)
+- [Commands stayed with a cut-off host](operations/commands-stayed-with-a-cut-off-host.md)
+- [Commands waited on a host that was cut from the primary](operations/commands-waited-on-a-host-cut-from-the-primary.md)
+- [`drain` and `ok-to-stop` overlooked a VM without a record](operations/ok-to-stop-overlooks-a-vm-without-a-record.md)
+- [Lost output passed for success](operations/lost-output-passed-for-success.md)
+- [Nobody was paged when all of a VM's hosts were down](operations/nobody-was-paged-for-dead-hosts.md)
+- [One SIGTERM to the process group counted as two](operations/one-sigterm-counted-as-two.md)
+- [The installed manual had broken links](operations/the-installed-manual-had-broken-links.md)
+
+## Certificates, secrets and the audit trail
+
+- [A gate whose own certificate was revoked learnt no more](security/gate-shut-itself-out.md)
+- [A host that returned served a revoked certificate](security/returning-host-serves-the-revoked.md)
+- [A host went on showing its old certificate, and took another host's](security/old-ticket-after-reload.md)
+- [A late revocation covered the new certificate](security/a-late-revocation-covered-the-new-certificate.md)
+- [A member's revoked key worked at the peer ports](security/a-members-revoked-key-worked-at-the-peer-ports.md)
+- [A revocation trusted a silent older host](security/a-revocation-trusted-a-silent-older-host.md)
+- [A revoked host's key worked at etcd and the bank](security/revoked-keys-at-etcd-and-the-bank.md)
+- [A revoked payment was made as a cut healed](security/a-revoked-payment-was-made-as-a-cut-healed.md)
+- [An old bank takes a revoked key](security/an-old-bank-takes-a-revoked-key.md)
+- [An older primary paid for a revoked client](security/an-older-primary-paid-for-a-revoked-client.md)
+- [An outlet's certificate could expire with no alert](security/an-outlets-certificate-expired-unannounced.md)
+- [An outlet's intermediate authority was not trusted](security/an-intermediate-authority-was-not-trusted.md)
+- [An upgraded cluster had no gates, and nothing said so](security/upgraded-cluster-had-no-gates.md)
+- [Encrypting a machine hid its etcd member and audit trail](security/encrypting-a-machine-hid-its-etcd-member.md)
+- [Expired certificates could not be renewed](security/expired-certificates-could-not-be-renewed.md)
+- [Handshakes go newest first](security/handshakes-newest-first.md)
+- [Many secrets stalled a host](security/many-secrets-stalled-a-host.md)
+- [Repeating a replacement of the authority cut the hosts off](security/repeating-a-replacement-of-the-authority-cut-hosts-off.md)
+- [Replacing the authority needed the key that had just been revoked](security/replacing-the-authority-needed-the-revoked-key.md)
+- [Retired hosts took the audit trail with them](security/retired-hosts-took-audit-lines.md)
+- [Secrets outlived their release, and showed in two places](security/secrets-outlived-their-release.md)
+- [The audit trail omitted early refusals, and cut values](security/audit-trail-omitted-early-refusals.md)
+- [The third new authority replaced nothing](security/the-third-new-authority-replaced-nothing.md)
+
+## Upgrades and mixed versions
+
+- [A host of 0.2.0 ran a program on the wrong files](upgrades/old-host-ran-mixed-files.md)
+- [A host of 0.3.0 misses a commit that two disks have lost](upgrades/an-older-host-misses-a-lost-commit.md)
+- [A kernel of 0.2.0 answers 200 for a swap that was not made](upgrades/old-kernel-vouches-for-another-swap.md)
+- [A rolling upgrade went on after a failure](upgrades/a-rolling-upgrade-went-on-after-a-failure.md)
+- [A stopped VM lacked the mark of an old kernel](upgrades/a-stopped-vm-lacks-the-old-kernel-mark.md)
+- [After going back to 0.3.0, etcd could not start](upgrades/going-back-left-etcd-unable-to-start.md)
+- [An export with releases was imported below their level](upgrades/export-imported-below-its-level.md)
+- [An older host said that no force was needed](upgrades/an-older-host-said-that-no-force-was-needed.md)
+- [An older survivor said that no force was needed](upgrades/an-older-survivor-said-that-no-force-was-needed.md)
+- [Below level 5, one restart started its program twice](upgrades/restart-ran-twice-below-level-5.md)
+- [The runbook's upgrade left the operator's command behind](upgrades/old-command-after-the-upgrade.md)
