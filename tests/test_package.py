@@ -118,10 +118,11 @@ def test_the_bench_runs_and_its_history_is_judged(shell):
 
 def test_the_manual_links_only_to_what_is_installed(shell):
     manual = Path(shell("echo $USR/share/doc/keel").strip())
-    links = {(page.name, link) for page in manual.glob("*.md")
+    pages = set(manual.rglob("*.md")) - set(manual.glob("examples/**/*.md"))
+    links = {(page, link) for page in pages
              for link in re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text())}
     assert len(links) > 100
-    assert [(page, link) for page, link in links if not (manual / link).exists()] == []
+    assert [(page, link) for page, link in links if not (page.parent / link).exists()] == []
 
 
 def test_the_demo_runs(shell):
