@@ -172,7 +172,7 @@ All replicas share that disk, so no majority can avoid its stalls.
 These runs are of release 0.1.0. In each, nothing was duplicated, lost or resent, and no check was violated. The first six are of commit
 `d938557`, and the last of `f3682a0`. The independent check's three runs shared one 32-core machine; the chaos and
 ledger runs each had an 8-core virtual machine with ext4. The simulator's
-[million seeds](../../docs/internals/simulator.md#many-seeds) have their own page.
+[million seeds](parts-alone.md#many-seeds) have their own page.
 
 | Run | Faults | Instructions | Worst outage |
 |---|---|---|---|
@@ -190,7 +190,7 @@ those took 3.4 s.
 
 ## Long runs before release 0.5.0
 
-In each, nothing was duplicated, lost or resent. They shared one busy 32-core machine. The simulator's [seeds](../../docs/internals/simulator.md#many-seeds) have their own page.
+In each, nothing was duplicated, lost or resent. They shared one busy 32-core machine. The simulator's [seeds](parts-alone.md#many-seeds) have their own page.
 
 | Run | Worst outage |
 |---|---|

@@ -35,6 +35,7 @@ class Judge:
         return [f"{check.__name__}: {line}" for check in checks for line in islice(check(), 10)]
 
     def answers(self) -> Iterator[str]:
+        """Every payment is answered, always with the line that its VM has on its disk."""
         if self.record.stuck:
             yield self.record.stuck
         for reference, tries in self.tries.items():
@@ -48,6 +49,7 @@ class Judge:
                         yield f"{one} is not what was booked: {self.hops.get(reference)}"
 
     def run_once(self) -> Iterator[str]:
+        """Each request and each call between VMs ran once, and caller and callee agree on it."""
         for vm in VMS:
             steps = sorted(entry.step for entry in self.record.entries if entry.vm == vm)
             if steps != list(range(1, len(steps) + 1)):
@@ -64,6 +66,7 @@ class Judge:
                     yield f"{caller} disagrees with its callee's {callee}"
 
     def paid_once(self) -> Iterator[str]:
+        """The banks have each payment once, as its guest remembers it. One in doubt may be missing."""
         for reference in self.rows.keys() - self.hops.keys():
             yield f"no guest remembers {self.rows[reference]}"
         for reference in self.hops.keys() & self.tries.keys():
@@ -76,6 +79,7 @@ class Judge:
                 yield f"for {last} the banks have {rows}"
 
     def sent_once(self) -> Iterator[str]:
+        """No call reached the bank without keys twice. At the other, a resend has the same key and bytes."""
         arrived = by_reference(self.record.arrivals)
         for reference in self.rows.keys() - arrived.keys():
             yield f"{reference} was paid, but its arrival was not recorded"
@@ -92,6 +96,7 @@ class Judge:
         return [entry for entry in self.record.entries if entry.status == IN_DOUBT]
 
     def doubts_listed(self) -> Iterator[str]:
+        """`keel vm calls` lists just the calls whose guests were told that they are in doubt."""
         told = {(entry.vm, entry.reference) for entry in self.in_doubt()}
         for call in told.symmetric_difference(self.record.listed):
             yield f"{call} is in doubt only for {'its guest' if call in told else 'the operator'}"
