@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -9,7 +10,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from harness import BUILD, CommandFailed, Teller, processes, tally, wait_for
-from open_bugs import open_bug
+from harness.etcd_chaos.history import History
 
 
 class OneTryTeller(Teller):
@@ -122,7 +123,6 @@ def test_a_drain_for_removal_survives_the_controller(start_cluster):
     assert tally(cluster, teller).exactly_once()
 
 
-@open_bug("a host that has just been removed can still describe a VM", race=True)
 def test_a_removed_host_that_still_runs_sends_callers_elsewhere(start_cluster):
     cluster = start_cluster(hosts=5)
     cluster.create_vm("teller", hosts=["h3", "h4", "h5"])
@@ -137,6 +137,22 @@ def test_a_removed_host_that_still_runs_sends_callers_elsewhere(start_cluster):
             response = api.once("GET", target)
         assert response.status == 503 and b"removed" in response.body, response.body
     assert cluster.vm("teller")["protected"]
+
+
+@pytest.mark.network_faults
+@pytest.mark.parametrize("unaware", [["h2"], ["h1", "h2", "h3"]], ids=["a-backup", "all"])
+def test_a_removed_host_sends_callers_elsewhere_though_others_still_answer_it(cluster, unaware):
+    """Hosts that are cut from the lease store cannot learn of the removal."""
+    cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    for host in cluster.hosts:
+        wait_for(lambda: len(load(cluster, "replicas", via=[host])) == 4, "it to know every host")
+    cluster.dev("partition", *unaware, from_=["lease-store"])
+    subprocess.run([*History(cluster).etcdctl, "del", "/keel/hosts/h4"], check=True)
+    for host in {"h1", "h2", "h3"} - set(unaware):
+        wait_for(lambda: "h4" not in load(cluster, "replicas", via=[host]), "it to drop h4")
+    with closing(cluster.api(["h4"], patience=10)) as api:
+        response = api.once("GET", "/v1/vms/teller")
+    assert response.status == 503 and b"removed" in response.body, response.body
 
 
 @pytest.mark.network_faults

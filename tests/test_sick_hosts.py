@@ -156,10 +156,39 @@ def test_commands_leave_a_host_that_is_cut_from_the_primary(start):
             cluster.keel("vm", command[0], "teller", *command[1:], timeout=10)
 
 
+def wait_until_it_misses_the_primary(cluster, host):
+    wait_for(lambda: cluster.metric(host, "keel_replicas_waiting") == 1, f"{host} to miss the primary")
+
+
+@pytest.mark.parametrize("asked, cut_from", [("h3", ["h1"]), ("h3", ["h1", "h2"]), ("h4", MEMBERS)])
+@pytest.mark.no_stand_ins
+def test_a_host_that_is_cut_from_a_primary_asks_it_through_others(start_cluster, asked, cut_from):
+    cluster = start_cluster(hosts=5)
+    cluster.create_vm("teller", hosts=MEMBERS)
+    for host in cluster.hosts:
+        wait_for(lambda: len(cluster.get("/v1/hosts", [host])["hosts"]) == 5, "it to know every host")
+    cluster.dev("partition", asked, from_=cut_from)
+    if asked in MEMBERS:
+        wait_until_it_misses_the_primary(cluster, asked)
+
+    def runs(vm):
+        return (vm["state"], vm["primary"]) == ("running", "h1")
+    cluster.wait_for_vm("teller", runs, via=[asked])
+    wait_for(lambda: runs(cluster.get("/v1/vms", [asked])["vms"][0]), "the list to show it running")
+
+
+def test_a_command_asks_the_primary_across_a_split_though_another_host_is_nearer(start):
+    cluster = start(hosts=3)
+    cluster.dev("partition", "h3", from_=["h1", "h2"])
+    wait_until_it_misses_the_primary(cluster, "h3")
+    cluster.dev("slow-net", "h1", "h2", delay_ms=25)  # So that the command asks h3 first.
+    assert {cluster.keel("vm", "show", "teller")["state"] for _ in range(3)} == {"running"}
+
+
 def test_commands_leave_a_backup_that_is_cut_from_the_primary(start):
     cluster = start(hosts=3)
     cluster.dev("partition", "h3", from_=["h1"])
-    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h3"])
+    wait_until_it_misses_the_primary(cluster, "h3")
     with ThreadPoolExecutor(12) as pool:  # A command picks its host at random.
         states = set(pool.map(lambda _: cluster.keel("vm", "show", "teller")["state"], range(12)))
     assert states == {"running"}
@@ -182,7 +211,8 @@ def test_a_vm_is_not_deleted_on_the_word_of_a_former_primary(start):
     cluster.send("teller", "count")
     cluster.dev("partition", "h1")
     cluster.send("teller", "count", via=["h2", "h3"])
-    cluster.wait_for_vm("teller", lambda vm: vm["state"] == "paused", via=["h1"])
+    seen = cluster.vm("teller", via=["h1"])
+    assert (seen["state"], seen["primary"]) == ("unknown", None)
     refusal = failure("--profile", profile_of(cluster, "h1"), "vm", "delete", "teller")
     assert "--accept-loss" in refusal.message
 

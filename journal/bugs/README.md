@@ -275,6 +275,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [A drain that had timed out landed after an uncordon](operations/a-timed-out-drain-landed-after-an-uncordon.md)
 - [A drain waited for ever beside a restart that could not go on](operations/drain-waited-for-a-parked-restart.md)
 - [A former primary vouched for a delete](operations/a-former-primary-vouched-for-a-delete.md)
+- [A host took silence for a pause](operations/silence-was-taken-for-a-pause.md)
 - [A host without the record skipped the guard of a delete](operations/a-host-without-the-record-skipped-the-guard-of-a-delete.md)
 - [A late change undid later ones](operations/a-late-change-undid-later-ones.md)
 - [A Python client's change landed after later ones](operations/a-python-change-landed-after-later-ones.md)

@@ -53,6 +53,9 @@ class PatchStream {
   uint64_t pages_ = 0;
 };
 
+// A host that is cut off cannot call a VM paused, but it may be all that is left of its cluster.
+bool lacks_primary(const Json& vm) { return vm.at("state") == "paused" || vm.at("primary").is_null(); }
+
 // Nobody knows the last commit until a new primary has adopted a log. A VM that stays paused may never get
 // one, and must still be exportable.
 Result<Json> await_primary(ApiClient& api, const Json& first) {
@@ -61,8 +64,8 @@ Result<Json> await_primary(ApiClient& api, const Json& first) {
   return wait_for_vm(api, first, {}, [&](const Json& vm) -> Pending {
     const Json& state = vm.at("state");
     const bool adopted = vm.at("checkpoint") != 0 && vm.at("committed") == vm.at("checkpoint");
-    if (state == "unknown" || (state == "starting" && !adopted) ||
-        (state == "paused" && std::chrono::steady_clock::now() - began < kPastAFailover))
+    if (lacks_primary(vm) ? std::chrono::steady_clock::now() - began < kPastAFailover
+                          : state == "unknown" || (state == "starting" && !adopted))
       return describe_state(vm);
     return kDone;
   });
@@ -71,8 +74,9 @@ Result<Json> await_primary(ApiClient& api, const Json& first) {
 // Images trail the commits, and an export must have everything that clients were told before it was asked
 // for. Without a primary nothing more is applied, and the replica's images are the best that there is.
 Result<> await_commits(ApiClient& api, const Json& vm, const HostId& host) {
-  if (vm.at("state") == "paused") {
-    fmt::print(stderr, "keel: {} is paused, so the export may lack its last commits\n", word(vm.at("name")));
+  if (lacks_primary(vm)) {
+    fmt::print(stderr, "keel: {} {}, so the export may lack its last commits\n", word(vm.at("name")),
+               vm.at("state") == "paused" ? "is paused" : "has no primary that answers");
     return {};
   }
   Result<Json> report;
@@ -107,7 +111,7 @@ Result<> check_not_replaced(ApiClient& api, const Json& vm) {
 // A paused VM's primary may be the very host that is down.
 HostId source_of(ApiClient& api, const Json& vm) {
   HostId best{word(vm.at("primary"))};
-  if (vm.at("state") != "paused") return best;
+  if (!lacks_primary(vm)) return best;
   std::pair<uint64_t, uint64_t> freshest;
   for (const Json& member : vm.at("replicas")) {
     const HostId host{word(member.at("host"))};

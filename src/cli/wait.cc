@@ -69,10 +69,16 @@ Result<> check_swaps_are_answered(ApiClient& api, const Json& vm) {
     if (state == "paused" || state == "unknown") return true;  // Any streams may be a former primary's.
     return now.value("streams", Json::array()).empty() && (stopped || state == "starting");
   };
+  const auto nobody_can_say =
+      fail(Errc::conflict,
+           "{0} has no primary to say whether its outlets have answered all its swaps. Wait, or use `keel vm "
+           "delete {0} --accept-loss`",
+           word(vm.at("name")));
   if (vm.at("state") == "stopped" || vm.at("state") == "exited") {
-    // A former primary that is cut off goes on saying so. Only one with a lease answers this, which also
+    // A primary says so with or without a lease. Only one with a lease answers this, which also
     // leads to a host that hears it.
     const Result<Json> heard = untold(vm) ? Json() : api.get(vm_target(word(vm.at("name"))) + "/requests");
+    if (!heard && heard.error().code == Errc::unavailable) return nobody_can_say;
     if (!heard && heard.error().code != Errc::not_found) return pass_on(heard);
   } else if (!untold(vm)) {
     return {};
@@ -81,13 +87,7 @@ Result<> check_swaps_are_answered(ApiClient& api, const Json& vm) {
   const auto made = [&](const Json& now) -> Pending {
     if (owed(now) == 0 && !untold(now) && now.at("state") != "starting") return kDone;
     if (std::chrono::steady_clock::now() < until) return describe_state(now);
-    if (owed(now) == 0) {
-      return fail(
-          Errc::conflict,
-          "{0} has no primary to say whether its outlets have answered all its swaps. Wait, or use `keel vm "
-          "delete {0} --accept-loss`",
-          word(now.at("name")));
-    }
+    if (owed(now) == 0) return nobody_can_say;
     return fail(
         Errc::conflict,
         "{0} has {1} swaps that its outlet has not answered, and deleting it would drop them. Wait, or use "

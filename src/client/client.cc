@@ -49,7 +49,6 @@ Result<HttpResponse> after_doubt(const HttpCall& call, Kind kind, HttpResponse r
               error.message);
 }
 
-// A host that is cut from the primary says `unknown`, or `paused` once a backup misses that primary too.
 bool shows_a_primary(const Json& vm) {
   const std::string state = vm.value("state", "");
   return state != "unknown" && state != "paused";
@@ -129,6 +128,16 @@ class ApiClient::Session {
   void leave_front() {
     std::ranges::rotate(order_, order_.begin() + 1);
     chosen_ = false;
+  }
+
+  // The next call goes to `host`. False if it would have anyway, or if that does not answer promptly.
+  bool turn_to(const HostId& host) {
+    const Address* address = address_of(host);
+    const auto place = address == nullptr ? order_.end() : std::ranges::find(order_, *address);
+    if (place == order_.begin() || place == order_.end() || !ask_one(*place, probe(kFrozen))) return false;
+    std::ranges::rotate(order_, place);
+    chosen_ = true;
+    return true;
   }
 
   void prefer(const std::set<HostId>& preferred) {
@@ -325,13 +334,26 @@ void ApiClient::prefer_newest_hosts() {
 
 Result<Json> ApiClient::get(std::string target) { return json("GET", std::move(target)); }
 
-Result<Json> ApiClient::get_vm(std::string_view vm) {
-  Result<Json> seen = get(vm_target(vm));
+Result<Json> ApiClient::get_vm(std::string_view vm, const std::string& query) {
+  const std::string target = vm_target(vm) + query;
+  Result<Json> seen = get(target);
+  const auto ask_again = [&] {
+    Result<Json> again = get(target);
+    if (again && (shows_a_primary(*again) || seen->at("state") == "unknown")) seen = std::move(again);
+  };
+  if (seen && seen->value("state", "") == "unknown") {
+    change_host();
+    ask_again();
+  }
   if (!seen || shows_a_primary(*seen)) return seen;
-  // The others are often all down when a VM is paused, and change_host would wait for them.
-  seen->at("state") == "paused" ? session_->leave_front() : change_host();
-  Result<Json> again = get(vm_target(vm));
-  return again && (shows_a_primary(*again) || seen->at("state") == "unknown") ? again : seen;
+  // To hosts on one side of a split, those on the other look dead. This caller may reach both.
+  const Json& primary = seen->at("primary");
+  if (primary.is_string() && session_->turn_to({primary.get<std::string>()})) {
+    ask_again();
+  } else {
+    session_->leave_front();
+  }
+  return seen;
 }
 
 Result<Json> ApiClient::json(std::string method, std::string target) {

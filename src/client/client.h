@@ -94,7 +94,7 @@ class ApiClient {
 
   Result<Json> get(std::string target);
   // A host that is cut from the VM's primary does not know its state, so another is asked then.
-  Result<Json> get_vm(std::string_view vm);
+  Result<Json> get_vm(std::string_view vm, const std::string& query = {});
   Result<Json> json(std::string method, std::string target);
   Result<Json> get_from(const HostId& host, std::string_view route);
 

@@ -108,7 +108,7 @@ void AddressBook::read(const HostId& host, Callback<HostRecord> done) {
 
 void AddressBook::refresh(Callback<> done) {
   // A host that is learnt while the listing is on its way may be missing from it.
-  auto listed = [this, absent = hosts(), was_listed = ever_listed_,
+  auto listed = [this, absent = hosts(), was_listed = ever_listed_, listing = ++listings_,
                  done = std::move(done)](Result<std::vector<Entry>> entries) mutable {
     if (!entries) return done(pass_on(entries));
     bool news = false;
@@ -120,20 +120,29 @@ void AddressBook::refresh(Callback<> done) {
       news = learn(*record) || news;
     }
     ever_listed_ = ever_listed_ || !gone.contains(self_);
-    removed_ = removed_ && gone.contains(self_);
+    if (!gone.contains(self_)) judge_removal(listing, false);
     refresh_after(std::clamp(2 * refresh_period_, kQuickRefresh, kRefresh));
     if (news) changed();
     if (gone.empty()) return done({});
-    vouch_(lifetime_.guard([this, gone, was_listed, done = std::move(done)](const Result<>& sound) {
-      if (sound) forget(gone, was_listed);
+    vouch_(lifetime_.guard([this, gone, was_listed, listing, done = std::move(done)](const Result<>& sound) {
+      if (sound) {
+        judge_removal(listing, was_listed && gone.contains(self_));
+        forget(gone);
+      }
       done({});
     }));
   };
   leases_.list(std::string(kHostKeyPrefix), lifetime_.guard(std::move(listed)));
 }
 
-void AddressBook::forget(const std::set<HostId>& gone, bool was_listed) {
-  removed_ = was_listed && gone.contains(self_);
+// Listings can end out of order, and an earlier one must not take back what a later one found.
+void AddressBook::judge_removal(uint64_t listing, bool removed) {
+  if (listing < judged_by_) return;
+  judged_by_ = listing;
+  removed_ = removed;
+}
+
+void AddressBook::forget(const std::set<HostId>& gone) {
   for (const HostId& host : gone) {
     if (host == self_) continue;
     records_.erase(host);

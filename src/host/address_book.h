@@ -50,7 +50,8 @@ class AddressBook : public Network {
     std::vector<Message> waiting;
   };
 
-  void forget(const std::set<HostId>& gone, bool was_listed);
+  void forget(const std::set<HostId>& gone);
+  void judge_removal(uint64_t listing, bool removed);
   void read(const HostId& host, Callback<HostRecord> done);
   void reread_dialled();
   bool learn(const HostRecord& record);
@@ -73,6 +74,8 @@ class AddressBook : public Network {
   Duration refresh_period_{};
   bool ever_listed_ = false;
   bool removed_ = false;
+  uint64_t listings_ = 0;   // How many have begun,
+  uint64_t judged_by_ = 0;  // and which of them `removed_` comes from.
   Lifetime lifetime_;
 };
 

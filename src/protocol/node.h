@@ -80,6 +80,9 @@ class Node {
   // holds still for a rebuild.
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
               std::function<void(std::map<HostId, HostReport>)> done, bool when_held = false);
+  // The same, but a host that is slow to answer is also asked through others.
+  void survey_with_detours(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
+                           std::function<void(std::map<HostId, HostReport>)> done);
   // The same, of hosts that this one may not reach. Each is asked through the host that it maps to.
   void survey_through(const std::map<HostId, HostId>& relays, Duration wait,
                       std::function<void(std::map<HostId, HostReport>)> done);

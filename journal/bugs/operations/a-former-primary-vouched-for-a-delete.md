@@ -9,7 +9,7 @@ Found by the tester `salvage`, a model. Cases: `test_stale_primary` and `near_cu
 **Fix.** No report of a paused VM counts.
 
 **Also.** A command's second opinion could come from the same host, if that was much the nearest. For `unknown` it goes to another again. For `paused` it still may not, since the others are often down:
-`vm show` then says `paused` of a VM that runs, and `apply` exits with 4. That has no test.
+`vm show` then says `paused` of a VM that runs, and `apply` exits with 4. That was [fixed later](silence-was-taken-for-a-pause.md).
 
 **Test.** `test_a_vm_is_not_deleted_on_the_word_of_a_former_primary`.
 

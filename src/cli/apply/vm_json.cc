@@ -67,7 +67,7 @@ LatestReplies latest_replies(const Json& vm) {
 Result<Json> settled_vm(ApiClient& api, const std::string& name, const std::string& query) {
   Result<Json> vm;
   poll_until({.pause = 100ms}, [&] {
-    vm = api.get(vm_target(name) + query);
+    vm = api.get_vm(name, query);
     return !vm || !is_restarting(*vm) || vm->at("state") == "paused";
   });
   if (!vm || (is_settled(*vm) && !vm->at("goal").is_null())) return vm;

@@ -1,7 +1,7 @@
 #include "host/api/overview.h"
 
 #include "control/lost_hosts.h"
-#include "host/api/deadline.h"
+#include "host/api/forward.h"
 #include "host/gate/census.h"
 #include "protocol/records/life_record.h"
 
@@ -9,7 +9,7 @@ namespace keel::host {
 namespace {
 
 // The list of hosts and then the survey run beside the list of VMs, so the worst case is 700 ms. Replicas
-// that seem unexplained take one more list.
+// that seem unexplained take one more list, and a silent host takes one more read.
 constexpr Duration kHostListWait = 150ms;
 constexpr Duration kSurveyWait = 550ms;
 constexpr Duration kStoreWait = 700ms;
@@ -59,7 +59,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       survey(services_.addresses.hosts(), "");
     });
     // The answer waits longer for the list than the survey does, or it could name a host that was removed.
-    const auto in_time = from_store<void>(kStoreWait, [](const Result<>&) {});
+    const auto in_time =
+        from_store<void>(kStoreWait, [this](const Result<>& listed) { store_answers_ = listed.has_value(); });
     services_.addresses.refresh([begin_survey, in_time](const Result<>& listed) {
       begin_survey(listed);
       in_time(listed);
@@ -87,16 +88,25 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     }));
   }
 
-  void survey_vm(const std::string& name, Result<VmRecord> record) {
-    if (!record) overview_.lease_store_error = record.error().message;
-    if (record) overview_.records.push_back(*record);
-    for (const HostId& host : record ? record->hosts() : std::vector<HostId>{}) read_host(host);
-    survey(record ? record->hosts() : services_.addresses.hosts(), name);
+  void survey_vm(const std::string& name, const Result<VmRecord>& record) {
+    if (!record) {
+      overview_.lease_store_error = record.error().message;
+      return survey(services_.addresses.hosts(), name);
+    }
+    store_answers_ = true;
+    overview_.records.push_back(*record);
+    for (const HostId& host : record->hosts()) read_host(host);
+    check_own_listing([](bool) {});
+    survey(record->hosts(), name);
   }
 
   // Call it once every question has been asked.
   void arrived() {
     if (--awaited_ > 0) return;
+    // The others drop a removed host one by one, so only a later read shows that this is not why one was
+    // silent.
+    if (overview_.may_be_cut_off && std::exchange(store_answers_, false))
+      return check_own_listing([this](bool listed) { overview_.may_be_cut_off = !listed; });
     if (services_.addresses.removed()) {
       for (const auto& caller : callers_) {
         caller.exchange.refuse(fail(Errc::unavailable, "{} was removed from the cluster; ask another host",
@@ -128,14 +138,35 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm) {
-    services_.node.survey(
-        hosts, only_vm, kSurveyWait, part<std::map<HostId, HostReport>>([this](auto reports) {
-          overview_.reports = std::move(reports);
-          // Perhaps nobody answers because this host was removed.
-          if (overview_.reports.empty() && !overview_.lease_store_error) {
-            services_.addresses.refresh(from_store<void>(kHostListWait, [](const auto&) {}));
-          }
-        }));
+    const auto take = [this, hosts, only_vm](std::map<HostId, HostReport> reports) {
+      overview_.may_be_cut_off =
+          !std::ranges::all_of(hosts, [&](const HostId& host) { return reports.contains(host); });
+      overview_.reports = std::move(reports);
+      if (!only_vm.empty() && overview_.lease_store_error) recall_record(only_vm);
+    };
+    services_.node.survey_with_detours(hosts, only_vm, kSurveyWait, part<std::map<HostId, HostReport>>(take));
+  }
+
+  // What this host remembers will do, unless it may be of an earlier VM of the name.
+  void recall_record(const std::string& name) {
+    const VmRecord* known = services_.node.known_record(name);
+    if (known == nullptr || known->goal.deleted) return;
+    for (const auto& [host, report] : overview_.reports) {
+      if (std::ranges::any_of(report.vms, [&](const VmStatus& vm) { return vm.id != known->id; })) return;
+    }
+    overview_.records = {*known};
+    overview_.records_remembered = true;
+    overview_.lease_store_error.reset();
+  }
+
+  void check_own_listing(const std::function<void(bool)>& take) {
+    const auto read = [this, take](const Result<Entry>& entry) {
+      take(entry && entry->revision != 0);
+      // The address book tells a removal from a lease store that has gone back.
+      if (entry && entry->revision == 0)
+        services_.addresses.refresh(from_store<void>(kStoreWait, [](const auto&) {}));
+    };
+    services_.leases.get(host_key(services_.config.name), from_store<Entry>(kStoreWait, read));
   }
 
   // The address book may not have heard yet that the host is on another rack.
@@ -185,6 +216,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   Overview overview_;
   GateCensus gates_;
   bool whole_cluster_ = false;
+  bool store_answers_ = false;  // So one more question will not hold up the answer.
   int awaited_ = 1;
 };
 
@@ -219,12 +251,15 @@ void gather_status(const Services& services, const Exchange& exchange,
   services.gatherings.join(services, {exchange, std::move(done)}, true);
 }
 
-void gather_vm(const Services& services, const Exchange& exchange, const std::string& name,
-               Result<VmRecord> record, std::function<void(const Overview&)> done) {
-  const auto gathering =
-      std::make_shared<Gathering>(services, std::vector<Gatherings::Caller>{{exchange, std::move(done)}});
-  gathering->survey_vm(name, std::move(record));
-  gathering->arrived();
+void gather_vm(const Services& services, const Exchange& exchange,
+               std::function<void(const Overview&)> done) {
+  const Gatherings::Caller caller{exchange, std::move(done)};
+  read_record(services, exchange.names().vm, [&services, caller](const Result<VmRecord>& record) {
+    if (!record && record.error().code == Errc::not_found) return caller.exchange.refuse(record.error());
+    const auto gathering = std::make_shared<Gathering>(services, std::vector{caller});
+    gathering->survey_vm(caller.exchange.names().vm, record);
+    gathering->arrived();
+  });
 }
 
 }  // namespace keel::host

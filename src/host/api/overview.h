@@ -36,8 +36,7 @@ void gather_cluster(const Services& services, const Exchange& exchange,
 // The same with the lease store's members and the controller.
 void gather_status(const Services& services, const Exchange& exchange,
                    std::function<void(const Overview&)> done);
-// Asks only the VM's own hosts. Without a record it asks all.
-void gather_vm(const Services& services, const Exchange& exchange, const std::string& name,
-               Result<VmRecord> record, std::function<void(const Overview&)> done);
+// Of the VM in the path. Asks only its own hosts, or all if its record cannot be read.
+void gather_vm(const Services& services, const Exchange& exchange, std::function<void(const Overview&)> done);
 
 }  // namespace keel::host

@@ -22,7 +22,10 @@ struct Overview {
   std::map<HostId, HostRecord> hosts;
   bool hosts_listed = false;             // By the lease store. Otherwise some may be missing.
   std::map<HostId, HostReport> reports;  // From those that answered.
-  std::vector<VmRecord> records;         // Tombstones too.
+  // Some were silent, and the lease store has not said since that it still lists this host.
+  bool may_be_cut_off = false;
+  std::vector<VmRecord> records;    // Tombstones too.
+  bool records_remembered = false;  // They could not be read, and may be out of date.
   // If set, `records` is empty and the VMs are those that the reports mention.
   std::optional<std::string> lease_store_error;
   bool needs_rebuild = false;  // That error is because the store has gone back, or was emptied.

@@ -64,6 +64,42 @@ TEST_F(ViewsTest, AVmThatItsBackupsStillHearIsNotCalledPaused) {
   EXPECT_EQ(vm().at("state"), "paused");
 }
 
+TEST_F(ViewsTest, OneBackupThatMissesThePrimaryDoesNotPauseAVm) {
+  overview_.reports[kA].replicas.push_back({.name = "teller", .vm = {1}, .waiting = "its holder is silent"});
+  overview_.reports[kC].replicas.push_back({.name = "teller", .vm = {1}});
+  EXPECT_EQ(vm().at("state"), "unknown");
+  EXPECT_THAT(vm().at("reason"), HasSubstr("its lease on c has not run out"));
+}
+
+TEST_F(ViewsTest, AHostThatMayBeCutOffOrRemovedNeedsAMajorityToCallAVmPaused) {
+  const HostId d{"d"}, e{"e"};
+  overview_.hosts = {{kA, {kA}}, {kB, {kB}}, {kC, {kC}}, {d, {d}}, {e, {e}}};
+  overview_.may_be_cut_off = true;
+  EXPECT_EQ(vm().at("state"), "unknown");
+  EXPECT_EQ(vm().at("primary"), "b");
+  const ReplicaStatus waiting{.name = "teller", .vm = {1}, .waiting = "its holder is silent"};
+  overview_.reports[kC].replicas = {waiting};
+  overview_.reports[d] = {};
+  EXPECT_EQ(status_json(overview_).at("vms").at("paused"), 0);
+  overview_.reports[e] = {};
+  EXPECT_EQ(vm().at("state"), "paused") << "most hosts answer";
+  overview_.reports = {{kA, {.replicas = {waiting}}}, {kC, {.replicas = {waiting}}}};
+  EXPECT_EQ(vm().at("state"), "paused") << "most of its replicas answer";
+}
+
+TEST_F(ViewsTest, AHolderThatIsCutOffIsBelievedOnlyWhileItHasALease) {
+  overview_.hosts = {{kA, {kA}}, {kB, {kB}}, {kC, {kC}}};
+  overview_.may_be_cut_off = overview_.records_remembered = true;
+  runs_on(kB, 2);
+  overview_.reports[kB].replicas.push_back({.name = "teller", .vm = {1}});
+  EXPECT_EQ(vm().at("state"), "running");
+  for (const VmState state : {VmState::paused, VmState::stopped, VmState::exited}) {
+    overview_.reports[kB].vms[0].state = state;
+    EXPECT_EQ(vm().at("state"), "unknown");
+    EXPECT_EQ(vm().at("primary"), nullptr);
+  }
+}
+
 TEST_F(ViewsTest, WithoutTheLeaseStoreTheHostsAreBelieved) {
   overview_.records.clear();
   overview_.lease_store_error = "down";

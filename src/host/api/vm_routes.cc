@@ -54,14 +54,10 @@ Json shown(const Exchange& exchange, const Overview& overview) {
 }
 
 void show(const Services& services, const Exchange& exchange) {
-  find_record(services, exchange.names().vm, [&services, exchange](Result<VmRecord> record) {
-    if (!record && record.error().code == Errc::not_found) return exchange.refuse(record.error());
-    gather_vm(services, exchange, exchange.names().vm, std::move(record),
-              [exchange](const Overview& overview) {
-                if (!view_vms(overview).empty()) return exchange.reply(shown(exchange, overview));
-                exchange.refuse(fail(Errc::unavailable, "no host that answers knows {}, and {}",
-                                     exchange.names().vm, overview.lease_store_error.value_or("")));
-              });
+  gather_vm(services, exchange, [exchange](const Overview& overview) {
+    if (!view_vms(overview).empty()) return exchange.reply(shown(exchange, overview));
+    exchange.refuse(fail(Errc::unavailable, "no host that answers knows {}, and {}", exchange.names().vm,
+                         overview.lease_store_error.value_or("")));
   });
 }
 

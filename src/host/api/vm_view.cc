@@ -5,23 +5,61 @@
 #include "control/sites.h"
 
 namespace keel::host {
+namespace {
+
+bool is_member(const VmView& view, const HostId& host) {
+  return view.record == nullptr || view.record->member_on(host) != nullptr;
+}
+
+// For a host that is cut off. A holder without a lease may have been deposed, whatever state it reports.
+void doubt(VmView& view, bool record_is_current) {
+  if (view.status != nullptr && view.status->state == VmState::running) return;
+  const auto members =
+      std::ranges::count_if(view.replicas, [&](const auto& entry) { return is_member(view, entry.first); });
+  if (static_cast<size_t>(members) > kReplicas / 2) return;
+  // The record shows that nobody has taken over from this holder.
+  if (record_is_current && view.status != nullptr) return;
+  view.out_of_sight = true;
+  view.status = nullptr;
+  if (!record_is_current) view.primary = {};
+}
+
+// A record from memory may name a holder that has been followed by another.
+void drop_former_primary(VmView& view) {
+  const auto is_later = [&](const auto& entry) { return entry.second->promised > view.generation; };
+  if (std::ranges::none_of(view.replicas, is_later)) return;
+  view.status = nullptr;
+  view.primary = {};
+  view.primary_answers = false;
+}
+
+}  // namespace
 
 std::optional<VmState> VmView::state() const {
   if (status != nullptr) return status->state;
-  const bool heard = !replicas.empty() && std::ranges::all_of(replicas, [](const auto& entry) {
-    return entry.second->waiting.empty();
-  });
-  return heard && !primary_answers ? std::nullopt : std::optional(VmState::paused);
+  if (out_of_sight || (!primary_answers && trusting_backup())) return std::nullopt;
+  return VmState::paused;
+}
+
+HostId VmView::trusting_backup() const {
+  for (const auto& [host, replica] : replicas) {
+    if (replica->waiting.empty() && is_member(*this, host)) return host;
+  }
+  return {};
 }
 
 std::string VmView::reason() const {
+  if (out_of_sight) {
+    return fmt::format("the host that was asked is cut off, and hears no majority: {} of {} replicas answer",
+                       replicas.size(), kReplicas);
+  }
   const auto awaits = [](const auto& entry) { return !entry.second->awaited.empty(); };
   if (!awaited().empty()) return std::ranges::find_if(replicas, awaits)->second->waiting;
   if (status != nullptr) return status->reason;
   std::string why = !primary          ? "no primary answers"
                     : primary_answers ? fmt::format("{} is not running it", primary)
                                       : fmt::format("its primary {} does not answer", primary);
-  if (!state()) return fmt::format("{}, but its lease on {} has not run out", why, replicas.begin()->first);
+  if (!state()) return fmt::format("{}, but its lease on {} has not run out", why, trusting_backup());
   for (const auto& [host, replica] : replicas) {
     if (!replica->waiting.empty()) return fmt::format("{}; {}: {}", why, host, replica->waiting);
   }
@@ -109,7 +147,12 @@ std::vector<VmView> view_vms(const Overview& overview) {
   }
   std::vector<VmView> views;
   views.reserve(by_id.size());
-  for (auto& [id, view] : by_id) views.push_back(std::move(view));
+  const bool cut_off = overview.may_be_cut_off && 2 * overview.reports.size() <= overview.hosts.size();
+  for (auto& [id, view] : by_id) {
+    if (overview.records_remembered) drop_former_primary(view);
+    if (cut_off) doubt(view, view.record != nullptr && !overview.records_remembered);
+    views.push_back(std::move(view));
+  }
   std::ranges::sort(views, {}, &VmView::name);
   return views;
 }

@@ -11,13 +11,16 @@ struct VmView {
   VmId id;
   const VmRecord* record = nullptr;  // Missing while the lease store is down.
   const VmStatus* status = nullptr;  // Missing if its latest holder did not answer.
-  HostId primary;
+  HostId primary;                    // Missing if this host cannot know.
   Generation generation;
   std::map<HostId, const ReplicaStatus*> replicas;  // Those whose hosts answered.
   bool primary_answers = false;
   std::string shared_rack;  // One that two of its members are on.
+  // This host hears neither the lease store nor a majority, of the hosts or of its replicas. So the VM may
+  // well have gone on elsewhere.
+  bool out_of_sight = false;
 
-  // Nothing if its primary is silent here but still heard by its replicas: the fault may be this host's.
+  // Nothing if it is out of sight, or if its primary is silent here and a backup still hears it.
   std::optional<VmState> state() const;
   std::string_view state_name() const { return state() ? to_string(*state()) : "unknown"; }
   bool is_protected() const { return status != nullptr && status->fully_protected && shared_rack.empty(); }
@@ -26,6 +29,8 @@ struct VmView {
   bool is_out(const HostId& host) const;
   // The absent members that it is paused for, although the others answer.
   std::vector<HostId> awaited() const;
+  // A backup that has not given up on the primary. The two are a majority.
+  HostId trusting_backup() const;
 };
 
 // A rack that two of the VM's members are on, as happens when a host comes back under another rack's name.

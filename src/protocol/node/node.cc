@@ -144,6 +144,11 @@ void Node::survey(const std::vector<HostId>& hosts, const std::string& only_vm, 
   parts_->surveys.start(hosts, only_vm, wait, std::move(done), when_held);
 }
 
+void Node::survey_with_detours(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
+                               Surveys::Done done) {
+  parts_->surveys.start_with_detours(hosts, only_vm, wait, std::move(done));
+}
+
 void Node::survey_through(const std::map<HostId, HostId>& relays, Duration wait, Surveys::Done done) {
   parts_->surveys.start_through(relays, wait, std::move(done));
 }

@@ -33,6 +33,14 @@ class Surveys {
     }
   }
 
+  // A host that is slow to answer is also asked through others, since only its link to this one may be cut.
+  void start_with_detours(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,
+                          Done done) {
+    if (hosts.empty()) return done({});
+    start(hosts, only_vm, wait, std::move(done));
+    open_.at(last_call_).detours = true;
+  }
+
   void start_through(const std::map<HostId, HostId>& relays, Duration wait, Done done) {
     if (relays.empty()) return done({});
     Open& open = open_[++last_call_];
@@ -68,6 +76,7 @@ class Surveys {
         open.ask_directly_at.reset();
         if (open.question.when_held) open.ask_directly_at = context_.now() + timing::kRetry;
         for (const HostId& host : open.awaited) context_.send(host, open.question);
+        if (open.detours) ask_through_others(open);
       }
       if (context_.now() >= open.deadline) finish(current);
     }
@@ -75,6 +84,7 @@ class Surveys {
 
  private:
   static constexpr size_t kMostAskedDirectly = 16;
+  static constexpr size_t kDetours = 2;  // To each silent host.
 
   struct Open {
     Survey question;
@@ -83,7 +93,32 @@ class Surveys {
     std::optional<Time> ask_directly_at;
     Time deadline;
     Done done;
+    bool detours = false;
   };
+
+  // The best go-betweens for a host are those whose replicas hear it, and then those that have answered.
+  void ask_through_others(const Open& open) {
+    std::map<HostId, std::set<HostId>> go_betweens;
+    const auto offer = [&](const HostId& silent, const HostId& other) {
+      if (other != context_.self() && !open.awaited.contains(other) && go_betweens[silent].size() < kDetours)
+        go_betweens[silent].insert(other);
+    };
+    for (const auto& [host, report] : open.reports) {
+      for (const ReplicaStatus& replica : report.replicas) {
+        if (replica.waiting.empty() && open.awaited.contains(replica.promised_to))
+          offer(replica.promised_to, host);
+      }
+    }
+    const std::vector<HostId> known = context_.ports.network.hosts();
+    std::map<HostId, Survey> errands;
+    for (const HostId& silent : open.awaited) {
+      for (const auto& [host, report] : open.reports) offer(silent, host);
+      for (const HostId& host : known) offer(silent, host);
+      for (const HostId& host : go_betweens[silent])
+        errands.try_emplace(host, open.question).first->second.others.push_back(silent);
+    }
+    for (auto& [host, survey] : errands) context_.send(host, std::move(survey));
+  }
 
   void finish(std::map<uint64_t, Open>::iterator survey) {
     Open open = std::move(open_.extract(survey).mapped());
