@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Keel
   version: "1"
-  description: Every host serves all of this. http-api.md explains the routes, roles and errors.
+  description: Every host serves all of this. guide/http-api.md has the rules for clients, and the errors.
 servers:
   - url: https://{api_address}
     variables: {api_address: {default: "127.0.0.1:7401"}}
@@ -111,6 +111,8 @@ paths:
     post:
       operationId: assignClient
       summary: Give a client's name, with its numbers and replies, to a certificate's holder
+      description: >-
+        It may be a name that nobody has used yet. 409 while the client has requests open.
       parameters:
         - {name: owner, in: query, required: true, example: "client:branch-7", schema: {type: string}}
       responses: *done
@@ -133,12 +135,16 @@ paths:
                   vm: {$ref: "#/components/schemas/Name"}
                   id: {type: string}
                   time_ns: {type: integer, description: By this host's clock}
+                  floor: {type: integer, description: "With Keel-Client, that name's floor, or 0"}
+                  last_number: {type: integer, description: "With Keel-Client, new numbers must be above this"}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/requests:
     parameters: [{$ref: "#/components/parameters/vm"}]
     get:
       operationId: listRequests
       summary: List the requests that a VM has not answered
+      description: >-
+        Ages start again at a failover.
       responses:
         "200":
           description: The oldest first
@@ -163,6 +169,9 @@ paths:
     post:
       operationId: abandonRequests
       summary: End the open requests of a client or an owner
+      description: >-
+        It needs `client` or `owner`, and gives `vm` and the count `abandoned`, in which a repeat leaves out those
+        already ended. A request that the guest had not taken never runs.
       parameters:
         - {name: client, in: query, schema: {$ref: "#/components/schemas/Client"}}
         - {name: owner, in: query, example: "client:branch-7", schema: {type: string}}
@@ -176,7 +185,10 @@ paths:
       parameters:
         - name: brief
           in: query
-          description: Only a few fields of each, with `replicas` as a list of names
+          description: >-
+            Only name, state, reason, primary, generation, protected, id, exit, program, labels, usage, old_kernel,
+            restarting, restart_failure, in_doubt, owed_swaps, held, open_requests, queued_requests, stuck_requests,
+            concurrency, places and rollout_fence, with members' names as `replicas`, `suspects` and `out`
           schema: {type: boolean, default: false}
       responses:
         "200":
@@ -195,6 +207,10 @@ paths:
     put:
       operationId: createVm
       summary: Create a VM from the program in the body
+      description: >-
+        201, or 200 for a repeat, which has the same `request`, program, sizes, arguments, variables and port. Otherwise
+        a name in use is a conflict. So is a repeat after its VM was deleted, so give each create a new `request`.
+        `hosts` names three, the primary first.
       parameters: &create
         - {name: memory_mib, in: query, required: true, schema: {type: integer, minimum: 8, maximum: 65536}}
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144, default: 0}}
@@ -226,12 +242,16 @@ paths:
     get:
       operationId: showVm
       summary: Show a VM
+      parameters: [{name: salt, in: query, description: Adds `program.secrets_sha256`, schema: {type: string}}]
       responses:
         "200": {description: The VM, content: {application/json: {schema: {$ref: "#/components/schemas/Vm"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVm
       summary: Delete a VM and its replicas
+      description: >-
+        With `id`, only the VM with that id. Even if it finds none, no create of the name that is under way lands
+        afterwards.
       parameters: [{name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}]
       responses: &recorded
         "200": {$ref: "#/components/responses/Recorded"}
@@ -241,6 +261,8 @@ paths:
     put:
       operationId: createVmWithRoot
       summary: Create a VM from the tar archive in the body
+      description: >-
+        The archive is not compressed. It needs `disk_mib` and `program`.
       parameters: *create
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *created
@@ -255,7 +277,12 @@ paths:
     post:
       operationId: restartVm
       summary: Start the program in the body afresh, keeping the disk, stream and inbox
-      description: If the program fails before it is up, the answer is 409 and the VM keeps its old release
+      description: >-
+        It answers when the new program is up and committed, or with 409 and a reason if that failed. Settings that are
+        not given stay as they are. For a VM with files, the body is a new root or empty, and `program` is needed. If
+        `request`, the program, the arguments, the variables and the port are those of one of the VM's last 64 restarts,
+        nothing is done, and the answer is that restart's. `back` does nothing if the VM runs that release, and gets 409
+        if it is not kept.
       parameters:
         - $ref: "#/components/parameters/args"
         - $ref: "#/components/parameters/argv"
@@ -435,6 +462,9 @@ paths:
     put:
       operationId: writeArchive
       summary: Unpack a tar archive in a running VM's folder, atomically and once
+      description: >-
+        The archive is not compressed, and the folder is made if it is missing. An entry that is absolute, has `..` or
+        lies behind a link gets 400.
       parameters: [*copy_name, *copy_request]
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *copied
@@ -449,6 +479,8 @@ paths:
     post:
       operationId: moveVm
       summary: Move a VM, by default to a backup
+      description: >-
+        The answer's `goal.primary` is the destination.
       parameters: [{name: to, in: query, schema: {$ref: "#/components/schemas/Name"}}]
       responses: *recorded
     delete: {operationId: cancelMove, summary: Cancel a move, responses: *recorded}
@@ -471,6 +503,9 @@ paths:
     post:
       operationId: endImport
       summary: Give the VM the export's inbox and swaps, which makes it whole
+      description: >-
+        `state` is the first 64 MiB of the export's state.img, less its final zeros. Unless the VM is a drill, this then
+        does as `accept` does without `swaps`.
       parameters: &id [{name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}]
       requestBody:
         content:
@@ -501,6 +536,9 @@ paths:
     post:
       operationId: acceptImport
       summary: Ask which of its original's swaps an imported VM could repeat, and let it run if they are accepted
+      description: >-
+        If the original may still run, it also needs `replace` or `beside_original`. Open swaps with no known outcome
+        need `resend_open` or `outcomes`. 409 for a VM that is halted for good, and 503 if a bank does not answer.
       parameters:
         - {name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}
         - {name: swaps, in: query, description: 'Such as 3-7, 3- for all from 3 on, or 3-,london:1-', schema: {type: string}}
@@ -559,6 +597,9 @@ paths:
     put:
       operationId: importPart
       summary: Commit the next part of an export's memory and disk
+      description: >-
+        Up to 8 MiB of patches (src/base/changes.h) to memory, disk, and the state image from 64 MiB on. Send one part
+        at a time, and again after a 429. A repeat writes nothing, and gets 409 once the VM has been started.
       parameters: *id
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
       responses: *recorded
@@ -612,6 +653,9 @@ paths:
     post:
       operationId: rebuildLeaseStore
       summary: After the lease store was restored or emptied, write the VMs' records anew from their replicas
+      description: >-
+        Every host that is known, or in `hosts`, must answer or be in `lost`. `stopped` starts no VM, and `start_found`
+        starts even those that had no record.
       parameters:
         - {name: hosts, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
         - {name: lost, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}
@@ -667,6 +711,8 @@ paths:
     post:
       operationId: exposeVm
       summary: Route a hostname at the gateway to a VM
+      description: >-
+        The VM needs a `key_room_mib` first. `client_ca` is PEM. With `check`, nothing is changed.
       parameters:
         - &hostname {name: hostname, in: query, required: true, schema: {type: string, maxLength: 254}}
         - {name: accept_repeats, in: query, schema: {type: boolean}}
@@ -719,6 +765,8 @@ paths:
     post:
       operationId: growVm
       summary: Raise a VM's sizes, for its next restart
+      description: >-
+        The room for keys grows at once. 409 if a size would shrink, and 429 if the VM's hosts have no room.
       parameters:
         - {name: memory_mib, in: query, schema: {type: integer, minimum: 8, maximum: 65536}}
         - {name: disk_mib, in: query, schema: {type: integer, minimum: 0, maximum: 262144}}
@@ -744,6 +792,9 @@ paths:
     post:
       operationId: markVm
       summary: Fence a VM at a rollout's revision, and set or remove its way back
+      description: >-
+        For `keel apply`. The VM then refuses this call, and a restart, at any lower revision. 429 while a restart is
+        under way.
       parameters:
         - {name: revision, in: query, required: true, schema: {type: integer, minimum: 0}}
         - {name: base, in: query, schema: {type: string}}
@@ -795,6 +846,8 @@ paths:
     get:
       operationId: readConsole
       summary: Committed console output, by default its last 64 KiB
+      description: >-
+        Any host takes any cursor. One from an earlier VM of the name gets 404.
       parameters:
         - {name: after, in: query, description: "`start`, or an earlier Keel-Cursor", schema: {type: string}}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000}}
@@ -802,11 +855,11 @@ paths:
         "200":
           description: Up to 1 MiB, as the guest wrote it
           headers:
-            Keel-Cursor: {schema: {type: string}}
-            Keel-Earlier: {schema: {type: integer}}
-            Keel-Later: {schema: {type: integer}}
-            Keel-Skipped: {schema: {type: integer}}
-            Keel-Undone: {schema: {type: integer}}
+            Keel-Cursor: {schema: {type: string}, description: The end of this text}
+            Keel-Earlier: {schema: {type: integer}, description: Bytes that the VM has before it}
+            Keel-Later: {schema: {type: integer}, description: Bytes that it has after it}
+            Keel-Skipped: {schema: {type: integer}, description: Bytes after the given cursor that are no longer kept}
+            Keel-Undone: {schema: {type: integer}, description: Bytes before that cursor which a forced recovery gave up}
           content: {text/plain: {}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -814,6 +867,9 @@ paths:
     get:
       operationId: status
       summary: Quorum, hosts, and VMs that need attention
+      description: >-
+        Like the lists of VMs and hosts, it answers within about a second even if hosts or the lease store are down.
+        `problems` has the worst 20 VMs.
       responses:
         "200": {description: A summary, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -837,6 +893,8 @@ paths:
     post:
       operationId: raiseLevel
       summary: Use the formats of the hosts' wire version, and refuse older hosts
+      description: >-
+        409 while the hosts' versions differ, or a service has the kernel of 0.2.0. 503 while a VM has no primary.
       responses:
         "200":
           description: The cluster's level
@@ -855,7 +913,7 @@ paths:
                 type: object
                 properties:
                   hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
-                  complete: {type: boolean}
+                  complete: {type: boolean, description: "If false, the lease store did not answer in time, and some may be missing"}
                   lease_store_error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Error"}
   /v1/hosts/{host}:
@@ -877,6 +935,8 @@ paths:
     post:
       operationId: drain
       summary: Move a host's primaries away, and perhaps its replicas
+      description: >-
+        To follow the progress, repeat it with Keel-Follows, which sets no mode.
       parameters:
         - {name: replicas, in: query, schema: {type: boolean, default: false}}
         - {name: Keel-Follows, in: header, description: Refuse if the drain has been ended, schema: {type: string, enum: ["true"]}}
@@ -913,6 +973,9 @@ paths:
     get:
       operationId: planLoss
       summary: What follows if these hosts are declared lost
+      description: >-
+        `declared` are already lost. The paused VMs in `waiting` will resume, and those in `no_quorum` will not. 409 if
+        a host still answers.
       parameters: [&also {name: also, in: query, explode: false, schema: {$ref: "#/components/schemas/Names"}}]
       responses: &loss
         "200":
@@ -936,6 +999,8 @@ paths:
     post:
       operationId: declareLoss
       summary: Declares that these hosts will never return
+      description: >-
+        It is refused if one of them has started since the plan that gave `as_of`.
       parameters: [*also, {name: as_of, in: query, required: true, schema: {type: integer}}]
       responses: *loss
   /v1/sites/{site}/lost:
@@ -1000,6 +1065,9 @@ paths:
     get:
       operationId: exportReplica
       summary: Memory, disk and device state as of one committed checkpoint
+      description: >-
+        Ask that host itself. An error after the first 16 MiB cuts the connection before the last chunk.
+        src/base/changes.h has the form of a patch.
       responses:
         "200":
           description: One patch for each page that is not zeros
@@ -1014,6 +1082,8 @@ paths:
     post:
       operationId: offerStaleWrite
       summary: Offer a replica a checkpoint under an old generation
+      description: >-
+        By default the generation is the one before the replica's promise. One that it would accept is invalid.
       parameters: [{name: generation, in: query, schema: {type: integer, minimum: 0}}]
       responses:
         "200":
@@ -1034,6 +1104,9 @@ paths:
     get:
       operationId: readEvents
       summary: A page of a host's event log
+      description: >-
+        Up to 4 MiB. An empty body means that there is no more. If a power cut has shortened the log to before the
+        cursor, it is served from its start, and `boot` and `seq` tell which lines are repeats.
       parameters:
         - {name: after, in: query, description: "`end`, or an earlier Keel-Cursor", schema: {type: string}}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 30000}}
@@ -1049,7 +1122,7 @@ paths:
       summary: Revoke the certificates that a holder has been issued so far
       parameters:
         - {name: holder, in: query, required: true, example: "client:branch-7", schema: {type: string}}
-        - {name: issued_until_ns, in: query, description: By default the host's time, schema: {type: integer}}
+        - {name: issued_until_ns, in: query, description: By default the host's time. It must be within 5 minutes of that, schema: {type: integer}}
         - {name: keep, in: query, description: The serial number of a certificate to spare, schema: {type: string}}
       responses:
         "200":
@@ -1112,6 +1185,8 @@ paths:
     get:
       operationId: listAuditFiles
       summary: A host's copies of the audit trail's files
+      description: >-
+        The whole trail is the longest copy of each file on any host.
       responses:
         "200":
           description: In no order
@@ -1133,6 +1208,9 @@ paths:
     get:
       operationId: readAuditFile
       summary: One file of the audit trail
+      description: >-
+        An action has at, time_ns, by, serial, via, action, vm, host and parameters. A later line with result_of,
+        time_ns, status and error names it by its `at`.
       responses:
         "200": {description: One JSON object a line, content: {application/x-ndjson: {}}}
         "404": {$ref: "#/components/responses/Error"}
@@ -1179,7 +1257,9 @@ components:
     env:
       name: env
       in: query
-      description: Variables to set, or with null to remove
+      description: >-
+        Variables to set, or with null to remove. KEEL_WORKDIR is the working folder, KEEL_USER the user and groups (such as
+        33:33,4), and KEEL_IMAGE_DEFAULTS is keel's note of what an image set. Other names that begin with KEEL_ are refused
       content: {application/json: {schema: {type: object, additionalProperties: {type: [string, "null"]}}}}
     secrets:
       name: secrets
@@ -1199,8 +1279,8 @@ components:
     run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
     reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
-    start_within_ms: {name: start_within_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
-    up_after_ms: {name: up_after_ms, in: query, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
+    start_within_ms: {name: start_within_ms, in: query, description: A restart fails unless a program with a port listens by then, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
+    up_after_ms: {name: up_after_ms, in: query, description: A program without a port counts as up after this long. 0 skips the rehearsal, schema: {type: integer, minimum: 0, maximum: 3600000, default: 8000}}
   requestBodies:
     Bytes: {content: {application/octet-stream: {}}}
   responses:
@@ -1245,20 +1325,21 @@ components:
         disk_mib: {type: [integer, "null"]}
         key_room_mib: {type: [integer, "null"]}
         state: {$ref: "#/components/schemas/VmState"}
-        reason: {type: string}
-        awaited: {$ref: "#/components/schemas/Names"}
+        reason: {type: string, description: "Why it is not running, or why its output waits"}
+        awaited: {$ref: "#/components/schemas/Names", description: The hosts that it is paused for}
         exit: {type: [object, "null"], properties: {code: {type: integer}, signal: {type: integer}}}
         program:
+          description: Null while no primary answers. Only the route for one VM gives its settings
           type: [object, "null"]
           properties:
             name: {type: string}
             sha256: {type: string}
             up: {type: boolean}
-            outgrown: {type: boolean}
-            secrets: {type: array, items: {type: string}}
-            secrets_sha256: {type: string}
+            outgrown: {type: boolean, description: "The VM has grown, and this program still has the old sizes"}
+            secrets: {type: array, items: {type: string}, description: Their names}
+            secrets_sha256: {type: string, description: "The digest of the compact JSON [SALT,{NAME:VALUE,...}]"}
             args: {type: array, items: {type: string}}
-            argv: {type: string}
+            argv: {type: string, description: "The exact arguments, in the form of that parameter"}
             env: {type: object, additionalProperties: {type: string}}
             http: {type: [integer, "null"]}
             health: {type: [string, "null"]}
@@ -1266,41 +1347,42 @@ components:
             restart: {enum: [never, on-failure, always]}
             restarts: {type: integer}
             release: {type: [integer, "null"]}
-            previous: {type: [integer, "null"]}
-            kept: {type: boolean}
+            previous: {type: [integer, "null"], description: "The release before, if that is kept"}
+            kept: {type: boolean, description: The present release could be started again}
             kind: {enum: [job, worker, null]}
-            run: {type: [string, "null"]}
-            not_run: {type: boolean}
+            run: {type: [string, "null"], description: A name that Keel made begins with _}
+            not_run: {type: boolean, description: That run had started before this release was loaded}
             reconciles: {type: boolean}
-            root: {type: [string, "null"]}
-        restart_failure: {type: [string, "null"]}
-        in_doubt: {type: boolean}
+            root: {type: [string, "null"], description: The id of the root that it was last given}
+        restart_failure: {type: [string, "null"], description: Why the latest restart failed}
+        in_doubt: {type: boolean, description: "Its program was not run again, and needs a kind"}
         open_calls: {type: integer}
         calls_in_doubt: {type: integer}
-        held_for_calls: {type: boolean}
+        held_for_calls: {type: boolean, description: It is stopped until `accept` with `calls`}
         drill: {type: boolean}
         backup: {$ref: "#/components/schemas/Backup"}
         owed_swaps: {type: integer}
-        held: {type: boolean}
-        restarting: {type: [string, "null"]}
+        held: {type: boolean, description: It is stopped until its owed swaps are acknowledged}
+        restarting: {type: [string, "null"], description: "rehearsing, storing, finishing, stopping, staging, starting, failed or reverting"}
         primary: {type: [string, "null"]}
         generation: {type: integer}
-        protected: {type: boolean}
+        protected: {type: boolean, description: It has three current members on three racks}
         checkpoint: {type: integer}
         committed: {type: integer}
         swaps_issued: {type: integer}
         swaps_answered: {type: integer}
         open_requests: {type: integer}
-        queued_requests: {type: integer}
-        stuck_requests: {type: integer}
-        concurrency: {type: [integer, "null"]}
-        rollout_fence: {type: integer}
-        places: {type: [integer, "null"]}
-        old_kernel: {type: [boolean, "null"]}
-        stream_checked: {type: boolean}
+        queued_requests: {type: integer, description: Open ones that the guest has not taken}
+        stuck_requests: {type: integer, description: Open ones over 15 s old}
+        concurrency: {type: [integer, "null"], description: "As declared, or null for the default"}
+        rollout_fence: {type: integer, description: The lowest revision of a rollout that may restart it}
+        places: {type: [integer, "null"], description: "The concurrency in force, for a service"}
+        old_kernel: {type: [boolean, "null"], description: It needs a restart to get this release's kernel}
+        stream_checked: {type: boolean, description: Each bank has agreed with the VM since the last takeover}
         labels: {type: object, additionalProperties: {$ref: "#/components/schemas/Name"}}
         prefer_site: {type: [string, "null"]}
         usage:
+          description: "Its recent load, or null while no primary answers"
           type: [object, "null"]
           properties:
             requests_per_s: {type: number}
@@ -1335,7 +1417,7 @@ components:
               host: {type: string}
               site: {type: [string, "null"]}
               rack: {type: string}
-              member: {type: boolean}
+              member: {type: boolean, description: False while it is joining}
               state: {enum: [current, behind, copying, unreachable, unknown]}
               durable: {type: integer}
               applied: {type: integer}
@@ -1386,8 +1468,9 @@ components:
         out: {type: boolean}
         awaited: {$ref: "#/components/schemas/Names"}
         waiting: {type: string}
-        stable: {type: boolean}
+        stable: {type: boolean, description: The digests' checkpoint is the last in its log}
         digests:
+          description: "Hashes of its images, or null during a copy"
           type: [object, "null"]
           properties: {checkpoint: {type: integer}, memory: {type: string}, disk: {type: string}, state: {type: string}}
     Step:
@@ -1438,7 +1521,7 @@ components:
         sites:
           type: object
           properties:
-            ok: {type: boolean}
+            ok: {type: boolean, description: The cluster would outlast the loss of any one site}
             warnings: {type: array, items: {type: string}}
             list:
               type: array

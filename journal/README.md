@@ -147,6 +147,7 @@ one replaced. The [manual](../README.md) describes today's product.
 
 - [The baseline](measurements/baseline.md)
 - [Past measurements](measurements/past-figures.md)
+- [Figures from the users' pages](measurements/figures-from-the-guide.md)
 - [The runner and the protocol, timed alone](measurements/parts-alone.md)
 - [What 200 separate machines showed](measurements/fleet.md)
 - [The fleet runs of release 0.1.0](measurements/fleet-0.1.0.md)
