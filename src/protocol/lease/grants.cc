@@ -21,9 +21,13 @@ void Grants::assume_renewed() {
 }
 
 void Grants::renew(const HostId& holder, Life life, Terms terms) {
-  renewed_at_ = context_.now();
-  const Time until = renewed_at_ + timing::for_vm(terms.length);
-  heard_until_ = std::max(heard_until_, until);
+  const Time now = context_.now();
+  const Time until = now + timing::for_vm(terms.length);
+  // A request that the release has overtaken is no sign of a holder.
+  if (!released_) {
+    renewed_at_ = now;
+    heard_until_ = std::max(heard_until_, until);
+  }
   if (pulsed_ && (terms.term == 0 || pulsed_->holder != holder || pulsed_->life != life))
     fixed_until_ = std::max(fixed_until_, std::exchange(pulsed_, std::nullopt)->until);
   if (terms.term == 0) return void(fixed_until_ = std::max(fixed_until_, until));
@@ -39,12 +43,14 @@ Terms Grants::grant(const HostId& holder, Life life) {
 }
 
 void Grants::release() {
+  released_ = true;
   pulsed_.reset();
   fixed_until_ = kLongAgo;
   heard_until_ = std::min(heard_until_, context_.now());
 }
 
 void Grants::supersede() {
+  released_ = false;
   earlier_until_ = std::max(earlier_until_, std::exchange(fixed_until_, kLongAgo));
   const std::optional<Pulsed> pulsed = std::exchange(pulsed_, std::nullopt);
   if (!pulsed || pulsed->until <= context_.now()) return;

@@ -40,6 +40,7 @@ class Grants {
   // To the promised generation.
   std::optional<Pulsed> pulsed_;
   Time fixed_until_ = kLongAgo;
+  bool released_ = false;
   // To those before it.
   Time earlier_until_ = kLongAgo;
 };

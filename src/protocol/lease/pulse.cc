@@ -5,6 +5,8 @@ namespace {
 
 // Beats outlast their use, so that a VM which comes straight back finds the path's record unbroken.
 constexpr Duration kLinger = 10s;
+// Hosts read 512 bytes of a datagram.
+constexpr size_t kInvitationsInBeat = 10;
 
 }  // namespace
 
@@ -52,6 +54,8 @@ void Pulse::receive(const HostId& from, const Beat& beat, Time now) {
   if (beat.sent_at <= path->latest_beat) return;  // Overtaken, or played again.
   path->latest_beat = beat.sent_at;
   path->unanswered = extend(*path, beat.wanted, now).length;
+  for (const Invitation& invitation : beat.invitations) invitations_.emplace_back(from, invitation);
+  news_ = news_ || !beat.invitations.empty();
   // A time from another life is on another clock.
   if (!beat.answers || beat.yours != life_) return;
   path->record.beat(now);
@@ -78,10 +82,30 @@ Pulse::Ticked Pulse::tick(Time now) {
       beat.answers = path.latest_beat;
       beat.terms = {*length, path.term};
     }
-    ticked.beats.emplace_back(host, beat);
+    beat.invitations = next_invitations(path, now);
+    ticked.beats.emplace_back(host, std::move(beat));
   }
   ticked.news = std::exchange(news_, false);
   return ticked;
+}
+
+std::vector<Invitation> Pulse::next_invitations(Path& path, Time now) {
+  std::erase_if(path.inviting, [now](const auto& each) { return each.second < now; });
+  std::vector<Invitation> next;
+  while (next.size() < std::min(path.inviting.size(), kInvitationsInBeat))
+    next.push_back(path.inviting[next.size()].first);
+  std::ranges::rotate(path.inviting, path.inviting.begin() + std::ssize(next));
+  return next;
+}
+
+void Pulse::invite(const HostId& host, Invitation invitation, Time now) {
+  const std::scoped_lock lock(mutex_);
+  paths_[host].inviting.emplace_back(invitation, now + timing::kLongestLease);
+}
+
+std::vector<std::pair<HostId, Invitation>> Pulse::take_invitations() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(invitations_, {});
 }
 
 Pulse::Beats Pulse::last_beats() const {

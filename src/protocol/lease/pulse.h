@@ -25,7 +25,7 @@ class Pulse {
   void receive(const HostId& from, const Beat& beat, Time now);
   struct Ticked {
     Beats beats;
-    bool news = false;  // A host has lapsed or ended, so the Node should tick at once.
+    bool news = false;  // A host has lapsed, ended or sent an invitation, so the Node should tick at once.
   };
   Ticked tick(Time now);
   // To be sent by whoever has seen this daemon and all its guests end.
@@ -47,6 +47,9 @@ class Pulse {
   // Extends nothing more that was granted in this term. Returns when the last of that runs out.
   Time end_term(const HostId& holder, Life life, uint64_t term);
   PulseStatus status(const HostId& host) const;
+  // Beats repeat it for as long as a lease can last. A connection that loses packets can stall for longer.
+  void invite(const HostId& host, Invitation invitation, Time now);
+  std::vector<std::pair<HostId, Invitation>> take_invitations();
 
  private:
   struct Path {
@@ -67,11 +70,14 @@ class Pulse {
     uint64_t held_term = 0;
     Time held_until = kLongAgo;
     PathRecord record;
+
+    std::vector<std::pair<Invitation, Time>> inviting;  // And until when. They take turns.
   };
 
   Path* newest(const HostId& host, Life life);  // Null for a life that a later one has replaced.
   static void next_term(Path& path);
   static Terms extend(Path& path, Duration length, Time now);
+  static std::vector<Invitation> next_invitations(Path& path, Time now);
   void hold(Path& path, Time asked_at, Terms terms, Time now) const;
   Duration wanted(const Path& path, Time now) const;
   PulseStatus status_of(const Path& path) const;
@@ -83,6 +89,7 @@ class Pulse {
   Time progress_at_ = kLongAgo;
   Time ticked_at_ = kLongAgo;
   Strain strain_;
+  std::vector<std::pair<HostId, Invitation>> invitations_;
   bool news_ = false;
 };
 

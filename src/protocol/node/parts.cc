@@ -140,6 +140,9 @@ void Node::Parts::tick() {
   // A VM at rest needs only to take up its renewed lease, so it ticks once after each heartbeat.
   const bool all = std::exchange(just_beat_, heartbeats.tick());
   lives.tick();
+  for (const auto& [from, invitation] : context.ports.pulse.take_invitations()) {
+    if (Vm* vm = find(invitation.vm)) vm->on(from, invitation);
+  }
   for (const auto& [id, vm] : vms) {
     if (all || !vm->at_rest(ticked_at_)) vm->tick();
   }

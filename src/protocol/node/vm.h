@@ -44,6 +44,7 @@ class Vm {
   void on(const HostId& from, const Prepare& prepare);
   void on(const HostId& from, const Prepared& prepared);
   void on(const HostId& from, const Handover& handover);
+  void on(const HostId& from, const Invitation& invitation);
 
   // Requests to the replica.
   template <class Request>
@@ -115,6 +116,7 @@ class Vm {
   void claim(const VmRecord& seen, Generation released, Reason why);
   void on_claimed(const VmRecord& seen, const VmRecord& wanted, const Result<VmRecord>& now,
                   Generation released, Reason why);
+  void note_release(const HostId& from, Generation generation);
   bool won(const VmRecord& record) const;
   void hold(const VmRecord& record, Generation released, Reason why,
             const std::vector<KnownLife>& lives = {});
@@ -132,6 +134,7 @@ class Vm {
   std::unique_ptr<Holder> holder_;
   std::optional<Offer> offer_;
   Generation released_;  // The last that this host held, or won and gave up.
+  Generation given_up_;  // The last that its holder has told this host it has released.
   Generation seen_;      // The latest that the record has shown.
   Duration patience_ = timing::kTakeoverStep;
   Time abandoned_at_ = kLongAgo;

@@ -263,7 +263,7 @@ void Vm::hold(const VmRecord& record, Generation released, Reason why, const std
     on_primary_(replica_.meta().name);
   };
   holder_ = std::make_unique<Holder>(
-      context_, replica_, warmup_, record, released, patience_,
+      context_, replica_, warmup_, record, std::max(released, given_up_), patience_,
       Holder::Hooks{resumed, [this](std::optional<Handover> offer) { on_ended(std::move(offer)); }});
   Group& group = holder_->group();
   group.on_lives = [this] { holder_->advance(); };
@@ -314,7 +314,10 @@ void Vm::tend_holder() {
     if (rescue->out_of_patience) grow_patient();
     depose(rescue->why);
     watchdog_.hold_off(context_.now() + 2 * timing::kLongestLease);
-    for (const HostId& host : rescue->invited) context_.send(host, Handover{latest, released_});
+    for (const HostId& host : rescue->invited) {
+      context_.send(host, Handover{latest, released_});
+      context_.ports.pulse.invite(host, {latest.id, released_}, context_.now());
+    }
     return;
   }
   // If only a question from suspects has fenced its stream, no later generation has run, and the next one
@@ -393,7 +396,23 @@ void Vm::on(const HostId& from, const Prepared& prepared) {
   if (holder_) holder_->on(from, prepared);
 }
 
-void Vm::on(const HostId& /*from*/, const Handover& handover) {
+// A claim that is already on its way then neither stands back for that holder, nor waits out its lease.
+void Vm::note_release(const HostId& from, Generation generation) {
+  if (generation != replica_.meta().promised || from != replica_.meta().promised_to) return;
+  given_up_ = generation;
+  replica_.release(generation);
+}
+
+// It comes again with each beat, so a claim that a late change of the record has foiled is repeated.
+void Vm::on(const HostId& from, const Invitation& invitation) {
+  note_release(from, invitation.released);
+  const VmRecord* known = record();
+  if (known == nullptr || holder_ || swapping_ || known->generation != given_up_) return;
+  if (known->has_member(context_.self(), replica_.id())) claim(*known, given_up_, Reason::handover);
+}
+
+void Vm::on(const HostId& from, const Handover& handover) {
+  note_release(from, handover.released);
   const VmRecord* known = record();
   if (known == nullptr || swapping_ || unwanted() || known->generation != handover.record.generation) return;
   if (holder_) {

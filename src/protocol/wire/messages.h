@@ -49,6 +49,14 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
+// The holder of that generation has stopped its guest for good, and asks the receiver to claim the VM.
+struct Invitation {
+  VmId vm;
+  Generation released;
+
+  bool operator==(const Invitation&) const = default;
+};
+
 // Travels in a datagram. It asks for a lease for all of its sender's VMs, and answers the last such request.
 struct Beat {
   Life mine;
@@ -58,6 +66,7 @@ struct Beat {
   std::optional<Time> answers;
   Terms terms;
   bool last = false;  // That life and all its guests have ended.
+  std::vector<Invitation> invitations;
 
   bool operator==(const Beat&) const = default;
 };

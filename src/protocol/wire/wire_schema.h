@@ -47,6 +47,7 @@ KEEL_FIELDS(LogShape, (1, committed), (2, run_ends), (3, needs_copy), (4, pass),
 KEEL_FIELDS(Freshness, (1, stamp), (2, last), (3, whole));
 KEEL_FIELDS(Renewal, (1, vm), (2, replica), (3, generation));
 KEEL_FIELDS(Terms, (1, length), (2, term));
+KEEL_FIELDS(Invitation, (1, vm), (2, released));
 KEEL_FIELDS(Seat, (1, host), (2, replica));
 KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers), (5, mark_is_void));
 KEEL_FIELDS(HostDelay, (1, host), (2, delay));
@@ -101,7 +102,8 @@ KEEL_FIELDS(HeartbeatAnswer, (1, sent_at), (2, granted), (3, mine), (4, yours), 
             (6, reachable_outlets), (7, lease_store_reachable), (8, terms), (9, beat_key), (70, disk_stalled),
             (71, heard_hosts), (130, delays), (280, clock));
 KEEL_FIELDS(Sounding, (1, sent_at), (2, echo), (3, ballast));
-KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last));
+KEEL_FIELDS(Beat, (1, mine), (2, yours), (3, sent_at), (4, wanted), (5, answers), (6, terms), (7, last),
+            (313, invitations));
 KEEL_FIELDS(Ask, (1, vm), (2, asked_at));
 KEEL_FIELDS(AskAnswer, (1, vm), (2, asked_at), (3, replica), (4, holder_silent), (5, able), (6, freshness),
             (7, suspect));
