@@ -18,6 +18,7 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Membership& m
       wake_(std::move(wake)),
       began_(context.now()),
       members_(group.record().members),
+      last_holder_(local.meta().promised_to),
       progress_at_(began_) {}
 
 Result<std::optional<Journal>> Takeover::advance() {
@@ -93,22 +94,23 @@ void Takeover::choose_log() {
 }
 
 // The freshest log of all is often that of the last holder, which may have lost the VM because it cannot
-// send data. A source cannot be changed once asked, so give every live member a moment to answer, and take
-// the stalest log that is fresh enough.
+// send data. A source cannot be changed once asked, so give every other live member a moment to answer, and
+// take the stalest log that is fresh enough. Of equal ones, the last holder's comes last.
 void Takeover::choose_source() {
   const Time now = context_.now();
-  std::optional<std::pair<Freshness, HostId>> best;
+  std::optional<std::tuple<Freshness, bool, HostId>> best;
   for (const Member& member : group_.record().members) {
     const Follower* follower = group_.follower(member);
+    const bool held_last = member.host == last_holder_;
     if (follower == nullptr) {
-      if (now - began_ < timing::kRetry && !context_.peers[member.host].silent(now)) return;
+      if (!held_last && now - began_ < timing::kRetry && !context_.peers[member.host].silent(now)) return;
     } else if (member.host != context_.self() && has_every_commit(follower->promise->freshness)) {
-      const std::pair candidate{follower->promise->freshness, member.host};
+      const std::tuple candidate{follower->promise->freshness, held_last, member.host};
       best = std::min(best.value_or(candidate), candidate);
     }
   }
   if (!best) return;
-  source_ = best->second;
+  source_ = std::get<HostId>(*best);
   source_route_ = group_.followers().at(source_).promise->route;
   local_.note(EventKind::fenced, group_.generation());
   local_.note(EventKind::fetching, group_.generation(), fmt::format("from {}", source_));

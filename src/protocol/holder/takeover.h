@@ -54,6 +54,7 @@ class Takeover {
   uint64_t progress_ = 0;
   Time began_;
   std::vector<Member> members_;  // As claimed. A member may be unmarked before the wait.
+  HostId last_holder_;
   Time leases_end_ = Time::max();
   Time progress_at_;
   std::optional<Time> feeds_at_;  // At the latest, the log that it has chosen.
