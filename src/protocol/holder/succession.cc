@@ -18,18 +18,18 @@ constexpr int kMuchNearer = 4;
 
 struct Rule {
   Duration borne_for;
-  std::string_view words;  // The heir's name takes the place of any {}.
+  std::string_view words;      // The heir's name takes the place of any {}.
+  Duration longest_respite{};  // One that is no longer only stops the count.
 };
 
 // In the order of Complaint. When a service itself goes or returns, one host may merely notice first.
 constexpr std::array kRules{
     Rule{500ms, "its backups reach each other much sooner than it reaches them"},
     Rule{0s, "its disk has stalled, and of the backups it reaches only {}"},
-    Rule{0s, "its disk answers no reads"},
-    Rule{0s, "this host's replica is out of service"},
-    Rule{0s, "this host cannot run the guest"},
-    Rule{0s, "this host is leaving"},
-    Rule{1s, "this host's disk is slow"},
+    Rule{0s, "its disk answers no reads"}, Rule{0s, "this host's replica is out of service"},
+    Rule{0s, "this host cannot run the guest"}, Rule{0s, "this host is leaving"},
+    // A disk that crawls catches up whenever the guest has been held for it.
+    Rule{1s, "this host's disk is slow", flow::kRemembered},
     Rule{1500ms, "this host cannot reach the external service"},
     Rule{3s, "its members need a change, and this host cannot reach the lease store"}};
 static_assert(kRules.size() == static_cast<size_t>(Complaint::no_lease_store) + 1);
@@ -190,18 +190,25 @@ std::optional<Complaints::Verdict> Complaints::reason_to_hand_over(const Health&
   return judge(Complaint::out_of_service, Complaint::no_lease_store, health, now);
 }
 
+bool Complaints::has(Complaint complaint) const {
+  return spells_.at(static_cast<size_t>(complaint)).has_value();
+}
+
 std::optional<Complaints::Verdict> Complaints::judge(Complaint first, Complaint last, const Health& health,
                                                      Time now) {
   for (auto index = static_cast<size_t>(first); index <= static_cast<size_t>(last); ++index) {
     const auto complaint = static_cast<Complaint>(index);
-    std::optional<Time>& since = since_.at(index);
+    const Rule& rule = kRules.at(index);
+    std::optional<Spell>& spell = spells_.at(index);
     if (!suffers(health, complaint)) {
-      if (!lingers(health, complaint)) since.reset();
+      if (!spell || lingers(health, complaint)) continue;
+      if (!spell->respite_since) spell->respite_since = now;
+      if (now - *spell->respite_since >= rule.longest_respite) spell.reset();
       continue;
     }
-    if (!since) since = now;
-    const Rule& rule = kRules.at(index);
-    if (const auto heir = now - *since >= rule.borne_for ? choose_heir(health, complaint) : std::nullopt)
+    spell = Spell{spell ? spell->since + (now - spell->respite_since.value_or(now)) : now};
+    if (now - spell->since < rule.borne_for) continue;
+    if (const auto heir = choose_heir(health, complaint))
       return Verdict{*heir, fmt::format(fmt::runtime(rule.words), *heir)};
   }
   return std::nullopt;

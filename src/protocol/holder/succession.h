@@ -43,12 +43,17 @@ class Complaints {
 
   std::optional<Verdict> reason_to_let_go(const Health& health, Time now);
   std::optional<Verdict> reason_to_hand_over(const Health& health, Time now);
-  bool has(Complaint complaint) const { return since_.at(static_cast<size_t>(complaint)).has_value(); }
+  bool has(Complaint complaint) const;
 
  private:
+  struct Spell {
+    Time since;  // As if it had had no respite.
+    std::optional<Time> respite_since;
+  };
+
   std::optional<Verdict> judge(Complaint first, Complaint last, const Health& health, Time now);
 
-  std::array<std::optional<Time>, static_cast<size_t>(Complaint::no_lease_store) + 1> since_;
+  std::array<std::optional<Spell>, static_cast<size_t>(Complaint::no_lease_store) + 1> spells_;
 };
 
 }  // namespace keel
