@@ -62,6 +62,9 @@ void Stream::release(uint64_t sendable, uint64_t learned) {
 
 void Stream::pump(Time lease_deadline) {
   lease_deadline_ = lease_deadline;
+  // The service decides in order, so that answer is stuck on its connection. An open gives it too.
+  if (stage_ == Stage::open && !early_.empty() && context_.now() - overtaken_at_ > kOverdue)
+    return close({Errc::unknown, "an answer has not come, though a later one has"});
   if (!devices_.halted.empty() || devices_.import.open || (stage_ == Stage::open && sent_ >= released_))
     return;
   const Time now = context_.now();
@@ -156,11 +159,13 @@ void Stream::on_outcomes(uint64_t first, size_t count, Result<std::vector<Outcom
 }
 
 void Stream::take(std::vector<Outcome> outcomes) {
+  if (early_.empty()) overtaken_at_ = quiet_since_;
   for (Outcome& outcome : outcomes) {
     if (outcome.number > answered_ && outcome.number <= sent_) early_[outcome.number] = std::move(outcome);
   }
   while (auto next = early_.extract(answered_ + 1)) {
     ++answered_;
+    overtaken_at_ = quiet_since_;
     hooks_.deliver(std::move(next.mapped()));
   }
 }

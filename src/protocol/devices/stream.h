@@ -82,6 +82,7 @@ class Stream {
   uint64_t sent_ = 0;       // Under the present token.
   uint64_t answered_ = 0;
   std::map<uint64_t, Outcome> early_;  // Answered ahead of their turn.
+  Time overtaken_at_ = kLongAgo;       // Since when those have waited for the same answer.
   size_t in_flight_ = 0;
   Lifetime attempt_;
 };
