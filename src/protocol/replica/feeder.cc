@@ -100,9 +100,12 @@ void Feeder::pump() {
   if (untold_bytes() >= slack_.bytes() / 4) tell_commit();
 }
 
-// A replica that has not kept up with the commits will be no part of the next.
+// A replica that has not kept up with the commits will be no part of the next. If its disk has just slowed,
+// outputs would otherwise pile up there past any window, and a takeover's promise would wait behind them.
 bool Feeder::hurries(Time now) const {
-  return sent_ >= feed_.committed && sent_ < feed_.last_output && sender_.may_hurry(now);
+  const Log& log = feed_.log;
+  return sent_ >= feed_.committed && sent_ < feed_.last_output && sender_.may_hurry(now) &&
+         log.bytes_after(durable_) <= log.bytes_after(feed_.committed) + flow::kCheapEpoch;
 }
 
 uint64_t Feeder::untold_bytes() const {
