@@ -16,18 +16,9 @@ keel_test(sim_test
           scenarios/fencing_test.cc scenarios/lease_test.cc scenarios/lives_test.cc scenarios/log_test.cc scenarios/move_test.cc
           scenarios/convoy_test.cc scenarios/overload_test.cc scenarios/recovery_test.cc scenarios/restart_test.cc
           scenarios/outlets_test.cc scenarios/pulse_test.cc scenarios/sickness_test.cc scenarios/sites_test.cc
-          scenarios/stand_in_test.cc
+          scenarios/stand_in_test.cc scenarios/bad_luck_test.cc
   DEPS keel_sim)
 add_test(NAME sim.seeds COMMAND keel-sim --seeds 3000)
 add_test(NAME sim.site_seeds COMMAND keel-sim --sites --seeds 300)
 set_tests_properties(sim.seeds sim.site_seeds PROPERTIES TIMEOUT 1200)
 add_test(NAME sim.mutations_apply COMMAND ${PROJECT_SOURCE_DIR}/tests/mutations/run --apply-only)
-# Known issues, and so expected to fail.
-foreach(issue AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo AFailoverDoesNotWaitForACopy
-              ASlowBackupWithoutASpareIsNotLeftBehind ARepairDoesNotWaitForAnotherController
-              AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown
-              AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank
-              APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow)
-  add_test(NAME sim.open.${issue} COMMAND sim_test --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${issue})
-  set_tests_properties(sim.open.${issue} PROPERTIES WILL_FAIL TRUE)
-endforeach()

@@ -11,6 +11,10 @@ namespace keel::sim {
 inline constexpr Duration kPromised = 3s;
 inline constexpr Duration kPromptly = 200ms;
 
+// For a known issue: what should hold, and does not yet. All else in the scenario must pass, the audit
+// included.
+#define EXPECT_NOT_YET(condition) EXPECT_FALSE(condition) << "This known issue no longer shows."
+
 using Match = std::function<bool(const Packet&)>;
 
 Match from(const Host& sender);

@@ -292,11 +292,11 @@ TEST_F(LargeWrites, LinksThatAreAllAsNarrowMoveNothing) {
 }
 
 // The case a-slow-backup-falls-behind-and-the-failover-waits, which the tester `distance`, a model, found.
-TEST_F(LargeWrites, DISABLED_ASlowBackupWithoutASpareIsNotLeftBehind) {
+TEST_F(LargeWrites, NotYetASlowBackupWithoutASpareIsNotLeftBehind) {
   C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB});
   for (const Duration end = world.sim.now() + 30s; world.sim.now() < end;) answered(settle({&B}, 50), 30s);
   A.lose_power();
-  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_NOT_YET(answered(settle({&B}), kPromised));
 }
 
 class SmallLog : public Scenario {
@@ -355,13 +355,12 @@ TEST_F(Sickness, ADistantHostThatAloneReachesTheBankGetsTheVm) {
   EXPECT_EQ(recover(), "");
 }
 
-// Disabled tests are known issues. CMakeLists.txt runs them, and expects them to fail.
-TEST_F(Sickness, DISABLED_AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo) {
+TEST_F(Sickness, NotYetAVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo) {
   world.network.impair(A.index, {.largest = 1500});
-  within(kPromised, [&] { return count(EventKind::deposed) > 0; });
+  ASSERT_TRUE(within(kPromised, [&] { return count(EventKind::deposed) > 0; }));
   world.leases.down = true;
   world.network.heal();
-  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_NOT_YET(answered(settle({&B}), kPromised));
 }
 
 TEST_F(LargeWrites, AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
@@ -372,26 +371,35 @@ TEST_F(LargeWrites, AFailoverDoesNotWaitForABackupThatHasJustSlowed) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
-TEST_F(LargeWrites, DISABLED_AFailoverDoesNotWaitForACopy) {
+TEST_F(LargeWrites, NorDoesItIfEveryCheckpointHasAnOutput) {
+  choose_spares(world, "vm");
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB});
+  for (const Duration end = world.sim.now() + 300ms; world.sim.now() < end;)
+    ASSERT_TRUE(answered(clients.send("vm", {.pages = 24}, {&B}), kPromised));
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+}
+
+TEST_F(LargeWrites, NotYetAFailoverDoesNotWaitForACopy) {
   choose_spares(world, "vm");
   for (int i = 0; i < 12; ++i) answered(write_much(), kPromised);
   for (Host& host : world.hosts) world.network.cap(host.index, 1 * MiB);
   C.lose_power();
-  within(kPromised, [&] { return vm().record().member_on(D.name) != nullptr; });
+  ASSERT_TRUE(within(kPromised, [&] { return vm().record().member_on(D.name) != nullptr; }));
   A.lose_power();
   const Request& request = settle({&B});
-  answered(request, 60s);
-  EXPECT_LT(request.took(), kPromised);
+  ASSERT_TRUE(answered(request, 60s));
+  EXPECT_NOT_YET(request.took() < kPromised);
 }
 
-TEST_F(LargeWrites, DISABLED_APrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow) {
+TEST_F(LargeWrites, NotYetAPrimaryLeavesANarrowLinkWhileTheLeaseStoreIsSlow) {
   world.leases.latency = 1s;
   wait(2s);
   world.network.cap(A.index, 64 * KiB);
-  EXPECT_TRUE(answered(write_much(), kPromised + 2 * world.leases.latency));
+  EXPECT_NOT_YET(answered(write_much(), kPromised + 2 * world.leases.latency));
 }
 
-TEST_F(Sickness, DISABLED_AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
+TEST_F(Sickness, NotYetAMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
   world.leases.rule = [&](const HostId&, const Entry& proposed) {
     const auto record = decode_record({proposed.key, proposed.value, 1});
     if (record && std::ranges::any_of(record->members, &Member::out)) world.leases.down = true;
@@ -402,10 +410,10 @@ TEST_F(Sickness, DISABLED_AMemberCountsAgainThoughTheFateOfItsMarkIsUnknown) {
   lift(away);
   wait(3s);
   B.lose_power();
-  EXPECT_TRUE(answered(settle({&A}), kPromised));
+  EXPECT_NOT_YET(answered(settle({&A}), kPromised));
 }
 
-TEST_F(Sickness, DISABLED_AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
+TEST_F(Sickness, NotYetAVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
   world.leases.rule = [&](const HostId&, const Entry& proposed) {
     const auto record = decode_record({proposed.key, proposed.value, 1});
     if (!record || record->member_on(D.name) == nullptr) return Fate::pass;
@@ -414,7 +422,7 @@ TEST_F(Sickness, DISABLED_AVmOutlivesItsPrimaryAndAMemberThatIsJustJoining) {
   };
   operate.set_hosts("vm", {A.name, B.name, D.name});
   ASSERT_TRUE(within(10s, [&] { return !D.up(); }));
-  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_NOT_YET(answered(settle({&B}), kPromised));
 }
 
 TEST_F(Sickness, AFailoverComesThoughOneBackupIsVeryDistant) {
@@ -422,6 +430,20 @@ TEST_F(Sickness, AFailoverComesThoughOneBackupIsVeryDistant) {
   wait(2s);
   A.lose_power();
   EXPECT_TRUE(answered(settle({&B}), 20s));
+}
+
+TEST_F(Sickness, NotYetAFailoverIsInTimeThoughOneBackupIsVeryDistant) {
+  world.network.impair(C.index, {.delay = 400ms});
+  wait(2s);
+  A.lose_power();
+  EXPECT_NOT_YET(answered(settle({&B}), kPromised));
+}
+
+TEST_F(Sickness, NotYetAFailoverComesThoughNoLeaseCouldSpanTheWayToOneBackup) {
+  world.network.impair(C.index, {.delay = 800ms});
+  wait(2s);
+  A.lose_power();
+  EXPECT_NOT_YET(answered(settle({&B}), 60s));
 }
 
 TEST_F(Sickness, LinksThatAllLosePacketsMoveNothing) {
@@ -571,11 +593,11 @@ TEST_F(SicknessUnderControl, APrimaryWithoutTheLeaseStoreHandsOverOnceABackupMus
   EXPECT_EQ(recover(), "");
 }
 
-TEST_F(SicknessUnderControl, DISABLED_AVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank) {
+TEST_F(SicknessUnderControl, NotYetAVmIsRepairedThoughNoMemberReachesBothTheLeaseStoreAndTheBank) {
   world.leases.cut_off = {A.name};
   world.bank.cut_off = {B.name};
   C.lose_power();
-  EXPECT_TRUE(protected_within(world.setup.repair_after + 20s, C));
+  EXPECT_NOT_YET(protected_within(world.setup.repair_after + 20s, C));
 }
 
 TEST_F(SicknessUnderControl, AControllerCutFromAPrimaryMakesWay) {
@@ -604,7 +626,7 @@ TEST_F(SicknessUnderControl, ARepairComesThoughItNeedsTheHostThatTheControllerIs
   EXPECT_TRUE(world.poll_until(replaced, 2 * world.setup.repair_after + 40s));
 }
 
-TEST_F(SicknessUnderControl, DISABLED_ARepairDoesNotWaitForAnotherController) {
+TEST_F(SicknessUnderControl, NotYetARepairDoesNotWaitForAnotherController) {
   Host& controller = *std::ranges::find_if(world.hosts, [](Host& host) { return host.control().leading(); });
   std::vector<Host*> others{&A, &B, &C, &D, &E};
   std::erase(others, &controller);
@@ -614,9 +636,9 @@ TEST_F(SicknessUnderControl, DISABLED_ARepairDoesNotWaitForAnotherController) {
   const auto replaced = [&] {
     return std::ranges::count(vm("other").record().goal.hosts, others[2]->name) == 0;
   };
-  EXPECT_TRUE(world.poll_until(replaced, world.setup.repair_after + 5s));
-  EXPECT_TRUE(within(kPromised, [&] { return vm("other").record().member_on(others[2]->name) == nullptr; }));
-  EXPECT_TRUE(controller.control().leading());
+  const auto has_left = [&] { return vm("other").record().member_on(others[2]->name) == nullptr; };
+  EXPECT_NOT_YET(world.poll_until(replaced, world.setup.repair_after + 5s) && within(kPromised, has_left) &&
+                 controller.control().leading());
 }
 
 TEST_F(SicknessUnderControl, AVmThatCannotBeRepairedKeepsNoControllerInOffice) {

@@ -1,0 +1,128 @@
+// What a lossy link or a crawling disk does to a primary once in thousands of seeds, here done on purpose.
+#include "sim/scenarios/scenario.h"
+
+namespace keel::sim {
+namespace {
+
+class BadLuck : public Scenario {
+ protected:
+  bool primary_lets_go() {
+    world.network.impair(A.index, {.largest = 1500});
+    return await(EventKind::deposed) == &A;
+  }
+
+  bool first_claimant_resumes(Duration limit = kPromptly) {
+    const Host* heir = await(EventKind::resumed, limit);
+    return heir != nullptr && heir != &A && generation() == 2;
+  }
+
+  // The bank decides it at once, and its answer is held up.
+  const Request& settle_unheard() {
+    const uint64_t before = applied_at_bank();
+    const auto usual = std::exchange(world.bank.hold_up, [back = true](const HostId&) mutable -> Duration {
+      back = !back;
+      return back ? 5s : 0s;
+    });
+    const Request& request = settle({&B});
+    EXPECT_TRUE(within(kPromptly, [&] { return applied_at_bank() > before; }));
+    world.bank.hold_up = usual;
+    return request;
+  }
+
+  // Each is a little too short for a hand-over.
+  void stall_disk_thrice(Duration apart) {
+    A.disk.queue = std::make_shared<DiskQueue>(DiskQueue{100 * MiB});
+    for (int stall = 0; stall < 3; ++stall) {
+      A.disk.queue->busy_until = world.sim.now() + 1300ms;
+      settle({&B});
+      wait(1300ms + apart);
+    }
+  }
+};
+
+TEST_F(BadLuck, NoConnectionCarriesAnInvitation) {
+  hold(a<Handover>());
+  ASSERT_TRUE(primary_lets_go());
+  EXPECT_TRUE(first_claimant_resumes());
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, NoDatagramCarriesAnInvitation) {
+  drop(a<Beat>());
+  ASSERT_TRUE(primary_lets_go());
+  EXPECT_TRUE(first_claimant_resumes());
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, AnInvitationOvertakesAHeartbeat) {
+  std::optional<Packet> overtaken;
+  const auto spy = drop([&](const Packet& packet) {
+    if (packet.from == A.index && packet.to == B.index && packet.as<Heartbeat>() != nullptr &&
+        !packet.as<Heartbeat>()->renewals.empty())
+      overtaken = packet;
+    return false;
+  });
+  drop(from(A) & (a<Beat>() | (a<Handover>() & to(C))));
+  ASSERT_TRUE(primary_lets_go());
+  lift(spy);
+  world.leases.rule = [](const HostId&, const Entry&) { return Fate::hold; };
+  wait(10ms);
+  std::get<Heartbeat>(overtaken.value().message).sent_at += 100ms;
+  world.network.send(*overtaken);
+  wait(10ms);
+  world.leases.rule = nullptr;
+  world.leases.release();
+  EXPECT_TRUE(first_claimant_resumes());
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, TheOnlyHeirHasNotHeardThatTheOtherBackupIsOut) {
+  drop((from(A) & to(C)) | (from(C) & to(A)));
+  drop(to(B) & (a<Announce>() | (from(A) & (a<Fence>() | a<Handover>()))));
+  ASSERT_EQ(await(EventKind::member_out), &A);
+  ASSERT_TRUE(primary_lets_go());
+  ASSERT_LT(B.node().known_record("vm")->revision, vm().record().revision);
+  EXPECT_TRUE(first_claimant_resumes());
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, TheHeirLacksWhatTheSickHostAndTheOtherBackupHave) {
+  drop(from(A) & to(C) & a<Append>());
+  drop(from(A) & to(B) & (a<Handover>() | a<Beat>()));
+  ASSERT_TRUE(answered(settle({&B}), kPromptly));
+  wait(kPromptly);
+  ASSERT_TRUE(primary_lets_go());
+  ASSERT_EQ(tip(A), tip(B));
+  ASSERT_LT(tip(C).number, tip(B).number);
+  EXPECT_TRUE(first_claimant_resumes());
+  EXPECT_EQ(&holder(), &C);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, OneAnswerOfTheBankIsHeldUpAndTheNextIsNot) {
+  const Request& first = settle_unheard();
+  const Request& next = settle({&B});
+  EXPECT_TRUE(answered(first, 1s));
+  EXPECT_TRUE(answered(next, kPromptly));
+  EXPECT_EQ(generation(), 1);
+  EXPECT_EQ(recover(), "");
+}
+
+// It cannot be told from a slow bank, which a new token would only make begin again.
+TEST_F(BadLuck, NotYetTheOnlyAnswerOfTheBankIsHeldUp) {
+  EXPECT_NOT_YET(answered(settle_unheard(), kPromised));
+}
+
+TEST_F(BadLuck, ACrawlingDiskCatchesUpJustBeforeEachHandOver) {
+  stall_disk_thrice(150ms);
+  EXPECT_TRUE(running_on() == &B || running_on() == &C);
+  EXPECT_EQ(recover(), "");
+}
+
+TEST_F(BadLuck, StallsThatAreFarApartMoveNothing) {
+  stall_disk_thrice(3s);
+  EXPECT_EQ(generation(), 1);
+}
+
+}  // namespace
+}  // namespace keel::sim
