@@ -37,6 +37,8 @@ PagesGiven answer(const PagesWanted& wanted, const ReadPages& read, const ImageS
 }
 
 void fill(PageBatch& batch, uint32_t first, uint32_t count, const ReadPages& read) {
+  // This load also orders the writes below after those of the thread that filled the batch last.
+  if (batch.state != PageBatch::kWanted) return;
   batch.with_data = {};
   const auto result = read(Space::memory, first, count, [&](uint32_t page, const char* content) {
     const uint32_t index = page - first;
