@@ -434,6 +434,32 @@ TEST_F(OvertakenRebuild, WritesNothingIfItWakesAfterTheHostsLastAnswers) {
   EXPECT_TRUE(answered(settle({&A}), kPromptly));
 }
 
+// It has had those answers too, and is about to read the records, so their revisions will not stop it.
+TEST_F(OvertakenRebuild, WritesNothingIfItWakesJustBeforeItReadsTheRecords) {
+  restore(world.leases.snapshot());
+  int answers = 0;
+  const auto late = hold(from(D) & to(E) & [&](const Packet& packet) {
+    return packet.as<Surveyed>() != nullptr &&
+           packet.as<Surveyed>()->report.trouble.ends_with("being rebuilt") && ++answers > 1;
+  });
+  E.rebuild({}, [this](const Result<Rebuilt>& result) { first = result; });
+  ASSERT_TRUE(within(10s, [&] { return answers > 1; }));
+  world.leases.cut_off.insert(E.name);
+  lift(late);
+  wait(50ms);
+  E.freeze();
+  world.leases.heal();
+  ASSERT_TRUE(call<Rebuilt>([&](const auto& done) { B.rebuild({.lost = {E.name}}, done); }));
+  ASSERT_TRUE(answered(settle({&A}), kPromised));
+  const VmRecord resumed = vm().record();
+  E.wake();
+  ASSERT_TRUE(within(20s, [&] { return first.has_value(); }));
+  ASSERT_FALSE(*first);
+  EXPECT_NE(first->error().message.find("changed meanwhile"), std::string::npos) << first->error().message;
+  EXPECT_EQ(vm().record().generation, resumed.generation);
+  EXPECT_TRUE(answered(settle({&A}), kPromptly));
+}
+
 TEST_F(Restored, AVmThatWasStoppedSinceStaysStopped) {
   const auto snapshot = world.leases.snapshot();
   operate.set_running("vm", false);
