@@ -9,7 +9,10 @@ foreach(folder
     src/base src/protocol src/control src/storage src/files guest src/vm src/net src/etcd src/backup src/config src/client
     src/outlet src/gateway src/setup src/host src/bank src/cli
     examples/guests/settle examples/guests/ledger
-    lab/guests/load lab/guests/testing lab/storage_bench lab/cluster lab/bench lab/sim lab/cli
+    lab/guests/load lab/guests/testing lab/storage_bench lab/cluster lab/bench lab/cli
     packaging tests)
   add_subdirectory(${folder})
 endforeach()
+if(NOT KEEL_SANITIZE STREQUAL thread)  # The simulator has only one thread.
+  add_subdirectory(lab/sim)
+endif()
