@@ -564,6 +564,16 @@ TEST_F(Lives, AMemberThatIsOutCountsOnlyOnceTheRecordSaysSo) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(Lives, NoMemberIsMarkedOutUntilBothOthersHaveEveryCommit) {
+  const auto behind = deliver_only_up_to(tip(A).number, B);
+  confirm(A);
+  drop(touching(C));
+  EXPECT_FALSE(within(2s, [&] { return is_out(C); }));
+  lift(behind);
+  EXPECT_TRUE(within(kPromised, [&] { return is_out(C); }));
+  EXPECT_EQ(recover(), "");
+}
+
 class VoidMark : public Lives {
  protected:
   // C is out in the record, and has committed the result with A alone.
