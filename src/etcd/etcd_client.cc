@@ -7,11 +7,12 @@
 namespace keel {
 namespace {
 
-// The first wait before another member is asked as well is twice what the last request took in all, within
-// these limits. Each further wait is half as long again. A fleet would otherwise bury a store that is slow.
+// A request is overdue after twice what the slowest recent one took, within these limits.
 constexpr Duration kLeastPatience = 40ms;
 constexpr Duration kMostPatience = 500ms;
-constexpr Duration kOverdue = 25ms;  // Early enough to know which members answer before the second attempt.
+constexpr Duration kLeastHeadStart = 10ms;
+// A member that serves may still have lost a request on the way to its leader.
+constexpr Duration kRepeatAnyway = 500ms;
 constexpr Duration kDeadline = 2s;
 constexpr Duration kStatusDeadline = 400ms;
 
@@ -36,12 +37,6 @@ int64_t describe(EtcdMember& member, const Result<std::string>& answer) {
   return status.leader() != 0 ? status.header().revision() : 0;
 }
 
-std::string read_through_leader() {
-  etcd::TxnRequest request;
-  request.add_success()->mutable_request_range()->set_key("/keel/");
-  return request.SerializeAsString();
-}
-
 std::deque<GrpcChannel> channels_to(const Executor& executor, const Tls& tls, const EtcdOptions& options) {
   KEEL_ASSERT(!options.members.empty());
   std::deque<GrpcChannel> channels;
@@ -57,9 +52,7 @@ std::deque<GrpcChannel> channels_to(const Executor& executor, const Tls& tls, co
 EtcdClient::EtcdClient(const Executor& executor, const Tls& tls, const EtcdOptions& options)
     : executor_(executor),
       channels_(channels_to(executor, tls, options)),
-      lookout_(
-          executor, channels_,
-          {std::bind_front(&EtcdClient::any_overdue, this), std::bind_front(&EtcdClient::on_leader, this)}) {
+      lookout_(channels_, std::bind_front(&EtcdClient::on_serving, this)) {
   preferred_ = std::random_device()() % channels_.size();  // Spreads a fleet over the members.
 }
 
@@ -67,66 +60,79 @@ void EtcdClient::connect() {
   for (GrpcChannel& channel : channels_) channel.connect();
 }
 
-void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent,
-                     Callback<etcd::TxnResponse> done) {
+void EtcdClient::run(etcd::TxnRequest request, std::atomic<uint64_t>* sent, Callback<etcd::TxnResponse> done,
+                     TopUp top_up) {
   const uint64_t id = ++last_id_;
   Pending& pending = pending_.try_emplace(id, executor_).first->second;
   pending.request = std::move(request);
   pending.sent = sent;
   pending.done = std::move(done);
-  pending.patience = std::clamp(2 * last_took_, kLeastPatience, kMostPatience);
+  pending.top_up = std::move(top_up);
   pending.deadline.after(kDeadline, [this, id, &pending] {
     const Errc code = pending.unsent == pending.attempts.size() ? Errc::unavailable : Errc::unknown;
     finish(id, fail(code, "etcd is unavailable: {}", pending.problem));
   });
-  if (channels_.size() > 1) pending.overdue.after(kOverdue, [this] { lookout_.start(preferred_); });
   attempt(id, preferred_);
+  review_after(id, std::clamp(2 * slowest_, kLeastPatience, kMostPatience));
 }
 
-bool EtcdClient::any_overdue() const {
-  return !pending_.empty() && steady_now() - pending_.begin()->second.began >= kOverdue;
+void EtcdClient::review_after(uint64_t id, Duration patience) {
+  Pending& pending = pending_.at(id);
+  pending.next_review.after(patience, [this, id, patience, &pending] {
+    pending.overdue = true;
+    if (steady_now() - pending.latest.made_at >= kRepeatAnyway) attempt_next(id);
+    lookout_.ask();
+    review_after(id, std::min(2 * patience, kMostPatience));
+  });
 }
 
-// What was passed to an earlier leader may be lost, and its member would not say so for seconds.
-void EtcdClient::on_leader(size_t member, uint64_t term) {
+void EtcdClient::on_serving(size_t member, uint64_t term, Duration took) {
   term_ = std::max(term_, term);
-  for (const auto& [id, pending] : pending_) {
-    if (pending.term != 0 && pending.term < term) attempt(id, member);
+  for (auto& [id, pending] : pending_) {
+    if (!pending.overdue) continue;
+    // What was passed to an earlier leader may be lost, and its member would not say so for seconds.
+    if (pending.latest.failed || pending.latest.term < term) {
+      repeat(id, member);
+      continue;
+    }
+    // The member that has the request gets as long again to show that it serves too.
+    pending.next_attempt.after(kLeastHeadStart + took, [this, id, member, at = pending.latest.member] {
+      if (at != member && lookout_.is_silent(at) && !lookout_.is_silent(member)) repeat(id, member);
+    });
   }
 }
 
-// Members that answer and have not been asked come first. Then all take turns.
-void EtcdClient::attempt_next(uint64_t id) {
-  const Pending& pending = pending_.at(id);
-  const auto can_wait = [&](size_t member) {
-    return lookout_.is_silent(member) ||
-           std::ranges::any_of(pending.attempts, [&](const auto& made) { return made.first == member; });
-  };
-  size_t member = pending.next_member;
-  for (size_t skipped = 0; skipped < channels_.size() && can_wait(member); ++skipped)
-    member = (member + 1) % channels_.size();
+void EtcdClient::repeat(uint64_t id, size_t member) {
+  Pending& pending = pending_.at(id);
+  const int before = pending.request.success_size();
+  if (pending.top_up && steady_now() - pending.began < kDeadline / 2)
+    pending.sent = pending.top_up(pending.request);
+  // Their answers would lack the new operations.
+  if (pending.request.success_size() != before) {
+    for (const auto& [asked, call] : pending.attempts) channels_[asked].cancel(call);
+  }
   attempt(id, member);
+}
+
+void EtcdClient::attempt_next(uint64_t id) {
+  attempt(id, (pending_.at(id).latest.member + 1) % channels_.size());
 }
 
 void EtcdClient::attempt(uint64_t id, size_t member) {
   Pending& pending = pending_.at(id);
-  pending.next_member = (member + 1) % channels_.size();
-  pending.term = term_;
+  pending.next_attempt.cancel();
+  pending.latest = {member, steady_now(), term_};
   const auto call = channels_[member].call(
       {"/etcdserverpb.KV/Txn", pending.request.SerializeAsString(), kRequireLeader, pending.sent},
-      [this, id, member](const Result<std::string>& answer) { answered(id, member, answer); });
+      std::bind_front(&EtcdClient::answered, this, id, pending.attempts.size()));
   pending.attempts.emplace_back(member, call);
-  pending.next_attempt.after(pending.patience, [this, id, &pending] {
-    pending.patience += pending.patience / 2;
-    attempt_next(id);
-  });
 }
 
-void EtcdClient::answered(uint64_t id, size_t member, const Result<std::string>& answer) {
+void EtcdClient::answered(uint64_t id, size_t attempt, const Result<std::string>& answer) {
   Pending& pending = pending_.at(id);
   etcd::TxnResponse response;
   if (answer && response.ParseFromString(*answer) && matches(response, pending.request)) {
-    preferred_ = member;
+    preferred_ = pending.attempts[attempt].first;
     term_ = response.header().raft_term();  // A restored store has an earlier one.
     return finish(id, std::move(response));
   }
@@ -136,14 +142,18 @@ void EtcdClient::answered(uint64_t id, size_t member, const Result<std::string>&
   }
   pending.problem = error.message;
   if (error.code == Errc::unavailable) ++pending.unsent;
-  // A member that is down costs no time, until all have been tried.
-  if (error.code == Errc::unavailable && pending.attempts.size() < channels_.size())
-    pending.next_attempt.after({}, [this, id] { attempt_next(id); });
+  if (attempt + 1 < pending.attempts.size()) return;
+  pending.latest.failed = true;
+  // A member that is down or has no leader costs no time, until all have been tried.
+  if (pending.attempts.size() >= channels_.size()) return;
+  if (error.code == Errc::unavailable) return attempt_next(id);
+  pending.overdue = true;
+  lookout_.ask();
 }
 
 void EtcdClient::finish(uint64_t id, Result<etcd::TxnResponse> result) {
   const auto done = std::move(pending_.at(id).done);
-  last_took_ = steady_now() - pending_.at(id).began;
+  slowest_ = std::clamp(steady_now() - pending_.at(id).began, slowest_ / 2, kMostPatience);
   forget(id);
   done(std::move(result));
 }

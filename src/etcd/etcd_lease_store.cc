@@ -89,11 +89,13 @@ class BatchingStore final : public EtcdLeaseStore {
     return key != keys.end() && key->starts_with(kVmKeyPrefix) ? &vm_requests_ : &other_requests_;
   }
 
-  void run(etcd::TxnRequest txn, std::atomic<uint64_t>* counter, Callback<etcd::TxnResponse> done) {
-    client_.run(std::move(txn), counter, [this, done = std::move(done)](Result<etcd::TxnResponse> result) {
+  void run(etcd::TxnRequest txn, std::atomic<uint64_t>* counter, Callback<etcd::TxnResponse> done,
+           EtcdClient::TopUp top_up = {}) {
+    auto take = [this, done = std::move(done)](Result<etcd::TxnResponse> result) {
       if (result) cluster_ = result->header().cluster_id();
       done(std::move(result));
-    });
+    };
+    client_.run(std::move(txn), counter, std::move(take), std::move(top_up));
   }
 
   void enqueue(const std::string& key, etcd::RequestOp operation, Take take) {
@@ -110,51 +112,57 @@ class BatchingStore final : public EtcdLeaseStore {
     run_soon(executor_, lifetime_.guard([this] { send(); }));
   }
 
-  // The oldest calls that fit. Those for one key keep their order.
-  std::list<Call> take_batch() {
-    std::list<Call> batch;
-    std::set<std::string> closed;
-    size_t bytes = 0;
+  // Adds the oldest calls that fit. Those for one key keep their order. Gives the counter that it falls
+  // under.
+  std::atomic<uint64_t>* fill(std::list<Call>& batch, etcd::TxnRequest& txn) {
+    std::set<std::string> keys;
+    std::set<std::string> closed;  // etcd refuses a transaction that could write one key twice.
+    const auto note = [&](const Call& call) {
+      keys.insert(call.key);
+      if (call.operation.has_request_txn()) closed.insert(call.key);
+    };
+    std::ranges::for_each(batch, note);
+    size_t bytes = txn.ByteSizeLong();
     for (auto next = waiting_.begin(); next != waiting_.end() && batch.size() < kBatchCalls;) {
       const auto call = next++;
       if (closed.contains(call->key)) continue;
       bytes += call->operation.ByteSizeLong();
       if (bytes > kBatchBytes && !batch.empty()) break;
-      // etcd refuses a transaction that could write one key twice.
-      if (call->operation.has_request_txn()) closed.insert(call->key);
+      note(*call);
+      *txn.add_success() = call->operation;
       batch.splice(batch.end(), waiting_, call);
     }
-    return batch;
+    return counter_for(keys);
   }
 
   // One batch is out at a time. So the slower etcd is, the fewer and larger are the requests that it gets.
+  // Calls that have waited for an election, as a lost site's claims do, join the batch when it is repeated.
   void send() {
-    std::list<Call> batch = take_batch();
-    busy_ = !batch.empty();
+    busy_ = !waiting_.empty();
     if (!busy_) return;
+    const auto batch = std::make_shared<std::list<Call>>();
     etcd::TxnRequest txn;
-    std::set<std::string> keys;
-    for (Call& call : batch) {
-      *txn.add_success() = std::move(call.operation);
-      keys.insert(call.key);
+    std::atomic<uint64_t>* counter = fill(*batch, txn);
+    run(
+        std::move(txn), counter,
+        [this, batch](const Result<etcd::TxnResponse>& result) { hand_out(*batch, result); },
+        [this, batch](etcd::TxnRequest& repeated) { return fill(*batch, repeated); });
+  }
+
+  void hand_out(const std::list<Call>& batch, const Result<etcd::TxnResponse>& result) {
+    send_soon();
+    std::list<Call> overdue;
+    while (!result && !waiting_.empty() && steady_now() - waiting_.front().made_at > kMostQueued)
+      overdue.splice(overdue.end(), waiting_, waiting_.begin());
+    // A caller may destroy the store.
+    auto give = lifetime_.guard([](const Call& call, const Result<Answer>& answer) { call.take(answer); });
+    int index = 0;
+    for (const Call& call : batch) {
+      give(call, result.map([&](const etcd::TxnResponse& response) {
+        return Answer{&response.responses(index++), response.header().revision()};
+      }));
     }
-    run(std::move(txn), counter_for(keys),
-        [this, batch = std::move(batch)](const Result<etcd::TxnResponse>& result) {
-          send_soon();
-          std::list<Call> overdue;
-          while (!result && !waiting_.empty() && steady_now() - waiting_.front().made_at > kMostQueued)
-            overdue.splice(overdue.end(), waiting_, waiting_.begin());
-          // A caller may destroy the store.
-          auto give =
-              lifetime_.guard([](const Call& call, const Result<Answer>& answer) { call.take(answer); });
-          int index = 0;
-          for (const Call& call : batch) {
-            give(call, result.map([&](const etcd::TxnResponse& response) {
-              return Answer{&response.responses(index++), response.header().revision()};
-            }));
-          }
-          for (const Call& call : overdue) give(call, fail(Errc::unavailable, "{}", result.error().message));
-        });
+    for (const Call& call : overdue) give(call, fail(Errc::unavailable, "{}", result.error().message));
   }
 
   // Later pages are read at the first one's revision, so the list is of one instant.

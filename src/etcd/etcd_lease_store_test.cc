@@ -174,12 +174,10 @@ TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
   for (const Address& address : etcd.options().members)
     members.emplace_back(context.get_executor(), tls, address, "");
   std::map<size_t, uint64_t> terms;
-  Lookout lookout(context.get_executor(), members,
-                  {[] { return true; }, [&](size_t member, uint64_t term) { terms[member] = term; }});
-  // It stops whenever a leader answers.
+  Lookout lookout(members, [&](size_t member, uint64_t term, Duration) { terms[member] = term; });
   const auto sees = [&](const std::function<bool()>& reached) {
     for (int round = 0; round < 300 && !reached(); ++round) {
-      lookout.start(0);
+      lookout.ask();
       test::run_for(context, 100ms);
     }
     return reached();
@@ -194,6 +192,24 @@ TEST_F(ThreeEtcds, TheLookoutTellsOfAFrozenMemberAndOfTheNextLeader) {
   }));
   etcd.signal(leader, SIGCONT);
   EXPECT_TRUE(sees([&] { return terms.at(leader) > before; }));
+}
+
+// They join its batch when that is repeated.
+TEST_F(ThreeEtcds, CallsBehindOneThatMeetsAnElectionEachGetTheirOwnAnswer) {
+  ASSERT_TRUE(writes("before"));
+  etcd.signal(etcd.leader(), SIGSTOP);
+  std::map<std::string, std::string> found;
+  const std::function<void(const std::string&)> write = [&](const std::string& key) {
+    store->swap(key, 0, key, [&, key](const Result<Swapped>& swapped) {
+      swapped ? void(found[key] = swapped->now.value) : write(key);
+    });
+  };
+  for (int call = 0; call < 20; ++call) {
+    write(std::to_string(call));
+    test::run_for(context, 5ms);
+  }
+  ASSERT_TRUE(test::run_until(context, [&] { return found.size() == 20; }));
+  for (const auto& [key, value] : found) EXPECT_EQ(value, key);
 }
 
 // Otherwise a fleet keeps a store that has once been slow from ever catching up.

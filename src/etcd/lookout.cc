@@ -5,52 +5,40 @@
 namespace keel {
 namespace {
 
-constexpr Duration kAskEvery = 20ms;
-constexpr Duration kLongestPause = 500ms;
-// A whole fleet asks at once, and must not hold up the votes. So it waits this many times an answer's time.
-constexpr int kSparing = 4;
+// Only a new call replaces a connection that has died, on which the old one would wait for good.
+constexpr Duration kLongestHeld = 1s;
 
 }  // namespace
 
-Lookout::Lookout(const Executor& executor, std::deque<GrpcChannel>& members, Hooks hooks)
-    : members_(members), hooks_(std::move(hooks)), questions_(members.size()), timer_(executor) {}
-
-void Lookout::start(size_t first) {
-  if (std::exchange(watching_, true)) return;
-  turn_ = first;
-  last_took_ = {};
-  for (size_t member = 0; member < members_.size(); ++member) ask(member);
-  timer_.after(kAskEvery, [this] { ask_in_turn(); });
+std::string read_through_leader() {
+  etcd::TxnRequest request;
+  request.add_success()->mutable_request_range()->set_key("/keel/");
+  return request.SerializeAsString();
 }
 
-// A new call also replaces a connection that has died, on which the old one would wait for good.
-void Lookout::ask(size_t member) {
-  if (questions_[member]) members_[member].cancel(*questions_[member]);
-  const auto take = [this, member, asked_at = steady_now()](const Result<std::string>& answer) {
-    questions_[member].reset();
-    etcd::StatusResponse status;
-    if (!answer || !status.ParseFromString(*answer)) return;
-    last_took_ = steady_now() - asked_at;
-    if (status.leader() == 0) return;
-    if (status.leader() == status.header().member_id()) {
-      watching_ = false;
-      timer_.cancel();
-    }
-    hooks_.has_leader(member, status.raftterm());
-  };
-  questions_[member] = members_[member].call({"/etcdserverpb.Maintenance/Status"}, take);
-}
+Lookout::Lookout(std::deque<GrpcChannel>& members, Serves serves)
+    : members_(members), serves_(std::move(serves)), questions_(members.size()) {}
 
-void Lookout::ask_in_turn() {
-  watching_ = hooks_.needed();
-  if (!watching_) return;
-  for (size_t tried = 0; tried < members_.size(); ++tried) {
-    const size_t member = turn_++ % members_.size();
-    if (is_silent(member)) continue;
-    ask(member);
-    break;
+void Lookout::ask() {
+  for (size_t member = 0; member < members_.size(); ++member) {
+    const Question& question = questions_[member];
+    if (!question.call || steady_now() - question.asked_at > kLongestHeld) ask(member, true);
   }
-  timer_.after(std::clamp(kSparing * last_took_, kAskEvery, kLongestPause), [this] { ask_in_turn(); });
+}
+
+void Lookout::ask(size_t member, bool may_ask_again) {
+  Question& question = questions_[member];
+  if (question.call) members_[member].cancel(*question.call);
+  const auto take = [this, &question, member, may_ask_again](const Result<std::string>& answer) {
+    question.call.reset();
+    etcd::TxnResponse response;
+    question.answered = answer && response.ParseFromString(*answer);
+    if (question.answered)
+      return serves_(member, response.header().raft_term(), steady_now() - question.asked_at);
+    // At an election's end a member fails the reads that it had passed to the old leader.
+    if (!answer && answer.error().code == Errc::unknown && may_ask_again) ask(member, false);
+  };
+  question = {members_[member].call({"/etcdserverpb.KV/Txn", read_through_leader()}, take), steady_now()};
 }
 
 }  // namespace keel

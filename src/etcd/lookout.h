@@ -1,39 +1,39 @@
-// Finds out, while a request is overdue, which members still answer and when they have elected a new leader.
-// A member answers such a question by itself, so it costs a slow store far less than a repeated transaction.
+// Finds out, when a request is overdue, which members can serve it and whether their leader has changed.
+// It gives each member one small read. A member holds a read for as long as it has no leader that a majority
+// follows, so the answer comes just when an election ends, and nobody has to poll.
 #pragma once
 
 #include <deque>
 #include <vector>
 
 #include "etcd/grpc_channel.h"
-#include "net/timer.h"
 
 namespace keel {
 
+// The least transaction that a member can answer only with its leader's word.
+std::string read_through_leader();
+
 class Lookout {
  public:
-  struct Hooks {
-    std::function<bool()> needed;
-    std::function<void(size_t member, uint64_t term)> has_leader;
-  };
+  using Serves = std::function<void(size_t member, uint64_t term, Duration took)>;
 
-  Lookout(const Executor& executor, std::deque<GrpcChannel>& members, Hooks hooks);
+  Lookout(std::deque<GrpcChannel>& members, Serves serves);
 
-  // Asks all members, and then one at a time from `first` on, until a leader answers or it is not needed.
-  void start(size_t first);
-  bool is_silent(size_t member) const { return questions_[member].has_value(); }
+  void ask();  // Those that hold no read already.
+  bool is_silent(size_t member) const { return !questions_[member].answered; }
 
  private:
-  void ask(size_t member);
-  void ask_in_turn();
+  struct Question {
+    std::optional<GrpcChannel::CallId> call;  // While the member holds it.
+    Time asked_at = kLongAgo;
+    bool answered = false;
+  };
+
+  void ask(size_t member, bool may_ask_again);
 
   std::deque<GrpcChannel>& members_;
-  Hooks hooks_;
-  std::vector<std::optional<GrpcChannel::CallId>> questions_;  // The unanswered one to each member.
-  bool watching_ = false;
-  size_t turn_ = 0;
-  Duration last_took_{};
-  Timer timer_;
+  Serves serves_;
+  std::vector<Question> questions_;  // The latest to each member.
 };
 
 }  // namespace keel
