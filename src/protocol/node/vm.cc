@@ -157,6 +157,8 @@ void Vm::on(const HostId& from, const Fence& fence) {
     if (from != context_.self()) warmup_.cool_down();
   }
   replica_.on(from, fence);
+  // Every claim that was won with this one has now asked for its members' lives.
+  if (from == context_.self()) context_.leases.tick();
 }
 
 void Vm::on(const HostId& from, const Promise& promise) {

@@ -31,8 +31,14 @@ void Watchdog::excuse(Duration stall) {
 }
 
 void Watchdog::forget_answers() {
-  since_ = quorum_since_ = std::nullopt;
+  since_.reset();
   answers_.clear();
+  lose_quorum();
+}
+
+void Watchdog::lose_quorum() {
+  quorum_since_ = std::nullopt;
+  if (std::exchange(others_served_by_, std::nullopt)) quorum_.renew();
 }
 
 void Watchdog::tick(const VmRecord& record) {
@@ -119,10 +125,22 @@ bool Watchdog::shares_holders_trouble(const VmRecord& record) const {
          });
 }
 
+// A better member's claim may only be waiting for the lease store, which a second claim for every VM of a
+// lost site would slow further. So this host reads from it first, and then waits as long again for the fence.
+bool Watchdog::others_had_the_store() {
+  if (others_served_by_) return context_.now() >= *others_served_by_;
+  others_served_by_ = Time::max();
+  context_.leases.get(kSealKey, quorum_.guard([this, asked_at = context_.now()](const Result<Entry>&) {
+    const Time now = context_.now();
+    others_served_by_ = now + std::min(now - asked_at, timing::kClaimStagger);
+  }));
+  return false;
+}
+
 bool Watchdog::should_claim(const VmRecord& record) {
   const AskAnswer* own = answer_of({context_.self(), local_.id()});
   if (own == nullptr || !own->holder_silent || !holder_silent()) {
-    quorum_since_.reset();
+    lose_quorum();
     return false;
   }
   // The hash spreads a dead host's VMs over their backups.
@@ -146,7 +164,7 @@ bool Watchdog::should_claim(const VmRecord& record) {
   }
   if (2 * agree <= record.members.size() ||
       !is_quorum(record.members, std::bind_front(&Watchdog::standing, this))) {
-    quorum_since_.reset();
+    lose_quorum();
     return false;
   }
   const Time now = context_.now();
@@ -155,7 +173,7 @@ bool Watchdog::should_claim(const VmRecord& record) {
   const bool jammed = std::ranges::any_of(record.members, std::bind_front(&Watchdog::answers_late, this));
   const Duration for_others = jammed ? timing::kRetry : unheard ? timing::kTick : Duration{};
   return now - *quorum_since_ >= better * timing::kClaimStagger + for_others &&
-         !shares_holders_trouble(record);
+         !shares_holders_trouble(record) && (better == 0 || others_had_the_store());
 }
 
 }  // namespace keel

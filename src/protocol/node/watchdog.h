@@ -36,6 +36,8 @@ class Watchdog {
   };
 
   Time deadline() const;
+  bool others_had_the_store();
+  void lose_quorum();
   bool answers_late(const Member& member) const;
   bool shares_holders_trouble(const VmRecord& record) const;
   const AskAnswer* answer_from(const HostId& host) const;
@@ -52,6 +54,8 @@ class Watchdog {
   std::map<HostId, Answer> answers_;
   std::map<HostId, Time> late_at_;  // When each host last gave an answer that had taken long.
   std::optional<Time> quorum_since_;
+  std::optional<Time> others_served_by_;  // Time::max() while the lease store is being asked.
+  Lifetime quorum_;
 };
 
 }  // namespace keel

@@ -97,13 +97,15 @@ std::optional<Position> GuardedStore::lone_commit(const HostId& host, VmId vm) c
 }
 
 void GuardedStore::tick() {
-  if (!round_ && clock_.now() >= next_check_) begin_round();
+  if (!round_ && (clock_.now() >= next_check_ || !next_.waiting.empty())) begin_round();
 }
 
 void GuardedStore::check(const std::vector<HostId>& hosts, Callback<> done) {
   next_.hosts.insert(hosts.begin(), hosts.end());
   next_.waiting.push_back(std::move(done));
-  if (!round_) begin_round();
+  // A host wins many claims in one answer. They share the round that the next tick begins, or all but the
+  // first would wait for two.
+  if (!round_ && hosts.empty()) begin_round();
 }
 
 void GuardedStore::begin_round() {
