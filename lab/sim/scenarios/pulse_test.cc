@@ -147,6 +147,31 @@ TEST_F(Pulse, AStallLengthensTheLeaseForAWhile) {
   EXPECT_TRUE(answered(settle({&B}), kAfterCrash));
 }
 
+TEST_F(Pulse, OneBackupsPastStallsDoNotDelayAFailover) {
+  lengthen_leases_of(C);
+  wait(3s);
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&D}), kAfterCrash));
+}
+
+TEST_F(Pulse, NorDoesANewBackup) {
+  operate.set_hosts("vm", {A.name, B.name, D.name});
+  ASSERT_NE(await(EventKind::members_changed), nullptr);
+  wait(2 * timing::kLease + kPromptly);  // A second of beats, and then the last long grant.
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kAfterCrash));
+}
+
+TEST_F(Pulse, PastDelaysOnBothPathsKeepTheLeaseLong) {
+  for (const Duration jam : {80ms, 150ms, 300ms, 600ms}) {
+    const auto jammed = hold(touching(A));
+    wait(jam);
+    lift(jammed);
+    wait(3s);
+  }
+  EXPECT_EQ(count(EventKind::suspected), 0);
+}
+
 TEST_F(Pulse, ACrashUnderTheLongestLeaseIsOverInTime) {
   lengthen_leases_of(A);
   A.lose_power();

@@ -18,6 +18,8 @@ constexpr int kForGaps = 6;
 constexpr int kForLatePulse = 12;
 constexpr int kForLateNode = 2;
 
+constexpr LeasePolicy kPresent{.proving = 1s, .half_life = 400ms};
+
 static_assert(kUsualAge + timing::kTick < timing::held(timing::kShortestLease));
 
 }  // namespace
@@ -40,7 +42,9 @@ void PathRecord::answered(const LeasePolicy& policy, Time asked_at, Time now) {
   const Duration age = now - std::exchange(asked_at_, asked_at);
   // Until beats flow, only heartbeats are answered, and those are further apart.
   const Duration usual = beating(now) && beat_at_ > beats_since_ ? kUsualAge : kUsualAge + timing::kHeartbeat;
-  if (age < timing::kLongestLease) extra_.note(policy, kForGaps * (age - usual), now);
+  if (age >= timing::kLongestLease) return;
+  extra_.note(policy, kForGaps * (age - usual), now);
+  present_extra_.note(kPresent, kForGaps * (age - usual), now);
 }
 
 void PathRecord::beat(Time now) {
@@ -48,10 +52,18 @@ void PathRecord::beat(Time now) {
   beat_at_ = now;
 }
 
-Duration PathRecord::length(const LeasePolicy& policy, Time now) const {
-  const bool proven = now - beat_at_ < kUsualAge && now - beats_since_ >= policy.proving;
-  return std::max(timing::kShortestLease + extra_.at(policy, now), proven ? Duration{} : timing::kLease);
+bool PathRecord::proven(const LeasePolicy& policy, Time now) const {
+  return now - beat_at_ < kUsualAge && now - beats_since_ >= policy.proving;
 }
+
+Duration PathRecord::length(const LeasePolicy& policy, const Worst& extra, Time now) const {
+  const Duration least = proven(policy, now) ? Duration{} : timing::kLease;
+  return std::max(timing::kShortestLease + extra.at(policy, now), least);
+}
+
+Duration PathRecord::length(const LeasePolicy& policy, Time now) const { return length(policy, extra_, now); }
+
+Duration PathRecord::present_need(Time now) const { return length(kPresent, present_extra_, now); }
 
 void Strain::note(const LeasePolicy& policy, Duration pulse, Duration node, Time now) {
   extra_.note(policy,

@@ -29,13 +29,18 @@ class PathRecord {
   void answered(const LeasePolicy& policy, Time asked_at, Time now);
   void beat(Time now);  // An answer came in a datagram.
   bool beating(Time now) const { return now - beat_at_ <= timing::kLongestLease; }
+  bool proven(const LeasePolicy& policy, Time now) const;
   Duration length(const LeasePolicy& policy, Time now) const;
+  Duration present_need(Time now) const;  // The same, with a memory of about a second.
 
  private:
+  Duration length(const LeasePolicy& policy, const Worst& extra, Time now) const;
+
   Time asked_at_ = kLongAgo;  // For the latest answer.
   Time beats_since_ = kLongAgo;
   Time beat_at_ = kLongAgo;
   Worst extra_;
+  Worst present_extra_;
 };
 
 // How late this host's own threads have been. Load shows here before it has delayed any renewal by much.

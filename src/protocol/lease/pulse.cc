@@ -137,8 +137,25 @@ void Pulse::tell(Life own, Peers& peers, Time now) {
 }
 
 Duration Pulse::wanted(const Path& path, Time now) const {
-  return std::min(std::max(path.record.length(policy_, now), strain_.length(policy_, now)),
-                  timing::kLongestLease);
+  const Duration useful =
+      std::max(path.record.present_need(now), path.longest_of_partners.value_or(timing::kLongestLease));
+  const Duration for_path = std::min(path.record.length(policy_, now), useful);
+  return std::min(std::max(for_path, strain_.length(policy_, now)), timing::kLongestLease);
+}
+
+void Pulse::note_partners(const Pairs& backups, Time now) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [host, path] : paths_) path.longest_of_partners.reset();
+  const auto note = [&](Path& path, const Path& partner) {
+    // One that may be dead leaves the other to carry the VM alone.
+    const Duration its =
+        partner.record.proven(policy_, now) ? partner.record.length(policy_, now) : timing::kLongestLease;
+    path.longest_of_partners = std::max(path.longest_of_partners.value_or(its), its);
+  };
+  for (const auto& [one, other] : backups) {
+    note(paths_[one], paths_[other]);
+    note(paths_[other], paths_[one]);
+  }
 }
 
 Duration Pulse::ask(const HostId& host, Time now) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "protocol/lease/length.h"
 #include "protocol/peers.h"
@@ -41,6 +42,11 @@ class Pulse {
   // For the Node.
   void tell(Life own, Peers& peers, Time now);  // On each tick, which shows that the daemon makes progress.
   Duration ask(const HostId& host, Time now);   // The length to ask of that host. It also starts the beats.
+  // The two backups of each VM that this host holds. A VM runs while either of them grants a lease, and fails
+  // over only once both leases have ended. So one path's past is no reason for a longer lease than any of its
+  // partners has.
+  using Pairs = std::set<std::pair<HostId, HostId>>;
+  void note_partners(const Pairs& backups, Time now);
   // Without a `length`, that which the holder last asked for.
   Terms grant(const HostId& holder, Life life, std::optional<Duration> length, Time now);
   void take(const HostId& from, Life life, Time asked_at, Terms terms, Time now);
@@ -72,6 +78,7 @@ class Pulse {
     PathRecord record;
 
     std::vector<std::pair<Invitation, Time>> inviting;  // And until when. They take turns.
+    std::optional<Duration> longest_of_partners;
   };
 
   Path* newest(const HostId& host, Life life);  // Null for a life that a later one has replaced.

@@ -23,6 +23,15 @@ size_t bulk_flows_of(const Group& group, const HostId& self) {
   });
 }
 
+void add_backups(Pulse::Pairs& pairs, const VmRecord& record, const HostId& self) {
+  for (const Member& one : record.members) {
+    for (const Member& other : record.members) {
+      if (one.host < other.host && one.host != self && other.host != self)
+        pairs.insert({one.host, other.host});
+    }
+  }
+}
+
 }  // namespace
 
 Vm* Heartbeats::find(VmId id) const {
@@ -53,13 +62,16 @@ bool Heartbeats::tick() {
   disk_prompt_ = !context_.disk_stalled();
   context_.bulk_flows = 0;
   std::map<HostId, Heartbeat> heartbeats;
+  Pulse::Pairs backups;
   for (const auto& [id, vm] : vms_) {
+    if (vm->holder() != nullptr) add_backups(backups, vm->holder()->group().record(), context_.self());
     if (vm->holder() != nullptr) vm->holder()->add_heartbeats(heartbeats);
     if (vm->holder() != nullptr) context_.bulk_flows += bulk_flows_of(vm->holder()->group(), context_.self());
     if (vm->holder() == nullptr) check_siblings(vm->replica());
     if (vm->holder() == nullptr) stay_connected(vm->replica());
     if (vm->replica().backlog(now) > kPromptDisk) disk_prompt_ = false;
   }
+  context_.ports.pulse.note_partners(backups, now);
   time_links(heartbeats, stalled);
   if (now - store_doubted_at_ < timing::kLongestLease) test_store();
   for (auto& [host, heartbeat] : heartbeats) {
