@@ -47,6 +47,42 @@ TEST_F(ThreeSites, ASpareThatReturnsJustBeforeTheBackupIsNotCalled) {
   EXPECT_EQ(count(EventKind::replica_created), 0);
 }
 
+// As when its host compares all its replicas at once.
+TEST_F(ThreeSites, NorIsOneThatReturnsWithABackupThatIsSlowToCatchUp) {
+  B.lose_power();
+  E.lose_power();
+  wait(4s);
+  E.start();
+  B.start();
+  const auto busy = hold(to(B) & (a<Append>() | a<CopyCompare>()));
+  for (int second = 0; second < 8; ++second) {
+    EXPECT_TRUE(answered(settle({&A}), kPromptly));
+    wait(1s);
+  }
+  lift(busy);
+  EXPECT_EQ(recover(), "");
+  EXPECT_EQ(count(EventKind::stand_in_recruited), 0);
+}
+
+TEST_F(ThreeSites, OneIsCalledIfTheBackupThatReturnedWithItDiesAgain) {
+  B.lose_power();
+  E.lose_power();
+  wait(4s);
+  E.start();
+  B.start();
+  wait(4s);
+  B.lose_power();
+  EXPECT_TRUE(within(kPromised, [&] { return is_member(E); }));
+}
+
+TEST_F(ThreeSites, ASlowLeaseStoreGetsOnlyOneClaim) {
+  world.leases.hold_up = [](const HostId&) { return 250ms; };
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&D}), kPromised));
+  wait(kPromised);
+  EXPECT_EQ(count(EventKind::claim_lost), 0);
+}
+
 TEST_F(ThreeSites, OneThatReturnsAloneIs) {
   B.lose_power();
   E.lose_power();

@@ -7,19 +7,23 @@ namespace {
 constexpr Duration kSlowerFor = 500ms;
 // A spare that has been away too has probably come back with its site, and the backup is just behind it.
 constexpr Duration kReturnTogether = 3s;
+// Once both are back, each is busy catching up for all its VMs, and a whole copy would only add to that.
+constexpr Duration kCatchUpTogether = 60s;
 
 }  // namespace
 
 void Recruiter::advance() {
   const Time now = context_.now();
   seeks_relief_ = false;
-  if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare) {
+  if (const auto spare = spare_for_laggard(); std::exchange(candidate_, spare) != spare)
     candidate_since_ = now;
-    candidate_away_at_ = kLongAgo;
-  }
   // Only a candidate is sure to be sent heartbeats.
-  if (candidate_ && now - candidate_since_ > timing::kSilence && context_.peers[candidate_->host].silent(now))
-    candidate_away_at_ = now;
+  if (candidate_ && now - candidate_since_ > timing::kSilence &&
+      context_.peers[candidate_->host].silent(now)) {
+    if (absence_.spare != *candidate_) absence_ = {*candidate_};
+    absence_.until = now;
+    if (context_.peers[candidate_->seat].silent(now)) absence_.with_seat_until = now;
+  }
   if (!candidate_ || !group_.is_much_slower(candidate_->seat)) kept_up_at_ = now;
   const std::optional<Spare>& stand_in = group_.record().goal.stand_in;
   const bool idle = stand_in && is_idle(*stand_in);
@@ -93,9 +97,17 @@ bool Recruiter::is_well(const Spare& spare) const {
   return peer.able && context_.now() - peer.answered <= flow::kAbsent;
 }
 
+bool Recruiter::returned_with_seat(const Spare& spare) const {
+  const Time now = context_.now();
+  const Peer& seat = context_.peers[spare.seat];
+  const bool catches_up =
+      now - absence_.with_seat_until < kCatchUpTogether && !seat.silent(now) && !seat.disk_stalled;
+  return absence_.spare == spare && (now - absence_.until < kReturnTogether || catches_up);
+}
+
 bool Recruiter::may_call(const Spare& spare) const {
   const Time now = context_.now();
-  if (!is_well(spare) || now - candidate_away_at_ < kReturnTogether) return false;
+  if (!is_well(spare) || returned_with_seat(spare)) return false;
   if (group_.fitness(spare.seat) == Fitness::stalled)
     return now - candidate_since_ > flow::kRecruitForStalled;
   // One that is being filled is far behind already.

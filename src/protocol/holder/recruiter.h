@@ -23,6 +23,7 @@ class Recruiter {
  private:
   std::optional<Spare> spare_for_laggard() const;
   bool is_well(const Spare& spare) const;
+  bool returned_with_seat(const Spare& spare) const;
   bool may_call(const Spare& spare) const;
   bool is_idle(const Spare& stand_in) const;
   void record(std::optional<Spare> stand_in);
@@ -34,7 +35,12 @@ class Recruiter {
   bool seeks_relief_ = false;
   Time kept_up_at_ = kLongAgo;  // When the candidate's seat was last not much slower than the others.
   Time candidate_since_;
-  Time candidate_away_at_ = kLongAgo;
+  struct Absence {
+    Spare spare;
+    Time until = kLongAgo;
+    Time with_seat_until = kLongAgo;
+  };
+  Absence absence_;  // The latest of a spare that was needed.
   std::optional<Time> idle_since_;
   Time next_try_ = kLongAgo;
   Lifetime life_;
