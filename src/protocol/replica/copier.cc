@@ -4,6 +4,8 @@ namespace keel {
 namespace {
 
 constexpr uint32_t kComparePages = 2048;
+// Every VM has half a GiB of state, nearly all of it unused, which would be most of a small VM's copy.
+constexpr uint32_t kStatePagesRead = 16 * kComparePages;
 constexpr size_t kShipPages = 64;
 constexpr size_t kInFlight = 8;  // Comparisons, and as many shipments.
 constexpr Duration kUnanswered = 400ms;
@@ -109,7 +111,8 @@ std::optional<PageRange> Copier::next_range() {
   for (; space_ < kSpaces.size(); ++space_, page_ = 0) {
     const uint32_t left = pages_of(kSpaces[space_]) - page_;
     if (left == 0) continue;
-    const PageRange range{kSpaces[space_], page_, std::min(left, kComparePages)};
+    const uint32_t most = kSpaces[space_] == Space::state ? kStatePagesRead : kComparePages;
+    const PageRange range{kSpaces[space_], page_, std::min(left, most)};
     page_ += range.count;
     return range;
   }
@@ -119,12 +122,26 @@ std::optional<PageRange> Copier::next_range() {
 void Copier::compare(PageRange range) {
   const uint64_t step = ++last_step_;
   comparing_[step] = {range};
-  feed_.context.ports.store.read_sums(route_.vm, range, {},
-                                      life_.guard([this, step](std::vector<uint64_t> sums) {
-                                        Comparison& comparison = comparing_.at(step);
-                                        comparison.sums = std::move(sums);
-                                        send(step, comparison);
-                                      }));
+  auto take = [this, step, range](const std::vector<uint64_t>& sums) {
+    comparing_.erase(step);
+    compare_in_parts(range, sums);
+  };
+  feed_.context.ports.store.read_sums(route_.vm, range, {}, life_.guard(take));
+}
+
+// A part that differs is answered with all its sums. So only unused pages, which seldom differ, make long
+// ones.
+void Copier::compare_in_parts(PageRange range, std::span<const uint64_t> sums) {
+  for (uint32_t first = range.first; !sums.empty();) {
+    const size_t alike =
+        std::ranges::find_if(sums, [&](uint64_t sum) { return sum != sums[0]; }) - sums.begin();
+    const auto part = sums.first(std::min(sums.size(), std::max<size_t>(alike, kComparePages)));
+    const auto count = static_cast<uint32_t>(part.size());
+    const uint64_t step = ++last_step_;
+    send(step, comparing_[step] = {{range.space, first, count}, std::vector(part.begin(), part.end())});
+    first += count;
+    sums = sums.subspan(count);
+  }
 }
 
 void Copier::send(uint64_t step, Comparison& comparison) {

@@ -54,6 +54,7 @@ class Copier {
   uint32_t pages_of(Space space) const;
   std::optional<PageRange> next_range();
   void compare(PageRange range);
+  void compare_in_parts(PageRange range, std::span<const uint64_t> sums);
   void send(uint64_t step, Comparison& comparison);
   void ship(uint64_t step, Shipment& shipment);
   void ask_again();
