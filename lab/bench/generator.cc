@@ -34,7 +34,7 @@ size_t count_threads(const std::vector<double>& rates) {
   const size_t processors = std::thread::hardware_concurrency();
   const auto wanted =
       static_cast<size_t>(std::ceil(std::reduce(rates.begin(), rates.end()) / kRateOfAThread));
-  const size_t count = std::clamp(wanted, std::min<size_t>(processors / 4, 8), processors / 2);
+  const size_t count = std::clamp(wanted, std::min<size_t>(processors / 2, 8), processors / 2);
   return std::clamp<size_t>(count, 1, rates.size());
 }
 

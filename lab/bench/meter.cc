@@ -84,6 +84,17 @@ Costs Meter::costs() const {
 
 void Meter::read() { read_then({}); }
 
+void Meter::read_next() {
+  run_soon(thread_.executor(), [this] {
+    const auto& hosts = site_.profile.hosts;
+    const auto& [host, address] = *std::next(hosts.begin(), static_cast<ptrdiff_t>(turn_++ % hosts.size()));
+    http_.send(address, {.target = "/metrics", .timeout = kTimeout},
+               [this, host = host](Result<HttpResponse> response) {
+                 if (response && response->status == 200) take(host, response->body);
+               });
+  });
+}
+
 // On this machine the kernel's own account is used, which also has the lease store and the runners.
 void Meter::mark(Mark& into) {
   read_then([this, &into] {

@@ -22,6 +22,9 @@ class Meter {
 
   // Asks every host, and does not wait.
   void read();
+  // Asks the next host in turn. Each scrape puts several questions to etcd, which a whole fleet's would
+  // swamp.
+  void read_next();
   // The first begins the measured time, and the second ends it. Neither waits.
   void begin() { mark(at_begin_); }
   void end() { mark(at_end_); }
@@ -57,6 +60,7 @@ class Meter {
   std::map<HostId, Counters> last_;
   std::map<HostId, double> memory_bytes_;
   Counters total_;
+  size_t turn_ = 0;
   std::vector<LeaseCount> lease_counts_;
   Mark at_begin_;
   Mark at_end_;

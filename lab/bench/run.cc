@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kProtectPatience = 120s;
 constexpr Seconds kProgressPeriod = 5;
 constexpr Seconds kRemoteMeterPeriod = 2;
+constexpr Seconds kLeastBetweenScrapes = 0.05;
 constexpr Seconds kStartupPerVm = 0.0002;  // For each guest to be told the time.
 constexpr Seconds kLeastStartup = 0.2;
 
@@ -82,7 +83,10 @@ class Run {
     timeline_.at(0, [this] { meter_.begin(); });
     timeline_.at(stage_.workload.duration, [this] { meter_.end(); });
     timeline_.every(0, kProgressPeriod, [this] { tell_progress(); });
-    if (!stage_.site.local) timeline_.every(0, kRemoteMeterPeriod, [this] { meter_.read(); });
+    if (!stage_.site.local) {
+      const Seconds between = kRemoteMeterPeriod / static_cast<double>(stage_.site.profile.hosts.size());
+      timeline_.every(0, std::max(between, kLeastBetweenScrapes), [this] { meter_.read_next(); });
+    }
     timeline_.every(stage_.now(), 0.02, [this]() -> Result<> {
       const bool awaiting = generator_.tally().awaited > 0;
       if (std::exchange(was_awaiting_, awaiting) && !awaiting) meter_.read();

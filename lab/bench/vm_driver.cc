@@ -7,8 +7,6 @@
 namespace keel::bench {
 namespace {
 
-constexpr Seconds kOutageProbePeriod = 0.1;
-
 // A request that is still being retried must not be pushed under its client's floor by later replies.
 uint64_t window_for(uint32_t chain) {
   constexpr uint64_t kWindow = 1024;
@@ -97,19 +95,27 @@ void VmDriver::on_receipt(uint32_t id, Result<std::string> reply) {
   --tally_.open;
   if (awaited_from_ && id >= *awaited_from_) {
     awaited_from_.reset();
-    remove_probes(kOutageProbePeriod);
     --tally_.awaited;
   }
+  if (outage_probe_ == id) outage_probe_.reset();
+  probe_outage();
   send_waiting();
 }
 
 void VmDriver::probe_until_answered() {
-  if (awaited_from_) {
-    remove_probes(kOutageProbePeriod);
-    --tally_.awaited;
-  }
+  if (awaited_from_) --tally_.awaited;
   awaited_from_ = record_.size();
-  add_probes(kOutageProbePeriod);
+  probe_outage();
+}
+
+void VmDriver::probe_outage() {
+  if (!awaited_from_ || outage_probe_ || window_ == 0) return;
+  outage_probe_ = record_.size();
+  probe();
+}
+
+void VmDriver::probe() {
+  arrive(clock_->now(), {.space = load::KeySpace::probe, .key = static_cast<uint32_t>(record_.size())});
 }
 
 void VmDriver::add_probes(Seconds period) {
@@ -125,9 +131,7 @@ void VmDriver::remove_probes(Seconds period) {
 void VmDriver::await_probe(Seconds due) {
   probe_timer_.at(clock_->at(due), [this, due] {
     // Behind a full window, one waiting probe tells as much as many.
-    if (waiting_.empty() || waiting_.back().space != load::KeySpace::probe) {
-      arrive(clock_->now(), {.space = load::KeySpace::probe, .key = static_cast<uint32_t>(record_.size())});
-    }
+    if (waiting_.empty() || waiting_.back().space != load::KeySpace::probe) probe();
     await_probe(std::max(due + std::ranges::min(probe_periods_), clock_->now()));
   });
 }

@@ -30,7 +30,8 @@ class VmDriver {
   // Starts the arrivals and the guest's background work.
   void start(RunClock clock);
 
-  // Probes every 100 ms until something sent from now on is answered. The caller has counted it as awaited.
+  // Sees to it that something sent from now on is answered. The caller has counted it as awaited. Only one
+  // such probe is open at a time, or a cluster that is merely slow would be buried in them.
   void probe_until_answered();
   // Probes at the shortest of the periods that have been added and not removed.
   void add_probes(Seconds period);
@@ -45,6 +46,8 @@ class VmDriver {
 
  private:
   void await_arrival();
+  void probe();
+  void probe_outage();
   void await_probe(Seconds due);
   void arrive(Seconds scheduled, load::Instruction instruction);
   void send_waiting();
@@ -66,6 +69,7 @@ class VmDriver {
   std::deque<load::Instruction> waiting_;  // For room in the window.
   std::vector<Seconds> probe_periods_;
   std::optional<uint32_t> awaited_from_;  // The first instruction whose answer shows that the VM is back.
+  std::optional<uint32_t> outage_probe_;  // The open one.
 };
 
 }  // namespace keel::bench

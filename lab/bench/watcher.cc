@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kPing = 100ms;
 constexpr Duration kPingTimeout = 400ms;
+constexpr Seconds kOneSuspicion = 0.5;  // The backups of all of a host's VMs report it.
 constexpr Duration kStartup = 2s;
 constexpr Duration kEventWait = 1s;
 constexpr Duration kEventTimeout = 2s;
@@ -90,11 +91,24 @@ void Watcher::ping(Host& host) {
                  host.clock.sample(asked, health->at("time_ns"), answered);
                  host.silences.answered(clock_.of(answered));
                } else if (host.silences.missed(host.name, clock_.of(asked))) {
-                 for (VmIndex vm = 0; vm < placements_.size(); ++vm) {
-                   if (placements_.latest(vm).has_member(host.name)) hooks_.troubled(vm);
-                 }
+                 trouble_vms_of(host);
                }
              });
+}
+
+void Watcher::trouble_vms_of(const Host& host) const {
+  for (VmIndex vm = 0; vm < placements_.size(); ++vm) {
+    if (placements_.latest(vm).has_member(host.name)) hooks_.troubled(vm);
+  }
+}
+
+// A partition from outside leaves the pings answered. And a ping times out so late that the wait for it would
+// pass for an outage of the VMs that had only a backup there.
+void Watcher::on_suspicion(VmIndex vm, Seconds at) {
+  const auto host = std::ranges::find(hosts_, placements_.latest(vm).primary, &Host::name);
+  if (host == hosts_.end() || at - (*host)->suspected_at < kOneSuspicion) return;
+  (*host)->suspected_at = at;
+  trouble_vms_of(**host);
 }
 
 void Watcher::read_events(Host& host) {
@@ -140,8 +154,7 @@ void Watcher::take_event(Host& host, const Json& line) {
     if (placements_.changes(*event.vm).size() > changes) {
       hooks_.placed(*event.vm, placements_.latest(*event.vm));
     }
-    // A partition from outside leaves the pings answered.
-    if (!local_ && event.kind == "suspected" && event.at > 0) hooks_.troubled(*event.vm);
+    if (!local_ && event.kind == "suspected" && event.at > 0) on_suspicion(*event.vm, event.at);
   }
   events_.push_back(std::move(event));
 }

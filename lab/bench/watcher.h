@@ -70,6 +70,7 @@ class Watcher {
     std::string cursor;
     SeenEvents seen;
     Time read_to_end = kLongAgo;  // The log had nothing more up to this time.
+    Seconds suspected_at = -kNever;
     ForeignClock clock;
     Silences silences;
     Timer events_timer;
@@ -79,6 +80,8 @@ class Watcher {
   void read_events(Host& host);
   void take_event(Host& host, const Json& line);
   void ping(Host& host);
+  void on_suspicion(VmIndex vm, Seconds at);
+  void trouble_vms_of(const Host& host) const;
 
   const bool local_;
   const Time started_ = steady_now();

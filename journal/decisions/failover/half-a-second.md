@@ -50,3 +50,7 @@ One run, whose figures are in [the manual](../../../docs/fleet.md#it-loses-a-sit
   With 0.4.0 the median claim had come at 0.26 s.
 - **The new questions may have made that worse.** 132 hosts asked 50 times a second for as long as a request was overdue. They now stop once a leader answers, and pause for four times as long as an answer takes. That was not run on separate machines.
 - **2,638 stand-ins were called** from 4 s after the site's return, though none is on one machine. That was not traced.
+
+## The question for a second run on separate machines
+On one machine etcd has 14 or 40 surviving clients, no distance between its members, and whatever cores it wants. Do 132 hosts that no longer poll it get 1,333 claims through two members on two cores each,
+4 ms apart, within 0.5 s, or at least as soon as 0.4.0 did? And does the site return without stand-ins? Fewer hosts would not show it, since the load on etcd grows with their number.
