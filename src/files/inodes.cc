@@ -51,8 +51,11 @@ void Volume::update(Inode inode, const std::function<void(ext2_inode_large&)>& e
 }
 
 void Volume::touch(Inode inode) {
-  set(inode, {.modified = clock_()});
-  set_stamp(inode, std::nullopt);
+  update(inode, [](ext2_inode_large& fields) {
+    fields.i_mtime = fields.i_ctime;
+    fields.i_mtime_extra = fields.i_ctime_extra;
+    fields.i_flags &= ~kFromRoot;
+  });
 }
 
 std::optional<uint64_t> Volume::stamp(Inode inode) {

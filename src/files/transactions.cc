@@ -53,7 +53,7 @@ struct Channel {
     Volume& volume = volume_of(channel);
     uint64_t at = first * channel->block_size;
     const uint64_t end = at + (count < 0 ? -int64_t{count} : int64_t{count} * channel->block_size);
-    if (end > uint64_t{volume.disk_.count()} * kBlockSize) return EXT2_ET_SHORT_READ;
+    if (end > volume.disk_bytes_) return EXT2_ET_SHORT_READ;
     return guarded(volume, [&] {
       while (at < end) {
         const auto number = static_cast<uint32_t>(at / kBlockSize);
@@ -114,7 +114,7 @@ struct Channel {
 };
 
 Volume::Volume(Blocks& disk, Start start, std::function<timespec()> clock)
-    : disk_(disk), clock_(std::move(clock)) {
+    : disk_(disk), disk_bytes_(uint64_t{disk.count()} * kBlockSize), clock_(std::move(clock)) {
   if (start == Start::open && disk.count() == 0) throw Refusal{EMEDIUMTYPE};
   try {
     if (start == Start::format) format();

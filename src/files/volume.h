@@ -181,6 +181,7 @@ class Volume {
   void drop_blocks(Inode inode, uint64_t first, uint64_t end);
 
   Blocks& disk_;
+  const uint64_t disk_bytes_;
   std::function<timespec()> clock_;
   struct_ext2_filsys* fs_ = nullptr;
   BlockMap changed_;
