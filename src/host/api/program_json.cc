@@ -1,6 +1,7 @@
 #include "host/api/program_json.h"
 
 #include <algorithm>
+#include <future>
 
 #include "client/client.h"
 #include "client/sha256.h"
@@ -45,11 +46,17 @@ Result<NewProgram> load_given(const Exchange& exchange, const OutletNames& http_
   if (!has_files(*environment) && variable_in(*environment, kUserVariable))
     return fail(Errc::invalid, "only a VM with a root has a user");
   const std::string& file = exchange.request().body;
-  Program program{name, file.empty() ? "" : sha256(file), std::move(arguments), std::move(*environment)};
+  // To hash a large root takes half as long as to unpack it.
+  const bool is_first_root = has_files(*environment) && new_disk_pages;
+  std::future<std::string> digest =
+      std::async(is_first_root ? std::launch::async | std::launch::deferred : std::launch::deferred,
+                 [&file] { return file.empty() ? "" : sha256(file); });
+  Program program{name, is_first_root ? "" : digest.get(), std::move(arguments), std::move(*environment)};
   if (has_files(program.environment)) {
     Result<NewProgram> loaded =
         new_disk_pages ? load_first_root(std::move(program), file, {memory_pages, *new_disk_pages})
                        : load_later_root(exchange, std::move(program), memory_pages, previous);
+    if (loaded && is_first_root) loaded->program.sha256 = digest.get();
     if (loaded) std::tie(loaded->up_after, loaded->start_within) = std::pair(*up_after, *start_within);
     return loaded;
   }
