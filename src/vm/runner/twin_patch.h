@@ -1,16 +1,15 @@
 // Patches for the pages that a runtime writes. Most of a cut's time is spent here.
 #pragma once
 
-#include "base/changes.h"
+#include "vm/runner/fingerprints.h"
 
 namespace keel::vm {
 
 // How a page differs from its twin, in pieces of 32 bytes.
 class Differences {
  public:
-  // The same pass brings the twin up to date. Neither page is likely to be in the processor's cache, so it
-  // also fetches the next two.
-  Differences(char* twin, const char* content, const char* next_twin, const char* next_content);
+  // It looks only at `parts`. The same pass brings the twin up to date.
+  Differences(char* twin, const char* content, Parts parts);
 
   size_t bytes() const;
   // As write_diff_patch.
