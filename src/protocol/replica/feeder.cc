@@ -6,6 +6,8 @@ namespace {
 // A replica applies when it hears of a commit. Hearing of many at once, it writes each hot page only once.
 constexpr Duration kUntoldCommit = 80ms;
 constexpr uint64_t kUntoldCommitBytes = 512 * KiB;
+// A checkpoint of this size can take longer to apply than a commit takes.
+constexpr uint64_t kSlowToApply = 64 * KiB;
 // After this long without news, an empty append carries the commit point and exposes any lost message.
 constexpr Duration kNudge = 50ms;
 // A very slow replica takes seconds over a single checkpoint, and an answer needs two or three of those.
@@ -13,6 +15,13 @@ constexpr Duration kNudge = 50ms;
 constexpr Duration kLongestHold = 700ms;
 
 uint64_t most_ahead(const Feed& feed) { return feed.context.config.retained_bytes / 8 * 3; }
+
+// Its guest's next output is likely to follow, and should not wait while this is applied. So a backup applies
+// it at once. The primary has the answers to pass on first, and applies it while the next one travels.
+bool has_large_output(const Feed& feed, CheckpointNumber number) {
+  return number > feed.log.base().number && number <= feed.last_output && number + 1 >= feed.last_output &&
+         feed.log.at(number).size() >= kSlowToApply;
+}
 
 }  // namespace
 
@@ -98,6 +107,7 @@ void Feeder::pump() {
   }
   // A guest with little slack must not wait for the next checkpoint to carry the news.
   if (untold_bytes() >= slack_.bytes() / 4) tell_commit();
+  if (to_ != feed_.context.self() && has_large_output(feed_, may_apply())) tell_commit();
 }
 
 // A replica that has not kept up with the commits will be no part of the next. If its disk has just slowed,
@@ -136,7 +146,8 @@ void Feeder::send(std::vector<Checkpoint> checkpoints, bool hurry) {
   // What it applies at once must not overfill a slow disk.
   const uint64_t most_untold =
       std::clamp(window().bytes_in(flow::kStoreQueue), flow::kCheapEpoch, kUntoldCommitBytes);
-  if (checkpoints.empty() || sent_at_ - told_at_ >= kUntoldCommit || untold_bytes() >= most_untold) {
+  if (checkpoints.empty() || sent_at_ - told_at_ >= kUntoldCommit || untold_bytes() >= most_untold ||
+      has_large_output(feed_, may_apply())) {
     told_commit_ = may_apply();
     told_at_ = sent_at_;
   }
