@@ -115,6 +115,22 @@ TEST_F(WindowTest, LearnsOfASlightlyLongerRoundTripWhileVmsWait) {
   EXPECT_GT(window.bytes(now), 2500 * KiB);
 }
 
+// TCP takes a second round trip over a large load, so that looks like a queue.
+TEST_F(WindowTest, LearnsOfEveryLongerRoundTrip) {
+  for (Duration round_trip = 2ms; round_trip < 12ms; round_trip += 100us) {
+    window = {};
+    burst({.link = 1000 * KiB});
+    const Way way{.link = 1000 * KiB, .round_trip = round_trip};
+    for (const Time end = now + 2s; now < end; now += 1ms) {
+      const uint64_t load = window.bytes(now);
+      Window::Answer answer = way.answer(load, load > kCheapEpoch ? round_trip : Duration{});
+      answer.waiting = 1;
+      window.observe(answer, now);
+    }
+    EXPECT_GT(window.bytes(now), 512 * KiB) << to_ms(round_trip);
+  }
+}
+
 TEST_F(WindowTest, AQueueThatStandsForMinutesIsNotTakenForThePathsOwnDelay) {
   EXPECT_LE(burst({.disk = 10 * KiB}, 10min), 1500 * KiB);
   EXPECT_LE(burst({.link = 100 * KiB}, 10min), 200 * KiB);
@@ -264,6 +280,20 @@ TEST(Path, NoDistanceShrinksTheWindowOfAFastLink) {
     }
     EXPECT_GE(path.window().bytes(now), kFirstDistantWindow) << to_ms(round_trip);
   }
+}
+
+TEST(Path, AnOutputThatPassesTheQueueDoesNotMakeASlowDiskLookFast) {
+  Path path;
+  Path::Sender bulk(path, [] {});
+  Path::Sender payer(path, [] {});
+  Time now{};
+  for (uint64_t number = 1; number < 50; ++number) {
+    bulk.sent(number, 256 * KiB, now);
+    payer.sent(number, 2 * KiB, now);
+    payer.confirmed(number, now + 1ms, 900us);
+    bulk.confirmed(number, now += 16ms, 15900us);
+  }
+  EXPECT_NEAR(path.window().bytes_in(1ms) / 1024.0, 16, 1);
 }
 
 TEST(CopyBudget, KeepsToItsRateAndSavesLittleUp) {

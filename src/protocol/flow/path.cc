@@ -39,13 +39,17 @@ void Path::Sender::sent(uint64_t number, uint64_t bytes, Time now) {
 
 void Path::Sender::confirmed(uint64_t number, Time now, std::optional<Duration> stored) {
   std::optional<Flight> last;
+  // What an output has passed at the store is not through yet, and must not count towards the speed.
+  uint64_t passed = 0;
   for (auto flight = path_.flights_.begin(); bytes_ > 0 && flight != path_.flights_.end();) {
     if (flight->sender != this) {
+      passed += flight->bytes;
       ++flight;
       continue;
     }
     if (flight->number > number) break;
     last = *flight;
+    last->load -= passed;
     flight = path_.erase(flight);
   }
   if (last) path_.observe(*last, now, stored);

@@ -12,6 +12,9 @@ constexpr double kKeptOfSpeed = 0.9;  // At each answer.
 // this share of the way, or more where answers are so slow that it would not settle in kSettling.
 constexpr double kLeastStep = 0.05;
 constexpr Duration kSettling = 30ms;
+// A delay is believed to be the path's own only if it outlasts an attempt to drain it.
+constexpr Duration kDrainAfter = kLongestQueue * 3 / 4;
+constexpr int kSettledShare = 64;
 constexpr double kMostGrowth = 4;
 constexpr int kSamplesInMean = 16;
 constexpr Duration kLatestWakeUp = 5ms;  // A later one is a stall, and says little about the next.
@@ -35,8 +38,7 @@ void Window::observe(const Answer& answer, Time now) {
   const Duration took = std::max<Duration>(answer.took, 1us);
   const Duration stored = std::clamp(answer.stored.value_or(took - distance_), Duration{}, took);
   const Duration wire = took - stored;
-  if (answer.load >= 2 * kCheapEpoch) wire_of_much_ = wire;
-  if (answer.stored) note_wire(wire, now);
+  if (answer.stored) note_wire(wire, stored, now);
   note_store(stored, answer.load, now);
   if (answer.load < kLeastBytes) return;  // Its time says nothing about how many bytes fit.
 
@@ -51,15 +53,19 @@ void Window::observe(const Answer& answer, Time now) {
           ? kStoreQueue
           : std::min(kWireQueue + round_trip() + kSyncsInWrite * usual_sync_, kStoreQueue);
   Duration aim = std::min(wire, wire_aim()) + store_aim(store_queue);
-  // Beside a slow store, a little more queue on the wire hardly shows.
-  if (answer.stored) aim = std::min(aim, wire_aim() + stored + std::min(stored, 3 * wire_aim()) / 4);
+  if (answer.stored) aim = std::min(aim, wire_aim_beside(stored) + stored);
   const double in_time = static_cast<double>(answer.load) * std::min(to_ms(aim) / to_ms(took), kMostGrowth);
-  // However many they are, the queue stays under what `note_wire` would take for a longer round trip.
-  const double fits = in_time + std::min(static_cast<double>(answer.waiting * kQueueOfVm), in_time * 3 / 4);
+  // However many they are, the queue stays under twice the aim.
+  double fits = in_time + std::min(static_cast<double>(answer.waiting * kQueueOfVm), in_time * 3 / 4);
   const Duration quickest = round_trip() + quickest_sync_;
   double step = std::clamp(to_ms(quickest) / to_ms(kSettling), kLeastStep, 1.0);
-  if (took > aim &&
-      (stored > store_aim(kStoreQueue) || (queue_ && now - queue_->since > wire_aim() + kSettling))) {
+  const Duration late_for = queue_ && answer.stored ? now - queue_->since : Duration{};
+  const bool jammed = late_for > wire_aim() + kSettling && queue_->least > 2 * wire_aim();
+  if (late_for > kDrainAfter) {
+    // All paths that share a queue have seen it begin together, so they now drain it together.
+    fits = in_time / 2;
+    step = 1;
+  } else if (took > aim && (stored > store_aim(kStoreQueue) || jammed)) {
     step = 1;
   } else if (fits < static_cast<double>(before) && 2 * (answer.load + kLeastBytes) < before) {
     step = 0;  // It was far from full, and so is not to blame.
@@ -68,12 +74,10 @@ void Window::observe(const Answer& answer, Time now) {
   bytes_ = std::clamp(bytes_, distance_ > Duration{} ? kCheapEpoch : kLeastBytes, kMostWindow);
 }
 
-void Window::note_wire(Duration wire, Time now) {
+void Window::note_wire(Duration wire, Duration stored, Time now) {
   round_trip_ = std::min({wire, round_trip_.value_or(wire), kNear});
-  const bool shrank_in_vain =
-      bytes_ < kCheapEpoch && wire_of_much_ > wire_aim() && wire > wire_of_much_ - kWireQueue;
   // A window that is settling on its aim can be a little late for long.
-  if (wire <= (bytes_ > kLeastBytes && !shrank_in_vain ? 2 : 1) * wire_aim()) return queue_.reset();
+  if (wire - wire / kSettledShare <= wire_aim_beside(stored)) return queue_.reset();
   if (!queue_) queue_ = {now, wire};
   queue_->least = std::min(queue_->least, wire);
   if (now - queue_->since < kLongestQueue) return;
@@ -100,6 +104,12 @@ Duration Window::wire_aim() const {
     wake_ups = wake_ups * kMostForWakeUps / bytes;
   // TCP spreads a message over a round trip or so.
   return round_trip() + std::min(round_trip(), kNear) + std::max(kWireQueue, wake_ups);
+}
+
+// Beside a slow store, a little more queue on the wire hardly shows.
+Duration Window::wire_aim_beside(Duration stored) const {
+  const Duration aim = wire_aim();
+  return aim + std::min(stored, 3 * aim) / 4;
 }
 
 Duration Window::store_aim(Duration queue) const {

@@ -14,7 +14,7 @@ namespace keel::flow {
 class Window {
  public:
   struct Answer {
-    uint64_t load = 0;  // The message, with all that was under way before it.
+    uint64_t load = 0;  // The message, with all that it waited for.
     Duration took{};
     std::optional<Duration> stored;  // The store's part of `took`. If that is unknown, all is taken for it.
     size_t waiting = 0;              // The senders that wait for a turn.
@@ -41,8 +41,9 @@ class Window {
 
   Duration round_trip() const { return std::max(round_trip_.value_or(Duration{}), distance_); }
   Duration wire_aim() const;
+  Duration wire_aim_beside(Duration stored) const;
   Duration store_aim(Duration queue) const;
-  void note_wire(Duration wire, Time now);
+  void note_wire(Duration wire, Duration stored, Time now);
   void note_store(Duration stored, uint64_t load, Time now);
 
   uint64_t bytes_ = 0;
@@ -51,7 +52,6 @@ class Window {
   Duration wake_up_{};                  // The recent mean.
   std::optional<Duration> round_trip_;  // With no queue.
   std::optional<Queue> queue_;
-  Duration wire_of_much_{};  // In the latest answer to a large load.
   Duration quickest_sync_ = kMostDelay;
   Duration usual_sync_ = kStoreQueue;  // What the store has lately needed with little under way.
   Time synced_at_ = kLongAgo;
