@@ -4,6 +4,8 @@
 #include <openssl/rand.h>
 
 #include <algorithm>
+#include <list>
+#include <mutex>
 
 #include "base/bytes.h"
 #include "base/hash.h"
@@ -52,6 +54,38 @@ class CounterMode {
   const CipherManager manager_ = new_cipher_manager();
   alignas(kCipherBlock) RoundKeys keys_{};
   alignas(kCipherBlock) RoundKeys unused_keys_{};  // For decryption in other modes.
+};
+
+// A new cipher takes a millisecond to make. Each VM reads on a thread of its own, so with one for each thread
+// every resume would wait for that.
+class BorrowedCipher {
+ public:
+  BorrowedCipher() {
+    if (const std::lock_guard lock(idle().mutex); !idle().ciphers.empty())
+      own_.splice(own_.end(), idle().ciphers, idle().ciphers.begin());
+    if (own_.empty()) own_.emplace_back();
+  }
+  BorrowedCipher(const BorrowedCipher&) = delete;
+  BorrowedCipher& operator=(const BorrowedCipher&) = delete;
+  ~BorrowedCipher() {
+    const std::lock_guard lock(idle().mutex);
+    idle().ciphers.splice(idle().ciphers.begin(), own_);
+  }
+
+  CounterMode& operator*() { return own_.front(); }
+
+ private:
+  struct Idle {
+    std::mutex mutex;
+    std::list<CounterMode> ciphers;
+  };
+
+  static Idle& idle() {
+    static Idle& all = *new Idle;  // A thread may still be reading while the process exits.
+    return all;
+  }
+
+  std::list<CounterMode> own_;
 };
 
 // Format 2 has only the key. What is missing reads as 0, which is right for its ids.
@@ -130,7 +164,8 @@ void Vault::crypt(uint64_t address, std::string_view bytes, char* out) const {
 }
 
 void Vault::crypt(Stretch from, std::string_view bytes, char* out) const {
-  thread_local CounterMode cipher;
+  BorrowedCipher borrowed;
+  CounterMode& cipher = *borrowed;
   cipher.set_key(key_);
   uint64_t block = from.address / kCipherBlock;
   if (const size_t skipped = from.address % kCipherBlock) {

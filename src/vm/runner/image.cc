@@ -7,6 +7,9 @@
 namespace keel::vm {
 namespace {
 
+// A resumed guest asks about twenty before its first answer, so it looks early, until that has once been in
+// vain.
+constexpr uint64_t kFewQuestions = 2;
 constexpr uint64_t kManyQuestions = 16;
 
 }  // namespace
@@ -47,13 +50,16 @@ Image::Answer Image::ask(PageRun run) const {
   desk.wait_out(PageDesk::kDaemons, false);  // It may hold an order.
   const Time asked_at = host_now();
   questions_in_a_row_ = asked_at - answered_at_ < PageDesk::kLookFor ? questions_in_a_row_ + 1 : 0;
-  const bool in_a_row = questions_in_a_row_ >= kManyQuestions;
+  const bool in_a_row = questions_in_a_row_ >= (looked_in_vain_ ? kManyQuestions : kFewQuestions);
   desk.wanted = {run.first, static_cast<uint16_t>(run.count()), space_, in_a_row};
   desk.pass(PageDesk::kDaemons);
   desk.wait_out(PageDesk::kDaemons, in_a_row);
   answered_at_ = host_now();
   // The disk is slow or the processors are busy, so looking only wastes their time.
-  if (in_a_row && answered_at_ - asked_at > PageDesk::kLookFor) questions_in_a_row_ = 0;
+  if (in_a_row && answered_at_ - asked_at > PageDesk::kLookFor) {
+    questions_in_a_row_ = 0;
+    looked_in_vain_ = true;
+  }
   if (desk.given.failed) give_up(desk.given.code, "%s", desk.given.why.data());
   return {desk.given.with_data, desk.given.zeros_until, desk.pages.data()};
 }

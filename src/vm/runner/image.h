@@ -38,6 +38,7 @@ class Image {
  private:
   Space space_;
   mutable Time answered_at_;
+  mutable bool looked_in_vain_ = false;
   mutable uint64_t questions_in_a_row_ = 0;
 };
 
