@@ -380,6 +380,19 @@ TEST_F(LargeWrites, NorDoesItIfEveryCheckpointHasAnOutput) {
   EXPECT_TRUE(answered(settle({&B}), kPromised));
 }
 
+TEST_F(LargeWrites, ASpareIsFilledWhileASlowBackupStoresItsPromise) {
+  choose_spares(world, "vm");
+  for (int i = 0; i < 12; ++i) ASSERT_TRUE(answered(write_much(), kPromised));
+  wait(6s);
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{64 * KiB, world.sim.now() + 2300ms});
+  drop(from(A) & to(C) & a<Append>());
+  ASSERT_TRUE(answered(write_much(), kPromptly));
+  world.network.cap(B.index, 6 * MiB);  // A copy takes about as long as that promise.
+  A.lose_power();
+  EXPECT_TRUE(answered(settle({&B}), kPromised));
+  EXPECT_EQ(recover(), "");
+}
+
 TEST_F(LargeWrites, NotYetAFailoverDoesNotWaitForACopy) {
   choose_spares(world, "vm");
   for (int i = 0; i < 12; ++i) answered(write_much(), kPromised);

@@ -25,6 +25,7 @@ void Holder::tick() {
     if (!leaving_ && !outbid_since_ && !membership_.changing()) recruiter_.advance();
     consider_leaving();
   } else {
+    takeover_->tick();
     membership_.advance(true);
     if (!outbid_since_ && !membership_.changing()) recruiter_.relieve(takeover_->wait_for_backups());
   }

@@ -44,6 +44,7 @@ class Holder {
   std::optional<Rescue> rescue();
 
   Group& group() { return group_; }
+  Takeover* takeover() { return takeover_.get(); }
   Primary* primary() { return primary_.get(); }
   Duration lease_lost_for() { return context_.now() - group_.lease_deadline(); }
   void on_promise();

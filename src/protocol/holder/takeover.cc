@@ -21,6 +21,28 @@ Takeover::Takeover(Context& context, Replica& local, Group& group, Membership& m
       last_holder_(local.meta().promised_to),
       progress_at_(began_) {}
 
+Takeover::HeadStart::HeadStart(Context& context, Replica& local, const HostId& to, const Route& stand_in)
+    : route(stand_in),
+      feed{.context = context, .local = local, .log = local.log(), .own_vote = 0, .urgent = true},
+      copier(feed, to, route, {}, 0) {}
+
+void Takeover::tick() {
+  if (head_start_) return head_start_->copier.tick();
+  const VmRecord& record = group_.record();
+  const std::optional<Spare>& stand_in = record.goal.stand_in;
+  if (step_ != Step::fence || wait_for_backups() < flow::kRecruitForStalled || !stand_in ||
+      record.member_on(stand_in->host) != nullptr)
+    return;
+  // It must vouch for no log, and need a copy in any case.
+  const std::optional<Promise>& promise = group_.followers().at(stand_in->host).promise;
+  if (promise && promise->freshness.last == 0 && local_.log().base().number > 0)
+    head_start_.emplace(context_, local_, stand_in->host, promise->route).copier.tick();
+}
+
+Copier* Takeover::copier_for(const Route& route) {
+  return head_start_ && head_start_->route == route ? &head_start_->copier : nullptr;
+}
+
 Result<std::optional<Journal>> Takeover::advance() {
   if (!context_.trouble.empty()) return fail(Errc::io, "{}", context_.trouble);
   for (Member& member : members_) member.out = member.out && !group_.mark_is_void();
@@ -183,6 +205,7 @@ void Takeover::settle() {
 
 void Takeover::enter(Step step) {
   step_ = step;
+  head_start_.reset();
   progress_at_ = context_.now();
 }
 

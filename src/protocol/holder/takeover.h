@@ -17,6 +17,9 @@ class Takeover {
 
   // Does what has become possible. Gives the VM's devices once the guest may run.
   Result<std::optional<Journal>> advance();
+  void tick();
+  // The copy that an answer is for, if it is the one that a stand-in gets before any log is adopted.
+  Copier* copier_for(const Route& route);
   std::string describe() const;
   bool needs_operator() const { return lost_commit_ != 0; }
   std::vector<HostId> awaited() const;  // Silent hosts without which those that have promised are no quorum.
@@ -27,6 +30,17 @@ class Takeover {
 
  private:
   enum class Step : uint8_t { fence, fetch, settle, load, wait };
+
+  // A slow backup's promise waits behind all that its disk was given. Meanwhile a stand-in gets the local
+  // images, which hold only what is committed. It gets no log and no stamp, so it counts for nothing until
+  // the usual copy has compared every page.
+  struct HeadStart {
+    HeadStart(Context& context, Replica& local, const HostId& to, const Route& stand_in);
+
+    Route route;
+    Feed feed;
+    Copier copier;
+  };
 
   void choose_log();
   void choose_source();
@@ -60,6 +74,7 @@ class Takeover {
   std::optional<Time> feeds_at_;  // At the latest, the log that it has chosen.
   std::optional<Time> alone_since_;
   std::optional<Duration> settled_after_;  // How long a majority took to have the log.
+  std::optional<HeadStart> head_start_;
   HostId source_;
   Route source_route_;
   Time fetched_at_ = kLongAgo;
