@@ -2,13 +2,19 @@
 
 import shutil
 
+import pytest
+
+from open_bugs import open_bug
 from test_restart import STARTER, keel, started
 
 
-def test_no_robust_mutex_stays_locked(shared_cluster, tmp_path):
+@pytest.mark.parametrize("name, step", [
+    ("locks", "outgrow=read"),
+    pytest.param("piped", "fill-pipes", marks=open_bug("the kernel's own buffers take the last page"))])
+def test_no_robust_mutex_stays_locked(shared_cluster, tmp_path, name, step):
     shutil.copy(STARTER, tmp_path / "app")
-    started(shared_cluster, "create", "locks", "--root", tmp_path, "--disk", 32, "--", "lock", program="/app")
-    shared_cluster.call("PUT", "/v1/vms/locks/inbox/desk/1", b"do outgrow=read")
-    assert "ran out of memory" in keel(shared_cluster, "vm", "logs", "locks").stdout
-    started(shared_cluster, "restart", "locks", "--up-after", 0, program="/app")
-    assert shared_cluster.send("locks", "count") == "1"
+    started(shared_cluster, "create", name, "--root", tmp_path, "--disk", 32, "--", "lock", program="/app")
+    shared_cluster.call("PUT", f"/v1/vms/{name}/inbox/desk/1", f"do {step}".encode())
+    assert "ran out of memory" in keel(shared_cluster, "vm", "logs", name).stdout
+    started(shared_cluster, "restart", name, "--up-after", 0, program="/app")
+    assert shared_cluster.send(name, "count") == "1"

@@ -12,6 +12,7 @@ import pytest
 from conftest import running_cluster
 from harness import wait_for
 from https_receiver import reconfigure
+from open_bugs import open_bug
 from test_files import fail_over
 from test_gateway import program as callee_program  # noqa: F401
 from test_http_outlet_faults import freeze_primary
@@ -125,6 +126,18 @@ def test_each_call_runs_once_through_failovers_and_moves_of_both(c, pair):
     told["long"] = json.loads(pair.fetch("long").body)
     assert all((seen["tag"], seen["run"]) == (tag, 1) for tag, seen in told.items())
     assert pair.callee.json(path="/total") == len(told) and pair.caller.calls() == []
+
+
+@open_bug("a caller that is stopped has 16 MiB of responses to fetch")
+def test_a_callee_serves_others_while_its_caller_is_stopped_with_much_to_fetch(c, pair):
+    tags = [f"much{number}" for number in range(48)]
+    c.keel("vm", "set", pair.callee.name, concurrency=64)
+    for tag in tags:
+        pair.call_and_leave(tag, f"&size={MIB}")
+    c.keel("vm", "stop", pair.caller.name)
+    for tag in tags:
+        target = f"/v1/vms/{pair.callee.name}/inbox/east/{next(c.numbers)}?path=/release%3Ftag%3D{tag}"
+        assert c.call("PUT", target, timeout=5).status == 200
 
 
 def test_a_call_waits_for_a_stopped_callee_and_is_in_doubt_if_it_crashes_the_program(c, pair):

@@ -9,6 +9,7 @@
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
+#define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <keel/guest.h>
@@ -77,6 +78,20 @@ static void lock_file(void) {
   if (pthread_mutex_trylock(mutex) != (fresh ? 0 : EOWNERDEAD)) abort();
 }
 
+// A pipe's buffer doubles as it grows, and its second half takes memory only when it is filled.
+static void fill_pipes(void) {
+  static char zeros[500000];
+  const ssize_t half = sizeof zeros;
+  int ends[4][2];
+  for (int i = 0; i < 4; ++i) {
+    if (pipe(ends[i]) != 0 || fcntl(ends[i][1], F_SETPIPE_SZ, 1 << 20) < 0) exit(1);
+    if (write(ends[i][1], zeros, half) != half || write(ends[i][1], zeros, 1) != 1) exit(1);
+  }
+  for (void* volatile entry = malloc(4000); entry != NULL;) entry = malloc(4000);
+  for (int i = 0; i < 4 && write(ends[i][1], zeros, half - 1) > 0;) ++i;
+  exit(1);
+}
+
 static void start_with(char* step) {
   const char* value = strchr(step, '=');
   const long number = value ? strtol(value + 1, NULL, 10) : 0;
@@ -113,6 +128,7 @@ static void start_with(char* step) {
     if (strcmp(step, "outgrow=read") == 0 && read(open("/dev/zero", O_RDONLY), memory, size) != 0) abort();
     memset(memory, 1, size);
   }
+  if (strcmp(step, "fill-pipes") == 0) fill_pipes();
   if (is(step, "watch-term=")) watch_for_term(is(value, "=signalfd"));
   if (strcmp(step, "abort") == 0) abort();
   if (strcmp(step, "keep-swapping") == 0) {

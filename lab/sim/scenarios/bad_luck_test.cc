@@ -1,4 +1,5 @@
 // What a lossy link or a crawling disk does to a primary once in thousands of seeds, here done on purpose.
+#include "protocol/limits.h"
 #include "sim/scenarios/scenario.h"
 
 namespace keel::sim {
@@ -122,6 +123,28 @@ TEST_F(BadLuck, ACrawlingDiskCatchesUpJustBeforeEachHandOver) {
 TEST_F(BadLuck, StallsThatAreFarApartMoveNothing) {
   stall_disk_thrice(3s);
   EXPECT_EQ(generation(), 1);
+}
+
+class KeyedRequest : public Scenario {
+ protected:
+  KeyedRequest() : Scenario({}, {32, 32, limits::kLeastKeyRoom / kPageSize}) {}
+};
+
+// Each try has its own number, so the router cannot join them. Their replies can jam a narrow link.
+TEST_F(KeyedRequest, NotYetItsRepeatsBringOneReplyOverASlowLink) {
+  size_t replies = 0;
+  drop([&](const Packet& packet) {
+    return replies += packet.to == D.index && packet.as<Submitted>() != nullptr ? 1 : 0, false;
+  });
+  if (clients.requests().size() % 2 == 0) settle({&A});  // Every second one has a key.
+  const auto jam = hold(from(A) & to(D) & on_data_lane());
+  clients.patience = 200ms;
+  const Request& request = settle({&D});
+  ASSERT_TRUE(request.submission.idempotency);
+  wait(2s);
+  EXPECT_NOT_YET(replies <= 1);
+  lift(jam);
+  EXPECT_TRUE(answered(request, kPromptly));
 }
 
 }  // namespace
