@@ -13,4 +13,4 @@ Found by the tester `audit`, a model. Case: `a-primary-lets-go-while-etcd-is-dow
 **Still open.** If etcd stops between that swap and the claim, the VM waits for etcd, as it would after a crash of its primary at that moment. To let go only after the claim has landed
 takes two more crossings of the bad link, or the wait for a lease, and the 3 s have no room for either. To take the generation up again, the holder would have to be sure that no backup will use its release.
 
-**Tests.** `Sickness.APrimaryOnASlowLinkKeepsItsVmIfTheLeaseStoreHasJustStopped` and `OrIfItTakesNoWrites`. `sim.open.AVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo` is expected to fail.
+**Tests.** `Sickness.APrimaryOnASlowLinkKeepsItsVmIfTheLeaseStoreHasJustStopped` and `OrIfItTakesNoWrites`. `Sickness.NotYetAVmOutlivesALeaseStoreThatStopsJustAsItsPrimaryLetsGo` is expected to fail.

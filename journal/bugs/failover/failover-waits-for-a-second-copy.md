@@ -11,4 +11,4 @@ In each, the primary dies while a second replica is unfit, so only one sound cop
   That costs up to four idle connections between two hosts that back the same VM.
 
 **Tests.** `test_a_failover_does_not_wait_for_a_backup_that_can_open_no_file` and `Sickness.BackupsAreInTouchBeforeTheyNeedEachOther`.
-`sim.open.AFailoverDoesNotWaitForABackupThatHasJustSlowed` is expected to fail.
+The slow backup has since had [relief](../../decisions/failover/relief-and-succession.md), and [more](../../decisions/failover/the-tail-of-the-three-seconds.md#a-backup-that-has-just-slowed).

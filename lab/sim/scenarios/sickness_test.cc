@@ -393,6 +393,16 @@ TEST_F(LargeWrites, ASpareIsFilledWhileASlowBackupStoresItsPromise) {
   EXPECT_EQ(recover(), "");
 }
 
+TEST_F(LargeWrites, NotYetAFailoverDoesNotWaitForWhatASlowDiskHasBegunToWrite) {
+  choose_spares(world, "vm");
+  wait(1s);
+  C.disk.queue = std::make_shared<DiskQueue>(DiskQueue{512 * KiB, world.sim.now() + 4s});  // That is 2 MiB.
+  A.lose_power();
+  const Request& request = settle({&B});
+  ASSERT_TRUE(answered(request, 6s));
+  EXPECT_NOT_YET(request.took() < kPromised);
+}
+
 TEST_F(LargeWrites, NotYetAFailoverDoesNotWaitForACopy) {
   choose_spares(world, "vm");
   for (int i = 0; i < 12; ++i) answered(write_much(), kPromised);
