@@ -153,6 +153,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [What 200 separate machines showed](measurements/fleet.md)
 - [The fleet runs of release 0.1.0](measurements/fleet-0.1.0.md)
 - [Timing the data path](measurements/timing-the-data-path.md)
+- [Where dense.toml spends its time](measurements/where-dense-spends-its-time.md)
 - [Timing the short queues](measurements/timing-the-short-queues.md)
 - [Go, Java, Node and Python services on a quiet machine](measurements/services-on-a-quiet-machine.md)
 - [What the fixes of 0.4.0 cost](measurements/what-the-fixes-of-0.4.0-cost.md)
