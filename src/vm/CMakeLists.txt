@@ -2,8 +2,8 @@
 #clear of the guest's addresses, and it has its own copies of the common files, never sanitized.
 add_executable(keel-runner
   runner/burst_tracker.cc runner/cpu.cc runner/cpu_state.cc runner/cpuid.cc runner/daemon_link.cc runner/devices.cc
-  runner/disk.cc runner/fingerprints.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/inputs.cc
-  runner/kernel_host.cc runner/main.cc runner/memory.cc
+  runner/disk.cc runner/format_1.cc runner/guest.cc runner/image.cc runner/inputs.cc runner/kernel_host.cc
+  runner/main.cc runner/memory.cc
   runner/memory_calls.cc runner/mirrors.cc runner/mprotect_mapping.cc runner/open_pages.cc runner/owed.cc
   runner/pager.cc runner/patch_check.cc runner/preloader.cc
   runner/protections.cc runner/refusals.cc runner/sandbox.cc runner/scheduler.cc runner/switch.S
@@ -12,7 +12,6 @@ add_executable(keel-runner
 target_include_directories(keel-runner PRIVATE
   ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_options(keel-runner PRIVATE -fPIE -mfsgsbase -fno-stack-protector)
-set_source_files_properties(runner/fingerprints.cc PROPERTIES COMPILE_OPTIONS -mpclmul)
 target_link_options(keel-runner PRIVATE -static-pie -Wl,--gc-sections)
 target_link_libraries(keel-runner PRIVATE lz4)
 keel_embed(keel-runner keel-kernel keel_kernel_image)
@@ -39,7 +38,7 @@ add_dependencies(keel_vm_testing guest_caller guest_compute guest_compute-pie gu
 keel_test(vm_test
   SOURCES address_space_test.cc devices_test.cc loader_test.cc native_test.cc pacing_test.cc resume_test.cc
           sandbox_test.cc starting_test.cc runner/cpu_state.cc runner/cpu_state_test.cc
-          runner/fingerprints.cc runner/twin_patch.cc runner/twin_patch_test.cc
+          runner/twin_patch.cc runner/twin_patch_test.cc
   DEPS keel_vm_testing)
 file(GLOB_RECURSE kernel_tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/guest/kernel/*_test.cc)
 keel_test(kernel_test SOURCES ${kernel_tests} ${PROJECT_SOURCE_DIR}/guest/kernel/services/http/number_set.cc

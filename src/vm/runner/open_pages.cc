@@ -27,8 +27,6 @@ constexpr ptrdiff_t kChurning = 256;
 constexpr uint64_t kCutsPerFreshTwin = 8;
 // To look for a shorter form costs as much as to send this many bytes.
 constexpr size_t kSmallPatch = 512;
-// A page is fetched, then fingerprinted, and then compared with its twin, each this many pages later.
-constexpr size_t kAhead = 2;
 
 }  // namespace
 
@@ -74,7 +72,8 @@ void OpenPages::reopen(PageRun places) {
 char* OpenPages::write_patch(char* out, Page& page, const char* content, Packer& packer) {
   page.changed = page.sent_whole = true;
   if (!page.twin_stale) {
-    const Differences differences(page.twin->data(), content, page.suspect);
+    const Page& next = *std::min(&page + 1, &pages_.back());
+    const Differences differences(page.twin->data(), content, next.twin->data(), at(address_of(next.place)));
     const size_t bytes = differences.bytes();
     char* end = bytes > kSmallPatch ? write_sparse_patch(out, page.number, content, bytes - kSmallPatch / 2)
                                     : nullptr;
@@ -88,26 +87,10 @@ char* OpenPages::write_patch(char* out, Page& page, const char* content, Packer&
   return packer.write(out, Space::memory, page.number, content);
 }
 
-void OpenPages::find_suspect(size_t index, const char* content) {
-  Page& page = pages_[index];
-  const bool had_prints = std::exchange(page.has_prints, !page.twin_stale);
-  page.suspect = 0;
-  if (page.twin_stale) return;
-  const Page& before = pages_[std::max<size_t>(index, 1) - 1];
-  const Page& ahead = pages_[std::min(index + kAhead, pages_.size() - 1)];
-  ahead.prints.prefetch();
-  const Parts changed = page.prints.renew(
-      content, {{{at(address_of(ahead.place)), kAllParts}, {before.twin->data(), before.suspect}}});
-  page.suspect = had_prints ? changed : kAllParts;
-}
-
 size_t OpenPages::send_changes(DaemonLink& link, Packer& packer, const ContentAt& content_at) {
   size_t whole = 0;
-  for (size_t index = 0, seen = 0; index < pages_.size(); ++index) {
-    for (; seen <= index + kAhead && seen < pages_.size(); ++seen)
-      find_suspect(seen, content_at(pages_[seen].place));
-    Page& page = pages_[index];
-    link.send_patch([&](char* out) { return write_patch(out, page, at(address_of(page.place)), packer); });
+  for (Page& page : pages_) {
+    link.send_patch([&](char* out) { return write_patch(out, page, content_at(page.place), packer); });
     // Only direct pages can be scanned instead, and a page that was replaced took no fault.
     whole += !page.sent_whole || page.hot || page.twin_stale || page.place != page.number ? 0 : 1;
   }

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "vm/runner/daemon_link.h"
-#include "vm/runner/fingerprints.h"
 #include "vm/runner/mapping.h"
 #include "vm/runner/packer.h"
 
@@ -57,13 +56,10 @@ class OpenPages {
     bool changed = false;
     bool sent_whole = false;
     bool twin_stale = false;
-    bool has_prints = false;
-    Parts suspect = kAllParts;  // In this cut.
-    uint16_t patience = 0;      // It stays open for at least so many cuts without a change.
+    uint16_t patience = 0;  // It stays open for at least so many cuts without a change.
     uint64_t changed_in_cut = 0;
     Time changed_at;
     std::unique_ptr<Content> twin;
-    Fingerprints prints;  // Beside the twin, they would cost a walk of the page tables.
   };
   struct Written {
     uint32_t page;
@@ -73,8 +69,7 @@ class OpenPages {
 
   static uint64_t bit_of(uint32_t page) { return uint64_t{1} << page % 64; }
   void add(uint32_t page, uint32_t place, bool with_twin);
-  void find_suspect(size_t index, const char* content);
-  static char* write_patch(char* out, Page& page, const char* content, Packer& packer);
+  char* write_patch(char* out, Page& page, const char* content, Packer& packer);
   template <class Predicate>
   void close_if(Predicate should_close);
 

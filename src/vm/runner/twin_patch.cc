@@ -19,10 +19,6 @@ __m256i load(const char* page, size_t piece) {
   return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(page) + piece);
 }
 
-void store(char* page, size_t piece, __m256i bytes) {
-  _mm256_storeu_si256(reinterpret_cast<__m256i*>(page) + piece, bytes);
-}
-
 size_t count(const Pieces& pieces) { return std::popcount(pieces[0]) + std::popcount(pieces[1]); }
 
 // Calls `use` with the first and the last piece of each run. The middle of the page ends one.
@@ -67,20 +63,25 @@ char* write_sequence(char* out, std::string_view bytes, size_t repeats) {
 
 }  // namespace
 
-Differences::Differences(char* twin, const char* content, Parts parts) : content_(content) {
-  constexpr size_t kInPart = kPartSize / kPiece;
-  for (; parts != 0; parts &= parts - 1) {
-    const size_t first = kInPart * std::countr_zero(parts);
-    uint64_t differ = 0;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kInPart; ++i) {
-      const __m256i bytes = load(content, first + i);
-      const uint32_t differing = ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(twin, first + i), bytes));
-      differing_[first + i] = differing;
-      differ |= static_cast<uint64_t>(differing != 0) << i;
-      store(twin, first + i, bytes);
+Differences::Differences(char* twin, const char* content, const char* next_twin, const char* next_content)
+    : content_(content) {
+  // This loop has no branch to mispredict, which would stop the fetching. What it fetches should not push the
+  // guest's own data out of the cache.
+  uint64_t lines = 0;
+  for (size_t piece = 0; piece < kPieces; piece += 2) {
+    _mm_prefetch(next_twin + piece * kPiece, _MM_HINT_NTA);
+    _mm_prefetch(next_content + piece * kPiece, _MM_HINT_NTA);
+    const __m256i bits =
+        (load(twin, piece) ^ load(content, piece)) | (load(twin, piece + 1) ^ load(content, piece + 1));
+    lines |= static_cast<uint64_t>(_mm256_testz_si256(bits, bits) == 0) << piece / 2;
+  }
+  for (; lines != 0; lines &= lines - 1) {
+    const size_t first = size_t{2} * std::countr_zero(lines);
+    for (const size_t piece : {first, first + 1}) {
+      differing_[piece] = ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(twin, piece), load(content, piece)));
+      pieces_[piece / 64] |= static_cast<uint64_t>(differing_[piece] != 0) << piece % 64;
     }
-    pieces_[first / 64] |= differ << first % 64;
+    std::memcpy(twin + first * kPiece, content + first * kPiece, 2 * kPiece);
   }
 }
 
@@ -95,11 +96,7 @@ char* Differences::write_patch(char* out, uint32_t page) const {
     const size_t size = last * kPiece + std::bit_width(differing_[last]) - start;
     const std::array range{static_cast<uint16_t>(start), static_cast<uint16_t>(size)};
     std::memcpy(end, range.data(), sizeof range);
-    if (size <= kPiece && start + kPiece <= kPageSize) {  // Most are, and memcpy would branch on the size.
-      store(end + sizeof range, 0, load(content_ + start, 0));
-    } else {
-      std::memcpy(end + sizeof range, content_ + start, size);
-    }
+    std::memcpy(end + sizeof range, content_ + start, size);
     end += sizeof range + size;
   });
   return finish(out, end, PatchKind::ranges, page, content_);

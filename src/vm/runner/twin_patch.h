@@ -1,15 +1,16 @@
 // Patches for the pages that a runtime writes. Most of a cut's time is spent here.
 #pragma once
 
-#include "vm/runner/fingerprints.h"
+#include "base/changes.h"
 
 namespace keel::vm {
 
 // How a page differs from its twin, in pieces of 32 bytes.
 class Differences {
  public:
-  // It looks only at `parts`. The same pass brings the twin up to date.
-  Differences(char* twin, const char* content, Parts parts);
+  // The same pass brings the twin up to date. Neither page is likely to be in the processor's cache, so it
+  // also fetches the next two.
+  Differences(char* twin, const char* content, const char* next_twin, const char* next_content);
 
   size_t bytes() const;
   // As write_diff_patch.

@@ -30,28 +30,6 @@ void expect_gives(std::string_view changes, Page page, const Page& wanted) {
   EXPECT_TRUE(page == wanted);
 }
 
-// Zeros and repeated words are where a hash without a key, or a wrong reduction, would collide.
-TEST(Fingerprints, NameExactlyThePartThatChanged) {
-  for (const char filling : {'\0', '\xff'}) {
-    Page page;
-    page.fill(filling);
-    Fingerprints prints;
-    const auto renew = [&] { return prints.renew(page.data()); };
-    const auto flip = [&](size_t bit) { page[bit / 8] = static_cast<char>(page[bit / 8] ^ 1 << bit % 8); };
-    renew();
-    for (size_t bit = 0; bit < 8 * kPageSize; ++bit) {
-      const Parts part = 1 << bit / 8 / kPartSize;
-      flip(bit);
-      ASSERT_EQ(renew(), part);
-      for (const size_t other : {bit, bit ^ 64}) flip(other);  // Two words change places.
-      ASSERT_EQ(renew(), part);
-      flip(bit ^ 64);
-      ASSERT_EQ(renew(), part);
-    }
-    EXPECT_EQ(renew(), 0);
-  }
-}
-
 TEST(TwinPatch, EachKindGivesThePageThatItWasMadeOf) {
   std::mt19937 random(1);
   Page content{};
@@ -61,11 +39,8 @@ TEST(TwinPatch, EachKindGivesThePageThatItWasMadeOf) {
   for (int round = 0; round < 20'000 && !HasFailure(); ++round) {
     const Page before = content;
     Page twin = before;
-    Fingerprints prints;
-    prints.renew(twin.data());
     scribble(content, random);
-    const Parts parts = round % 2 == 0 ? prints.renew(content.data()) : kAllParts;
-    const Differences differences(twin.data(), content.data(), parts);
+    const Differences differences(twin.data(), content.data(), twin.data(), content.data());
     EXPECT_TRUE(twin == content);
     EXPECT_EQ(differences.bytes() == 0, before == content);
     if (char* end = differences.write_patch(out.data(), 7)) {
