@@ -377,7 +377,7 @@ void add_size_options(CLI::App& command, VmSpec& spec) {
       ->type_name("SIZE");
   command
       .add_option("--disk", spec.disk_mib,
-                  "In MiB, or such as 2G (default: none, or with files 1G; 2G if they are over 256M)")
+                  "In MiB, or such as 2G (default: none, or with files four times their size, in whole GiB)")
       ->transform(mebibytes())
       ->type_name("SIZE");
 }
@@ -401,7 +401,8 @@ CLI::App& add_program_command(Cli& cli, CLI::App& vm, const std::string& name, c
       ->type_name("PATH");
   add_declaration_options(command, options->spec.declarations);
   add_wait_option(command, "--up-after", options->spec.up_after,
-                  "A program without a port that does not ask for input counts as up after this long",
+                  "A program without a port that does not ask for input counts as up after this long. "
+                  "0 skips a restart's rehearsal",
                   kDefaultUpAfter);
   add_wait_option(command, "--start-within", options->spec.start_within,
                   "A restart fails unless a program with a port listens within this long",
@@ -488,7 +489,9 @@ void add_vm_lifecycle_commands(Cli& cli, CLI::App& vm) {
       ->type_name("PATH")
       ->allow_extra_args(false);
   add_wait_option(restarting, "--finish-within", options->finish_within,
-                  "How long the old program may take over its open requests", kDefaultFinishWithin);
+                  "How long the old program has for its open requests. With this option, it is then stopped "
+                  "even if it is owed swaps' outcomes",
+                  kDefaultFinishWithin);
   add_wait_option(restarting, "--grace", options->grace,
                   "How long the old program has after SIGTERM, before it is killed", kDefaultGrace);
   restarting.add_flag("--kill", options->kill,
