@@ -385,6 +385,7 @@ class Daemon : Observer {
   }
 
   void tick() {
+    const Time began = steady_now();
     addresses_->tick();
     node_->tick();
     if (!node_->reason_to_exit().empty()) {
@@ -393,7 +394,10 @@ class Daemon : Observer {
     }
     if (phase_ == Phase::serving) control_->tick();
     if (phase_ != Phase::serving) wind_down();
-    ticker_.after(timing::kTick, [this] { tick(); });
+    // Flow control takes a late tick for a shortage of processors, so a tick's own work must not delay the
+    // next. But ticks must leave time for all else.
+    const Duration took = std::min(steady_now() - began, timing::kTick / 2);
+    ticker_.after(timing::kTick - took, [this] { tick(); });
   }
 
   void await_signal() {
