@@ -291,6 +291,27 @@ TEST_F(StoreTest, AStoreThatIsOverwrittenStaysNearTwiceItsPages) {
   }
 }
 
+TEST_F(StoreTest, AStoreTakesMoreRoomOnlyWhileItsDiskIsTheLimit) {
+  constexpr VmId kLarge{8};
+  constexpr uint32_t kPages = 1024;
+  options.settings.write = 64 * KiB;  // Smaller writes say nothing of a disk's speed.
+  reopen_after_crash();
+  ASSERT_TRUE(save(test_meta(kLarge, {kPages, 0})));
+  ASSERT_TRUE(commit(filling(1, 0, kPages, 'a'), kLarge));
+  std::mt19937_64 random(1);
+  CheckpointNumber number = 1;
+  // Gives the store's size, as a multiple of its pages.
+  const auto overwrite = [&] {
+    for (int count = 0; count < 1200; ++count)
+      EXPECT_TRUE(commit(filling(++number, random() % (kPages - 8), 8, 'b'), kLarge));
+    return static_cast<double>(store->stats().held_bytes) / (kPages * kPageSize);
+  };
+  time_for_byte = 400ns;
+  EXPECT_NEAR(overwrite(), 3, 0.4);
+  time_for_byte = {};
+  EXPECT_NEAR(overwrite(), 2, 0.4);
+}
+
 TEST_F(StoreTest, APageThatEveryCheckpointPatchesIsWrittenOnceASweep) {
   options.settings.least = options.settings.replay = 16 * MiB;
   reopen_after_crash();

@@ -100,7 +100,8 @@ void Sweeper::take_stock() {
   kept_ = 2 * owed_ + 2 + pool_.used().size() / kCleaningShare;
   const uint64_t usable = minus(pool_.held() - pool_.free() + pool_.room(), kept_ + kAhead + yielded_);
   // On a small volume the least size would keep the room of deleted VMs for ever.
-  const uint64_t least = std::min(settings_.least / size, usable / 2);
+  const uint64_t least =
+      std::min(std::max(settings_.least, 2 * pages_ * kPageSize + roomier_) / size, usable / 2);
   target_ = std::min(usable, std::max(2 * pages_ * kPageSize / size, least));
   // A sweep may write every leaf again, which should be little beside the log between two.
   const uint64_t longest =
@@ -263,7 +264,17 @@ Sweeper::Cleaning Sweeper::choose_free_ride(
   return cleaning;
 }
 
+// At three times its pages a store cleans far less than at twice. So it grows while guests wait for its disk,
+// and gives the room back, more slowly, as they write once that is over.
+void Sweeper::trade_room_for_speed() {
+  const uint64_t logged = writer_.logged() - swept_at_;
+  const uint64_t slowed = writer_.slowed_bytes() - std::exchange(slowed_at_, writer_.slowed_bytes());
+  roomier_ =
+      std::min(2 * slowed > logged ? roomier_ + logged : minus(roomier_, logged / 4), pages_ * kPageSize);
+}
+
 void Sweeper::start() {
+  trade_room_for_speed();
   Round& round = round_.emplace(Round{});
   const uint64_t size = pool_.segment_size();
   const bool asked_for = std::exchange(counts_are_old_, false);

@@ -76,6 +76,7 @@ class Sweeper {
   uint64_t to_spare() const;
   bool is_spared(VmId vm, const Held& held, uint64_t bytes) const;
   void take_stock();
+  void trade_room_for_speed();
   void start();
   bool tight() const;
   std::set<uint64_t> pinned() const;
@@ -107,6 +108,9 @@ class Sweeper {
   bool counts_are_old_ = false;  // Much that the last sweep counted may be dead.
   bool more_to_gain_ = true;     // Another sweep may free more.
   bool gain_unknown_ = false;    // Nobody has yet asked the last counts whether it would.
+
+  uint64_t slowed_at_ = 0;  // The writer's count when the last sweep began.
+  uint64_t roomier_ = 0;    // The bytes by which the store may pass twice its pages.
 
   bool purge_recorded_ = pool_.purged();
 

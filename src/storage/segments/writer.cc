@@ -294,6 +294,7 @@ void Writer::acknowledge(uint64_t proven) {
     open_.end = {open_.end.sequence + 1, frame.address + frame.size, open_.run};
     open_.echoes += frame.echo;
     logged_ += frame.size;
+    if (frame.full && pool_.is_slow()) slowed_ += frame.size;
     for (const Entry& entry : frame.finished) entry.enter(entry.placed);
     for (const Entry& entry : frame.finished) entry.done();
   }

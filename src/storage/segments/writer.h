@@ -57,6 +57,7 @@ class Writer {
   uint64_t salt() const { return open_.salt; }
   uint64_t logged() const { return open_.replayed + logged_; }
   uint64_t written_bytes() const { return logged_; }
+  uint64_t slowed_bytes() const { return slowed_; }  // Those of them that left more waiting for a slow disk.
   bool waiting() const { return waiting_; }
   // The segments that it is writing, or that hold part of a body whose record is not yet durable.
   std::set<uint64_t> segments_in_use() const;
@@ -136,6 +137,7 @@ class Writer {
   bool gathering_ = false;
   bool waiting_ = false;
   uint64_t logged_ = 0;
+  uint64_t slowed_ = 0;
 };
 
 }  // namespace keel::storage::segments
