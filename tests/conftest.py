@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD, Cluster, network
+from harness import BUILD, Cluster, network, wait_for
 from harness.cluster import run
 
 pytest_plugins = ["schedule"]
@@ -72,10 +72,19 @@ def cluster(start_cluster):
     return start_cluster()
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory):
-    """The same, for all of a file's tests that break nothing."""
-    with running_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+@pytest.fixture
+def steady_cluster(tmp_path_factory):
+    """The same, outside tmp_path, once it has a controller and every host has heard from all the others.
+
+    Each test has its own, so none can depend on another's VMs or bank keys, or on their order.
+    """
+    def has_settled(host):
+        status = cluster.get("/v1/status", via=[host])
+        return status["controller"] and status["hosts"]["up"] == len(cluster.hosts)
+
+    with running_cluster(tmp_path_factory.mktemp("steady") / "cluster") as cluster:
+        for host in cluster.hosts:
+            wait_for(lambda: has_settled(host), f"{host} to hear from all")
         yield cluster
 
 

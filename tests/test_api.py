@@ -30,10 +30,10 @@ def refusal(response):
     return response.status, json.loads(response.body)["error"]
 
 
-@pytest.fixture(scope="module")
-def teller(shared_cluster):
-    shared_cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
-    return shared_cluster
+@pytest.fixture
+def teller(steady_cluster):
+    steady_cluster.create_vm("teller", hosts=["h1", "h2", "h3"])
+    return steady_cluster
 
 
 def test_a_request_sent_to_every_host_runs_once_and_names_the_primary(teller):
@@ -96,16 +96,16 @@ def test_a_bad_request_is_refused_and_harms_nothing(teller, method, target, body
     assert ask(teller, "GET", "/v1/vms/new").status == 404
 
 
-def test_a_create_sent_to_every_host_at_once_makes_one_vm(shared_cluster):
+def test_a_create_sent_to_every_host_at_once_makes_one_vm(steady_cluster):
     target = "/v1/vms/twin?memory_mib=16&request=r1"
     with ThreadPoolExecutor() as pool:
-        answers = list(pool.map(lambda host: ask(shared_cluster, "PUT", target, SETTLE, host),
-                                shared_cluster.hosts))
+        answers = list(pool.map(lambda host: ask(steady_cluster, "PUT", target, SETTLE, host),
+                                steady_cluster.hosts))
     assert sorted(answer.status for answer in answers) == [200, 200, 200, 201]
     assert {json.loads(answer.body)["id"] for answer in answers} == {
-        shared_cluster.wait_until_protected("twin")["id"]}
+        steady_cluster.wait_until_protected("twin")["id"]}
     for other in (target.replace("r1", "r2"), target.replace("16", "32"), target + "&args=%5B%22x%22%5D"):
-        assert refusal(ask(shared_cluster, "PUT", other, SETTLE)) == (409, "conflict")
+        assert refusal(ask(steady_cluster, "PUT", other, SETTLE)) == (409, "conflict")
 
 
 def documented_routes():
@@ -221,8 +221,8 @@ def test_another_site_cannot_use_a_browsers_certificate(teller):
     assert teller.vm("teller")["goal"]["run"]
 
 
-def test_only_hosts_may_ask_for_a_placement(shared_cluster):
-    assert refusal(ask(shared_cluster, "POST", "/v1/placements/x")) == (403, "forbidden")
+def test_only_hosts_may_ask_for_a_placement(steady_cluster):
+    assert refusal(ask(steady_cluster, "POST", "/v1/placements/x")) == (403, "forbidden")
 
 
 def test_events_can_be_followed_through_another_host(teller):

@@ -20,11 +20,8 @@ USAGE, REFUSED, UNKNOWN, INTERRUPTED = 2, 3, 5, 130
 
 
 @pytest.fixture
-def c(shared_cluster):
-    yield shared_cluster
-    if shared_cluster.keel("vm", "list")["vms"]:
-        shared_cluster.keel("vm", "delete", "name=*", yes=True)
-    shared_cluster.keel("apply", abort=True, yes=True)
+def c(steady_cluster):
+    return steady_cluster
 
 
 def write_vms(folder, **keys):

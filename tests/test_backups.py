@@ -9,7 +9,6 @@ from datetime import datetime, timezone
 import pytest
 
 from backup_store import Store, await_backups, needs_s3
-from conftest import running_cluster
 from harness import BUILD, CommandFailed, wait_for
 from harness.s3 import S3Server
 from test_vm_outlets import Pair, callee_program, program  # noqa: F401
@@ -17,10 +16,9 @@ from test_vm_outlets import Pair, callee_program, program  # noqa: F401
 FAILED, USAGE, REFUSED = 1, 2, 3
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("backups") / "cluster", backups=True) as cluster:
-        yield cluster
+@pytest.fixture
+def c(start_cluster):
+    return start_cluster(backups=True)
 
 
 @pytest.fixture

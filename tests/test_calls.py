@@ -268,8 +268,8 @@ def test_a_create_that_a_delete_overtakes_says_so_and_does_not_try_again(c):
     assert c.call("GET", "/v1/vms/job").status == 404
 
 
-def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_an_export_can_be_restored_again_under_its_name(steady_cluster, tmp_path):
+    c = steady_cluster
     c.create_vm("restored")
     c.keel("vm", "export", "restored", tmp_path / "export")
     for _ in range(2):
@@ -277,8 +277,8 @@ def test_an_export_can_be_restored_again_under_its_name(shared_cluster, tmp_path
         assert c.keel("vm", "import", "restored", tmp_path / "export")
 
 
-def test_vm_sends_advice_runs_nothing_in_a_new_vm_of_the_name(shared_cluster):
-    c = shared_cluster
+def test_vm_sends_advice_runs_nothing_in_a_new_vm_of_the_name(steady_cluster):
+    c = steady_cluster
     c.create_vm("replaced", guest="starter")
     send = ["--profile", c.profile, "vm", "send", "replaced", "hang"]
     with ThreadPoolExecutor() as pool:
@@ -290,16 +290,16 @@ def test_vm_sends_advice_runs_nothing_in_a_new_vm_of_the_name(shared_cluster):
     assert (repeat.code, "another VM" in repeat.message) == (UNKNOWN, True)
 
 
-def test_a_repeated_create_does_not_bring_back_its_deleted_vm(shared_cluster):
-    c, target = shared_cluster, "/v1/vms/job?memory_mib=16&request="
+def test_a_repeated_create_does_not_bring_back_its_deleted_vm(steady_cluster):
+    c, target = steady_cluster, "/v1/vms/job?memory_mib=16&request="
     assert once(c, "h1", "PUT", target + "1", SETTLE)[0] == 201
     c.keel("vm", "delete", "job")
     assert once(c, "h4", "PUT", target + "1", SETTLE)[0] == 409
     assert c.call("PUT", target + "2", SETTLE, patience=30).status == 201
 
 
-def test_a_request_that_was_taken_is_not_refused_when_its_vm_is_deleted(shared_cluster):
-    c = shared_cluster
+def test_a_request_that_was_taken_is_not_refused_when_its_vm_is_deleted(steady_cluster):
+    c = steady_cluster
     c.create_vm("doomed", guest="starter", hosts=["h1", "h2", "h3"])
     with ThreadPoolExecutor() as pool:
         answers = [pool.submit(once, c, host, "PUT", f"/v1/vms/doomed/inbox/{host}/1", b"hang")
@@ -352,8 +352,8 @@ def test_a_vm_whose_name_was_used_before_is_found_without_the_lease_store(start_
     c.dev("heal")
 
 
-def test_a_vm_whose_name_was_used_before_runs_only_requests_that_give_its_id(shared_cluster):
-    c, request = shared_cluster, ("PUT", "/v1/vms/heir/inbox/branch/1", b"count")
+def test_a_vm_whose_name_was_used_before_runs_only_requests_that_give_its_id(steady_cluster):
+    c, request = steady_cluster, ("PUT", "/v1/vms/heir/inbox/branch/1", b"count")
     first = c.create_vm("heir", guest="counter", hosts=["h1", "h2", "h3"])
     assert {once(c, host, *request) for host in c.hosts} == {(200, b"1")}
     c.keel("vm", "delete", "heir")
@@ -400,8 +400,8 @@ def test_a_request_whose_caller_has_left_does_not_run_in_the_next_vm_of_its_name
     assert not c.get("/v1/vms/teller/inbox")["clients"]
 
 
-def test_commands_that_read_the_same_time_are_different_requests(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_commands_that_read_the_same_time_are_different_requests(steady_cluster, tmp_path):
+    c = steady_cluster
     c.create_vm("clocked", guest="starter")
     source = f"""#include <sys/syscall.h>
         #include <time.h>
@@ -425,8 +425,8 @@ def test_commands_that_read_the_same_time_are_different_requests(shared_cluster,
     assert sorted(int(one["reply"]) for one in sent) == list(range(1, 17))
 
 
-def test_vm_send_says_neither_done_nor_refused_of_what_may_have_run(shared_cluster, program):  # noqa: F811
-    c = shared_cluster
+def test_vm_send_says_neither_done_nor_refused_of_what_may_have_run(steady_cluster, program):  # noqa: F811
+    c = steady_cluster
     service = Service(c, program, "--env", "LISTEN=:8080")
     send = ["--profile", c.profile, "vm", "send", service.name, ""]
     with ThreadPoolExecutor() as pool:
@@ -450,8 +450,8 @@ def test_vm_send_says_what_its_vm_waits_for(c):
     c.dev("heal")
 
 
-def test_a_queued_request_that_is_abandoned_never_runs(shared_cluster):
-    c = shared_cluster
+def test_a_queued_request_that_is_abandoned_never_runs(steady_cluster):
+    c = steady_cluster
     c.create_vm("busy", guest="napper")
     assert c.send("busy", "nap") == "1"
     with ThreadPoolExecutor() as pool:
@@ -636,8 +636,8 @@ def test_a_bank_that_is_over_a_second_away_is_paid(c):
     c.dev("heal")
 
 
-def test_a_waiting_requests_body_crosses_the_network_once(shared_cluster):
-    c, sent = shared_cluster, 'keel_network_bytes_total{direction="sent"}'
+def test_a_waiting_requests_body_crosses_the_network_once(steady_cluster):
+    c, sent = steady_cluster, 'keel_network_bytes_total{direction="sent"}'
     c.create_vm("dozing", guest="napper", hosts=["h1", "h2", "h3"])
     c.send("dozing", "nap")
     before = c.metric("h4", sent)

@@ -36,8 +36,8 @@ def failure(cluster, *arguments, **options):
     return raised.value.code, raised.value.message
 
 
-def test_a_vm_from_create_to_delete(shared_cluster):
-    c = shared_cluster
+def test_a_vm_from_create_to_delete(steady_cluster):
+    c = steady_cluster
     created = c.keel("vm", "create", "life", program=SETTLE, memory="1G", disk=4)
     assert (created["state"], created["protected"], created["memory_mib"]) == ("running", True, 1024)
     assert len({replica["rack"] for replica in created["replicas"]}) == 3
@@ -60,8 +60,8 @@ def test_a_vm_from_create_to_delete(shared_cluster):
     assert c.keel("vm", "send", "life", "count")["reply"] == "settled 0 refused 0"
 
 
-def test_a_restart_keeps_the_disk_the_stream_and_the_inbox(shared_cluster):
-    c = shared_cluster
+def test_a_restart_keeps_the_disk_the_stream_and_the_inbox(steady_cluster):
+    c = steady_cluster
     c.keel("vm", "create", "upgraded", program=PROBE, disk=1)
     for request in ("scribble 0 1 1 4096 7", "write 3 0 1", "swap 1 8 8"):
         c.send("upgraded", request)
@@ -99,8 +99,8 @@ def programs(tmp_path_factory):
     ("missing", USAGE, "No such file"),
     ("big", REFUSED, "MiB"),
 ])
-def test_a_bad_program_is_refused_and_harms_nothing(shared_cluster, programs, program, code, message):
-    c = shared_cluster
+def test_a_bad_program_is_refused_and_harms_nothing(steady_cluster, programs, program, code, message):
+    c = steady_cluster
     c.keel("vm", "create", f"by-{program}", program=SETTLE)
     c.send(f"by-{program}", f"settle {program} 1")
     for verb, name in (("create", "bad"), ("restart", f"by-{program}")):
@@ -110,8 +110,8 @@ def test_a_bad_program_is_refused_and_harms_nothing(shared_cluster, programs, pr
     assert c.send(f"by-{program}", "count") == "settled 1 refused 0"
 
 
-def test_a_block_past_the_end_of_the_disk_is_an_error_for_the_guest(shared_cluster):
-    c = shared_cluster
+def test_a_block_past_the_end_of_the_disk_is_an_error_for_the_guest(steady_cluster):
+    c = steady_cluster
     c.keel("vm", "create", "blocks", program=PROBE, disk=1)
     for request in ("write 256 0 1", "write 255 0 2", "read 256 0 1", "write -1 0 2"):
         assert c.send("blocks", request) == str(-errno.ERANGE)
@@ -122,8 +122,8 @@ def test_a_block_past_the_end_of_the_disk_is_an_error_for_the_guest(shared_clust
     "vm show ghost", "vm send ghost hi", "vm logs ghost", "vm stop ghost", "vm start ghost",
     "vm move ghost", "vm delete ghost", "vm forget ghost me", "replica show ghost",
 ])
-def test_an_unknown_vm_is_named(shared_cluster, arguments):
-    done = subprocess.run(command(shared_cluster, *arguments.split()), capture_output=True, text=True)
+def test_an_unknown_vm_is_named(steady_cluster, arguments):
+    done = subprocess.run(command(steady_cluster, *arguments.split()), capture_output=True, text=True)
     assert (done.returncode, done.stdout, done.stderr) == (REFUSED, "", "keel: there is no VM named ghost\n")
 
 
@@ -131,35 +131,35 @@ def test_an_unknown_vm_is_named(shared_cluster, arguments):
                                        f"vm send a b --number {2**64}", "vm send a b --number 0x10",
                                        f"vm create a --program {SETTLE} --memory lots",
                                        f"vm create a --program {SETTLE} --memory -1"])
-def test_a_wrong_command_line_exits_with_2(shared_cluster, arguments):
-    assert failure(shared_cluster, *arguments.split())[0] == USAGE
+def test_a_wrong_command_line_exits_with_2(steady_cluster, arguments):
+    assert failure(steady_cluster, *arguments.split())[0] == USAGE
 
 
-def test_numbers_are_decimal_and_replies_keep_their_bytes(shared_cluster):
-    c = shared_cluster
+def test_numbers_are_decimal_and_replies_keep_their_bytes(steady_cluster):
+    c = steady_cluster
     assert c.keel("vm", "create", "padded", program=SETTLE, memory="010")["memory_mib"] == 10
     c.call("PUT", "/v1/vms/padded/inbox/a/1", b"settle padded \xff")
     sent = c.keel("vm", "send", "padded", "settle padded 2", number="010")
     assert sent["number"] == 10 and base64.b64decode(sent["reply_base64"]).endswith(b"holds \xff")
 
 
-def test_a_request_is_what_is_left_of_standard_input(shared_cluster, tmp_path):
-    shared_cluster.create_vm("rest")
+def test_a_request_is_what_is_left_of_standard_input(steady_cluster, tmp_path):
+    steady_cluster.create_vm("rest")
     (tmp_path / "batch").write_text("settle rest paid\ncount")
     with open(tmp_path / "batch", "rb", buffering=0) as batch:
         batch.readline()
-        assert text(shared_cluster, "vm", "send", "rest", "-", stdin=batch) == "settled 0 refused 0"
+        assert text(steady_cluster, "vm", "send", "rest", "-", stdin=batch) == "settled 0 refused 0"
 
 
-def test_a_flag_that_is_false_or_empty_gives_no_consent(shared_cluster):
-    shared_cluster.create_vm("kept")
-    assert failure(shared_cluster, "vm", "delete", "name=kept", "--yes=false")[0] == REFUSED
-    assert failure(shared_cluster, "vm", "delete", "name=kept", "--yes=")[0] == USAGE
-    shared_cluster.keel("vm", "delete", "name=kept", "--yes=true")
+def test_a_flag_that_is_false_or_empty_gives_no_consent(steady_cluster):
+    steady_cluster.create_vm("kept")
+    assert failure(steady_cluster, "vm", "delete", "name=kept", "--yes=false")[0] == REFUSED
+    assert failure(steady_cluster, "vm", "delete", "name=kept", "--yes=")[0] == USAGE
+    steady_cluster.keel("vm", "delete", "name=kept", "--yes=true")
 
 
-def test_output_that_cannot_be_written_is_no_success_and_a_reply_can_be_had_again(shared_cluster):
-    c = shared_cluster
+def test_output_that_cannot_be_written_is_no_success_and_a_reply_can_be_had_again(steady_cluster):
+    c = steady_cluster
     c.create_vm("unheard")
     reader, writer = os.pipe()
     os.close(reader)
@@ -183,25 +183,25 @@ def host_config(cluster, host):
     ("ca.pem", "none.pem", USAGE, "none.pem"),
     ("", "", 1, "in use"),
 ])
-def test_keeld_refuses_a_bad_configuration_and_a_second_start(shared_cluster, old, new, code, message):
-    good = host_config(shared_cluster, "h1")
+def test_keeld_refuses_a_bad_configuration_and_a_second_start(steady_cluster, old, new, code, message):
+    good = host_config(steady_cluster, "h1")
     bad = good.with_name("bad.toml")
     bad.write_text(good.read_text().replace(old, new))
     done = subprocess.run([BUILD / "bin/keeld", "--config", bad], capture_output=True, text=True, timeout=60)
     assert done.returncode == code and message in done.stderr
-    assert shared_cluster.get("/readyz", via=["h1"])["host"] == "h1"
+    assert steady_cluster.get("/readyz", via=["h1"])["host"] == "h1"
 
 
-def test_doctor_finds_what_is_wrong_and_says_what_to_fix(shared_cluster):
+def test_doctor_finds_what_is_wrong_and_says_what_to_fix(steady_cluster):
     def failures(config):
-        done = subprocess.run(command(shared_cluster, "--json", "doctor", "--config", config),
+        done = subprocess.run(command(steady_cluster, "--json", "doctor", "--config", config),
                               capture_output=True)
         checks = json.loads(done.stdout)["checks"]
         failed = {check["check"] for check in checks if check["verdict"] == "failed" and check["fix"]}
         assert done.returncode == bool(failed)
         return failed
 
-    good = host_config(shared_cluster, "h1")
+    good = host_config(steady_cluster, "h1")
     on_this_machine = failures(good)
     assert on_this_machine <= {"disk"}  # Tests may be running in a tmpfs.
     bad = good.with_name("sick.toml")
@@ -212,8 +212,8 @@ def test_doctor_finds_what_is_wrong_and_says_what_to_fix(shared_cluster):
         assert failures(bad) == on_this_machine | {check}
 
 
-def test_replicas_are_equal_refuse_old_generations_and_can_be_exported(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_replicas_are_equal_refuse_old_generations_and_can_be_exported(steady_cluster, tmp_path):
+    c = steady_cluster
     c.keel("vm", "create", "audited", program=PROBE, disk=1)
     for request in ("scribble 0 600 1 4096 7", "write 3 0 2"):
         c.send("audited", request)
@@ -247,8 +247,8 @@ def test_replicas_are_equal_refuse_old_generations_and_can_be_exported(shared_cl
     assert (folder / "disk.img").read_bytes() == disk
 
 
-def test_events_are_merged_and_followed(shared_cluster):
-    c = shared_cluster
+def test_events_are_merged_and_followed(steady_cluster):
+    c = steady_cluster
     c.keel("vm", "create", "watched", program=SETTLE)
     follow = command(c, "--json", "events", "--follow", "--vm", "watched")
     with subprocess.Popen(["timeout", "60", *follow], stdout=subprocess.PIPE) as events:

@@ -47,8 +47,8 @@ def send_with_a_fast_clock(c, vm, *options):
                                               env=os.environ | {"ASAN_OPTIONS": "verify_asan_link_order=0"}))
 
 
-def test_new_requests_run_after_a_fast_clock_is_put_right(shared_cluster):
-    c = shared_cluster
+def test_new_requests_run_after_a_fast_clock_is_put_right(steady_cluster):
+    c = steady_cluster
     c.create_vm("hasty", guest="counter")
     send_with_a_fast_clock(c, "hasty")
     python(c, 3600, PAYER, "hasty", 9000)  # More than the VM remembers, so that both names have floors.
@@ -57,8 +57,8 @@ def test_new_requests_run_after_a_fast_clock_is_put_right(shared_cluster):
     assert c.keel("vm", "send", "hasty", "count")["reply"] == str(1 + 9000 + 100 + 1)
 
 
-def test_a_request_whose_number_is_passed_before_its_only_try_takes_another(shared_cluster, monkeypatch):
-    c = shared_cluster
+def test_a_request_whose_number_is_passed_before_its_only_try_takes_another(steady_cluster, monkeypatch):
+    c = steady_cluster
     c.create_vm("passed", guest="counter")
     monkeypatch.setattr("keel_client.identity.FRESH_S", 600)  # As for a client that is never idle.
     with Client(c.profile) as client:
@@ -69,8 +69,8 @@ def test_a_request_whose_number_is_passed_before_its_only_try_takes_another(shar
         assert inbox.send("count") == b"3"
 
 
-def test_a_slip_to_the_last_number_stops_a_name_only_once_it_is_the_floor(shared_cluster):
-    c = shared_cluster
+def test_a_slip_to_the_last_number_stops_a_name_only_once_it_is_the_floor(steady_cluster):
+    c = steady_cluster
     c.create_vm("slip", guest="counter")
     c.keel("vm", "send", "slip", "count", client="branch", number=2**64 - 1)
     assert c.keel("vm", "send", "slip", "count", client="branch")["reply"] == "2"
@@ -82,14 +82,14 @@ def test_a_slip_to_the_last_number_stops_a_name_only_once_it_is_the_floor(shared
 
 
 @pytest.mark.parametrize("vm, days", [("behind", (-100, 0, 0)), ("ahead", (0, 100, 0))])
-def test_a_wrong_clock_does_not_make_a_journal_forget_a_fresh_key(shared_cluster, tmp_path, vm, days):
-    shared_cluster.create_vm(vm, guest="counter")
-    replies = [python(shared_cluster, off * DAY_S, PAYROLL, vm, tmp_path / "journal") for off in days]
+def test_a_wrong_clock_does_not_make_a_journal_forget_a_fresh_key(steady_cluster, tmp_path, vm, days):
+    steady_cluster.create_vm(vm, guest="counter")
+    replies = [python(steady_cluster, off * DAY_S, PAYROLL, vm, tmp_path / "journal") for off in days]
     assert replies == ["1"] * 3
 
 
-def test_a_key_is_forgotten_once_both_clocks_call_it_old(shared_cluster, tmp_path):
-    c, journal = shared_cluster, tmp_path / "journal"
+def test_a_key_is_forgotten_once_both_clocks_call_it_old(steady_cluster, tmp_path):
+    c, journal = steady_cluster, tmp_path / "journal"
     c.create_vm("aging", guest="counter")
 
     def pay_and_forget(profile=c.profile):

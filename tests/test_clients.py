@@ -30,11 +30,11 @@ def owners(cluster, vm):
     return sorted((one["name"], one["owner"]) for one in cluster.keel("vm", "clients", vm)["clients"])
 
 
-@pytest.fixture(scope="module")
-def c(shared_cluster):
+@pytest.fixture
+def c(steady_cluster):
     for name in ("east", "west"):
-        issue(shared_cluster, name)
-    return shared_cluster
+        issue(steady_cluster, name)
+    return steady_cluster
 
 
 def test_a_name_stays_its_first_holders_whatever_becomes_of_the_vm(cluster, tmp_path):

@@ -12,14 +12,14 @@ from harness import BUILD, CommandFailed
     ("native", ["thread-crash"], ["crash_in_a_thread"]),  # With a kernel, and on a sparse stack.
     ("compute-pie", ["mixed", "no number"], ["abort", "main"]),
 ])
-def test_gdb_shows_where_a_guest_crashed(shared_cluster, tmp_path, guest, arguments, frames):
+def test_gdb_shows_where_a_guest_crashed(steady_cluster, tmp_path, guest, arguments, frames):
     name, core, program = tmp_path.name[-20:].strip("_"), tmp_path / "core", BUILD / "guests" / guest
     with pytest.raises(CommandFailed, match="crashed"):
-        shared_cluster.keel("vm", "create", name, "--program", program, "--", *arguments)
-    shared_cluster.keel("vm", "core", name, core)
+        steady_cluster.keel("vm", "create", name, "--program", program, "--", *arguments)
+    steady_cluster.keel("vm", "core", name, core)
     assert [file.name for file in tmp_path.iterdir()] == ["core"] and core.stat().st_mode & 0o077 == 0
     shown = subprocess.check_output(["gdb", "--batch", "-ex", "bt", program, core], text=True)
     assert "Program terminated with signal SIG" in shown
     assert all(frame in shown for frame in frames), shown
     with pytest.raises(CommandFailed, match="new file"):
-        shared_cluster.keel("vm", "core", name, core)
+        steady_cluster.keel("vm", "core", name, core)

@@ -15,8 +15,8 @@ from test_root_growth import check_disk, filer_root
 
 
 @pytest.fixture
-def c(shared_cluster):
-    return shared_cluster
+def c(steady_cluster):
+    return steady_cluster
 
 
 def create(cluster, vm, tmp_path, **options):

@@ -85,11 +85,11 @@ def test_clusters_share_the_machines_network_and_leave_it_alone(tmp_path):
     (["heal", "99"], "no fault 99"),
     (["up"], "a cluster is running"),
 ])
-def test_a_bad_request_is_refused_and_changes_nothing(shared_cluster, arguments, message):
-    before = shared_cluster.dev("status")["servers"]
+def test_a_bad_request_is_refused_and_changes_nothing(steady_cluster, arguments, message):
+    before = steady_cluster.dev("status")["servers"]
     with pytest.raises(CommandFailed, match=message):
-        shared_cluster.dev(*arguments)
-    assert shared_cluster.dev("status")["servers"] == before
+        steady_cluster.dev(*arguments)
+    assert steady_cluster.dev("status")["servers"] == before
 
 
 @pytest.mark.network_faults

@@ -91,9 +91,9 @@ def program(tmp_path_factory):
     return path
 
 
-@pytest.fixture(scope="module")
-def web(shared_cluster, program):
-    return Web(shared_cluster, program)
+@pytest.fixture
+def web(steady_cluster, program):
+    return Web(steady_cluster, program)
 
 
 def test_the_program_reads_the_request_as_it_was_sent(web):
@@ -199,19 +199,19 @@ def client_of(cluster, folder, name, authority):
     return tls
 
 
-def test_an_exposure_can_ask_for_a_certificate(shared_cluster, program, web, tmp_path):
+def test_an_exposure_can_ask_for_a_certificate(steady_cluster, program, web, tmp_path):
     root = certify(tmp_path, "root")
     certify(tmp_path, "branches", "-CA", "root.pem", "-CAkey", "root.key")
     certify(tmp_path, "other")
     as_saved = tmp_path / "as-saved.pem"
     as_saved.write_text("\ufeff" + root.read_text() + root.with_suffix(".key").read_text(), newline="\r\n")
-    guarded = Web(shared_cluster, program, "--client-ca", as_saved)
-    listed, = shared_cluster.keel("vm", "hostnames", guarded.name)["hostnames"]
+    guarded = Web(steady_cluster, program, "--client-ca", as_saved)
+    listed, = steady_cluster.keel("vm", "hostnames", guarded.name)["hostnames"]
     assert listed["settings"]["client_ca"] == root.read_text()
 
-    for tls in (None, client_of(shared_cluster, tmp_path, "mallory", "other"), shared_cluster.tls):
+    for tls in (None, client_of(steady_cluster, tmp_path, "mallory", "other"), steady_cluster.tls):
         assert refusal(guarded.ask("/?tag=stranger", tls=tls)) == (403, "forbidden", False)
-    alice = client_of(shared_cluster, tmp_path, "alice", "branches")
+    alice = client_of(steady_cluster, tmp_path, "alice", "branches")
     for alice.maximum_version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
         assert "\r\nKeel-Client-Subject: CN=alice\r\n" in guarded.ask(tls=alice).json()["head"]
     assert "stranger" not in guarded.runs(tls=alice)
@@ -219,8 +219,8 @@ def test_an_exposure_can_ask_for_a_certificate(shared_cluster, program, web, tmp
     assert "Keel-Client-Subject" not in web.ask(tls=alice).json()["head"]
 
 
-def test_a_hostname_passes_on_only_if_its_keys_cannot_run_again(shared_cluster, program):
-    cluster, first = shared_cluster, Web(shared_cluster, program)
+def test_a_hostname_passes_on_only_if_its_keys_cannot_run_again(steady_cluster, program):
+    cluster, first = steady_cluster, Web(steady_cluster, program)
     create = ["vm", "create", "heir", "--program", program, "--http", 8080, "--expose", first.hostname]
     assert reason_of(cluster, *create, "--accept-repeats") == (3, "hostname_taken")
     cluster.keel("vm", "expose", first.name, first.hostname, "--key-lifetime", 1)  # Older keys keep theirs.
@@ -246,13 +246,13 @@ def test_a_hostname_passes_on_only_if_its_keys_cannot_run_again(shared_cluster, 
     ["--http", 8080, "--expose", "a", "--key-lifetime", 0],
     ["--http", 8080, "--expose", "a", "--credential-header", "a b"],
     ["--http", 8080, "--expose", "a", "--client-ca", __file__]])
-def test_a_wrong_exposure_creates_nothing(shared_cluster, program, options):
-    assert reason_of(shared_cluster, "vm", "create", "wrong", "--program", program, *options)[0] == 2
-    assert shared_cluster.call("GET", "/v1/vms/wrong").status == 404
+def test_a_wrong_exposure_creates_nothing(steady_cluster, program, options):
+    assert reason_of(steady_cluster, "vm", "create", "wrong", "--program", program, *options)[0] == 2
+    assert steady_cluster.call("GET", "/v1/vms/wrong").status == 404
 
 
-def test_apply_exposes_what_the_file_declares(shared_cluster, program, tmp_path):
-    cluster, file = shared_cluster, tmp_path / "vms.toml"
+def test_apply_exposes_what_the_file_declares(steady_cluster, program, tmp_path):
+    cluster, file = steady_cluster, tmp_path / "vms.toml"
 
     def declare(**lines):
         file.write_text("".join(f'[[vm]]\nname = "{name}"\nprogram = "{program}"\nhttp = 8080\n{text}\n'

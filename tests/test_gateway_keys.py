@@ -17,9 +17,9 @@ def start(program):  # noqa: F811
     return lambda cluster, *options: Web(cluster, program, *options)
 
 
-@pytest.fixture(scope="module")
-def web(shared_cluster, start):
-    return start(shared_cluster, "--credential-header", "Tenant", "--concurrency", 64)
+@pytest.fixture
+def web(steady_cluster, start):
+    return start(steady_cluster, "--credential-header", "Tenant", "--concurrency", 64)
 
 
 def test_a_repeat_through_any_host_gets_the_first_response(web):
@@ -61,9 +61,9 @@ def test_a_repeat_that_differs_neither_runs_nor_reads_the_response(web):
     assert web.runs()["mine"] == 1
 
 
-def test_a_certificate_is_a_credential(shared_cluster, start, tmp_path):
-    web = start(shared_cluster, "--client-ca", certify(tmp_path, "root"))
-    alice, bob = (client_of(shared_cluster, tmp_path, name, "root") for name in ("alice", "bob"))
+def test_a_certificate_is_a_credential(steady_cluster, start, tmp_path):
+    web = start(steady_cluster, "--client-ca", certify(tmp_path, "root"))
+    alice, bob = (client_of(steady_cluster, tmp_path, name, "root") for name in ("alice", "bob"))
     assert [web.ask(headers=key("k"), tls=tls).status for tls in (alice, bob, alice)] == [200, 422, 200]
     assert web.runs(tls=bob) == {"": 1}
 
@@ -85,19 +85,19 @@ def test_only_statuses_with_no_effect_free_a_key(web):
             assert again.status == (200 if status in freeing else 422)
 
 
-def test_keels_own_not_run_frees_a_key(shared_cluster, start):
-    web = start(shared_cluster)
-    shared_cluster.keel("vm", "stop", web.name)
+def test_keels_own_not_run_frees_a_key(steady_cluster, start):
+    web = start(steady_cluster)
+    steady_cluster.keel("vm", "stop", web.name)
     assert refusal(web.ask("/?tag=early", None, key("k"))) == (503, "unavailable", False)
-    shared_cluster.keel("vm", "start", web.name)
+    steady_cluster.keel("vm", "start", web.name)
     assert web.ask("/?tag=late", None, key("k")).status == 200
     assert web.runs() == {"late": 1}
 
 
-def test_after_a_crash_or_a_lost_response_a_key_says_that_it_may_have_run(shared_cluster, start):
-    web = start(shared_cluster, "--restart", "always")
+def test_after_a_crash_or_a_lost_response_a_key_says_that_it_may_have_run(steady_cluster, start):
+    web = start(steady_cluster, "--restart", "always")
     before = web.ask(headers=key("before")).body
-    for host in shared_cluster.hosts:
+    for host in steady_cluster.hosts:
         assert refusal(web.ask("/?tag=crash&exit", None, key("crash"), via=host)) == (502, "abandoned", True)
         assert refusal(web.ask("/?tag=mute&raw", None, key("mute"), via=host)) == (502, "no-response", True)
     assert web.ask(headers=key("before")).body == before
@@ -112,8 +112,8 @@ def test_a_key_runs_again_after_its_lifetime(web):
     assert web.ask("/?tag=lasting", None, key("lasting")).json()["run"] == 1
 
 
-def test_a_full_room_refuses_new_keys_and_forgets_none(shared_cluster, start):
-    web = start(shared_cluster, "--key-room", 8)
+def test_a_full_room_refuses_new_keys_and_forgets_none(steady_cluster, start):
+    web = start(steady_cluster, "--key-room", 8)
 
     def send(number):
         return web.ask(f"/?tag={number}&size={MIB // 2}", None, key(str(number)))
@@ -122,7 +122,7 @@ def test_a_full_room_refuses_new_keys_and_forgets_none(shared_cluster, start):
     assert taken > 0 and refusal(send(taken)) == (503, "keys-full", False)
     assert {len(send(number).body) for number in range(taken)} == {MIB // 2}
     assert web.runs() == {str(number): 1 for number in range(taken)}
-    shared_cluster.keel("vm", "grow", web.name, "--key-room", 64)
+    steady_cluster.keel("vm", "grow", web.name, "--key-room", 64)
     wait_for(lambda: send(taken).status == 200, "the larger room")
 
 
@@ -165,13 +165,13 @@ def test_a_key_outlives_the_host_that_took_it(cluster, start):
     cluster.dev("restart", "h1")
 
 
-def test_a_held_request_never_reaches_the_hostnames_next_vm(shared_cluster, start, program):  # noqa: F811
-    web = start(shared_cluster)
-    with connect(shared_cluster) as connection:
+def test_a_held_request_never_reaches_the_hostnames_next_vm(steady_cluster, start, program):  # noqa: F811
+    web = start(steady_cluster)
+    with connect(steady_cluster) as connection:
         connection.request("POST", "/?tag=old&hold", None, {"Host": web.hostname})
         wait_for(lambda: "old" in web.runs(), "the request to run")
-        shared_cluster.keel("vm", "delete", web.name, yes=True)
-        shared_cluster.keel("vm", "create", web.name, "--program", program, "--http", 8080,
+        steady_cluster.keel("vm", "delete", web.name, yes=True)
+        steady_cluster.keel("vm", "create", web.name, "--program", program, "--http", 8080,
                             "--expose", web.hostname, "--accept-repeats")
         assert refusal(read(connection.getresponse())) == (504, "in-doubt", True)
     wait_for(lambda: web.runs() == {}, "the new VM")

@@ -41,12 +41,12 @@ def test_idle_connections_make_way_for_new_ones(cluster, program):  # noqa: F811
         assert sum(kept) == 1024 // 8 and kept[-1]
 
 
-def test_a_request_is_held_for_longer_than_the_inbox_waits(shared_cluster, program):  # noqa: F811
+def test_a_request_is_held_for_longer_than_the_inbox_waits(steady_cluster, program):  # noqa: F811
     def expired_tries():
-        lines = shared_cluster.call("GET", "/metrics", via=["h1"]).body.decode().splitlines()
+        lines = steady_cluster.call("GET", "/metrics", via=["h1"]).body.decode().splitlines()
         return [line for line in lines if line.startswith('keel_inbox_errors_total{code="unknown"}')]
 
-    web, before = Web(shared_cluster, program), expired_tries()
+    web, before = Web(steady_cluster, program), expired_tries()
     with ThreadPoolExecutor() as pool:
         held = pool.submit(web.ask, "/?tag=long&hold")
         wait_for(lambda: expired_tries() != before, "the first try to expire", 90)

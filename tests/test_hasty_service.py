@@ -23,13 +23,13 @@ def program(tmp_path_factory):
     return path
 
 
-def test_a_clean_exit_ends_a_response(shared_cluster, program):
-    assert Service(shared_cluster, program).ask(path="/exit/0").body == b"done"
+def test_a_clean_exit_ends_a_response(steady_cluster, program):
+    assert Service(steady_cluster, program).ask(path="/exit/0").body == b"done"
 
 
 @pytest.mark.parametrize("path", ["/exit/1", "/silent"])
-def test_any_other_exit_abandons_the_request(shared_cluster, program, path):
-    assert json.loads(Service(shared_cluster, program).put(path=path).body)["error"] == "abandoned"
+def test_any_other_exit_abandons_the_request(steady_cluster, program, path):
+    assert json.loads(Service(steady_cluster, program).put(path=path).body)["error"] == "abandoned"
 
 
 def expect_swaps(service, count):
@@ -72,12 +72,12 @@ def test_a_write_waits_for_room_and_is_then_made_once(cluster, program, path):
 
 
 @pytest.mark.parametrize("end", ["last", "fatal", "spent", "greedy", "read", "draw", "remap", "pipes"])
-def test_a_program_that_ends_beside_a_silent_bank_loses_no_swap(shared_cluster, program, end):
-    service = Service(shared_cluster, program, "--memory", 16)
-    with stalled_bank(shared_cluster):
+def test_a_program_that_ends_beside_a_silent_bank_loses_no_swap(steady_cluster, program, end):
+    service = Service(steady_cluster, program, "--memory", 16)
+    with stalled_bank(steady_cluster):
         service.put(path=f"/{end}/1024")
-        shared_cluster.wait_for_vm(service.name, lambda vm: vm["exit"])
-    starved = "ran out of memory" in keel(shared_cluster, "vm", "logs", service.name).stdout
+        steady_cluster.wait_for_vm(service.name, lambda vm: vm["exit"])
+    starved = "ran out of memory" in keel(steady_cluster, "vm", "logs", service.name).stdout
     assert starved == (end not in ("last", "fatal", "spent"))
     assert check_books(service) == 1024
 
@@ -98,12 +98,12 @@ def test_posts_at_sigterm_are_kept_whether_or_not_the_grace_lasts(cluster, progr
     ("calm", 2, []), ("frozen", 2, [1]), ("single", 3, [2]), ("java", 3, [2]), ("edge", 2, None),
     ("input", 2, None), ("nimble", 2, None), ("late", 2, None), ("tardy", 2, None), ("node", 2, [1]),
     ("mute", 2, [1]), ("polled", 2, [1]), ("parting", 2, [1]), ("blocked", 2, [1])])
-def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(shared_cluster, program, kind, made, left):
-    service = Service(shared_cluster, program)
+def test_a_swap_that_is_posted_at_sigterm_is_booked_or_owed(steady_cluster, program, kind, made, left):
+    service = Service(steady_cluster, program)
     service.ask(path=f"/{kind}/0")
     restart(service)
     assert check_books(service) == made
-    assert left in (None, [swap["number"] for swap in owed(shared_cluster, service.name)["swaps"]])
+    assert left in (None, [swap["number"] for swap in owed(steady_cluster, service.name)["swaps"]])
 
 
 @pytest.mark.parametrize("bank", ["slow", "silent"])

@@ -50,8 +50,8 @@ def test_dots_outside_keys_are_not_limited(tmp_path):
     assert json.loads(run(KEEL, "--json", "bench", "--dry-run", file))["name"] == "." * 100
 
 
-def test_deep_json_is_a_usage_error(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_deep_json_is_a_usage_error(steady_cluster, tmp_path):
+    c = steady_cluster
     (tmp_path / "vm.json").write_text('{"format": 2, "name": ' + "[" * 32_000 + "]" * 32_000 + "}")
     with pytest.raises(CommandFailed, match="vm.json.*nested") as failed:
         c.keel("vm", "import", "deep", tmp_path)
@@ -82,8 +82,8 @@ def is_harmless(shown):
 HOSTILE = "MARKé\x1b[2J\x07\x7f\x90\x9b2J\x9d"
 
 
-def test_a_guest_cannot_drive_the_terminal(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_a_guest_cannot_drive_the_terminal(steady_cluster, tmp_path):
+    c = steady_cluster
     raw = HOSTILE.encode() + b"\x9b2J\xc0\x9b\xe2\x9b"
     subprocess.run(["cc", "-static", "-xc", "-", "-o", tmp_path / "loud"], check=True,
                    input=b"int puts(const char*), fflush(void*); unsigned sleep(unsigned);"

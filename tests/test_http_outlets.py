@@ -11,7 +11,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from conftest import running_cluster
 from harness import CommandFailed, wait_for
 from https_receiver import BREAK, TOKEN, Gate, Receiver, make_certificate, reconfigure, response
 from test_files import fail_over
@@ -62,13 +61,12 @@ def program(tmp_path_factory):
     return path
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("calls") / "cluster") as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def receiver(c, tmp_path_factory):
     with Receiver(c, tmp_path_factory.mktemp("receiver")) as started:
         yield started.add_outlets()

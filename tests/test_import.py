@@ -33,8 +33,8 @@ def applied(cluster, vm):
     return [one["number"] for one in cluster.audit() if one["kind"] == "applied" and one["stream"] == stream]
 
 
-def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_a_copy_remembers_its_inbox_and_has_a_stream_of_its_own(steady_cluster, tmp_path):
+    c = steady_cluster
     c.create_vm("original")
     assert put(c, "original", 1, "settle a paid") == "settled 1"
     c.keel("vm", "stop", "original")
@@ -143,13 +143,13 @@ def test_open_swaps_are_never_sent_on_a_guess(start_cluster, tmp_path):
     assert applied(c, "sender") == [1]
 
 
-@pytest.fixture(scope="module")
-def export(shared_cluster, tmp_path_factory):
+@pytest.fixture
+def export(steady_cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("export") / "sound"
-    shared_cluster.create_vm("small", disk_mib=1)
-    shared_cluster.send("small", "count")
-    shared_cluster.keel("vm", "stop", "small")
-    shared_cluster.keel("vm", "export", "small", folder)
+    steady_cluster.create_vm("small", disk_mib=1)
+    steady_cluster.send("small", "count")
+    steady_cluster.keel("vm", "stop", "small")
+    steady_cluster.keel("vm", "export", "small", folder)
     return folder
 
 
@@ -175,24 +175,24 @@ def edit(file, old, new):
     ("vm.json", lambda file: edit(file, '"generation": 1', '"generation": 0'), "checksum"),
     ("vm.json", lambda file: edit(file, '"format": 3', '"format": 4'), "format 4"),
 ])
-def test_a_damaged_export_is_refused_by_name(shared_cluster, export, tmp_path, name, damage, message):
+def test_a_damaged_export_is_refused_by_name(steady_cluster, export, tmp_path, name, damage, message):
     subprocess.run(["cp", "-r", "--sparse=always", export, tmp_path / "damaged"], check=True)
     damage(tmp_path / "damaged" / name)
-    code, said = refusal(shared_cluster, "damaged", tmp_path / "damaged")
+    code, said = refusal(steady_cluster, "damaged", tmp_path / "damaged")
     assert code == USAGE and name in said and message in said
 
 
-def test_an_import_takes_no_other_vms_name_and_no_unsound_page(shared_cluster, export):
+def test_an_import_takes_no_other_vms_name_and_no_unsound_page(steady_cluster, export):
     with pytest.raises(CommandFailed, match="already a VM"):
-        shared_cluster.keel("vm", "import", "small", export)
-    assert shared_cluster.call("PUT", "/v1/vms/small/import/1", patience=10).status == 409
+        steady_cluster.keel("vm", "import", "small", export)
+    assert steady_cluster.call("PUT", "/v1/vms/small/import/1", patience=10).status == 409
     begin = "/v1/vms/half/import?memory_mib=8&generation=1"
-    assert shared_cluster.call("PUT", begin, patience=10).status == 201
+    assert steady_cluster.call("PUT", begin, patience=10).status == 201
     page_with_a_wrong_sum = b"\0\0\0\x10" + bytes(12) + b"x" * 4096
     for body in (page_with_a_wrong_sum, b"short"):
-        assert shared_cluster.call("PUT", "/v1/vms/half/import/1", body, patience=10).status == 400
-    shared_cluster.keel("vm", "start", "half", no_wait=True)
-    vm = shared_cluster.wait_for_vm("half", lambda vm: vm["protected"] and vm["goal"]["run"])
+        assert steady_cluster.call("PUT", "/v1/vms/half/import/1", body, patience=10).status == 400
+    steady_cluster.keel("vm", "start", "half", no_wait=True)
+    vm = steady_cluster.wait_for_vm("half", lambda vm: vm["protected"] and vm["goal"]["run"])
     assert (vm["state"], vm["reason"]) == ("starting", "its import is not finished")
 
 

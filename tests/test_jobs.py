@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import running_cluster
 from test_owed_swaps import refusal
 from test_restart import REFUSED, STARTER, keel, start, started
 
@@ -16,10 +15,9 @@ PAY = ["--", "swap=bonus", "exit=0"]
 PAY_AND_SLEEP = ["handle-term", "swap=bonus", "sleep=600000"]
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("jobs") / "cluster") as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
 def payments(c, vm):

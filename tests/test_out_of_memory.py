@@ -11,10 +11,10 @@ from test_restart import STARTER, keel, started
 @pytest.mark.parametrize("name, step", [
     ("locks", "outgrow=read"),
     pytest.param("piped", "fill-pipes", marks=open_bug("the kernel's own buffers take the last page"))])
-def test_no_robust_mutex_stays_locked(shared_cluster, tmp_path, name, step):
+def test_no_robust_mutex_stays_locked(steady_cluster, tmp_path, name, step):
     shutil.copy(STARTER, tmp_path / "app")
-    started(shared_cluster, "create", name, "--root", tmp_path, "--disk", 32, "--", "lock", program="/app")
-    shared_cluster.call("PUT", f"/v1/vms/{name}/inbox/desk/1", f"do {step}".encode())
-    assert "ran out of memory" in keel(shared_cluster, "vm", "logs", name).stdout
-    started(shared_cluster, "restart", name, "--up-after", 0, program="/app")
-    assert shared_cluster.send(name, "count") == "1"
+    started(steady_cluster, "create", name, "--root", tmp_path, "--disk", 32, "--", "lock", program="/app")
+    steady_cluster.call("PUT", f"/v1/vms/{name}/inbox/desk/1", f"do {step}".encode())
+    assert "ran out of memory" in keel(steady_cluster, "vm", "logs", name).stdout
+    started(steady_cluster, "restart", name, "--up-after", 0, program="/app")
+    assert steady_cluster.send(name, "count") == "1"

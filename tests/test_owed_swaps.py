@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import running_cluster
 from harness import wait_for
 from test_languages import GO, SOURCES, output
 from test_restart import REFUSED, keel, start, started
@@ -14,10 +13,9 @@ from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("owed") / "cluster") as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
 @pytest.fixture(scope="module")

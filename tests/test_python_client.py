@@ -127,10 +127,10 @@ def test_an_unknown_outcome_is_learnt_by_resending(cluster):
         assert inbox.send("count") == b"settled 1 refused 0"
 
 
-@pytest.fixture(scope="module")
-def teller(shared_cluster):
-    shared_cluster.create_vm("teller")
-    return shared_cluster
+@pytest.fixture
+def teller(steady_cluster):
+    steady_cluster.create_vm("teller")
+    return steady_cluster
 
 
 def test_a_new_process_without_a_journal_does_not_get_its_predecessors_reply(teller):
@@ -381,22 +381,22 @@ def test_a_call_is_not_repeated_in_a_new_vm_of_the_same_name(scripted):
         client.call("PUT", "/v1/vms/vm/inbox/a/1?path=/pay").check()
 
 
-def test_calls_ask_for_each_vms_id_once_and_follow_the_name(shared_cluster, monkeypatch):
+def test_calls_ask_for_each_vms_id_once_and_follow_the_name(steady_cluster, monkeypatch):
     sent, message = [], keel_client.client.Message
     monkeypatch.setattr(keel_client.client, "FRESH_S", 600)  # So that a busy machine makes no difference.
     monkeypatch.setattr(keel_client.client, "Message", lambda *parts: sent.append(parts) or message(*parts))
-    with keel_client.Client(shared_cluster.profile) as client:
+    with keel_client.Client(steady_cluster.profile) as client:
         for _ in range(2):
-            shared_cluster.create_vm("namesake", guest="counter")
+            steady_cluster.create_vm("namesake", guest="counter")
             for number in (1, 2):
                 reply = client.call("PUT", f"/v1/vms/namesake/inbox/a/{number}", "count").check().body
                 assert int(reply) == number
-            shared_cluster.keel("vm", "delete", "namesake")
+            steady_cluster.keel("vm", "delete", "namesake")
     assert sum(parts[1].endswith("/id") for parts in sent) == 2
 
 
-def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(shared_cluster):
-    c = shared_cluster
+def test_new_requests_go_to_a_vm_that_has_taken_the_name_meanwhile(steady_cluster):
+    c = steady_cluster
     c.create_vm("reborn")
     with Client(c.profile) as client:
         inbox = client.inbox("reborn", "a", patience=0.001)  # So that each makes several attempts.

@@ -31,10 +31,10 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-@pytest.fixture(scope="module")
-def teller(shared_cluster):
-    shared_cluster.create_vm("teller")
-    return shared_cluster
+@pytest.fixture
+def teller(steady_cluster):
+    steady_cluster.create_vm("teller")
+    return steady_cluster
 
 
 def crashing_payroll(teller, journal, name, pause_before_forks="", package=Path(keel_client.__file__).parent):

@@ -71,8 +71,8 @@ def repeating(step, threads=1):
     ("late", ["write=9", "swap=late", "say=no licence", "sleep=300", "exit=4"], "no licence"),
     ("large", ["fill=100", "write=9", "swap=large", "abort"], "signal 6"),
 ])
-def test_a_program_that_is_never_up_fails_and_the_old_one_goes_on(shared_cluster, name, steps, why):
-    c = shared_cluster
+def test_a_program_that_is_never_up_fails_and_the_old_one_goes_on(steady_cluster, name, steps, why):
+    c = steady_cluster
     started(c, "create", name, "--memory", 128, "--disk", 48, "--", "write=5", "say=old")
     for tries in range(1, 11 if name == "early" else 3):
         assert c.send(name, "count") == str(2 * tries - 1)
@@ -90,8 +90,8 @@ def test_a_program_that_is_never_up_fails_and_the_old_one_goes_on(shared_cluster
 
 
 @pytest.mark.parametrize("name, fill", [("little", 1), ("much", 100)])
-def test_what_a_program_does_as_it_starts_takes_effect_once(shared_cluster, name, fill):
-    c = shared_cluster
+def test_what_a_program_does_as_it_starts_takes_effect_once(steady_cluster, name, fill):
+    c = steady_cluster
     started(c, "create", name, "--memory", 128, "--disk", 1)
     started(c, "restart", name, "--", f"swap={name}-1", "say=one", f"fill={fill}", "write=7",
             f"swap={name}-2", "say=two")
@@ -100,8 +100,8 @@ def test_what_a_program_does_as_it_starts_takes_effect_once(shared_cluster, name
     assert keel(c, "vm", "logs", name).stdout == "one\ntwo\n"
 
 
-def test_programs_that_never_wait_are_up_too(shared_cluster):
-    c = shared_cluster
+def test_programs_that_never_wait_are_up_too(steady_cluster):
+    c = steady_cluster
     started(c, "create", "busy", "--up-after", 0.3, "--", "spin")
     started(c, "restart", "busy", "--up-after", 0.3, "--", "say=again", "spin")
     assert (c.vm("busy")["state"], keel(c, "vm", "logs", "busy").stdout) == ("running", "again\n")
@@ -128,8 +128,8 @@ def test_a_restart_under_load_fails_no_request(cluster):
     assert len(cluster.audit()) >= len(answered) == cluster.vm("teller")["swaps_issued"]
 
 
-def test_a_request_that_cannot_finish_is_abandoned(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_a_request_that_cannot_finish_is_abandoned(steady_cluster, tmp_path):
+    c = steady_cluster
     started(c, "create", "stuck")
     with ThreadPoolExecutor() as pool:
         first = pool.submit(c.call, "PUT", "/v1/vms/stuck/inbox/me/1", b"hang", patience=30)
@@ -152,8 +152,8 @@ def test_a_request_that_cannot_finish_is_abandoned(shared_cluster, tmp_path):
                 attempt()
 
 
-def test_arguments_are_kept_unless_replaced_and_are_shown(shared_cluster):
-    c = shared_cluster
+def test_arguments_are_kept_unless_replaced_and_are_shown(steady_cluster):
+    c = steady_cluster
     started(c, "create", "kept", "--", "one", "two words", b"caf\xe9\x1b")
     c.keel("vm", "move", "kept")
     started(c, "restart", "kept")
@@ -181,8 +181,8 @@ def test_arguments_are_kept_unless_replaced_and_are_shown(shared_cluster):
     ("odd", [b"caf\xe9", "[1,2]", "[]", "{}", "%%", "++", "--", "--json", "a+b&c=%00", "create"]),
     ("braces", ["{}"]),
 ])
-def test_arguments_arrive_as_given(shared_cluster, name, arguments):
-    c = shared_cluster
+def test_arguments_arrive_as_given(steady_cluster, name, arguments):
+    c = steady_cluster
     started(c, "create", name, "--", *arguments)
     assert c.send(name, "arguments") == hash_of(arguments)
     started(c, "restart", name, "--", "other")
@@ -191,8 +191,8 @@ def test_arguments_arrive_as_given(shared_cluster, name, arguments):
         assert c.send(name, "arguments") == hash_of(arguments)
 
 
-def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(shared_cluster):
-    c = shared_cluster
+def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(steady_cluster):
+    c = steady_cluster
     arguments = ["\x01" * (2**16 - 9)]
     c.create_vm("query", "starter", args=arguments)
     for host in c.hosts:
@@ -203,8 +203,8 @@ def test_the_args_parameter_takes_all_that_the_limit_allows_through_any_host(sha
         assert c.send("query", "arguments") == hash_of(arguments)
 
 
-def test_calls_for_the_primary_follow_a_vm_that_keeps_moving(shared_cluster):
-    c = shared_cluster
+def test_calls_for_the_primary_follow_a_vm_that_keeps_moving(steady_cluster):
+    c = steady_cluster
     started(c, "create", "mover")
     with repeating(lambda *_: c.keel("vm", "move", "mover")) as moves:
         restarts = 0

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from conftest import running_cluster
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, check_books, refusal
 from test_restart import REFUSED, SETTLE, STARTER, keel, start, started
@@ -19,10 +18,9 @@ from upgrade.test_rolling import exported_file
 CLOSING = ["--disk", 1, "--", "save-on-term", "swap-on-term"]
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("ends") / "cluster", stand_ins=True) as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
 def put(c, vm, number, text):

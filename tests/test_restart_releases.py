@@ -28,8 +28,8 @@ def padded(folder, size):
 
 
 @pytest.mark.parametrize("state", ["running", "stopped"])
-def test_the_old_program_gets_sigterm_and_what_it_then_writes_is_kept(shared_cluster, state):
-    c = shared_cluster
+def test_the_old_program_gets_sigterm_and_what_it_then_writes_is_kept(steady_cluster, state):
+    c = steady_cluster
     started(c, "create", state, "--disk", 1, "--", "save-on-term")
     count_to(c, state, 3)
     if state == "stopped":
@@ -41,8 +41,8 @@ def test_the_old_program_gets_sigterm_and_what_it_then_writes_is_kept(shared_clu
     assert keel(c, "vm", "logs", state).stdout == "" and not c.events(vm=state, kind="guest_exited")
 
 
-def test_a_program_that_ignores_sigterm_is_killed_and_requests_wait_for_that(shared_cluster):
-    c = shared_cluster
+def test_a_program_that_ignores_sigterm_is_killed_and_requests_wait_for_that(steady_cluster):
+    c = steady_cluster
     started(c, "create", "deaf", "--", "ignore-term")
     with ThreadPoolExecutor() as pool:
         restart = pool.submit(started, c, "restart", "deaf", "--grace", 18, "--")
@@ -54,8 +54,8 @@ def test_a_program_that_ignores_sigterm_is_killed_and_requests_wait_for_that(sha
     assert "did not end within 18 s of SIGTERM" in keel(c, "vm", "logs", "deaf").stdout
 
 
-def test_a_program_that_fails_after_its_rehearsal_gives_way_to_the_old_release(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_a_program_that_fails_after_its_rehearsal_gives_way_to_the_old_release(steady_cluster, tmp_path):
+    c = steady_cluster
     (tmp_path / "secret").write_text("41")
     started(c, "create", "picky", "--kind", "worker", "--disk", 1, "--secret", f"OLD={tmp_path}/secret", "--",
             "save-on-term")
@@ -138,8 +138,8 @@ def test_a_host_repeats_a_restart_whose_connection_to_the_primary_breaks(cluster
     restart_through_h1()
 
 
-def test_a_service_is_up_only_once_it_listens_on_its_port(shared_cluster, tmp_path):
-    c = shared_cluster
+def test_a_service_is_up_only_once_it_listens_on_its_port(steady_cluster, tmp_path):
+    c = steady_cluster
     output(GO, "build", "-o", tmp_path / "service", SOURCES / "service.go")
     service = Service(c, tmp_path / "service", "--env", "LISTEN=:8080")
     with repeating(lambda *_: service.ask(), threads=2) as answered:

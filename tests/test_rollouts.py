@@ -32,11 +32,8 @@ def program(tmp_path_factory):
 
 
 @pytest.fixture
-def c(shared_cluster):
-    yield shared_cluster
-    if shared_cluster.keel("vm", "list")["vms"]:
-        shared_cluster.keel("vm", "delete", "name=*", yes=True)
-    shared_cluster.keel("apply", abort=True, yes=True)
+def c(steady_cluster):
+    return steady_cluster
 
 
 @pytest.fixture

@@ -19,16 +19,17 @@ PROGRAM = SOURCES / "exchanges.py"
 FRAMING = (b"connection", b"keep-alive", b"trailer", b"transfer-encoding", b"content-length")
 
 
-@pytest.fixture(scope="module")
-def service(shared_cluster, tmp_path_factory):
+@pytest.fixture
+def service(steady_cluster, tmp_path_factory):
     root = python_root(tmp_path_factory.mktemp("exchanges") / "root")
     shutil.copy(PROGRAM, root)
-    return Service(shared_cluster, PYTHON, "--root", root, "--memory", 128, "--up-after", 60, "--",
+    return Service(steady_cluster, PYTHON, "--root", root, "--memory", 128, "--up-after", 60, "--",
                    "/exchanges.py", 8080)
 
 
-@pytest.fixture(scope="module")
-def on_linux():
+@pytest.fixture
+def on_linux(steady_cluster):
+    """It starts after the cluster, which moves the test into a network of its own."""
     with subprocess.Popen([sys.executable, PROGRAM, "0"], stdout=subprocess.PIPE,
                           stderr=subprocess.DEVNULL) as server:
         yield f"http://127.0.0.1:{int(server.stdout.readline())}"
@@ -159,7 +160,7 @@ def statuses(answer):
     return [int(status) for status in re.findall(rb"(?m)^HTTP/1.1 (\d+)", answer)]
 
 
-def test_the_outlet_makes_a_swap_of_a_whole_request_and_of_no_other(service, shared_cluster):
+def test_the_outlet_makes_a_swap_of_a_whole_request_and_of_no_other(service, steady_cluster):
     draw, made = random.Random(0), {}
     for number in range(60):
         key, value = b"k%d" % number + draw.randbytes(3), draw.randbytes(draw.randrange(9)) + b" +&=%;"
@@ -192,4 +193,4 @@ def test_the_outlet_makes_a_swap_of_a_whole_request_and_of_no_other(service, sha
                                   b"GET /elsewhere HTTP/1.0\r\n\r\n")
     assert re.fullmatch(rb"(?s)HTTP/1.1 400 .*keep-alive.*\r\n\r\nHTTP/1.1 404 .*close.*", answer)
     assert made == {base64.b64decode(entry["key"]): base64.b64decode(entry["value"])
-                    for entry in shared_cluster.audit() if entry["kind"] == "applied"}
+                    for entry in steady_cluster.audit() if entry["kind"] == "applied"}

@@ -73,8 +73,8 @@ def program(tmp_path_factory):
 
 
 @pytest.fixture
-def start(shared_cluster, program):
-    return lambda *options: Service(shared_cluster, program, "--env", "LISTEN=:8080", *options)
+def start(steady_cluster, program):
+    return lambda *options: Service(steady_cluster, program, "--env", "LISTEN=:8080", *options)
 
 
 @pytest.mark.parametrize("address", [":8080", "127.0.0.1:8080", "[::1]:8080"])
@@ -89,9 +89,9 @@ def test_a_request_arrives_once_with_its_client_and_number(start, address):
     assert (largest["size"], largest["count"]) == (65536, 2)
 
 
-def test_a_client_chooses_the_method_and_path_but_cannot_add_to_the_head(start, shared_cluster):
+def test_a_client_chooses_the_method_and_path_but_cannot_add_to_the_head(start, steady_cluster):
     service = start()
-    sent = shared_cluster.keel("vm", "send", service.name, "{}", method="PATCH", path="/a%20b?c=d&e",
+    sent = steady_cluster.keel("vm", "send", service.name, "{}", method="PATCH", path="/a%20b?c=d&e",
                                content_type="application/json")
     seen = json.loads(parsed(sent["reply"].encode()).body)
     assert (seen["method"], seen["path"]) == ("PATCH", "/a%20b?c=d&e")
@@ -106,8 +106,8 @@ def test_a_client_chooses_the_method_and_path_but_cannot_add_to_the_head(start, 
     assert (seen["method"], base64.b64decode(seen["body"]), seen["count"]) == ("POST", lookalike, 3)
 
 
-def test_a_terminal_shows_a_response_as_plain_lines(start, shared_cluster):
-    shown = on_a_terminal("--profile", shared_cluster.profile, "vm", "send", start().name, "--path", "/raw",
+def test_a_terminal_shows_a_response_as_plain_lines(start, steady_cluster):
+    shown = on_a_terminal("--profile", steady_cluster.profile, "vm", "send", start().name, "--path", "/raw",
                           "HTTP/1.1 200 OK\r\n\r\na\rb")
     assert shown == b"HTTP/1.1 200 OK\nContent-Length: 3\n\na\\x0db\n"
 
@@ -156,10 +156,10 @@ def test_replies_of_up_to_a_mebibyte_are_given_and_outlive_a_failover(start_clus
     assert service.json(number=102)["count"] == len(asked) + 3
 
 
-def test_requests_wait_while_nothing_listens_and_listening_is_being_up(start, shared_cluster):
+def test_requests_wait_while_nothing_listens_and_listening_is_being_up(start, steady_cluster):
     service = start("--env", "LISTEN_AFTER_MS=1000", "--up-after", 3600, "--no-wait")
     assert service.json()["count"] == 1
-    shared_cluster.wait_for_vm(service.name, lambda vm: vm["protected"] and vm["program"]["up"])
+    steady_cluster.wait_for_vm(service.name, lambda vm: vm["protected"] and vm["program"]["up"])
     service.ask(path="/rest")
     assert service.json()["count"] == 3
     with pytest.raises(CommandFailed, match="exited with code 2 before it was up"):
@@ -172,12 +172,12 @@ def test_a_limit_for_the_collector_that_an_operator_sets_is_the_only_one(start):
     assert [text for text in given if text.startswith("GOMEMLIMIT=")] == ["GOMEMLIMIT=off"]
 
 
-def test_a_restart_keeps_the_variables_and_the_port_that_it_is_not_given(start, shared_cluster):
+def test_a_restart_keeps_the_variables_and_the_port_that_it_is_not_given(start, steady_cluster):
     odd = "[1,2] = 'é'\n"
     service = start("--env", f"ODD={odd}", "--env", "EMPTY=", "--env", "OLD=1")
 
     def check(port, **variables):
-        shown = shared_cluster.vm(service.name)["program"]
+        shown = steady_cluster.vm(service.name)["program"]
         assert (shown["http"], shown["env"]) == (port, variables)
         given = dict(text.split("=", 1) for text in service.json()["environment"])
         assert given["KEEL_HTTP_PORT"] == str(port)
@@ -188,36 +188,36 @@ def test_a_restart_keeps_the_variables_and_the_port_that_it_is_not_given(start, 
     check(8080, LISTEN=":8080", ODD=odd, EMPTY="", OLD="1")
     service.restart("--http", 80, "--env", "LISTEN=:80", "--unset-env", "OLD")
     check(80, LISTEN=":80", ODD=odd, EMPTY="")
-    shown = [line.split() for line in keel(shared_cluster, "vm", "show", service.name).stdout.splitlines()]
+    shown = [line.split() for line in keel(steady_cluster, "vm", "show", service.name).stdout.splitlines()]
     assert ["HTTP", "port", "80"] in shown and ["variable", "LISTEN=:80"] in shown
     for bad in (["--env", "A"], ["--env", "=1"], ["--env", b"A=\xff"], ["--env", "KEEL_HTTP_PORT=1"],
                 ["--env", "A=" + "a" * 65536], ["--http", 4], ["--http", 65536]):
-        done = keel(shared_cluster, "vm", "restart", service.name, "--program", service.program, *bad)
+        done = keel(steady_cluster, "vm", "restart", service.name, "--program", service.program, *bad)
         assert done.returncode in (2, REFUSED), bad
     check(80, LISTEN=":80", ODD=odd, EMPTY="")
 
 
-def test_a_program_with_no_port_never_gets_a_method_or_path(start, shared_cluster):
+def test_a_program_with_no_port_never_gets_a_method_or_path(start, steady_cluster):
     service = start("--env", "LISTEN_AFTER_MS=3600000", "--up-after", 0)
     with ThreadPoolExecutor(2) as clients:
         with_path = clients.submit(service.put, path="/elsewhere")
         plain = clients.submit(service.put, b"count")
-        shared_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 2)
+        steady_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 2)
         service.program = STARTER
         service.restart("--http", 0, "--finish-within", 0)
         assert (with_path.result().status, plain.result().body) == (400, b"1")
     assert service.put(b"count").body == b"2"
-    assert shared_cluster.vm(service.name)["open_requests"] == 0
+    assert steady_cluster.vm(service.name)["open_requests"] == 0
 
 
-def test_requests_that_would_fill_the_memory_wait_and_then_run_once(start, shared_cluster):
+def test_requests_that_would_fill_the_memory_wait_and_then_run_once(start, steady_cluster):
     service = start("--memory", 32)
     with ThreadPoolExecutor(80) as clients:
         replies = [clients.submit(service.ask, bytes(60000), path="/hold") for _ in range(80)]
-        vm = shared_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 80)
+        vm = steady_cluster.wait_for_vm(service.name, lambda vm: vm["open_requests"] == 80)
         assert vm["queued_requests"] >= 80 - 4 * 2**20 // 61000
-        issue(shared_cluster, "other")
-        released = put(shared_cluster, "other", service.name, "other", "1?path=/release")
+        issue(steady_cluster, "other")
+        released = put(steady_cluster, "other", service.name, "other", "1?path=/release")
         assert parsed(released.encode()).status == 200
     assert [reply.result().status for reply in replies] == [200] * 80
     assert service.json(bytes(60000))["count"] == 82
@@ -240,9 +240,9 @@ def test_a_swap_is_made_once_for_its_number(start):
     assert service.swaps_issued() == 5
 
 
-def test_a_library_that_times_out_and_retries_makes_one_swap(start, shared_cluster):
+def test_a_library_that_times_out_and_retries_makes_one_swap(start, steady_cluster):
     service = start()
-    shared_cluster.bank("stall", seconds=2)
+    steady_cluster.bank("stall", seconds=2)
     assert service.swap(ms=5, number=1, key="impatient", value="v") == (200, "", "")
     assert service.tries > 1
     assert service.swaps_issued() == 1

@@ -7,11 +7,11 @@ from test_services import Service
 KERNEL_BASE = 0x3e000120000
 
 
-def test_no_failed_allocation_loses_or_repeats_a_swap(shared_cluster, tmp_path):
+def test_no_failed_allocation_loses_or_repeats_a_swap(steady_cluster, tmp_path):
     output("cc", "-O2", "-static", "-o", tmp_path / "starved", SOURCES / "starved.c")
     symbols = output("nm", BUILD / "guest/keel-service-kernel").split()
     faults = KERNEL_BASE + int(symbols[symbols.index("keel_heap_faults") - 2], 16)
-    service = Service(shared_cluster, tmp_path / "starved", "--", faults)
+    service = Service(steady_cluster, tmp_path / "starved", "--", faults)
     replies = [service.ask() for _ in range(300)]
     assert [(reply.status, int(reply.body[:4])) for reply in replies] == [(200, n) for n in range(300)]
     assert service.swaps_issued() == 300

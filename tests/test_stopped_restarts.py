@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import running_cluster
 from test_apply import refusal, write_vms
 from test_languages import GO, SOURCES, output
 from test_owed_swaps import acknowledge, owed
@@ -16,10 +15,9 @@ from test_waiting_work import stalled_bank
 from upgrade.test_rolling import exported_file
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("stopped") / "cluster") as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
 def start_paying(c, vm, path, tmp_path):

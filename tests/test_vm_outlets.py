@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from conftest import running_cluster
 from harness import wait_for
 from https_receiver import reconfigure
 from open_bugs import open_bug
@@ -45,10 +44,9 @@ class Pair:
         return self.call(f"/?tag={tag}&hold", key=tag)
 
 
-@pytest.fixture(scope="module")
-def c(tmp_path_factory):
-    with running_cluster(tmp_path_factory.mktemp("vm-calls") / "cluster") as cluster:
-        yield cluster
+@pytest.fixture
+def c(steady_cluster):
+    return steady_cluster
 
 
 @pytest.fixture

@@ -81,8 +81,8 @@ def crowd_of(tmp_path_factory):
 
 
 @pytest.fixture
-def service(shared_cluster, program):  # noqa: F811
-    return Service(shared_cluster, program, "--env", "LISTEN=:8080")
+def service(steady_cluster, program):  # noqa: F811
+    return Service(steady_cluster, program, "--env", "LISTEN=:8080")
 
 
 @contextmanager
@@ -162,12 +162,12 @@ def test_an_example_outlasts_a_stall_of_the_bank_and_a_failover(start_cluster, c
     assert cluster.events(kind="runner_failed") == []
 
 
-def test_requests_that_a_program_has_not_accepted_go_to_the_next(shared_cluster, crowd_of):
-    service = Service(shared_cluster, ONE_THREAD, "--restart", "on-failure")
+def test_requests_that_a_program_has_not_accepted_go_to_the_next(steady_cluster, crowd_of):
+    service = Service(steady_cluster, ONE_THREAD, "--restart", "on-failure")
     with crowd_of(service) as crowd:
-        with stalled_bank(shared_cluster):
+        with stalled_bank(steady_cluster):
             fatal = crowd.send(1, b"crash")
-            shared_cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 1)
+            steady_cluster.wait_for_vm(service.name, lambda vm: vm["swaps_issued"] == 1)
             waiting = [crowd.send(number, b"count") for number in range(2, 22)]
             open_requests(service, 21)
         assert json.loads(fatal.result(60)[1])["error"] == "abandoned"
@@ -416,17 +416,17 @@ def test_a_service_that_dear_requests_end_accounts_for_every_request_and_swap(
     assert len(paid) == len(set(paid)) and confirmed | owed <= set(paid) <= sent.keys()
 
 
-def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(shared_cluster, tmp_path):
+def test_a_program_that_has_used_up_its_memory_can_still_write_and_answer(steady_cluster, tmp_path):
     shutil.copy(ONE_THREAD, tmp_path)
-    service = Service(shared_cluster, "/one_thread", "--root", tmp_path, "--memory", 32)
+    service = Service(steady_cluster, "/one_thread", "--root", tmp_path, "--memory", 32)
     assert int(service.ask(b"fill").body) == 4 * 2**20
     assert service.ask(bytes(2000)).body == b"2"
 
 
-def test_a_service_is_told_whose_certificate_sent_a_request(shared_cluster, service):
-    issue(shared_cluster, "branch-7")
-    for number, host in enumerate(shared_cluster.hosts, 1):
-        reply = put(shared_cluster, "branch-7", service.name, "head-office", number, via=[host])
+def test_a_service_is_told_whose_certificate_sent_a_request(steady_cluster, service):
+    issue(steady_cluster, "branch-7")
+    for number, host in enumerate(steady_cluster.hosts, 1):
+        reply = put(steady_cluster, "branch-7", service.name, "head-office", number, via=[host])
         headers = json.loads(parsed(reply.encode()).body)["headers"]
         assert (headers["Keel-Client"], headers["Keel-Owner"]) == (["head-office"], ["client:branch-7"])
-    assert shared_cluster.vm(service.name)["old_kernel"] is False
+    assert steady_cluster.vm(service.name)["old_kernel"] is False

@@ -71,4 +71,9 @@ CPython's own tests were suspected, but on Linux all except those of interrupted
 
 Two later failures had names, and either may have been that one. `test_an_old_number_never_runs_again` shared a bank with a test that sets 4,000 of its keys, and failed when that ran first. It now has its own.
 `test_a_removed_host_that_still_runs_sends_callers_elsewhere` shows an open bug: in 3 runs of 96, the host answered, and not that the VM ran on its primary.
-A host asks whether it was removed only if nobody answers it. Asking also when the primary does not still left 4 failures in 306 runs, so that was not kept.
+A host asks whether it was removed only if nobody answers it. Asking also when the primary does not still left 4 failures in 306 runs, so that was not kept. It was [fixed in another way](../bugs/operations/silence-was-taken-for-a-pause.md).
+
+## A cluster for each test
+Some 520 tests shared a cluster with the others of their file, and which of them met depended on how they were handed to workers. A check for shared names and keys would have fired by the same chance,
+and a bank cannot be emptied under a VM that runs on. So each now has its own, which took 1.1 to 1.3 s to start on a busy machine. No assertion changed.
+Only the manual's examples and the tests of a released cluster's data still share a fixture that a cluster made.
