@@ -156,6 +156,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Where dense.toml spends its time](measurements/where-dense-spends-its-time.md)
 - [Timing the short queues](measurements/timing-the-short-queues.md)
 - [Go, Java, Node and Python services on a quiet machine](measurements/services-on-a-quiet-machine.md)
+- [How many timers the product has](measurements/named-durations.md)
 - [What the fixes of 0.4.0 cost](measurements/what-the-fixes-of-0.4.0-cost.md)
 
 ## Testing

@@ -44,6 +44,7 @@ An awaited reply is written twice, since it stays in the journal until its clien
 On three hosts that shared four cores, 24 VMs with 100,000 names each all answered within 0.35 s of the suspicion of their host, in each of three failovers.
 A Go service took a million keys through the gateway there, and its host was then killed five times. It answered a new key after 0.20, 1.02, 1.01, 1.02 and 1.04 s,
 and a new VM beside it after 0.26, 1.01, 0.99, 1.01 and 1.01 s. Each of 2,000 old keys then gave its first reply.
+On 2791659, `gateway_bench --only failover --runs 5` with 1,005,985 keys gave 0.22, 1.04, 0.95, 1.01 and 0.95 s, against 0.21, 1.03, 0.96, 1.00 and 0.97 s for the new VM. That was on six cores of a shared machine, in RAM.
 
 ## What went wrong
 - Cleaning the table of names stopped just at its bound, so each settling led to the next. That cost 636 bytes for a request in place of 262, and kept old replies from being dropped. All unit tests passed, and only the benchmark showed it.
