@@ -9,7 +9,7 @@
 //   hang        no reply
 //   do STEP     what that argument would, before the reply
 //   then STEP   the same, a little after the reply
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <errno.h>
 #include <fcntl.h>
 #include <keel/guest.h>
