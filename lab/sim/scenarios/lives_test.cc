@@ -289,6 +289,22 @@ TEST_F(Lives, ACloneThatInheritsACleanStopWaitsOutTheOriginalsLastGrant) {
   EXPECT_TRUE(answered(settle({&C}), kPromised));
 }
 
+TEST_F(Lives, APrimarysCloneDoesNotFreeADeletedVmsNameWhileTheOriginalHasALease) {
+  world.leases.cut_off = {A.name};
+  drop(touching(A));
+  Host& clone = world.start_clone(A, A.disk.files->copy(), {B.index, C.index, D.index, E.index}, false);
+  const VmId old = vm().record().id;
+  VmRecord tombstone = vm().record();
+  tombstone.goal.deleted = true;
+  world.leases.swap(vm_key("vm"), tombstone.revision, encode_record(tombstone));
+  ASSERT_EQ(await(EventKind::host_ready), &clone);
+  operate.create("vm", {4, 4}, {B.name, C.name, D.name});
+  ASSERT_TRUE(within(kPromised, [&] { return vm().record().id != old; }));
+  const Request& request = settle({&A});
+  wait(kPromptly);
+  EXPECT_TRUE(request.open());
+}
+
 // B's clone and C drop their replicas, while A goes on with B's original.
 TEST_F(Lives, AClonesWordDoesNotFreeADeletedVmsName) {
   world.leases.cut_off = {A.name, B.name};

@@ -39,8 +39,10 @@ void Burials::judge(Burial burial, const std::map<HostId, HostReport>& reports) 
   };
   const auto may_hold = [&](const HostId& host) {
     const auto found = reports.find(host);
-    return found == reports.end() ? !removed(host)
-                                  : std::ranges::count(found->second.vms, tombstone.id, &VmStatus::id) > 0;
+    if (found == reports.end()) return !removed(host);
+    // Another life of the holder's host may be a clone, beside which the holder still runs.
+    return std::ranges::count(found->second.vms, tombstone.id, &VmStatus::id) > 0 ||
+           (host == tombstone.holder && found->second.life != tombstone.holder_life);
   };
   const auto standing = [&](const Member& member) {
     const auto found = reports.find(member.host);
