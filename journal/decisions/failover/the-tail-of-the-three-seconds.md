@@ -11,7 +11,7 @@ So a scratch build gave every seed's primary one chosen ailment, and printed its
 | The heir lacked a checkpoint. Both other replicas had it, their names decided, and it fetched over the bad link | 9114080 | The last holder comes last, and its promise is not waited for | `TheHeirLacks…` |
 | Both invitations were stuck on their connections, and the backups waited out the lease | Scratch seeds | Beats repeat them 50 times a second | `NoConnectionCarries…` |
 | The only heir claimed by an old record, once | Scratch seeds | The same repeats | `TheOnlyHeirHasNotHeard…` |
-| A heartbeat that was older than the release made a claimant stand back, or the sick host claim again | Scratch seeds | A release is final wherever it is heard | `AnInvitationOvertakes…` |
+| A heartbeat that was older than the release made a claimant stand back, or the sick host claim again | Scratch seeds | A release is final wherever it is heard | `AHeartbeatAndThen…` |
 | One answer of the bank was stuck for 3 s, and all later outcomes waited behind it | 11032888 | The stream is opened anew once an answer has been overtaken for 400 ms | `OneAnswerOfTheBank…` |
 | A crawling disk caught up whenever the guest had been held for it, and the wait for a hand-over began anew | Scratch seeds. 3510040 had that description, and was not replayed | A respite of under 2 s only stops the count | `ACrawlingDisk…` |
 
@@ -49,3 +49,7 @@ In two runs another second passed after the resume, which was not traced. A prom
 ## Tests of known issues
 Eight scenarios were disabled, and ctest expected each to fail as a whole. A failed set-up or a broken promise would have passed for the known issue.
 They now run with the rest, as `NotYet…`, and only one claim in each must fail.
+
+## Found on the way
+Seed 41006027 cloned a primary's host, deleted the VM and created it again. The clone's report freed the name at once, and the original, which still had its lease, refused a request for the new VM.
+Now only the holder's own life can spare that wait. So a name whose last primary has since restarted takes 1.6 s longer to reuse. The scenario is `Lives.APrimarysCloneDoesNotFree…`.

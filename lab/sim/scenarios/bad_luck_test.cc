@@ -55,21 +55,29 @@ TEST_F(BadLuck, NoDatagramCarriesAnInvitation) {
   EXPECT_EQ(recover(), "");
 }
 
-TEST_F(BadLuck, AnInvitationOvertakesAHeartbeat) {
-  std::optional<Packet> overtaken;
+TEST_F(BadLuck, AHeartbeatAndThenTheInvitationArriveDuringAClaim) {
+  std::map<size_t, std::pair<Packet, Duration>> latest;
   const auto spy = drop([&](const Packet& packet) {
-    if (packet.from == A.index && packet.to == B.index && packet.as<Heartbeat>() != nullptr &&
-        !packet.as<Heartbeat>()->renewals.empty())
-      overtaken = packet;
+    const auto* heartbeat = packet.as<Heartbeat>();
+    if (heartbeat != nullptr && !heartbeat->renewals.empty()) latest[packet.to] = {packet, world.sim.now()};
     return false;
   });
-  drop(from(A) & (a<Beat>() | (a<Handover>() & to(C))));
+  drop(a<Beat>());
+  const auto stuck = hold(a<Handover>());
   ASSERT_TRUE(primary_lets_go());
   lift(spy);
-  world.leases.rule = [](const HostId&, const Entry&) { return Fate::hold; };
-  wait(10ms);
-  std::get<Heartbeat>(overtaken.value().message).sent_at += 100ms;
-  world.network.send(*overtaken);
+  bool claiming = false;
+  world.leases.rule = [&](const HostId&, const Entry& proposed) {
+    claiming = claiming || proposed.key == vm_key("vm");
+    return claiming ? Fate::hold : Fate::pass;
+  };
+  ASSERT_TRUE(within(kPromised, [&] { return claiming; }));
+  for (auto& [backup, sent] : latest) {
+    std::get<Heartbeat>(sent.first.message).sent_at += world.sim.now() - sent.second;
+    world.network.send(sent.first);
+  }
+  lift(stuck);
+  drop(to(A));
   wait(10ms);
   world.leases.rule = nullptr;
   world.leases.release();
