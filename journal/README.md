@@ -154,6 +154,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [The fleet runs of release 0.1.0](measurements/fleet-0.1.0.md)
 - [Timing the data path](measurements/timing-the-data-path.md)
 - [Where dense.toml spends its time](measurements/where-dense-spends-its-time.md)
+- [Busy links and disks](measurements/busy-links-and-disks.md)
 - [Timing the short queues](measurements/timing-the-short-queues.md)
 - [Go, Java, Node and Python services on a quiet machine](measurements/services-on-a-quiet-machine.md)
 - [How many timers the product has](measurements/named-durations.md)
