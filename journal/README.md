@@ -88,6 +88,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Learning which pages a guest wrote](decisions/guests/dirty-tracking.md)
 - [Getting a burst through the runner](decisions/guests/bursts.md)
 - [Making Go, Java, Node and Python services faster](decisions/guests/cheaper-cuts.md)
+- [What a service waits for](decisions/guests/a-services-commit.md)
 - [How a guest calls its runner](decisions/guests/guest-calls.md)
 - [Files for guests](decisions/guests/files.md)
 - [Processes in one address space](decisions/guests/processes.md)
