@@ -160,7 +160,7 @@ its primary on a host that was down or frozen. A host's converted times now neve
 The first needs no more than the clocks' error, and remains.
 
 ## With short leases and stand-ins
-Three runs on 200 machines, each after a fix. No answer was wrong in any. docs/fleet.md has the last, beside the released commit.
+Three runs on 200 machines, each after a fix. No answer was wrong in any. The next section has the last, beside the released commit.
 
 | Commit | What happened | Cause |
 |---|---|---|
@@ -173,3 +173,30 @@ store gets fewer and larger requests. The Python client also has a fixed patienc
 
 What to try next: hold fills back while takeovers are under way; read the lives in the claim's own transaction, which would save the fence's 0.17 s; and
 put several seat changes in one request.
+
+## A rack's loss with short leases
+4,000 VMs ran on 200 machines in 10 racks, and the rack with the lease leader was frozen at the peak. Each column is one run, on the same machines.
+
+| | With short leases | 0.1.0 |
+|---|---|---|
+| Outage of the rack's 400 VMs: median | 0.62 s | 1.10 s |
+| ... worst | **2.57 s** | 1.31 s |
+| Medians of detection, claim and fence | 0.22, 0.21, 0.17 s | 0.99, 0.06, 0.004 s |
+| Untouched VMs' p99 before the loss, and in its first 3 s | 70 ms, **1,314 ms** | 23 ms, 181 ms |
+| Every VM has three whole copies again after | 8.5 s | 28 s, when the rack returned |
+| Lease store requests for VMs' records | 2,114 | 387 |
+| Cores for all hosts; bytes sent between them | 47; 30 GB | 32; 5 GB |
+| Creating and filling the VMs | 53 s | 32 s |
+
+The typical VM is back sooner than with 0.1.0, but the worst is later, and untouched VMs suffer more. The likely cause is that
+1,200 replicas are replaced at once, on hosts whose links cost processor time.
+
+| | |
+|---|---|
+| VMs | **Small:** 64 MiB of memory and 8 MiB of disk, a quarter of it random data. Each touched 2 pages and wrote 1 block a second, beside its instructions |
+| Load | `workloads/fleet.toml` for 50 s: 2,000 instructions a second, and 10,000 from 15 s to 35 s. The busiest VM gets about 3% of them |
+| Hosts | Virtual machines with 2 cores and 8 GiB of memory. Five also ran etcd |
+| Bank, bench | An 8-core virtual machine each. The bank's sync took 0.2 ms |
+| Network | Software tunnels that use the hosts' cores, with round trips of about 2 ms |
+
+A rack was only a label: its machines shared no switch. The machines' speeds vary, by up to a factor of two.
