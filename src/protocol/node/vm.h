@@ -60,7 +60,7 @@ class Vm {
   template <class Answer>
   void to_feeder(const HostId& from, const Answer& answer) {
     if (source_ && source_->claimant == answer.route) return source_->feeder.on(answer);
-    if constexpr (requires(Copier & copier) { copier.on(answer); }) {
+    if constexpr (requires(Copier& copier) { copier.on(answer); }) {
       Takeover* takeover = holder_ ? holder_->takeover() : nullptr;
       if (Copier* copier = takeover ? takeover->copier_for(answer.route) : nullptr) return copier->on(answer);
     }
