@@ -56,7 +56,8 @@ std::vector<Frame> FrameQueue::take(size_t budget) {
 
 size_t FrameQueue::next_class() const {
   for (const size_t low : {kSteady, kBackground}) {
-    if (classes_[low].passed_over >= kTurnsToWait * kTurn) return low;
+    // A class that is owed a turn may have lost its last flow to a hurried message.
+    if (!classes_[low].flows.empty() && classes_[low].passed_over >= kTurnsToWait * kTurn) return low;
   }
   size_t first = kFresh;
   while (classes_[first].flows.empty()) ++first;

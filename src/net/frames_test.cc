@@ -91,6 +91,23 @@ TEST(Frames, NoClassStarves) {
   EXPECT_NEAR(bytes[2], MiB, 100 * KiB);
 }
 
+TEST(Frames, AClassThatIsOwedATurnMayLoseItsLastFlow) {
+  FrameQueue queue({.bytes = 8 * MiB, .messages = 100});
+  queue.push({.id = 1}, filler(64 * KiB));
+  queue.take(32 * KiB);
+  queue.push({.id = 2, .hurried = true}, filler(512 * KiB));
+  queue.take(224 * KiB);
+  queue.push({.id = 1, .hurried = true}, filler(KiB));
+
+  auto bytes = shares(queue.take(8 * MiB));
+  EXPECT_EQ(bytes[1], 33 * KiB);
+  EXPECT_EQ(bytes[2], 288 * KiB);
+  for (int round = 0; round < 200; ++round) {
+    queue.push({.id = 3, .hurried = true}, filler(512 * KiB));
+    ASSERT_EQ(shares(queue.take(MiB))[3], 512 * KiB);
+  }
+}
+
 TEST(Frames, TheQueueIsBounded) {
   FrameQueue queue({.bytes = 100, .messages = 2});
   EXPECT_TRUE(queue.push({}, filler(60)));
