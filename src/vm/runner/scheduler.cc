@@ -19,7 +19,6 @@ constexpr int kServingTurn = 6;
 // A service's runtime keeps thousands of pages hot. A cut compares them all, and so empties the processor's
 // cache.
 constexpr int kServicesTurn = 16;
-constexpr int kHalfwayTurn = 2;
 constexpr size_t kHotPagesForEachNew = 4;
 constexpr Duration kTrimAfter = 1s;
 // Enough for any one instruction.
@@ -39,14 +38,7 @@ bool Scheduler::count_answers() {
   unanswered_ += counted_.inputs - before.inputs;
   if (counted_.output_bytes == before.output_bytes) return false;
   unanswered_ -= std::min<size_t>(unanswered_, 1);
-  ++answered_;
-  return output_ == Output::none || !serving() || is_halfway();
-}
-
-// A service that answered all of its inputs in one epoch would sleep until that had committed. Cut halfway,
-// it works on one half while the other commits.
-bool Scheduler::is_halfway() const {
-  return is_service() && answered_ >= unanswered_ && !guest_.inputs.has(kAnyEvent);
+  return output_ == Output::none || !serving();
 }
 
 // An output does not wait for a single other input, which may be the start of a long job. A service's does,
@@ -71,7 +63,7 @@ size_t Scheduler::epoch_limit() const {
 Time Scheduler::output_due() const {
   if (output_ == Output::none) return Time::max();
   const Duration cut = std::ranges::min(cuts_took_);
-  const int factor = is_halfway() ? kHalfwayTurn : is_service() ? kServicesTurn : kServingTurn;
+  const int factor = is_service() ? kServicesTurn : kServingTurn;
   const Duration turn = serving() ? std::min(factor * cut, kLongestEpoch) : std::min(cut, kLongestTurn);
   return std::max(cut_ended_ + turn, output_ == Output::lingering ? output_at_ + kLinger : output_at_);
 }
@@ -219,7 +211,6 @@ void Scheduler::cut(Time now) {
     unanswered_ = 0;
   guest_.cut(false);
   counted_ = {};
-  answered_ = 0;
   pages_before_input_ = 0;
   unpaid_pages_ += pages;
   bytes_a_page_ = pages >= epoch_pages_ ? (guest_.link.bytes_cut() - bytes_before) / pages + 1 : kPageSize;

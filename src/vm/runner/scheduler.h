@@ -13,8 +13,7 @@
 //
 // A guest that is serving inputs runs on. Its epoch may be Pace::kOverdraft times as large, so an input wakes
 // a guest that its other work has had held. And an output waits for six times as long as a cut takes, up to
-// 25 ms, so that one epoch serves many requests. An HTTP service's waits for sixteen times as long, or
-// until half of its inputs are answered.
+// 25 ms, so that one epoch serves many requests. An HTTP service's waits for sixteen times as long.
 #pragma once
 
 #include "vm/runner/guest.h"
@@ -47,7 +46,6 @@ class Scheduler {
   bool may_have_queue() const;
   bool count_answers();
   bool serving() const;
-  bool is_halfway() const;
   size_t epoch_size() const;
   size_t bulk_limit() const { return epoch_pages_ - std::min(unpaid_pages_, epoch_pages_); }
   size_t epoch_limit() const;
@@ -75,7 +73,6 @@ class Scheduler {
   Time output_at_;               // The first of this epoch.
   // Each input is taken to call for one output. A wrong count costs only time.
   size_t unanswered_ = 0;
-  size_t answered_ = 0;  // In this epoch.
   DaemonLink::Uncut counted_;
   Time cut_ended_;
   std::array<Duration, 2> cuts_took_{};  // The shorter counts, since the runner may have been preempted.
