@@ -5,7 +5,6 @@
 
 #include <bit>
 #include <cstring>
-#include <utility>
 
 #include "base/hash.h"
 
@@ -54,51 +53,13 @@ char* finish_patch(char* out, char* end, Space space, PatchKind kind, uint32_t p
 
 constexpr size_t kVector = sizeof(__m256i);
 
-__m256i load(const char* bytes) { return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes)); }
-void store(char* out, __m256i bytes) { _mm256_storeu_si256(reinterpret_cast<__m256i*>(out), bytes); }
-
 // A bit for each of the kVector bytes at `offset` that differs.
 uint32_t differing_bytes(const char* before, const char* after, size_t offset) {
-  return ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(before + offset), load(after + offset)));
+  const auto load = [=](const char* page) {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(page + offset));
+  };
+  return ~_mm256_movemask_epi8(_mm256_cmpeq_epi8(load(before), load(after)));
 }
-
-// For up to kVector bytes. It reads that many at both places.
-void copy_few(char* out, std::string_view bytes) {
-  const __m256i places{0x0706050403020100, 0x0f0e0d0c0b0a0908, 0x1716151413121110, 0x1f1e1d1c1b1a1918};
-  const __m256i wanted = _mm256_cmpgt_epi8(_mm256_set1_epi8(static_cast<char>(bytes.size())), places);
-  store(out, _mm256_blendv_epi8(load(out), load(bytes.data()), wanted));
-}
-
-// A set of a page's bytes.
-class ByteMarks {
- public:
-  void add(size_t first, size_t count) {
-    constexpr size_t kAtOnce = 56;
-    for (; count > kAtOnce; first += kAtOnce, count -= kAtOnce) add_few(first, kAtOnce);
-    add_few(first, count);
-  }
-
-  // Calls `use(first, size)`.
-  template <class Use>
-  void for_each_run(Use use) const {
-    std::array<uint16_t, kPageSize> edges;
-    size_t count = 0;
-    for (uint64_t at = 0, before = 0; at < words_.size(); before = words_[at++] >> 63) {
-      for (uint64_t rest = words_[at] ^ (words_[at] << 1 | before); rest != 0; rest &= rest - 1)
-        edges[count++] = at * 64 + std::countr_zero(rest);
-    }
-    for (size_t at = 1; at < count; at += 2) use(edges[at - 1], edges[at] - edges[at - 1]);
-  }
-
- private:
-  void add_few(size_t first, size_t count) {
-    const uint64_t bits = (uint64_t{1} << count) - 1;
-    words_[first / 64] |= bits << first % 64;
-    words_[first / 64 + 1] |= bits >> 1 >> (63 - first % 64);
-  }
-
-  std::array<uint64_t, kPageSize / 64 + 2> words_{};  // An empty range may start at the page's end.
-};
 
 bool valid_payload(const Patch& patch) {
   switch (patch.header.kind) {
@@ -231,28 +192,22 @@ std::string as_ranges(const Patch& patch) {
   return ranges;
 }
 
-// A runtime's patch has dozens of ranges of a few bytes, whose sizes no branch predicts. So these are copied
-// a vector at a time, and each buffer has room for one more.
 std::string merge_ranges(std::string_view ranges) {
-  std::array<char, kPageSize + kVector> content{};
-  ByteMarks marks;
+  std::array<char, kPageSize> content;
+  std::array<char, kPageSize> is_set{};
   for_each_range(ranges, [&](size_t offset, std::string_view bytes) {
-    marks.add(offset, bytes.size());
-    if (bytes.size() <= kVector && std::cmp_greater_equal(ranges.end() - bytes.begin(), kVector)) {
-      copy_few(&content[offset], bytes);
-    } else {
-      bytes.copy(&content[offset], bytes.size());
-    }
+    std::memcpy(content.data() + offset, bytes.data(), bytes.size());
+    std::memset(is_set.data() + offset, 1, bytes.size());
   });
-  std::string merged(ranges.size() + kVector, '\0');
+  const std::string_view marks(is_set.data(), kPageSize);
+  std::string merged(ranges.size(), '\0');
   char* end = merged.data();
-  marks.for_each_run([&](uint16_t first, uint16_t size) {
-    end = write_header(end, RangeHeader{first, size});
-    for (size_t done = 0; done < size; done += kVector) store(end + done, load(&content[first + done]));
-    end += size;
-  });
-  merged.resize(end - merged.data());
-  return merged;
+  for (size_t first = marks.find(1); first < kPageSize;) {
+    const size_t stop = std::min(marks.find('\0', first), kPageSize);
+    end = write_range(end, content.data(), first, stop - first);
+    first = marks.find(1, stop);
+  }
+  return merged.substr(0, end - merged.data());
 }
 
 uint64_t digest_share(uint32_t page, const char* content) { return hash64({content, kPageSize}, page); }

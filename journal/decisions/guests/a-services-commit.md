@@ -22,7 +22,7 @@ The first three were switched on and off in a running cluster. Figures are media
 | Change | Off | On |
 |---|---|---|
 | Backups hear at once of a large output's commit | A commit takes 1.60 ms | 1.27 ms |
-| Ranges are merged a vector at a time | 1.41 ms, and 1.70 with both off | 1.27 ms |
+| Ranges are merged a vector at a time (c1a23979, since removed as a precaution after a Go guest failed soon after a move) | 1.41 ms, and 1.70 with both off | 1.27 ms |
 | A service is cut once half of its inputs are answered (ce3cbd69, since removed) | 2,388 a second; asleep for 127 µs of a payment | 2,585; 19 µs, for twice as many cuts |
 | File calls ask the runner less | Python calls it 580 times for a payment | 475 |
 | A root is hashed while it is unpacked | The hash took 0.15 s | Not timed |
