@@ -96,12 +96,12 @@ TEST(Frames, AClassThatIsOwedATurnMayLoseItsLastFlow) {
   queue.push({.id = 1}, filler(64 * KiB));
   queue.take(32 * KiB);
   queue.push({.id = 2, .hurried = true}, filler(512 * KiB));
-  queue.take(224 * KiB);
+  queue.take(192 * KiB);
   queue.push({.id = 1, .hurried = true}, filler(KiB));
 
   auto bytes = shares(queue.take(8 * MiB));
   EXPECT_EQ(bytes[1], 33 * KiB);
-  EXPECT_EQ(bytes[2], 288 * KiB);
+  EXPECT_EQ(bytes[2], 320 * KiB);
   for (int round = 0; round < 200; ++round) {
     queue.push({.id = 3, .hurried = true}, filler(512 * KiB));
     ASSERT_EQ(shares(queue.take(MiB))[3], 512 * KiB);
