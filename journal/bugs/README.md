@@ -104,6 +104,7 @@ The bugs that are open today are in the [known issues](../../docs/known-issues.m
 - [Readers of status prevented a failover](failover/status-readers-prevented-failover.md)
 - [Two emptied backups were never refilled](failover/two-emptied-backups-were-never-refilled.md)
 - [Two hosts that were cut off together vouched for each other](failover/two-cut-off-hosts-vouched-for-each-other.md)
+- [A turn for an empty class](failover/a-turn-for-an-empty-class.md)
 
 ## Disks and stores
 

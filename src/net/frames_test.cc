@@ -93,14 +93,14 @@ TEST(Frames, NoClassStarves) {
 
 TEST(Frames, AClassThatIsOwedATurnMayLoseItsLastFlow) {
   FrameQueue queue({.bytes = 8 * MiB, .messages = 100});
-  queue.push({.id = 1}, filler(64 * KiB));
+  queue.push({.id = 1}, filler(48 * KiB));
   queue.take(32 * KiB);
   queue.push({.id = 2, .hurried = true}, filler(512 * KiB));
   queue.take(192 * KiB);
   queue.push({.id = 1, .hurried = true}, filler(KiB));
 
   auto bytes = shares(queue.take(8 * MiB));
-  EXPECT_EQ(bytes[1], 33 * KiB);
+  EXPECT_EQ(bytes[1], 17 * KiB);
   EXPECT_EQ(bytes[2], 320 * KiB);
   for (int round = 0; round < 200; ++round) {
     queue.push({.id = 3, .hurried = true}, filler(512 * KiB));
