@@ -154,6 +154,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [What 200 separate machines showed](measurements/fleet.md)
 - [The fleet runs of release 0.1.0](measurements/fleet-0.1.0.md)
 - [Timing the data path](measurements/timing-the-data-path.md)
+- [Timing 0.5.0 against 0.4.0](measurements/timing-0.5.0.md)
 - [Where dense.toml spends its time](measurements/where-dense-spends-its-time.md)
 - [Busy links and disks](measurements/busy-links-and-disks.md)
 - [Timing the short queues](measurements/timing-the-short-queues.md)

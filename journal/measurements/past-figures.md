@@ -238,3 +238,38 @@ to start again. Seed 2 had one unexplained recovery of 7.1 s, while the machine'
 The command was `python3 -m pytest -s tests/test_java_rollouts.py --rollouts 20 --fault-seed 1`.
 In one such run on a busy 32-core machine, all 186,792 confirmed payments were in the ledger and at the bank once. The 2,188 that the bad releases failed, all on the first VM, were in neither.
 Rolling two changed lines of the 225 MiB root out to both VMs took 130 KiB or less between `keel` and the hosts, counting both directions and TLS.
+
+## Steady load in 0.1.0 and 0.2.0
+
+59 VMs on six hosts take 2,000 uneven instructions a second. These runs use a small form of steady.toml: the same rates, VMs of an eighth to a quarter of the size
+that are 30% filled, and 5 or 6 s with no spike. There were three runs of each version.
+
+| Case | | 0.1.0 | 0.2.0 | Target |
+|---|---|---|---|---|
+| 2,000 a second | Wait p50, ms | 2.7 to 4.0 | 3.2 to 3.8 | |
+| | Wait p99, ms | 6.4 to 8.1 | 5.9 to 7.3 | 3, **missed** |
+| | Cores | 7.7 to 8.7 | 6.4 to 7.1 | 4, **missed** |
+| `--rate-scale 0.25` | Wait p50, ms | 2.5 to 2.7 | 2.2 to 2.5 | |
+| | Wait p99, ms | 5.5 to 6.2 | 3.9 to 4.2 | 3, **missed** |
+| | Cores | 2.4 to 2.5 | 2.2 to 2.5 | 1.2, **missed** |
+| A bank that adds no delay | Reply p50, ms | 6.1 to 7.0 | 5.3 to 6.5 | Half, **missed** |
+| | Reply p99, ms | 12.1 to 12.6 | 8.7 to 11.0 | Half, **missed** |
+
+The whole of steady.toml runs for 40 s with a spike to 10,000 a second. Two runs of 0.2.0 had a median of 4.3 ms and a p99 of 12 and 20 ms, on 8.0 and 8.3 cores.
+A third gave no report, for a reason that is not known. The three runs of 0.1.0 were cut off after 140 s each, so there is nothing to compare with.
+
+### Where the time goes
+
+These are medians at 2,000 a second, from one traced run whose median wait was 3.3 ms.
+
+| Step | ms |
+|---|---|
+| From the scheduled arrival until the guest is given the request | About 0.4 |
+| The guest runs, and its epoch is cut | 0.37 |
+| The checkpoint is compressed, sent and checked | 0.32 |
+| The backup writes and syncs it | 0.76 |
+| The acknowledgement returns, and the primary's own sync ends | 0.25 |
+| The swap reaches the bank and is decided | 0.24 |
+| The bank waits for its log, and syncs | 0.58 |
+
+Two fifths is two syncs in series, on a disk that seven logs share. Each of the other steps wakes a thread on an idle virtual processor, and then runs with cold caches.
