@@ -94,3 +94,21 @@ So the whole miss is the price of the bound on a backup's lag. A takeover within
 ## On separate machines
 **The question.** Windows aim at 1.5 ms of queue, and have met only loopback, whose delay is even. Do 24 writers on six machines do all of their work through real links, with a p99 of 15 ms and no copy or failover?
 One machine cannot tell. The smallest cluster is the six hosts of `busy`, the bank and the bench.
+
+**The answer is no.** The hosts were virtual machines of 6 cores, joined by software tunnels with a round trip of about 2 ms. The whole file ran on each build in turn, with one seed.
+
+| Run | Build | p50 / p99 | Work | The generator's lag | On each disk by its end, GB |
+|---|---|---|---|---|---|
+| 1 | 469c84e7 | 10.2 / 26.7 | .27 | 2.3 | 6 |
+| 2 | 0.4.0 | 86 / 357 | .40 | 0.9 | 14 |
+| 3 | 469c84e7 | 9.4 / 29.9 | .38 | 0.2 | 22 |
+| 4 | 0.4.0 | 80 / 317 | .45 | 1.1 | 31 |
+| 5 | 469c84e7 | 11.0 / 35.2 | .29 | 1.1 | 38 |
+
+No run had a copy, a stand-in, a failover or a finding. The p99 is a tenth of 0.4.0's, but **about a quarter less work was done**.
+
+All of the work is beyond these disks: it needs about 350 MB/s on each. With one durable write of 512 KiB at a time, one took 310 MB/s before the runs, and they took 230 to 320 afterwards.
+So 30 GB of writes slowed them little, if at all. The links' own speed was not measured.
+
+The loss against 0.4.0 is the design's, and was not traced. The likely cause is that a window takes an uneven delay for a queue: a backup answered 5 to 6 ms after the first store, on a round trip of 2.
+The runs cannot say whether the changes above added to that, as the build before them was not among them. The next step is to judge a queue by the least of the latest delays, and not by each.
