@@ -174,6 +174,7 @@ one replaced. The [manual](../README.md) describes today's product.
 - [Testing the upgrade against the real released programs](testing/upgrade-test.md)
 - [Halving CI](testing/ci-time.md)
 - [The sanitizers and the mutations, before 0.5.0](testing/sanitizers-and-mutations.md)
+- [The last check of 0.5.0](testing/the-last-check-of-0.5.0.md)
 - [Six seeds of the simulator](testing/six-seeds.md)
 - [Tests and cases that 0.5.0 replaced](testing/tests-replaced-in-0.5.0.md)
 - [Tests that had become weaker](testing/tests-that-had-become-weaker.md)
