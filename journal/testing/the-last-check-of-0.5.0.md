@@ -32,7 +32,6 @@ One silence of 3.7 s was not judged: the bank was frozen for 2.6 s of it, while 
 | f57a672e | `test_payments.py`, seed 43, 420 s | 256,968 payments, 135 faults |
 | f57a672e | Services on slow disks, and a restore | 15,624 bookings in the first |
 | f57a672e | Replay on three sites | 126,617 requests, 48 faults |
-LASTROW
 
 In the replay, a service in C draws a nonce for each request, and changes its memory, a file and a mapped file by it:
 single bits, swapped words, reverted pages. Each reply has a hash of a rotating part of that state, which must equal that
@@ -51,10 +50,10 @@ empty deque. e8403cf4 mends that. There is no backtrace to prove that this was t
 
 ## Changed tests
 
-TESTSTEXT
+Their review was not finished.
 
 ## Not covered
 
-- Only the payments ran on the last product code, and they do not judge the 3 s.
+- The last product code: the fix above and two reverts came after these runs.
 - Restarts and rollouts of programs, upgrades, S3, large guests and fleets.
 - Real disks, lost or torn writes, and a nearly full store.
