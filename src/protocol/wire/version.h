@@ -14,6 +14,8 @@ inline constexpr Version kFirstLevel = 4;       // Of a cluster whose seal names
 inline constexpr Version kLevelOfReleases = 5;
 // From here on hosts may use the formats of 0.5.0 that a host of 0.4.0 must not ignore.
 inline constexpr Version kSeventhLevel = 7;
+// From here on hosts may use the formats of 0.6.0 that a host of 0.5.0 must not ignore.
+inline constexpr Version kEighthLevel = 8;
 
 struct Versions {
   Version oldest = 0;

@@ -5,6 +5,10 @@
 //   200-209 owed outcomes and jobs    210-219 requests and names    220-229 rollouts and concurrency
 //   230-239 stores' places            240-249 access and copies     250-279 the data path
 //   280-299 outlets and the gateway   300-319 sites and backups     320-339 programs
+// And wire version 8:
+//   400-419 calls                     420-439 restarts and debts    440-459 rollouts and files
+//   460-479 guests                    480-499 requests and keys     500-519 copies
+//   520-539 backups
 #pragma once
 
 #include "base/protobuf.h"
