@@ -23,6 +23,9 @@ endforeach()
 
 # These files cannot share one with their neighbours, even after private_names.py.
 function(compile_alone folder)
+  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)  # Not every release has each folder.
+    return()
+  endif()
   list(TRANSFORM ARGN PREPEND ${folder}/)
   set_source_files_properties(${ARGN} DIRECTORY ${folder} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endfunction()
@@ -30,4 +33,6 @@ endfunction()
 compile_alone(src/cli vm_accept.cc vm_import.cc)
 compile_alone(src/cluster supervisor_requests.cc)
 compile_alone(src/control rebuild_plan.cc)
+compile_alone(src/files release_store.cc)
 compile_alone(src/net tcp_health.cc)
+compile_alone(src/vm runner/twin_patch.cc)
