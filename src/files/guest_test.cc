@@ -1,36 +1,14 @@
 // Files in a VM behave as they do on Linux, however the VM is moved.
-#include "files/test_support.h"
+#include "files/rooted_test.h"
 #include "protocol/limits.h"
-#include "vm/testing/native_test.h"
 
 namespace keel::vm {
 namespace {
 
 using files::SparseDisk;
 
-class Files : public NativeTest {
+class Files : public RootedTest {
  protected:
-  uint32_t blocks = 12 * MiB / kPageSize;
-
-  // The VM's disk gets a root with the program as /guest.
-  void prepare(TestVmOptions options, bool run_from_disk) {
-    SparseDisk disk(blocks);
-    ASSERT_TRUE(unpack_root(files::make_tar({{"guest", read_guest(options.guest)}}), "/guest", disk, GiB));
-    if (run_from_disk) options.guest = "/guest";
-    options.environment = {"KEEL_FILES=1"};
-    options.disk = blocks * kPageSize;
-    options.tracker = GetParam();
-    vm = std::make_unique<TestVm>(options);
-    for (const Bytes& piece : disk.take_changes()) {
-      for (std::string_view rest = piece.view(); !rest.empty();) vm->disk.apply(take_patch(rest).value());
-    }
-  }
-
-  void start_native(TestVmOptions options) override {
-    prepare(std::move(options), true);
-    vm->resume();
-  }
-
   SparseDisk stored_disk() {
     SparseDisk disk(blocks);
     for (uint32_t number = 0; number < blocks; ++number) {

@@ -117,7 +117,7 @@ inline constexpr uint32_t kTakeAnyEventCall = 0x1d0;
 inline constexpr uint64_t kBriefly = uint64_t{1} << 40;
 
 // Rises with each release whose kernel a running guest should be restarted for. Those before it have 0.
-inline constexpr uint64_t kKernelVersion = 3;
+inline constexpr uint64_t kKernelVersion = 4;
 inline bool has_old_kernel(const GuestState& state) {
   return state.kernel.heap_start != 0 && state.kernel_version < kKernelVersion;
 }

@@ -100,11 +100,28 @@ int64_t map_unfilled(uint64_t address, size_t size, uint32_t kind, int flags) {
   return start;
 }
 
+// Maps all of the run's pages that no process has, or else none. Only those can lack memory.
+int64_t map_gaps(PageRun run, uint32_t kind, int flags) {
+  std::vector<PageRun> gaps;
+  for_each_region(run, live_region_at, [&](Region region) {
+    if ((region.kind & vm::kMapped) == 0) gaps.push_back(region.pages);
+  });
+  for (size_t done = 0; done < gaps.size(); ++done) {
+    const int64_t result = map_unfilled(address_of(gaps[done].first), gaps[done].bytes(), kind, flags);
+    if (result >= 0) continue;
+    for (const PageRun gap : std::span(gaps).first(done)) sys_munmap(address_of(gap.first), gap.bytes());
+    return result;
+  }
+  return 0;
+}
+
 int64_t map_contested(uint64_t address, size_t size, uint32_t kind, int flags) {
   const PageRun run = run_of(address, size);
   if ((flags & MAP_FIXED_NOREPLACE) != 0 && kinds_in(run, own_at) != kUnmapped) return -EEXIST;
   if ((flags & MAP_TYPE) != MAP_PRIVATE || (kinds_in(run, others_at) & kShared) != 0)
     return refuse("a fixed mapping at another process's addresses, where either is shared", ENOMEM);
+  if (const int64_t error = map_gaps(run, kind, flags)) return error;
+  flags = (flags & ~MAP_FIXED_NOREPLACE) | MAP_FIXED;
   const int64_t result = in_parts(
       address, size, [&](uint64_t start, size_t bytes) { return map_unfilled(start, bytes, kind, flags); },
       [&](Region own) { return replace_record(own.pages, kind | kAbsent); });
@@ -207,7 +224,6 @@ int64_t sys_brk(uint64_t end) {
     const uint64_t after = address_of(vm::pages_for(end));
     int64_t result = 0;
     if (after > before) result = map_pages(before, after - before, kReadWrite, kZeros | MAP_FIXED_NOREPLACE);
-    if (result == -ENOMEM) sys_munmap(before, after - before);
     if (after < before) result = sys_munmap(after, before - after);
     if (result >= 0) heap.end = end;
   }
