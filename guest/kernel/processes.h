@@ -42,6 +42,7 @@ struct Process : Heritage {
   std::shared_ptr<Memory> memory;
   std::shared_ptr<ProcessTimers> timers;
   std::vector<siginfo_t> pending;
+  int fatal_signal = 0;  // Once one has been sent, no thread runs or goes on with a call.
   size_t thread_count = 0;
   int64_t cpu_time = 0;
   int64_t childrens_cpu_time = 0;  // Of those that it has waited for.

@@ -7,6 +7,7 @@
 #include "kernel/calls.h"
 #include "kernel/clocks.h"
 #include "kernel/file.h"
+#include "kernel/futex.h"
 #include "kernel/process.h"
 #include "kernel/signal_frames.h"
 #include "kernel/threads.h"
@@ -26,8 +27,8 @@ bool took_term = false;
 
 SignalAction& action_for(int signal) { return current_process().actions[signal]; }
 
-bool ignored(int signal) {
-  const uint64_t handler = action_for(signal).handler;
+bool ignored(int signal, const Process& process = current_process()) {
+  const uint64_t handler = process.actions[signal].handler;
   return handler == kIgnore || (handler == kDefault && (set_of(signal) & vm::kHarmlessSignals) != 0);
 }
 
@@ -50,37 +51,50 @@ struct Found {
   }
 };
 
-// The thread's own come first, and then the lowest number.
-Found find_pending(Thread& thread, SignalSet wanted) {
-  for (Pending* list : {&thread.signals.pending, &thread.process->pending}) {
-    Found found;
-    for (auto info = list->begin(); info != list->end(); ++info) {
-      if ((set_of(info->si_signo) & wanted) != 0 && (!found || info->si_signo < found.info->si_signo)) {
-        found = {list, info};
-      }
-    }
-    if (found) return found;
+// The one with the lowest number.
+template <class Predicate>
+Found find_in(Pending& list, Predicate is_wanted) {
+  Found found;
+  for (auto info = list.begin(); info != list.end(); ++info) {
+    if ((!found || info->si_signo < found.info->si_signo) && is_wanted(info->si_signo)) found = {&list, info};
   }
-  return {};
+  return found;
 }
 
-Found next_to_take(Thread& thread) {
-  for (;;) {
-    const Found found = find_pending(thread, ~thread.signals.blocked);
-    if (!found || !ignored(found.info->si_signo)) return found;
-    found.list->erase(found.info);
-  }
+// The thread's own come first.
+Found find_pending(Thread& thread, SignalSet wanted) {
+  const auto is_wanted = [wanted](int signal) { return (set_of(signal) & wanted) != 0; };
+  const Found own = find_in(thread.signals.pending, is_wanted);
+  return own ? own : find_in(thread.process->pending, is_wanted);
 }
+
+bool blocks(const Thread& thread, int signal) { return (thread.signals.blocked & set_of(signal)) != 0; }
 
 bool would_take(const Thread& thread, int signal) {
   return thread.state != Thread::State::exited &&
-         ((~thread.signals.blocked | thread.signals.awaited) & set_of(signal)) != 0;
+         (!blocks(thread, signal) || (thread.signals.awaited & set_of(signal)) != 0);
 }
 
-// Like Linux, this prefers the first thread.
-void wake_a_taker(const Process& process, int signal) {
+// The one thread that a signal to the process is for. Like Linux, this prefers the first, whichever is
+// running: Python runs handlers in no other, and that one may be asleep until a signal interrupts it.
+Thread* taker_of(const Process& process, int signal) {
+  if (Thread* first = find_thread(process.id); first != nullptr && would_take(*first, signal)) return first;
   for (const auto& [id, thread] : all_threads()) {
-    if (thread->process.get() == &process && would_take(*thread, signal)) return wake(*thread);
+    if (thread->process.get() == &process && would_take(*thread, signal)) return thread.get();
+  }
+  return nullptr;
+}
+
+Found next_to_take(Thread& thread) {
+  const auto is_open = [&](int signal) { return !blocks(thread, signal); };
+  const auto is_for_it = [&](int signal) {
+    return is_open(signal) && taker_of(*thread.process, signal) == &thread;
+  };
+  for (;;) {
+    Found found = find_in(thread.signals.pending, is_open);
+    if (!found) found = find_in(thread.process->pending, is_for_it);
+    if (!found || !ignored(found.info->si_signo)) return found;
+    found.list->erase(found.info);
   }
 }
 
@@ -96,6 +110,30 @@ bool add_pending(Pending& list, const siginfo_t& info) {
   if (signal >= kFirstRealTime && list.size() >= kMostQueued) return false;
   list.push_back(info);
   signal_sent.wake();
+  return true;
+}
+
+// The process ends at its next turn. Until then, it must not use up a futex's wake.
+void doom(Process& process, int signal) {
+  if (process.fatal_signal == 0) process.fatal_signal = signal;
+  for (const auto& [id, thread] : all_threads()) {
+    if (thread->process.get() == &process) stop_futex_wait(*thread);
+  }
+}
+
+// With no taker, the signal waits on the list until a thread unblocks it.
+bool send(const siginfo_t& info, Pending& list, Thread* taker) {
+  if (taker == nullptr) return add_pending(list, info);
+  const int signal = info.si_signo;
+  Process& process = *taker->process;
+  const bool acts = !blocks(*taker, signal);
+  if (acts && ignored(signal, process)) return true;
+  if (acts && process.actions[signal].handler == kDefault) {
+    doom(process, signal);
+  } else if (!add_pending(list, info)) {
+    return false;
+  }
+  wake(*taker);
   return true;
 }
 
@@ -192,6 +230,7 @@ int64_t sys_rt_sigtimedwait(User<SignalSet> set, User<siginfo_t> info, User<time
   const int64_t deadline = deadline_in(timeout);
   if (const Found found = find_pending(thread, wanted)) {
     const siginfo_t taken = found.take();
+    pass_on_signals();
     info.write_if_given(taken);
     return taken.si_signo;
   }
@@ -352,15 +391,11 @@ siginfo_t signal_info(int signal, int code) {
 }
 
 bool send_signal(const siginfo_t& info, Thread& thread) {
-  if (!add_pending(thread.signals.pending, info)) return false;
-  if (would_take(thread, info.si_signo)) wake(thread);
-  return true;
+  return send(info, thread.signals.pending, would_take(thread, info.si_signo) ? &thread : nullptr);
 }
 
 bool send_signal(const siginfo_t& info, Process& process) {
-  if (!add_pending(process.pending, info)) return false;
-  wake_a_taker(process, info.si_signo);
-  return true;
+  return send(info, process.pending, taker_of(process, info.si_signo));
 }
 
 void end_guest(int signal) {
@@ -404,10 +439,12 @@ void restore_mask(Thread& thread) {
 
 bool has_signal_to_take(Thread& thread) { return static_cast<bool>(next_to_take(thread)); }
 
-bool has_fatal_signal(Thread& thread) {
-  const Found next = next_to_take(thread);
-  return find_pending(thread, set_of(SIGKILL)) ||
-         (next && action_for(next.info->si_signo).handler == kDefault);
+bool end_if_doomed(Thread& thread) {
+  const int signal = thread.process->fatal_signal;
+  if (signal == 0) return false;
+  tell_of(set_of(signal));
+  end_with(thread, signal, false);
+  return true;
 }
 
 bool next_handler_restarts(Thread& thread) {
@@ -426,7 +463,9 @@ void deliver_signals(Thread& thread) {
 bool has_taken_term() { return took_term; }
 
 void pass_on_signals() {
-  for (const siginfo_t& info : current_process().pending) wake_a_taker(current_process(), info.si_signo);
+  for (const siginfo_t& info : current_process().pending) {
+    if (Thread* taker = taker_of(current_process(), info.si_signo)) wake(*taker);
+  }
 }
 
 }  // namespace keel::kernel

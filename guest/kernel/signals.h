@@ -49,7 +49,8 @@ void restore_mask(Thread& thread);
 
 // These are for the scheduler.
 bool has_signal_to_take(Thread& thread);
-bool has_fatal_signal(Thread& thread);
+// Ends the thread's process if that has been sent a fatal signal, and says whether it did.
+bool end_if_doomed(Thread& thread);
 bool next_handler_restarts(Thread& thread);
 // Sets the thread up to run the handlers of its pending signals. A fatal one ends its process.
 void deliver_signals(Thread& thread);

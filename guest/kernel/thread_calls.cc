@@ -46,7 +46,7 @@ Thread& add_process(uint64_t flags, User<int> id_place) {
 // The child runs on this thread's stack, so no signal's handler may.
 int64_t wait_after_vfork(int child_id) {
   const Process* child = find_process(child_id);
-  if (child == nullptr || !child->holds_up_parent || has_fatal_signal(current_thread())) return child_id;
+  if (child == nullptr || !child->holds_up_parent) return child_id;
   current_call().done = child_id;
   wake_on(current_process().child_changed);
   return kBlocked;

@@ -119,7 +119,8 @@ void give_turn(Thread& thread) {
   thread.timer.set(kNever);
   int64_t time = now();
   turn_ends = time + (thread.in_call && has_backlog() ? kTurnInBacklog : kTurn);
-  for (bool goes_on = !thread.in_call || try_call(thread); goes_on;) {
+  bool goes_on = !end_if_doomed(thread) && (!thread.in_call || try_call(thread));
+  while (goes_on && !end_if_doomed(thread)) {
     if (!ready.empty() && time >= turn_ends) return ready.push_back(thread);
     deliver_signals(thread);
     goes_on = thread.state == Thread::State::ready && run_once(thread);

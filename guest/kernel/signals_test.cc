@@ -1,0 +1,20 @@
+#include "files/rooted_test.h"
+
+namespace keel::vm {
+namespace {
+
+class Signals : public RootedTest {};
+INSTANTIATE_TEST_SUITE_P(, Signals, kBothTrackers, tracker_name);
+
+TEST_P(Signals, TheFirstThreadGetsThemWhileAnotherComputes) {
+  EXPECT_EQ(expect_as_on_linux("busy-taker"), 0);
+}
+
+TEST_P(Signals, AKilledProcessReadsNothingMore) { EXPECT_EQ(expect_as_on_linux("killed-reader"), 0); }
+
+TEST_P(Signals, AKilledProcessUsesUpNoWake) {
+  EXPECT_EQ(run_in_vm("killed-waiter", 0).console, "status = 9\nstatus = 0\ndone\n");
+}
+
+}  // namespace
+}  // namespace keel::vm
