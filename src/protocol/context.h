@@ -68,6 +68,8 @@ struct Context {
   LeftCalls left_calls{*this};
   // As Node::submit. `done` may run before it returns.
   std::function<void(Submission, Callback<std::string> done, std::function<bool()> caller_has_left)> submit;
+  // Asks a VM's holder about it. Nothing if none answers soon.
+  std::function<void(const std::string& vm, std::function<void(std::optional<VmStatus>)> done)> ask_about;
 };
 
 }  // namespace keel

@@ -76,6 +76,10 @@ class Node {
   // With `fences` it is written all the same, so that no earlier change that timed out can land after it.
   void change_goal(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
                    Callback<VmRecord> done, bool fences = false);
+  // On the holder: change_goal for a delete, once the VM is at rest with no output pending
+  // (holder/deletion.h).
+  void delete_settled(const std::string& name, std::function<Result<Goal>(const VmRecord&)> change,
+                      Callback<VmRecord> done);
   // Reports from those of `hosts` that answer within `wait`. With `when_held`, a host answers only once it
   // holds still for a rebuild.
   void survey(const std::vector<HostId>& hosts, const std::string& only_vm, Duration wait,

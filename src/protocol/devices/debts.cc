@@ -12,7 +12,7 @@ namespace keel {
 
 KEEL_VALUES(SwapVerdict, SwapVerdict::open, (0, open), (1, made), (2, refused), (3, answered), (4, in_doubt));
 KEEL_FIELDS(Debt, (1, id), (2, outlet), (3, swap), (4, number), (5, verdict), (6, key), (7, value),
-            (8, value_size), (9, count), (10, unreported));
+            (8, value_size), (9, count), (10, unreported), (420, repeats));
 KEEL_FIELDS(DebtAccount::Mark, (1, outlet), (2, last));
 KEEL_FIELDS(DebtAccount, (1, base), (2, acknowledged), (3, held_until), (4, marks), (5, loaded_at),
             (6, made_calls));
@@ -44,6 +44,7 @@ void Debts::recall() {
       std::exchange(account_.loaded_at, loaded_at) != loaded_at) {
     account_.base = std::max(account_.base, account_.acknowledged);
   }
+  repeats_.recall();
   list_.clear();
   for (const auto& [key, value] : std::ranges::subrange(all.lower_bound({extension::kDebt, ""}),
                                                         all.lower_bound({extension::kDebt + 1, ""}))) {
@@ -75,10 +76,12 @@ bool Debts::has_made_swaps() const {
 }
 
 bool Debts::has_open_swaps() const {
-  return std::ranges::any_of(state().outlets, [this](const std::string& outlet) {
-    const StreamState& stream = state().stream(outlet);
-    return stream.issued() > std::max(stream.learned, mark(outlet));
-  });
+  return std::ranges::any_of(state().outlets, std::bind_front(&Debts::has_open_swaps_at, this));
+}
+
+bool Debts::has_open_swaps_at(const std::string& outlet) const {
+  const StreamState& stream = state().stream(outlet);
+  return stream.issued() > std::max(stream.learned, mark(outlet));
 }
 
 bool Debts::is_excused(const Owing& owing) const {
@@ -107,6 +110,27 @@ void Debts::add_open_swaps(const std::string& outlet, uint64_t& last_id, std::ve
   }
 }
 
+// A call's record knows better than any entry. So does a copy's review, of swaps that were open at the
+// export.
+SwapVerdict Debts::verdict_now(const Debt& debt) const {
+  if (debt.count > 0) return debt.verdict;
+  if (debt.swap == 0) return outcome_of_(debt.call()).value_or(CallOutcome{.verdict = debt.verdict}).verdict;
+  const std::vector<Outcome>& inherited = state().stream(debt.outlet).inherited.outcomes;
+  const auto found = std::ranges::lower_bound(inherited, debt.swap, {}, &Outcome::number);
+  return found != inherited.end() && found->number == debt.swap ? verdict_of(*found) : debt.verdict;
+}
+
+// Leaves one entry for each call, under its first id unless somebody has acknowledged that.
+void Debts::merge_repeats(std::vector<Debt>& debts) const {
+  std::set<uint64_t> seen = listed_calls_;
+  for (Debt& debt : debts) {
+    const uint64_t call = repeats_.call_of(debt.id);
+    (call > std::max(account_.base, account_.acknowledged) ? debt.id : debt.repeats) = call;
+  }
+  std::erase_if(debts, [&](const Debt& debt) { return !seen.insert(debt.call()).second; });
+  std::ranges::sort(debts, {}, &Debt::id);
+}
+
 // The ids rise, whatever the guest claims.
 std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const {
   if (!is_service() || !has_made_swaps()) return {};
@@ -133,6 +157,7 @@ std::vector<Debt> Debts::of_present(const Owing& owing, const std::deque<GuestIn
       debts.push_back({base + swap.serial, outlets[swap.outlet], swap.swap, swap.number, swap.verdict,
                        swap.key, swap.value, swap.value_size});
     }
+    merge_repeats(debts);
     if (const uint64_t newest = std::min(list.newest_unlisted, owing.last);
         list.unlisted > 0 && newest > acknowledged_serial()) {
       Debt rest{.id = base + newest, .count = std::min(list.unlisted, newest - acknowledged_serial())};
@@ -158,6 +183,9 @@ DebtReport Debts::report(const Owing& owing, const std::deque<GuestInput>& untak
   DebtReport report{{list_.begin(), list_.end()}, of_present(owing, untaken)};
   report.through = std::max({account_.base + (has_made_swaps() ? owing.last : 0), account_.acknowledged,
                              report.present.empty() ? 0 : report.present.back().id});
+  for (std::vector<Debt>* debts : {&report.ended, &report.present}) {
+    for (Debt& debt : *debts) debt.verdict = verdict_now(debt);
+  }
   report.holds_program = holds_program();
   return report;
 }
@@ -169,13 +197,20 @@ std::vector<InheritedSwap> Debts::for_successor() const {
     swap.serial = debt.id;
     swap.swap = debt.swap;
     swap.number = debt.number.value_or(0);
-    swap.verdict = debt.verdict;
+    swap.verdict = verdict_now(debt);
     swap.key = debt.key;
     swap.value = debt.value;
     swap.value_size = debt.value_size;
     swap.outlet_name = debt.outlet;
     swap.count = debt.count;
   }
+  return all;
+}
+
+std::vector<SwapVerdict> Debts::verdicts() const {
+  std::vector<SwapVerdict> all;
+  all.reserve(list_.size());
+  for (const Debt& debt : list_) all.push_back(verdict_now(debt));
   return all;
 }
 
@@ -189,6 +224,8 @@ void Debts::collect(const Owing& owing, const std::deque<GuestInput>& untaken, b
   account_.made_calls = false;
   for (const std::string& outlet : state().outlets) set_mark(outlet, state().stream(outlet).issued());
   append(std::move(all.present));
+  repeats_.clear();
+  ++edition_;
   record_account();
 }
 
@@ -248,6 +285,15 @@ uint64_t Debts::note_call(uint64_t serial) {
   return account_.base + serial;
 }
 
+void Debts::note_repeat(uint64_t id, uint64_t serial) {
+  if (const uint64_t repeat = note_call(serial); id != 0 && id < repeat) repeats_.add(repeat, id);
+}
+
+bool Debts::is_listed(uint64_t id, bool consumed) const {
+  if (listed_calls_.contains(id) || (id > account_.acknowledged && id <= counted_through_)) return true;
+  return !consumed && repeats_.latest_of(id) > std::max(account_.base, account_.acknowledged);
+}
+
 void Debts::call_decided(uint64_t id, SwapVerdict verdict) {
   const auto debt = std::ranges::lower_bound(list_, id, {}, &Debt::id);
   if (debt == list_.end() || debt->id != id || debt->count != 0 || debt->verdict == verdict) return;
@@ -270,8 +316,12 @@ void Debts::lift_hold() {
 
 void Debts::note_change() {
   ++edition_;
-  count_ = 0;
-  for (const Debt& debt : list_) count_ += swaps_in(debt);
+  count_ = counted_through_ = 0;
+  listed_calls_.clear();
+  for (const Debt& debt : list_) {
+    count_ += swaps_in(debt);
+    debt.count > 0 ? void(counted_through_ = debt.id) : void(listed_calls_.insert(debt.call()));
+  }
 }
 
 void Debts::record_account() {

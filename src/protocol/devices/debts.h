@@ -8,7 +8,8 @@
 
 #include <deque>
 
-#include "protocol/devices/journal.h"
+#include "protocol/devices/debt_repeats.h"
+#include "protocol/wire/calls.h"
 
 namespace keel {
 
@@ -23,6 +24,16 @@ struct Debt {
   uint32_t value_size = 0;
   uint64_t count = 0;       // Not 0: the entry only stands for so many swaps.
   bool unreported = false;  // Those were made under a kernel that cannot say which of them are owed.
+  uint64_t repeats = 0;     // The id of the call that it asked for again, if that id had left the list.
+
+  uint64_t call() const { return repeats != 0 ? repeats : id; }
+};
+
+// What has become of a call, as its own record says.
+struct CallOutcome {
+  CallId call;
+  SwapVerdict verdict = SwapVerdict::open;
+  uint32_t status = 0;
 };
 
 struct DebtReport {
@@ -55,10 +66,14 @@ class Debts {
  public:
   explicit Debts(Journal& journal) : journal_(journal) { recall(); }
   void recall();  // After the state has been replaced.
+  void read_calls_with(std::function<std::optional<CallOutcome>(uint64_t id)> outcome_of) {
+    outcome_of_ = std::move(outcome_of);
+  }
 
   // Of the present program.
   bool has_made_swaps() const;  // False again once it has ended, and the list has what it was owed.
   bool has_open_swaps() const;
+  bool has_open_swaps_at(const std::string& outlet) const;
   bool is_owed(const Owing& owing) const { return owing.owes_beyond(acknowledged_serial()); }
   // Whether an operator has answered for all of its swaps so far, or it has made none.
   bool is_excused(const Owing& owing) const;
@@ -68,6 +83,7 @@ class Debts {
   // `owing` has its list, if the kernel keeps one. `untaken` may have outcomes that it lacks.
   DebtReport report(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   std::vector<InheritedSwap> for_successor() const;
+  std::vector<SwapVerdict> verdicts() const;  // Of the list. They can change within an edition.
   uint64_t count() const { return count_; }
   uint64_t edition() const { return edition_; }  // Rises whenever the list changes.
 
@@ -76,7 +92,10 @@ class Debts {
   // Before `next` is recorded, and after the clock is.
   void change_program(const Program& next);
   void decided(const std::string& outlet, const Outcome& outcome);
-  uint64_t note_call(uint64_t serial);  // Gives its id.
+  uint64_t note_call(uint64_t serial);  // Gives its id, which never changes.
+  void note_repeat(uint64_t id, uint64_t serial);
+  // Whether the call is on the list, or may yet join it. `consumed` is of the latest request for it.
+  bool is_listed(uint64_t id, bool consumed) const;
   void call_decided(uint64_t id, SwapVerdict verdict);
   uint64_t acknowledged() const { return account_.acknowledged; }
   void acknowledge(uint64_t through);
@@ -92,6 +111,8 @@ class Debts {
   uint64_t mark(const std::string& outlet) const;
   void set_mark(const std::string& outlet, uint64_t last);
   bool is_service() const;
+  SwapVerdict verdict_now(const Debt& debt) const;
+  void merge_repeats(std::vector<Debt>& debts) const;
   std::vector<Debt> of_present(const Owing& owing, const std::deque<GuestInput>& untaken) const;
   void add_open_swaps(const std::string& outlet, uint64_t& last_id, std::vector<Debt>& to) const;
   void append(std::vector<Debt> debts);
@@ -100,9 +121,13 @@ class Debts {
   void record_account();
 
   Journal& journal_;
-  // Both are as the state has them.
+  std::function<std::optional<CallOutcome>(uint64_t)> outcome_of_ = [](uint64_t) { return std::nullopt; };
+  // These are as the state has them.
+  DebtRepeats repeats_{journal_};
   DebtAccount account_;
   std::deque<Debt> list_;
+  std::set<uint64_t> listed_calls_;
+  uint64_t counted_through_ = 0;  // An entry that only counts may stand for any id up to here.
   uint64_t count_ = 0;
   uint64_t edition_ = 0;
 };

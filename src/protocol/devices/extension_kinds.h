@@ -18,7 +18,9 @@ enum Kind : uint32_t {
   kAbsentCaller = 159,
   kDebt = 200,  // One for each, by id.
   kDebtAccount = 201,
-  kRun = 202,  // One for each, by name.
+  kDebtRepeat = 420,   // One for each, by id.
+  kReadOutcome = 421,  // Likewise.
+  kRun = 202,          // One for each, by name.
 
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.

@@ -145,6 +145,12 @@ OutletNames Streams::fenced() const {
   return names;
 }
 
+uint64_t Streams::unanswered(const std::string& outlet) const {
+  const StreamState& stream = state().stream(outlet);
+  return stream.issued() -
+         std::min(stream.issued(), std::max(stream.answered(), streams_.at(outlet).answered()));
+}
+
 std::string Streams::trouble() const {
   std::string all;
   for (const std::string& outlet : in_use_) {

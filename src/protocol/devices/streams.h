@@ -41,6 +41,7 @@ class Streams {
 
   const OutletNames& in_use() const { return in_use_; }
   OutletNames fenced() const;
+  uint64_t unanswered(const std::string& outlet) const;
   bool in_trouble(const std::string& outlet) const { return !streams_.at(outlet).trouble().empty(); }
   bool held_up(const std::string& outlet) const { return streams_.at(outlet).held_up(); }
   std::string trouble() const;  // Why some output waits, if any does.

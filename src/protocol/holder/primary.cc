@@ -104,6 +104,7 @@ void Primary::tick() {
   move_clients_to_pages();
   calls_->tick(machine_ != nullptr);
   ask_calling_vms();
+  if (machine_ && debts_.verdicts() != shown_verdicts_) show_debts();
   // A claim to a client's name goes with the guest's next epoch, unless that is slow to come.
   if (journal_.changed()) cut({});
 }
@@ -363,6 +364,7 @@ void Primary::describe(VmStatus& status) const {
   const DeviceState& state = journal_.state();
   streams_.describe(status);
   calls_->describe(status);
+  status.pending = pending_outputs();
   status.open_requests = inbox_.open_requests();
   status.queued_requests = inbox_.untaken_requests();
   status.stuck_requests = inbox_.older_than(timing::kSubmit);

@@ -84,6 +84,8 @@ class Primary {
   // These two are of both.
   OutletNames outlets_in_use() const;
   bool held_up(const std::string& outlet) const;
+  // Every guard asks this, so that none forgets a kind of output. An outlet with nothing pending is left out.
+  std::vector<PendingOutput> pending_outputs() const;
   void describe(VmStatus& status) const;
   VmMeasures measure();
 
@@ -165,6 +167,7 @@ class Primary {
   void forget_owing();
   bool has_collected_debts();  // False while a program that has ended may be owed swaps that the list lacks.
   void drive_debts();
+  void show_debts();
   void note_owing(Owing owing, bool last);
   void answer_inquiries(const Owing& owing);
 
@@ -265,6 +268,7 @@ class Primary {
   bool finishing_ = false;
   bool asked_for_list_ = false;
   uint64_t shown_debts_ = 0;  // Their edition.
+  std::vector<SwapVerdict> shown_verdicts_;
   Secrets secrets_;
   Time lease_ = kLongAgo;
   Pace pace_;

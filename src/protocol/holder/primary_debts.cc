@@ -11,6 +11,18 @@ void Primary::owed_swaps(std::optional<uint64_t> acknowledged, Callback<DebtRepo
   wake();
 }
 
+std::vector<PendingOutput> Primary::pending_outputs() const {
+  std::vector<PendingOutput> all;
+  for (const std::string& outlet : streams_.in_use()) {
+    const uint64_t open = streams_.unanswered(outlet);
+    if (open == 0) continue;
+    all.push_back({.outlet = outlet,
+                   .open_swaps = open,
+                   .awaited = debts_.has_open_swaps_at(outlet) && streams_.held_up(outlet)});
+  }
+  return all;
+}
+
 // With no machine, the last epoch has said, or else a runner must read the images. False until then.
 bool Primary::knows_owing() {
   KEEL_ASSERT(!machine_);
@@ -51,6 +63,12 @@ void Primary::drive_debts() {
   } else if (!std::exchange(asked_for_list_, true)) {
     machine_->list_owed();
   }
+}
+
+void Primary::show_debts() {
+  shown_debts_ = debts_.edition();
+  shown_verdicts_ = debts_.verdicts();
+  if (serves_http()) machine_->show_inherited(debts_.for_successor());
 }
 
 // After its epoch is in the log.

@@ -45,8 +45,7 @@ void Primary::drive_machine(bool handing_over) {
   }
   if (!run && bring_to_rest()) return;
   machine_->hold_swaps(restart_ && restart_->holds_swaps());
-  if (std::exchange(shown_debts_, debts_.edition()) != debts_.edition() && serves_http())
-    machine_->show_inherited(debts_.for_successor());
+  if (shown_debts_ != debts_.edition()) show_debts();
   if (const auto up_after = journal_.state().up_after;
       up_after && started_ && !serves_http() && is_let_run() &&
       has_run_for(*machine_, *up_after, leased_ - *started_, own_time_at_files_)) {

@@ -32,9 +32,10 @@ struct OwedSwap {
 };
 
 struct OwedList {
-  std::vector<OwedSwap> swaps;   // The newest kMostOwedListed, by rising serial.
-  uint64_t unlisted = 0;         // At most so many more are owed,
-  uint64_t newest_unlisted = 0;  // and none of those has a higher serial than this.
+  std::vector<OwedSwap> swaps;     // The newest kMostOwedListed, by rising serial.
+  uint64_t unlisted = 0;           // At most so many more are owed,
+  uint64_t newest_unlisted = 0;    // and none of those has a higher serial than this.
+  std::vector<OwedSwap> consumed;  // The latest that the program has had, up to kMostOwedListed, in no order.
 };
 
 struct Owing {

@@ -48,6 +48,10 @@ inline constexpr Reason kRequestsOpen{"requests_open"};
 inline constexpr Reason kOldKernel{"old_kernel"};  // It cannot say what its program is owed.
 inline constexpr Reason kNeedsStart{"needs_start"};
 inline constexpr Reason kJobUnfinished{"job_unfinished"};
+inline constexpr Reason kCalleeRestarting{"callee_restarting"};
+
+// Deleting a VM.
+inline constexpr Reason kOutputPending{"output_pending"};  // Or nobody can say that none is.
 
 // Rollouts.
 inline constexpr Reason kOvertaken{"overtaken"};               // Another `keel apply` has the rollout.

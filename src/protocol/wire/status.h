@@ -100,6 +100,15 @@ struct StreamStatus {
   std::string trouble;   // Why its swaps wait.
 };
 
+// What a VM has yet to send to one outlet, or to learn from it.
+struct PendingOutput {
+  std::string outlet;
+  uint64_t open_swaps = 0;
+  uint64_t open_calls = 0;  // But for those that only read.
+  uint64_t calls_in_doubt = 0;
+  bool awaited = false;  // The present program has asked it for something, and it is silent.
+};
+
 // A VM, as its holder sees it.
 struct VmStatus {
   std::string name;
@@ -136,8 +145,9 @@ struct VmStatus {
   uint64_t calls_in_doubt = 0;
   bool held_for_calls = false;  // It waits for an operator to accept that it may repeat some.
   bool drill = false;           // It was restored only to be looked at, and nothing of its reaches an outlet.
-  std::optional<BackupStatus> backup;  // Nothing unless it is chosen for backups.
-  bool worth_backing_up = false;       // It is known to be neither a drill nor half imported.
+  std::optional<BackupStatus> backup;                 // Nothing unless it is chosen for backups.
+  bool worth_backing_up = false;                      // It is known to be neither a drill nor half imported.
+  std::optional<std::vector<PendingOutput>> pending;  // A holder of 0.5.0 does not say.
 };
 
 // How much a replica's log is worth in a takeover.

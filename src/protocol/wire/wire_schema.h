@@ -81,6 +81,7 @@ KEEL_FIELDS(Usage, (1, requests_per_s), (2, mean_wait_ms), (3, longest_wait_ms),
             (5, bytes_per_s), (6, errors_per_s), (7, latest));
 KEEL_FIELDS(BackupHead, (1, number), (2, base), (3, position), (4, time_ms));
 KEEL_FIELDS(BackupStatus, (1, sender), (2, head), (3, lag), (4, trouble));
+KEEL_FIELDS(PendingOutput, (1, outlet), (2, open_swaps), (3, open_calls), (4, calls_in_doubt), (5, awaited));
 KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reason), (6, exit),
             (7, fully_protected), (8, last), (9, committed), (10, replicas), (11, swaps_issued),
             (12, swaps_answered), (13, open_requests), (14, stream_checked), (15, program), (16, streams),
@@ -88,7 +89,7 @@ KEEL_FIELDS(VmStatus, (1, name), (2, id), (3, generation), (4, state), (5, reaso
             (110, restart_failure), (220, concurrency), (221, places), (222, rollout_fence),
             (223, rollout_base), (200, owed_swaps), (201, held), (202, in_doubt), (209, first_kernel),
             (280, open_calls), (281, calls_in_doubt), (282, held_for_calls), (350, drill), (351, backup),
-            (352, worth_backing_up));
+            (352, worth_backing_up), (420, pending));
 KEEL_FIELDS(RunChange, (1, generation), (2, revision), (3, stopped));
 KEEL_FIELDS(ReplicaStatus, (1, name), (2, vm), (3, id), (4, promised), (5, stamp), (6, last), (7, applied),
             (8, copying), (9, waiting), (10, vouches_for), (11, sizes), (12, suspect), (13, awaited),
