@@ -103,7 +103,8 @@ def test_a_key_is_forgotten_once_both_clocks_call_it_old(steady_cluster, tmp_pat
             database.execute(f"UPDATE requests SET {columns}")
 
     assert pay_and_forget() == b"1"
-    change("number = 1, local_ns = NULL, cluster_ns = NULL")  # As an earlier release wrote it, in 1970.
+    # As an earlier release wrote it, in 1970.
+    change("number = 1, local_ns = NULL, cluster_ns = NULL, request_sum = NULL, outcome_sum = NULL")
     assert pay_and_forget() == b"1"
     change(", ".join(f"{time} = {time} - {91 * DAY_S * 10**9}" for time in ("local_ns", "cluster_ns")))
     nobody = Profile([c.servers["h1"]["address"].partition(":")[0] + ":1"], c.tls)

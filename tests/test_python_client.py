@@ -448,6 +448,12 @@ def test_a_restart_is_never_repeated(scripted):
     assert len(asked) == 1
 
 
+def test_every_attempt_at_a_copy_has_one_request_name(scripted):
+    client, asked = scripted(503, 200)
+    client.call("PUT", "/v1/vms/vm/file?path=/spool/batch", b"alice")
+    assert len(asked) == 2 and asked[0] == asked[1] and "&request=" in asked[0]
+
+
 def test_a_move_to_any_host_is_repeated_only_while_it_cannot_have_been_made(scripted):
     client, asked = scripted(503, HANG_UP, 200)
     with pytest.raises(OutcomeUnknown):

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import keel_client
+from harness import wait_for
 from keel_client import Client, JournalError
 from upgrade.servers import released_build
 
@@ -76,6 +77,42 @@ def test_a_journal_that_has_lost_a_key_to_damage_is_refused(teller, tmp_path):
     journal.write_bytes(before + b"salary-?" + after)
     with Client(teller.profile) as client, pytest.raises(JournalError, match="damaged"):
         client.inbox("teller", "rotten", journal=journal)
+
+
+@pytest.mark.parametrize("damage", [
+    lambda data: b"", lambda data: data[:1], lambda data: data.replace(b"settled 1", b"settled 9"),
+    lambda data: data.replace(b"settle rent", b"settle tent")], ids=["emptied", "cut", "reply", "request"])
+def test_a_journal_whose_structure_shows_no_damage_is_refused_too(teller, tmp_path, damage):
+    journal = tmp_path / "journal"
+    with Client(teller.profile) as client:
+        client.inbox("teller", "rotten", journal=journal).send("settle rent paid", key="rent")
+    journal.write_bytes(damage(journal.read_bytes()))
+    for _ in range(2):
+        with Client(teller.profile) as client, pytest.raises(JournalError):
+            client.inbox("teller", "rotten", journal=journal)
+
+
+def test_a_key_ages_from_its_reply(teller, tmp_path):
+    with Client(teller.profile) as client:
+        inbox = client.inbox("teller", "slow", journal=tmp_path / "journal")
+        teller.dev("pause", "bank")
+        inbox.submit("settle rent paid", key="rent")
+        wait_for(lambda: teller.keel("vm", "requests", "teller")["requests"], "the payment")
+    teller.dev("heal")
+    with closing(sqlite3.connect(tmp_path / "journal")) as database, database:
+        database.execute("UPDATE requests SET local_ns = 1, cluster_ns = 1")  # Its process ended long ago.
+    with Client(teller.profile) as client:
+        inbox = client.inbox("teller", "slow", journal=tmp_path / "journal")
+        first = inbox.resend(*inbox.unfinished())
+        inbox.forget(older_than_s=3600)
+        assert inbox.send("settle rent paid", key="rent") == first
+
+
+def test_a_reply_is_in_the_journal_before_the_vm_may_drop_it(teller, tmp_path, monkeypatch):
+    monkeypatch.setattr("keel_client.journal.LAZY_COMMIT_S", 3600)
+    with Client(teller.profile) as client:
+        reply = client.inbox("teller", "a", journal=tmp_path / "journal").send("settle rent paid", key="rent")
+        wait_for(lambda: reply in (tmp_path / "journal").read_bytes(), "the next list to save the reply", 20)
 
 
 def test_a_released_clients_log_is_taken_in_and_its_absence_is_refused(teller, tmp_path):

@@ -7,6 +7,7 @@ import operator
 import secrets
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
@@ -17,14 +18,18 @@ from keel_client.hosts import Hosts, Trail
 
 LINGER_S = 0.05  # For a request to come and carry a change.
 REPEAT_S = 1.0  # A VM that is short of room gives up on a client that has been silent for 3 s.
+LEAVE_S = 0.25  # How long a client that is closing tries to say what it has fetched.
 URGENT_BYTES = 1 << 20  # The guest may be waiting for the room that so many have freed.
 
 
 class Awaited:
     """For the event loop's thread."""
 
-    def __init__(self, hosts: Hosts, trail: Trail, question: Message, patience: float) -> None:
-        """`question` asks for the VM's id, and so runs nothing."""
+    def __init__(self, hosts: Hosts, trail: Trail, question: Message, patience: float,
+                 save_replies: Callable[[], None] | None, telling: set["Awaited"]) -> None:
+        """`question` asks for the VM's id, and so runs nothing. It is in `telling` while it has a task."""
+        self.telling = telling
+        self.save_replies = save_replies
         self.hosts = hosts
         self.trail = trail
         self.report = replace(question, awaits=self.header)
@@ -42,6 +47,7 @@ class Awaited:
         self.serial += 1
         if not self.teller or self.teller.done():
             self.told_at = time.monotonic()
+            self.telling.add(self)
             self.teller = asyncio.create_task(self.keep_telling())
 
     def remove(self, number: int, reply_bytes: int) -> None:
@@ -55,6 +61,8 @@ class Awaited:
 
     def header(self) -> str:
         """For a message that is being sent."""
+        if self.save_replies:
+            self.save_replies()  # The VM may drop those that this list leaves out.
         self.note_told()
         numbers = sorted(self.numbers)
         return " ".join(map(str, [self.session, self.serial, *map(operator.sub, numbers, [0, *numbers])]))
@@ -71,6 +79,14 @@ class Awaited:
             if self.untold_bytes < URGENT_BYTES and time.monotonic() < due:
                 continue
             self.note_told()  # If it is lost, the next list makes up for it.
-            with suppress(KeelError):
-                telling = Delivery(self.hosts, Trail(self.trail.primary), self.report, self.patience)
-                await telling.run(time.monotonic() + 3 * REPEAT_S)
+            await self.tell(3 * REPEAT_S)
+        self.telling.remove(self)
+
+    async def tell(self, timeout: float) -> None:
+        with suppress(KeelError):
+            delivery = Delivery(self.hosts, Trail(self.trail.primary), self.report, self.patience)
+            await delivery.run(time.monotonic() + timeout)
+
+    async def take_leave(self) -> None:
+        """If this is lost, the VM only keeps the fetched replies for longer."""
+        await self.tell(LEAVE_S)

@@ -1,12 +1,15 @@
 """The way in: a cluster, as one certificate sees it."""
 
+import asyncio
 import math
 import random
 import re
+import secrets
 import time
 from typing import Self
 from urllib.parse import parse_qs, unquote
 
+from keel_client.awaited import Awaited
 from keel_client.connections import Message
 from keel_client.delivery import Delivery
 from keel_client.errors import Invalid
@@ -34,6 +37,7 @@ class Client:
             raise Invalid("the profile lists no host")
         self._hosts = Hosts(profile)
         self._journals: list[Journal] = []
+        self._lists = set[Awaited]()  # Those that have something to tell.
         # By target, with the time of its last reply. To ask is slow while the lease store is down.
         self._vm_ids: dict[str, tuple[str | None, float]] = {}
         self._worker = Worker()
@@ -50,7 +54,8 @@ class Client:
         async def make() -> Inbox:
             opened = None if journal is None else Journal(journal, vm, client)
             self._journals += [opened] if opened else []
-            return Inbox(self._worker, self._hosts, vm, client, opened, in_flight, patience, follow_primary)
+            return Inbox(self._worker, self._hosts, self._lists, vm, client, opened, in_flight, patience,
+                         follow_primary)
         return self._worker.run(make)
 
     def call(self, method: str, target: str, body: bytes | str = b"", *, timeout: float = TIMEOUT_S,
@@ -68,6 +73,9 @@ class Client:
         path, _, query = target.partition("?")
         if re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(path)):
             repeat = repeat and "request" in parse_qs(query)
+        is_copy = method != "GET" and re.fullmatch("/v1/vms/[^/]*/(file|tar)/?", unquote(path))
+        if is_copy and "request" not in parse_qs(query):  # Each host would draw another.
+            target = f"{path}?{query}{'&' if query else ''}request={secrets.token_hex(8)}"
         content, deadline = as_bytes(body), time.monotonic() + timeout
 
         def deliver(message: Message, even_in_doubt: bool = True) -> Response:
@@ -109,8 +117,9 @@ class Client:
         return response
 
     def close(self) -> None:
-        """Requests still in flight end with `OutcomeUnknown`."""
-        def clean_up() -> None:
+        """Requests still in flight end with `OutcomeUnknown`, and those never sent with `Unavailable`."""
+        async def clean_up() -> None:
+            await asyncio.gather(*(awaited.take_leave() for awaited in self._lists))
             self._hosts.connections.close()
             for journal in self._journals:
                 journal.close()

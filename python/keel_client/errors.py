@@ -5,16 +5,21 @@ from dataclasses import dataclass, field
 
 @dataclass(frozen=True)
 class Request:
-    """One numbered request to an inbox. `key` is its name in the journal, if there is one."""
+    """One request to an inbox, with all that a repeat needs. Its number is 0 until it is first sent.
+
+    `key` is its name in the journal, if there is one.
+    """
 
     number: int
     body: bytes
     key: str | None = None
     vm_id: str | None = field(default=None, compare=False)  # Of the VM that it was numbered for.
+    vm: str | None = field(default=None, compare=False)
+    client: str | None = field(default=None, compare=False)  # Its number means nothing under another name.
 
 
 class KeelError(Exception):
-    request: Request | None = None  # Set for a request that an inbox had numbered.
+    request: Request | None = None  # Set for a request that an inbox had taken.
 
 
 class Refused(KeelError):

@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from http import HTTPStatus
 from urllib.parse import quote
 
@@ -34,10 +35,13 @@ def as_bytes(body: bytes | str) -> bytes:
 class Inbox:
     """Made by `Client.inbox`. Safe from any thread."""
 
-    def __init__(self, worker: Worker, hosts: Hosts, vm: str, client: str, journal: Journal | None,
-                 in_flight: int, patience: float, follow_primary: bool) -> None:
+    def __init__(self, worker: Worker, hosts: Hosts, lists: set[Awaited], vm: str, client: str,
+                 journal: Journal | None, in_flight: int, patience: float, follow_primary: bool) -> None:
         self._worker = worker
         self._hosts = hosts
+        self._lists = lists
+        self._vm = vm
+        self._client = client
         vm_target = f"/v1/vms/{quote(vm, safe='')}"
         self._prefix = f"{vm_target}/inbox/{quote(client, safe='')}/"
         self._journal = journal
@@ -45,7 +49,8 @@ class Inbox:
         self._follow_primary = follow_primary
         self._trail = Trail()
         self._identity = Identity(hosts, self._trail, vm_target, client, patience)
-        self._awaited = Awaited(hosts, self._trail, self._identity.question, patience)
+        self._awaited = Awaited(hosts, self._trail, self._identity.question, patience,
+                                journal.write if journal else None, lists)
         self._room = asyncio.Semaphore(in_flight)
         self._keys_in_flight: dict[str, asyncio.Event] = {}
         self._last_number = journal.last_number() if journal else 0
@@ -60,7 +65,16 @@ class Inbox:
         return self._start(self._unnumbered(body, key), timeout, to_wait=False)
 
     def resend(self, request: Request, *, timeout: float = TIMEOUT_S) -> bytes:
-        """The reply to a request from `OutcomeUnknown` or `unfinished`, which runs now if it never did."""
+        """The reply to a request from `OutcomeUnknown` or `unfinished`, which runs now if it never did.
+
+        It goes to its own VM under its own client's name, even if this inbox has others.
+        """
+        request = replace(request, vm=request.vm or self._vm, client=request.client or self._client)
+        # Each resend would draw another number.
+        if not request.number and request.key is None:
+            raise self._about(request, Invalid("the request was never sent: give its body to `send`"))
+        if not request.number and not (self._journal and self._is_own(request)):
+            raise self._about(request, OutcomeUnknown("only its own journal knows whether this key was sent"))
         return self._start(request, timeout, to_wait=True).result()
 
     def unfinished(self) -> list[Request]:
@@ -88,20 +102,29 @@ class Inbox:
     def _unnumbered(self, body: bytes | str, key: str | None) -> Request:
         if (key is None) != (self._journal is None):
             raise Invalid("an inbox with a journal needs a key for each request, and one without takes none")
-        return Request(0, as_bytes(body), key)
+        return Request(0, as_bytes(body), key, vm=self._vm, client=self._client)
 
     def _start(self, request: Request, timeout: float, to_wait: bool) -> Future[bytes]:
         deadline = time.monotonic() + timeout
         try:
             if to_wait:
                 self._worker.check_may_wait()
-            if self._journal and request.key is None:
-                raise Invalid("the request is from an inbox without a journal")
             run = self._run_keyed if self._journal else self._run
+            if not self._is_own(request):
+                run = self._run_anothers
             return self._worker.start(lambda: run(request, deadline), about=request)
         except Refused as error:
             # The journal cannot be asked from here, so any key may have been sent.
             raise self._about(request, considering(bool(request.number) or request.key is not None, error))
+
+    def _is_own(self, request: Request) -> bool:
+        suits_journal = not self._journal or request.key is not None
+        return (request.vm, request.client) == (self._vm, self._client) and suits_journal
+
+    async def _run_anothers(self, request: Request, deadline: float) -> bytes:
+        assert request.vm is not None and request.client is not None
+        return await Inbox(self._worker, self._hosts, self._lists, request.vm, request.client, None, 1,
+                           self._patience, self._follow_primary)._run(request, deadline)
 
     async def _run_keyed(self, request: Request, deadline: float) -> bytes:
         assert self._journal and request.key is not None
@@ -120,10 +143,10 @@ class Inbox:
             if error:
                 raise self._about(known, FINAL_ERRORS[error](message))
             request = known
-        else:
-            request = Request(0, request.body, key)
         self._keys_in_flight[key] = asyncio.Event()
         try:
+            if request.number and not found:  # The journal has forgotten it, or is another one.
+                await self._record(request)
             return await self._run(request, deadline)
         finally:
             self._keys_in_flight.pop(key).set()
@@ -139,30 +162,32 @@ class Inbox:
                     response = await self._deliver(request, sent_before, deadline)
             reply = response.check().body
         except asyncio.CancelledError:
-            raise self._about(request, OutcomeUnknown("the client was closed first")) from None
+            raise self._cut_short(request, OutcomeUnknown("the client was closed first")) from None
+        except OutcomeUnknown as error:
+            raise self._cut_short(request, error) from None
         except KeelError as error:
             if self._journal and isinstance(error, Refused):
                 await self._journal.withdraw(request)
-            elif self._journal and isinstance(error, Conflict | TooOld):
-                self._journal.finish(request, error)
+            elif isinstance(error, Conflict | TooOld):
+                self._finish(request, error)
             raise self._about(request, error)
         if self._follow_primary:
             self._trail.primary = response.header("keel-primary-address")
-        if self._journal:
-            self._journal.finish(request, reply)
+        self._finish(request, reply)
         return reply
 
     async def _deliver(self, request: Request, sent_before: bool, deadline: float) -> Response | None:
         """None if it has not run, and needs a new number."""
         message = Message("PUT", f"{self._prefix}{request.number}", request.body, request.vm_id,
                           awaits=self._awaited.header)
-        response = None
         self._awaited.add(request.number)
         try:
             delivery = Delivery(self._hosts, self._trail, message, self._patience, sent_before)
             response = await delivery.run(deadline)
-        finally:
-            self._awaited.remove(request.number, len(response.body) if response else 0)
+        except Exception:  # One that `close` cuts short stays awaited, for whoever resends it.
+            self._awaited.remove(request.number, 0)
+            raise
+        self._awaited.remove(request.number, len(response.body))
         if response.status == HTTPStatus.OK and not sent_before:
             self._identity.confirm(request.vm_id)
         if response.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
@@ -194,10 +219,24 @@ class Inbox:
 
     async def _number(self, request: Request, deadline: float) -> Request:
         vm_id = await self._identity.learn(deadline)
-        request = Request(self._next_number(), request.body, request.key, vm_id)
+        request = replace(request, number=self._next_number(), vm_id=vm_id)
+        await self._record(request)
+        return request
+
+    async def _record(self, request: Request) -> None:
+        self._last_number = max(self._last_number, request.number)
         if self._journal:
             await self._journal.begin(request, time.time_ns(), self._identity.cluster_time_ns())
-        return request
+
+    def _finish(self, request: Request, outcome: bytes | KeelError) -> None:
+        if self._journal:
+            self._journal.finish(request, outcome, time.time_ns(), self._identity.cluster_time_ns())
+
+    def _cut_short(self, request: Request, error: OutcomeUnknown) -> KeelError:
+        """One that has no number was never sent, and never will be, unless the journal has it."""
+        if request.number or (self._journal and request.key is not None and self._journal.find(request.key)):
+            return self._about(request, error)
+        return self._about(request, Unavailable(f"the request was not sent: {error}"))
 
     def _next_number(self) -> int:
         """The time, so that other senders of the name can follow; or more, if they have got ahead of it."""

@@ -57,13 +57,17 @@ class Worker:
         if threading.current_thread() is self.thread:
             raise Invalid("a future's callback cannot wait for the client: use submit")
 
-    def close(self, clean_up: Callable[[], None]) -> None:
-        async def end() -> None:
+    def close(self, clean_up: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        async def cancel_others() -> None:
             tasks = asyncio.all_tasks() - {asyncio.current_task()}
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            clean_up()
+
+        async def end() -> None:
+            await cancel_others()
+            await clean_up()
+            await cancel_others()
 
         self.check_may_wait()
         with self.lock:
