@@ -713,6 +713,7 @@ paths:
       summary: Route a hostname at the gateway to a VM
       description: >-
         The VM needs a `key_room_mib` first. `client_ca` is PEM. With `check`, nothing is changed.
+        A setting that is left out stays as it was for this VM and hostname.
       parameters:
         - &hostname {name: hostname, in: query, required: true, schema: {type: string, maxLength: 254}}
         - {name: accept_repeats, in: query, schema: {type: boolean}}
@@ -739,6 +740,7 @@ paths:
                   vm: {type: string}
                   id: {type: string}
                   exposed: {type: boolean}
+                  had_old_default: {type: boolean, description: The upgrade from 0.5.0 emptied its no_effect_statuses}
                   settings: *exposure_settings
         "409": {$ref: "#/components/responses/Error"}
         default: {$ref: "#/components/responses/Error"}

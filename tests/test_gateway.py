@@ -266,9 +266,9 @@ def test_apply_exposes_what_the_file_declares(steady_cluster, program, tmp_path)
     assert "expose shop.example" in changes(*command)
     assert changes(*command) == []
     assert ask(cluster, "shop.example", "/?tag=blue").status == 200
-    command = declare(blue='expose = ["shop.example"]\nno_effect_statuses = []', green="")
+    command = declare(blue='expose = ["shop.example"]\nno_effect_statuses = [401]', green="")
     assert changes(*command) == ["expose shop.example"]
-    assert cluster.keel("vm", "hostnames", "blue")["hostnames"][0]["settings"]["no_effect_statuses"] == []
+    assert cluster.keel("vm", "hostnames", "blue")["hostnames"][0]["settings"]["no_effect_statuses"] == [401]
 
     assert reason_of(cluster, *declare(blue='expose = "a.example"', green='expose = "A.example"'))[0] == 2
     command = declare(blue="", green='expose = "shop.example"')

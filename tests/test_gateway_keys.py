@@ -77,7 +77,9 @@ def test_a_key_is_unique_in_its_exposure(web):
 
 def test_only_statuses_with_no_effect_free_a_key(web):
     web.cluster.keel("vm", "expose", web.name, "strict.example", "--no-effect", "503")
-    for hostname, freeing in ((web.hostname, {401, 403, 404, 429}), ("strict.example", {503})):
+    web.cluster.keel("vm", "expose", web.name, "lax.example", "--no-effect", "401,403,404,429")
+    for hostname, freeing in ((web.hostname, set()), ("strict.example", {503}),
+                              ("lax.example", {401, 403, 404, 429})):
         for status in (401, 403, 404, 409, 429, 503):
             name = f"{hostname}{status}"
             assert ask(web.cluster, hostname, f"/?status={status}", None, key(name)).status == status

@@ -95,7 +95,7 @@ def deploy(cluster: Cluster, bank: HttpsBank, folder: Path) -> None:
     subprocess.run(["/usr/bin/go", "build", "-o", folder / VM, EXAMPLE / "payments.go"],
                    env=os.environ | {"CGO_ENABLED": "0"}, check=True)
     cluster.keel("vm", "create", VM, program=folder / VM, memory=128, http=8080, outlet="clearbank",
-                 expose="localhost")
+                 expose="localhost", no_effect="401,403,404,429")
 
 
 def survive(cluster: Cluster, books: Books, doing: str, fault: str) -> None:

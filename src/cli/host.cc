@@ -1,6 +1,7 @@
 // keel host list|cordon|uncordon|drain|ok-to-stop|lost|remove
 #include "cli/loss.h"
 #include "cli/text.h"
+#include "cli/vm_expose.h"
 #include "cli/wait.h"
 
 namespace keel::cli {
@@ -119,13 +120,14 @@ void add_host_commands(Cli& cli) {
   losing.add_flag("--accept-loss", options->accept_loss, "Do it. Without this, it only says what is assumed");
   options->wait.add_to(losing);
 
-  cli.api_command(group, "raise-level", "End an upgrade: use the new formats, and refuse older hosts",
-                  [&cli](ApiClient& api) {
-                    return api.json("POST", "/v1/level").map([&](const Json& raised) {
-                      cli.print(raised,
-                                fmt::format("the cluster is at level {}\n", word(raised.at("level"))));
-                    });
-                  });
+  cli.api_command(
+      group, "raise-level", "End an upgrade: use the new formats, and refuse older hosts",
+      [&cli](ApiClient& api) {
+        return api.json("POST", "/v1/level").map([&](const Json& raised) {
+          cli.print(raised, fmt::format("the cluster is at level {}\n{}", word(raised.at("level")),
+                                        old_default_notices(list_hostnames(api).value_or(Json::array()))));
+        });
+      });
 
   on_host("remove", "Forget a host that holds no replica", [&cli, options](ApiClient& api) {
     return api.json("DELETE", host_target(options->host)).map([&](const Json& removed) {

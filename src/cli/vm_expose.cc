@@ -6,9 +6,9 @@
 #include "cli/text.h"
 #include "config/files.h"
 #include "gateway/client_authority.h"
-#include "gateway/exposure.h"
 #include "protocol/limits.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -45,13 +45,33 @@ std::string hostnames_table(const Json& exposures) {
                     words(settings.at("credential_headers")),
                     is_blank(settings.at("client_ca")) ? "-" : "required"});
   }
-  return table(rows);
+  return table(rows) + old_default_notices(exposures);
 }
 
 Result<> check_has_port(const Json& vm) {
   const Json& program = vm.at("program");
   if (program.is_null() || !program.value("http", Json()).is_null()) return {};
   return fail(Errc::conflict, "the program of {} has no HTTP port", word(vm.at("name")));
+}
+
+// A host of 0.5.0 gives its own default to each setting that a request leaves out. So while the cluster may
+// have one, the request spells out those that stay.
+Result<Json> settings_to_send(ApiClient& api, const std::string& vm, const std::string& hostname,
+                              const Json& named) {
+  Json settings = to_json(gateway::Terms());
+  if (named.size() == settings.size()) return named;
+  const Result<Json> status = api.get("/v1/status");
+  if (!status) return pass_on(status);
+  if (status->at("versions").at("level") >= kEighthLevel) return named;
+  return list_hostnames(api).map([&](const Json& all) {
+    for (const Json& each : all) {
+      if (each.at("hostname") != hostname || each.at("vm") != vm) continue;
+      const bool is_from_old_host = !each.contains("had_old_default");
+      settings = is_from_old_host ? gateway::from_stored(each.at("settings")) : each.at("settings");
+    }
+    settings.update(named);
+    return settings;
+  });
 }
 
 Result<> run_expose(const Cli& cli, ApiClient& api, Options& options) {
@@ -88,8 +108,9 @@ Result<> WantedHostnames::normalise() {
     if (!parsed) return pass_on(parsed);
     hostname = *parsed;
   }
-  return gateway::parse_terms(settings).map(
-      [this](const gateway::Terms& terms) { settings = to_json(terms); });
+  return gateway::change_terms({}, settings).map([this](const gateway::Terms& terms) {
+    settings = to_json(terms);
+  });
 }
 
 Result<std::string> read_client_ca(const std::filesystem::path& file) {
@@ -105,7 +126,10 @@ Result<Json> expose(ApiClient& api, const std::string& vm, const WantedHostnames
     const std::string target = fmt::format("{}/expose?hostname={}&accept_repeats={}&check={}", vm_target(vm),
                                            url_escape(hostname), accept_repeats, how == Exposing::only_check);
     const Result<Json> answer =
-        api.call({.method = "POST", .target = target, .body = to_text(wanted.settings)}).and_then(body_json);
+        settings_to_send(api, vm, hostname, wanted.settings).and_then([&](const Json& settings) {
+          return api.call({.method = "POST", .target = target, .body = to_text(settings)})
+              .and_then(body_json);
+        });
     // A check needs no VM, so what is missing is the route.
     if (!answer && answer.error().code == Errc::not_found && how == Exposing::only_check)
       return fail(Errc::conflict, reason::kOlderHost,
@@ -135,6 +159,17 @@ Result<Json> list_hostnames(ApiClient& api) {
   return answer.map([](const Json& list) { return list.at("hostnames"); });
 }
 
+std::string old_default_notices(const Json& exposures) {
+  std::string text;
+  for (const Json& each : exposures) {
+    if (!each.value("had_old_default", false)) continue;
+    text += fmt::format(
+        "{1}: 401, 403, 404 and 429 no longer free a key. Choose with `keel vm expose {0} {1} --no-effect`\n",
+        word(each.at("vm")), word(each.at("hostname")));
+  }
+  return text;
+}
+
 void add_accept_repeats_flag(CLI::App& command, bool& accept_repeats) {
   command.add_flag("--accept-repeats", accept_repeats,
                    "Take a hostname from its last VM, although that one's idempotency keys could run again");
@@ -150,8 +185,12 @@ void ExposeOptions::add_to(CLI::App& command, CLI::Option* hostnames) {
       ->needs(hostnames);
   command
       .add_option_function<std::vector<std::string>>(
-          "--credential-header", [&settings](const auto& names) { settings["credential_headers"] = names; },
-          "A header that a key's repeat must have the same, as with Authorization; repeat it for more")
+          "--credential-header",
+          [&settings](const auto& names) {
+            settings["credential_headers"] =
+                names == std::vector<std::string>{"none"} ? Json::array() : Json(names);
+          },
+          "Another header that identifies a caller, as Authorization does, or none; repeat it for more")
       ->option_text("NAME")
       ->allow_extra_args(false)
       ->needs(hostnames);
@@ -159,7 +198,7 @@ void ExposeOptions::add_to(CLI::App& command, CLI::Option* hostnames) {
       .add_option_function<std::string>(
           "--no-effect",
           [&settings](const auto& list) { settings["no_effect_statuses"] = statuses_in(list); },
-          "The statuses that free a key, or none (default: 401,403,404,429)")
+          "The statuses that free a key, such as 401,429 (default: none)")
       ->option_text("STATUSES")
       ->needs(hostnames);
   command
@@ -168,21 +207,30 @@ void ExposeOptions::add_to(CLI::App& command, CLI::Option* hostnames) {
       ->option_text("FILE")
       ->check(CLI::ExistingFile)
       ->needs(hostnames);
+  command
+      .add_flag_callback(
+          "--no-client-ca", [&settings] { settings["client_ca"] = ""; },
+          "Let in callers without a certificate (the default)")
+      ->excludes("--client-ca")
+      ->needs(hostnames);
   add_accept_repeats_flag(command, accept_repeats);
 }
 
 Result<> ExposeOptions::finish() {
-  const Result<std::string> pem = client_ca_file.empty() ? "" : read_client_ca(client_ca_file);
-  if (!pem) return pass_on(pem);
-  wanted.settings["client_ca"] = *pem;
-  return wanted.normalise();
+  if (!client_ca_file.empty()) {
+    const Result<std::string> pem = read_client_ca(client_ca_file);
+    if (!pem) return pass_on(pem);
+    wanted.settings["client_ca"] = *pem;
+  }
+  const Json named = wanted.settings;
+  return wanted.normalise().map([&] { wanted.settings = named; });
 }
 
 void add_vm_expose_commands(Cli& cli, CLI::App& vm) {
   const auto options = std::make_shared<Options>();
-  CLI::App& exposing =
-      *cli.api_command(vm, "expose", "Route hostnames at the gateway to a VM, or replace all their settings",
-                       [&cli, options](ApiClient& api) { return run_expose(cli, api, *options); });
+  CLI::App& exposing = *cli.api_command(
+      vm, "expose", "Route hostnames at the gateway to a VM, or change the settings that are named",
+      [&cli, options](ApiClient& api) { return run_expose(cli, api, *options); });
   exposing.add_option("VM", options->vm)->required();
   options->expose.add_to(exposing,
                          exposing.add_option("HOSTNAME", options->expose.wanted.hostnames)->required());

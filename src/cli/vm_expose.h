@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cli/cli.h"
+#include "gateway/exposure.h"
 
 namespace keel::cli {
 
@@ -25,6 +26,8 @@ Result<Json> expose(ApiClient& api, const std::string& vm, const WantedHostnames
 Result<Json> give_key_room(ApiClient& api, const std::string& vm);  // The default, to a VM that has none.
 Result<Json> unexpose(ApiClient& api, const std::string& vm, const std::string& hostname);
 Result<Json> list_hostnames(ApiClient& api);
+// A line for each of the listed hostnames whose keys an upgrade has stopped freeing.
+std::string old_default_notices(const Json& exposures);
 
 struct ExposeOptions {
   WantedHostnames wanted;
@@ -33,7 +36,7 @@ struct ExposeOptions {
 
   // Adds the options that go with `hostnames`, which the command has added for `wanted.hostnames`.
   void add_to(CLI::App& command, CLI::Option* hostnames);
-  Result<> finish();  // Once they are parsed.
+  Result<> finish();  // Once they are parsed. The settings are then those that were named.
 };
 
 void add_accept_repeats_flag(CLI::App& command, bool& accept_repeats);

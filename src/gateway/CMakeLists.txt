@@ -3,6 +3,8 @@ keel_library(keel_exposure
   SOURCES client_authority.cc exposure.cc
   DEPS keel_net nlohmann_json::nlohmann_json)
 
-keel_library(keel_gateway SOURCES courier.cc gateway.cc hostnames.cc messages.cc DEPS keel_exposure)
+keel_library(keel_gateway
+  SOURCES courier.cc gateway.cc hostnames.cc idempotency.cc messages.cc
+  DEPS keel_exposure)
 
 keel_test(gateway_test SOURCES gateway_test.cc DEPS keel_gateway)

@@ -36,6 +36,22 @@ time_t first_expiry(const STACK_OF(X509) * chain) {
   return first;
 }
 
+std::string text_of(const X509_NAME* name) {
+  return written_by([name](BIO* to) { return X509_NAME_print_ex(to, name, 0, XN_FLAG_RFC2253) >= 0; });
+}
+
+// Some authorities give all their certificates one subject, or none, and name the holder in an extension.
+std::string holder_of(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  std::string holder = text_of(X509_get_issuer_name(certificate)) + '\n' + text_of(subject) + '\n';
+  const int other_names = X509_get_ext_by_NID(certificate, NID_subject_alt_name, -1);
+  if (other_names >= 0 && X509_NAME_get_index_by_NID(subject, NID_commonName, -1) < 0) {
+    const ASN1_OCTET_STRING* names = X509_EXTENSION_get_data(X509_get_ext(certificate, other_names));
+    holder.append(reinterpret_cast<const char*>(ASN1_STRING_get0_data(names)), ASN1_STRING_length(names));
+  }
+  return holder;
+}
+
 }  // namespace
 
 Result<std::string> certificates_in(std::string_view pem) {
@@ -81,10 +97,7 @@ Result<ClientCertificate> ClientAuthority::verify(const std::vector<std::string>
     return fail(Errc::forbidden, "the client's certificate is refused: {}",
                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
   }
-  const auto print_subject = [own](BIO* to) {
-    return X509_NAME_print_ex(to, X509_get_subject_name(own), 0, XN_FLAG_RFC2253) >= 0;
-  };
-  return ClientCertificate{written_by(print_subject), sha256(chain[0]),
+  return ClientCertificate{text_of(X509_get_subject_name(own)), sha256(chain[0]), holder_of(own),
                            first_expiry(X509_STORE_CTX_get0_chain(check.get()))};
 }
 

@@ -17,6 +17,7 @@ Result<std::string> certificates_in(std::string_view pem);
 struct ClientCertificate {
   std::string subject;  // As in RFC 2253, and in printable ASCII.
   std::string sha256;
+  std::string holder;     // Tells callers apart, and outlasts a renewal.
   time_t good_until = 0;  // When the first of its chain expires.
 };
 

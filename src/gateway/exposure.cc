@@ -18,6 +18,8 @@ constexpr size_t kLongestHostname = 253;
 constexpr size_t kLongestLabel = 63;
 constexpr size_t kMostCredentialHeaders = 16;
 constexpr int64_t kNsPerSecond = 1'000'000'000;
+constexpr std::array kOldDefault{401, 403, 404, 429};
+constexpr const char* kChosenMark = "no_effect_is_chosen";
 
 std::string lower_case(std::string_view text) {
   return boost::to_lower_copy(std::string(text), std::locale::classic());
@@ -40,6 +42,7 @@ Result<> read_term(const std::string& name, const Json& value, Terms& terms) {
     };
     if (!is_list_of(is_name) || value.size() > kMostCredentialHeaders)
       return fail(Errc::invalid, "credential headers are a list of up to {} names", kMostCredentialHeaders);
+    terms.credential_headers.clear();
     for (const Json& header : value) terms.credential_headers.insert(lower_case(header.get<std::string>()));
   } else if (name == "no_effect_statuses") {
     if (!is_list_of([](const Json& each) { return is_within(each, 300, 599); }))
@@ -48,6 +51,7 @@ Result<> read_term(const std::string& name, const Json& value, Terms& terms) {
   } else if (name == "client_ca") {
     if (!value.is_string() || value.get<std::string>().size() > kLargestClientCa)
       return fail(Errc::invalid, "the clients' authorities are up to {} bytes of PEM", kLargestClientCa);
+    terms.client_ca.clear();
     if (value.get<std::string>().empty()) return {};
     return certificates_in(value.get<std::string>()).map([&](std::string pem) {
       terms.client_ca = std::move(pem);
@@ -74,10 +78,9 @@ Result<std::string> parse_hostname(std::string_view text) {
   return fail(Errc::invalid, "a hostname is a DNS name such as pay.example.com, with no port or wildcard");
 }
 
-Result<Terms> parse_terms(const Json& object) {
-  if (!object.is_object()) return fail(Errc::invalid, "an exposure's settings are a JSON object");
-  Terms terms;
-  for (const auto& [name, value] : object.items()) {
+Result<Terms> change_terms(Terms terms, const Json& settings) {
+  if (!settings.is_object()) return fail(Errc::invalid, "an exposure's settings are a JSON object");
+  for (const auto& [name, value] : settings.items()) {
     if (const Result<> read = read_term(name, value, terms); !read) return pass_on(read);
   }
   return terms;
@@ -90,8 +93,22 @@ Json to_json(const Terms& terms) {
           {"client_ca", terms.client_ca}};
 }
 
+Json to_stored(const Terms& terms) {
+  Json settings = to_json(terms);
+  if (settings.at("no_effect_statuses") == Json(kOldDefault)) settings[kChosenMark] = true;
+  return settings;
+}
+
+Json from_stored(Json settings) {
+  if (settings.is_object() && settings.erase(kChosenMark) == 0 &&
+      settings.value("no_effect_statuses", Json()) == Json(kOldDefault))
+    settings["no_effect_statuses"] = Json::array();
+  return settings;
+}
+
 std::string encode(const Exposure& exposure) {
-  Json known = to_json(exposure.terms);
+  Json known = to_stored(exposure.terms);
+  if (exposure.had_old_default) known["no_effect_statuses"] = kOldDefault;
   known.update({{"format", kFormat},
                 {"hostname", exposure.hostname},
                 {"vm", exposure.vm},
@@ -105,6 +122,8 @@ std::string encode(const Exposure& exposure) {
 
 Result<Exposure> decode_exposure(std::string_view text) try {
   Json in = stored_json::parse(text);
+  const Json stored_statuses = in.value("no_effect_statuses", Json());
+  in = from_stored(std::move(in));
   if (const Json format = take(in, "format"); format != kFormat)
     return fail(Errc::corrupt, "a hostname's record has format {}, which this version cannot read",
                 format.dump());
@@ -117,6 +136,7 @@ Result<Exposure> decode_exposure(std::string_view text) try {
                     .longest_lifetime_s = take(in, "longest_lifetime_s"),
                     .vm_deleted_ns = take(in, "vm_deleted_ns"),
                     .changed_ns = take(in, "changed_ns")};
+  exposure.had_old_default = exposure.terms.no_effect_statuses.empty() && !stored_statuses.empty();
   exposure.unknown = stored_json::to_unknown(in);
   return exposure;
 } catch (const std::exception& error) {

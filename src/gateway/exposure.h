@@ -15,8 +15,8 @@ inline constexpr uint64_t kLongestKeyLifetimeS = uint64_t{366} * 86'400;
 
 struct Terms {
   uint64_t key_lifetime_s = 86'400;
-  std::set<std::string> credential_headers;  // In lower case. Authorization and Cookie always count.
-  std::set<uint32_t> no_effect_statuses{401, 403, 404, 429};
+  std::set<std::string> credential_headers;  // In lower case. The usual ones always count.
+  std::set<uint32_t> no_effect_statuses;
   std::string client_ca;  // PEM. If it is not empty, a caller needs a certificate from one of these.
 
   bool operator==(const Terms&) const = default;
@@ -32,6 +32,7 @@ struct Exposure {
   uint64_t longest_lifetime_s = 0;  // That any of the VM's keys under this hostname was given.
   int64_t vm_deleted_ns = 0;        // By when the VM had been deleted, or 0.
   int64_t changed_ns = 0;           // Rises with each change, even through a rebuild of the lease store.
+  bool had_old_default = false;     // See `from_stored`.
   std::string unknown;              // The fields of later versions.
 
   bool operator==(const Exposure&) const = default;
@@ -39,8 +40,13 @@ struct Exposure {
 
 // In lower case, and without a final dot.
 Result<std::string> parse_hostname(std::string_view text);
-Result<Terms> parse_terms(const Json& object);  // What it leaves out gets its default.
+Result<Terms> change_terms(Terms terms, const Json& settings);  // What they leave out stays.
 Json to_json(const Terms& terms);
+
+// Settings as records and backups have them. By default 0.5.0 stored four statuses that free a key, which a
+// program may well give after it has paid. So those count only with a mark that somebody chose them.
+Json to_stored(const Terms& terms);
+Json from_stored(Json settings);
 
 std::string encode(const Exposure& exposure);
 Result<Exposure> decode_exposure(std::string_view text);

@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "gateway/idempotency.h"
 #include "net/timer.h"
 #include "protocol/limits.h"
 

@@ -4,7 +4,6 @@
 #include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/status.hpp>
 
-#include "client/sha256.h"
 #include "protocol/calls/call_text.h"
 #include "protocol/calls/service_reply.h"
 #include "protocol/wire/reasons.h"
@@ -28,47 +27,6 @@ bool is_of_one_hop(std::string_view name) {
 
 void add_field(std::string& head, std::string_view name, std::string_view value) {
   head.append(name).append(": ").append(value).append(kLineEnd);
-}
-
-std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted) {
-  std::vector<std::string_view> values;
-  for (const auto& [name, value] : request.fields) {
-    if (iequals(name, wanted)) values.emplace_back(value);
-  }
-  return values;
-}
-
-// The draft has it in quotes, and most clients send it bare. Both are the same key.
-Result<std::string> parse_key(std::string_view text) {
-  std::string key;
-  const bool quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"');
-  if (quoted) text = text.substr(1, text.size() - 2);
-  for (size_t i = 0; i < text.size(); ++i)
-    key += text[quoted && text[i] == '\\' && i + 1 < text.size() ? ++i : i];
-  if (!key.empty() && key.size() <= kLongestKey &&
-      std::ranges::all_of(key, [](char c) { return c >= ' ' && c <= '~'; }))
-    return key;
-  return fail(Errc::invalid, "an Idempotency-Key is 1 to {} characters of printable ASCII", kLongestKey);
-}
-
-std::string fingerprint_of(const HttpRequest& request, const Terms& terms, std::string_view certificate) {
-  std::string parts;
-  const auto add = [&](std::string_view part) {
-    fmt::format_to(std::back_inserter(parts), "{}:{}", part.size(), part);
-  };
-  add(request.method);
-  add(request.target);
-  add(sha256(request.body));
-  add(certificate);
-  std::set<std::string_view> credentials{"authorization", "cookie"};
-  credentials.insert(terms.credential_headers.begin(), terms.credential_headers.end());
-  for (const std::string_view name : credentials) {
-    for (const std::string_view value : values_of(request, name)) {
-      add(name);
-      add(value);
-    }
-  }
-  return sha256(parts);
 }
 
 HttpResponse refusal_for(const Error& error, Ran ran) {
@@ -104,6 +62,14 @@ HttpResponse relay(ServiceReply reply) {
 }
 
 }  // namespace
+
+std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted) {
+  std::vector<std::string_view> values;
+  for (const auto& [name, value] : request.fields) {
+    if (iequals(name, wanted)) values.emplace_back(value);
+  }
+  return values;
+}
 
 Result<std::string> take_hostname(HttpRequest& request) {
   const std::vector<std::string_view> hosts = values_of(request, "Host");
@@ -144,20 +110,6 @@ std::string head_for_program(const HttpRequest& request,
     add_field(head, "Keel-Client-Certificate", certificate->sha256);
   }
   return head;
-}
-
-Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
-                                                  const std::optional<ClientCertificate>& certificate) {
-  const std::vector<std::string_view> keys = values_of(request, "Idempotency-Key");
-  if (keys.empty()) return std::nullopt;
-  if (keys.size() > 1) return fail(Errc::invalid, "a request has one Idempotency-Key at most");
-  const Terms& terms = exposure.terms;
-  return parse_key(keys[0]).map([&](const std::string& key) {
-    return std::optional(Idempotency{exposure.hostname + ' ' + key,
-                                     fingerprint_of(request, terms, certificate ? certificate->sha256 : ""),
-                                     std::chrono::seconds(terms.key_lifetime_s),
-                                     {terms.no_effect_statuses.begin(), terms.no_effect_statuses.end()}});
-  });
 }
 
 HttpResponse refusal(int status, std::string_view code, const std::string& message, Ran ran) {

@@ -8,7 +8,7 @@
 
 namespace keel::gateway {
 
-inline constexpr size_t kLongestKey = 255;
+std::vector<std::string_view> values_of(const HttpRequest& request, std::string_view wanted);
 
 // Gives the request's hostname, or an empty one if it has none that could be exposed. A target that is a
 // whole URL becomes a path and a Host.
@@ -16,9 +16,6 @@ Result<std::string> take_hostname(HttpRequest& request);
 
 // Its first line and its fields, for the program.
 std::string head_for_program(const HttpRequest& request, const std::optional<ClientCertificate>& certificate);
-// Nothing if the request has no Idempotency-Key.
-Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
-                                                  const std::optional<ClientCertificate>& certificate);
 
 enum class Ran : uint8_t { no, maybe };
 // An error of Keel's own. docs/guide/gateway.md lists the codes.

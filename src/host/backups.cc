@@ -79,7 +79,7 @@ struct Backups::Clerk {
   void read_hostnames() {
     hostnames.clear();
     for (const gateway::Exposure& each : services.hostnames.all()) {
-      if (each.exposed) hostnames[each.vm_id][each.hostname] = to_json(each.terms);
+      if (each.exposed) hostnames[each.vm_id][each.hostname] = to_stored(each.terms);
     }
   }
 

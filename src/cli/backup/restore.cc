@@ -95,8 +95,8 @@ class Restore {
       if (!preferred && !preferred.error().is(reason::kNoSuchSite)) return pass_on(preferred);
     }
     for (const auto& [hostname, settings] : original.hostnames)
-      KEEL_TRY(
-          expose(api_, request_.vm, {{hostname}, settings}, options_.accept_repeats, Exposing::for_real));
+      KEEL_TRY(expose(api_, request_.vm, {{hostname}, gateway::from_stored(settings)},
+                      options_.accept_repeats, Exposing::for_real));
     // A fence cannot be undone, so it comes after all that can be refused.
     return review().and_then([this] { return start(); });
   }

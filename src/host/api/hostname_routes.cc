@@ -18,6 +18,7 @@ Json exposure_json(const Exposure& exposure) {
           {"vm", exposure.vm},
           {"id", to_hex(exposure.vm_id.value)},
           {"exposed", exposure.exposed},
+          {"had_old_default", exposure.had_old_default},
           {"settings", to_json(exposure.terms)}};
 }
 
@@ -61,7 +62,8 @@ void store(const Services& services, const Exchange& exchange, const Last& last,
 }
 
 struct Wish {
-  Exposure exposure;
+  Exposure exposure;  // Without its terms.
+  Json settings;
   bool accepts_repeats = false;
   bool only_checks = false;
 };
@@ -70,12 +72,13 @@ Result<Wish> read_wish(const Exchange& exchange) {
   const std::string& body = exchange.request().body;
   const Result<std::string> hostname = gateway::parse_hostname(exchange.parameter("hostname").value_or(""));
   if (!hostname) return pass_on(hostname);
-  const Result<gateway::Terms> terms = parse_json(body.empty() ? "{}" : body).and_then(gateway::parse_terms);
-  if (!terms) return pass_on(terms);
+  const Result<Json> settings = parse_json(body.empty() ? "{}" : body);
+  if (!settings) return pass_on(settings);
+  if (const auto valid = gateway::change_terms({}, *settings); !valid) return pass_on(valid);
   const Result<bool> accepts_repeats = exchange.flag("accept_repeats");
   if (!accepts_repeats) return pass_on(accepts_repeats);
   return exchange.flag("check").map([&](bool check) {
-    return Wish{{.hostname = *hostname, .vm = exchange.names().vm, .terms = *terms}, *accepts_repeats, check};
+    return Wish{{.hostname = *hostname, .vm = exchange.names().vm}, *settings, *accepts_repeats, check};
   });
 }
 
@@ -83,7 +86,13 @@ void grant(const Services& services, const Exchange& exchange, const Wish& wish,
   if (!last && services.hostnames.all().size() >= gateway::kMostHostnames)
     return exchange.refuse(
         fail(Errc::too_large, "a cluster has at most {} hostnames", gateway::kMostHostnames));
-  const Result<Exposure> next = succeed(last, wish.exposure, wish.accepts_repeats, wall_clock_ns());
+  Exposure wanted = wish.exposure;
+  if (last && last->vm_id == wanted.vm_id) {
+    wanted.terms = last->terms;
+    wanted.had_old_default = last->had_old_default && !wish.settings.contains("no_effect_statuses");
+  }
+  wanted.terms = change_terms(wanted.terms, wish.settings).value();
+  const Result<Exposure> next = succeed(last, wanted, wish.accepts_repeats, wall_clock_ns());
   if (!next) return exchange.refuse(next.error());
   wish.only_checks ? exchange.reply(exposure_json(*next)) : store(services, exchange, last, *next);
 }

@@ -79,7 +79,7 @@ Inbox::Wait Inbox::wait_of(const Submission& submission) const {
     if (!submission.idempotency || knows(key)) return;
     KeyTable& keys = tables_->keys();
     if (const Idempotency* open = keys.find_open(submission.idempotency->key)) {
-      awaits_key = open->fingerprint == submission.idempotency->fingerprint;
+      awaits_key = KeyTable::is_repeat(*open, *submission.idempotency);
     } else if (!keys.find(submission.idempotency->key) && keys.room() != KeyTable::Room::free) {
       keys.drop_expired();
       awaits_key = keys.room() == KeyTable::Room::held_by_open_keys;
@@ -383,10 +383,10 @@ std::optional<Result<std::string>> Inbox::verdict(const RequestKey& key, uint64_
 std::optional<Result<std::string>> Inbox::verdict(const Idempotency& idempotency) const {
   if (const Result<> valid = KeyTable::check(idempotency); !valid) return pass_on(valid);
   if (const Idempotency* open = tables_->keys().find_open(idempotency.key)) {
-    KEEL_ASSERT(open->fingerprint != idempotency.fingerprint);  // A repeat waits outside.
+    KEEL_ASSERT(!KeyTable::is_repeat(*open, idempotency));  // A repeat waits outside.
   } else if (std::optional<KeyTable::Kept> kept = tables_->keys().find(idempotency.key); !kept) {
     return std::nullopt;
-  } else if (kept->fingerprint == idempotency.fingerprint) {
+  } else if (KeyTable::is_repeat(kept->first, idempotency)) {
     return as_answer(std::move(kept->reply));
   }
   return fail(Errc::conflict, reason::kKeyMismatch, "this idempotency key has been used for another request");

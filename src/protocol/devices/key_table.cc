@@ -3,6 +3,7 @@
 #include "protocol/devices/notes.h"
 #include "protocol/limits.h"
 #include "protocol/program/http_guest.h"
+#include "protocol/wire/key_binding.h"
 #include "protocol/wire/wire_schema.h"
 
 namespace keel {
@@ -18,18 +19,21 @@ KEEL_FIELDS(ClockNote, (1, reading));
 
 namespace {
 
-// Begins a key's value. The fingerprint and the reply follow.
+// Begins a key's value. The fingerprint, the binding and the reply follow.
 struct Head {
   Duration expiry{};
   uint32_t fingerprint_size = 0;
-  uint32_t has_reply = 0;
+  uint16_t has_reply = 0;
+  uint16_t binding_size = 0;  // 0.5.0 wrote zeros here.
 };
 
 constexpr size_t kLongestKey = 1 * KiB;
 constexpr size_t kLongestFingerprint = 64;
 constexpr Duration kLongestLifetime = 24h * 3660;
-constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 3 * kPageSize;
-static_assert(sizeof(Head) + kLongestFingerprint + limits::kWholeMessage <= Table::kLongestValue);
+constexpr size_t kHeldByOpenKey = limits::kWholeMessage + 4 * kPageSize;
+static_assert(kLongestKey + sizeof(Head) + kLongestFingerprint + KeyBinding::kLongestEncoding <=
+              2 * kPageSize);
+static_assert(kHeldByOpenKey <= Table::kLongestValue);
 
 // A failover sets the clock back by up to this much, which only keeps keys for longer.
 constexpr Duration kUnrecordedWhenBusy = 1s;
@@ -57,12 +61,18 @@ KeyTable::KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()>
 }
 
 Result<> KeyTable::check(const Idempotency& idempotency) {
-  const auto& [key, fingerprint, lifetime, statuses] = idempotency;
-  if (key.empty() || key.size() > kLongestKey || fingerprint.size() > kLongestFingerprint)
+  const auto& [key, fingerprint, lifetime, statuses, binding, held_for] = idempotency;
+  if (key.empty() || key.size() > kLongestKey || fingerprint.size() > kLongestFingerprint ||
+      binding.size() > KeyBinding::kLongestEncoding)
     return fail(Errc::invalid, "an idempotency key has 1 to {} bytes, with its hostname", kLongestKey);
   if (lifetime <= Duration{} || lifetime > kLongestLifetime)
     return fail(Errc::invalid, "an idempotency key needs a lifetime, of at most ten years");
   return {};
+}
+
+bool KeyTable::is_repeat(const Idempotency& first, const Idempotency& later) {
+  return first.binding.empty() || later.binding.empty() ? first.fingerprint == later.fingerprint
+                                                        : is_bound_alike(first.binding, later.binding);
 }
 
 const Idempotency* KeyTable::find_open(const std::string& key) const {
@@ -75,9 +85,12 @@ std::optional<KeyTable::Kept> KeyTable::find(const std::string& key) {
   if (!entry || entry->value_size < sizeof(Head)) return std::nullopt;
   const auto head = start_of<Head>(entry->value());
   if (head.expiry < clock()) return std::nullopt;
-  const std::string_view rest = entry->value().substr(sizeof head);
-  Kept kept{std::string(rest.substr(0, head.fingerprint_size))};
-  if (head.has_reply != 0) kept.reply = rest.substr(kept.fingerprint.size());
+  std::string_view rest = entry->value().substr(sizeof head);
+  Kept kept;
+  kept.first.fingerprint = rest.substr(0, head.fingerprint_size);
+  rest.remove_prefix(kept.first.fingerprint.size());
+  kept.first.binding = rest.substr(0, head.binding_size);
+  if (head.has_reply != 0) kept.reply = rest.substr(kept.first.binding.size());
   return kept;
 }
 
@@ -106,14 +119,16 @@ void KeyTable::withdraw(uint64_t ticket) {
 void KeyTable::replied(uint64_t ticket, const std::optional<std::string>& reply) {
   const auto open = open_.find(ticket);
   if (open == open_.end()) return;
-  const auto& [key, fingerprint, lifetime, statuses] = open->second;
+  const auto& [key, fingerprint, lifetime, statuses, binding, held_for] = open->second;
   // Only a forged export has open keys for which no room is held.
-  const bool fits =
-      table_.can_take(key.size() + sizeof(Head) + fingerprint.size() + (reply ? reply->size() : 0));
+  const bool fits = table_.can_take(key.size() + sizeof(Head) + fingerprint.size() + binding.size() +
+                                    (reply ? reply->size() : 0));
   if (fits && (!reply || !frees_key(open->second, *reply))) {
-    const Head head{clock() + lifetime, static_cast<uint32_t>(fingerprint.size()), reply ? 1U : 0U};
+    const Head head{clock() + lifetime, static_cast<uint32_t>(fingerprint.size()),
+                    static_cast<uint16_t>(reply.has_value()), static_cast<uint16_t>(binding.size())};
     if (table_.empty()) first_expiry_ = head.expiry;
-    table_.add(key, std::string(bytes_of(head)) + fingerprint, reply ? std::string_view(*reply) : "");
+    table_.add(key, std::string(bytes_of(head)) + fingerprint + binding,
+               reply ? std::string_view(*reply) : "");
   }
   journal_.record(device::Extension{extension::kOpenKey, std::string(bytes_of(ticket))});
   withdraw(ticket);

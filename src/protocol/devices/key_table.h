@@ -16,7 +16,7 @@ namespace keel {
 class KeyTable {
  public:
   struct Kept {
-    std::string fingerprint;
+    Idempotency first;                 // Only its fingerprint and binding.
     std::optional<std::string> reply;  // Nothing if the guest ended first.
   };
   enum class Room : uint8_t { free, held_by_open_keys, full };
@@ -24,6 +24,7 @@ class KeyTable {
   KeyTable(Journal& journal, PageCache& pages, std::function<uint64_t()> draw, std::function<Time()> now);
   void grow_to(ImageSizes sizes) { table_.grow_to(sizes); }
   static Result<> check(const Idempotency& idempotency);
+  static bool is_repeat(const Idempotency& first, const Idempotency& later);
 
   const Idempotency* find_open(const std::string& key) const;
   // These two may miss.

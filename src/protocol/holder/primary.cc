@@ -196,6 +196,8 @@ void Primary::submit(Submission submission, Callback<std::string> done) {
   if (is_callees_question(submission)) return answer_callee(submission, std::move(done));
   // A holder of 0.4.0 would drop an awaited reply and keep its number listed, which could then run again.
   if (context_.level() < kSeventhLevel) submission.awaits.reset();
+  // A holder of 0.5.0 would take a kept binding for a part of the reply.
+  if (submission.idempotency && context_.level() < kEighthLevel) submission.idempotency->binding.clear();
   if (submission.idempotency) inbox_.tables().keys().grow_to(local_.meta().sizes);  // It may just have grown.
   const Inbox::Wait wait = try_submit(submission, done);
   if (wait == Inbox::Wait::nothing) return;

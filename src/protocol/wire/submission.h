@@ -30,6 +30,9 @@ struct Idempotency {
   std::string fingerprint;                 // A secure hash of all that a repeat must have the same.
   Duration lifetime{};                     // For which the key is kept after the reply.
   std::vector<uint32_t> freeing_statuses;  // A reply with one of these had no effect, and frees the key.
+  // See key_binding.h. It is kept from the eighth level, and takes the fingerprint's place if both have one.
+  std::string binding;
+  Duration held_for{};  // By hosts, since the first of them got the request.
 };
 
 struct Submission {

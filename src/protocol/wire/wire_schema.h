@@ -57,7 +57,8 @@ KEEL_FIELDS(Seating, (1, roster), (2, generation), (3, edition), (4, newcomers),
 KEEL_FIELDS(HostDelay, (1, host), (2, delay));
 KEEL_FIELDS(KnownLife, (1, host), (2, life));
 KEEL_FIELDS(Awaits, (1, session), (2, serial), (3, numbers));
-KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses));
+KEEL_FIELDS(Idempotency, (1, key), (2, fingerprint), (3, lifetime), (4, freeing_statuses), (480, binding),
+            (481, held_for));
 KEEL_FIELDS(Submission, (1, vm), (2, client), (3, number), (4, body), (5, owner), (40, vm_id), (41, tag),
             (169, serial), (170, issued_ns), (210, awaits), (211, is_question), (212, id_is_the_hosts),
             (294, idempotency));

@@ -1,0 +1,12 @@
+// A request's idempotency key, and what a repeat of it must have the same.
+#pragma once
+
+#include "gateway/messages.h"
+
+namespace keel::gateway {
+
+// Nothing if the request has no Idempotency-Key, or only reads.
+Result<std::optional<Idempotency>> idempotency_of(const HttpRequest& request, const Exposure& exposure,
+                                                  const std::optional<ClientCertificate>& certificate);
+
+}  // namespace keel::gateway

@@ -1,0 +1,74 @@
+"""Whose a key is, and what becomes of keys and settings when an exposure changes."""
+
+import pytest
+
+from harness import wait_for
+from test_gateway import Web, certify, client_of, program, refusal, trusting  # noqa: F401
+from test_gateway_keys import key, start  # noqa: F401
+
+
+@pytest.fixture
+def web(steady_cluster, start):  # noqa: F811
+    return start(steady_cluster)
+
+
+def expose(web, *options):
+    exposure, = web.cluster.keel("vm", "expose", web.name, web.hostname, *options)["hostnames"]
+    return exposure["settings"]
+
+
+def test_a_caller_that_is_known_by_a_usual_header_gets_no_others_response(web):
+    for name in ("X-Api-Key", "apikey", "X_Auth_Token", "Ocp-Apim-Subscription-Key", "X-Forwarded-User"):
+        first = web.ask(f"/?tag={name}", None, key(name) | {name: "alice"})
+        for other in ({name: "bob"}, {}):
+            assert refusal(web.ask(f"/?tag={name}", None, key(name) | other)) == (422, "key-mismatch", False)
+        retry = {name: "alice", "X-Auth-Timestamp": "2", "X-Request-Id": "2", "User-Agent": "later"}
+        assert web.ask(f"/?tag={name}", None, key(name) | retry, via="h2").body == first.body
+
+
+def test_a_true_repeat_outlasts_a_change_of_the_credential_headers(web):
+    def send(name, **headers):
+        return web.ask(f"/?tag={name}", None, key(name, **headers))
+
+    before = send("before", Branch="east")
+    expose(web, "--credential-header", "Branch")
+    wait_for(lambda: send("before").status == 422, "the header to count")
+    during = send("during", Branch="east")
+    assert send("before", Branch="east").body == before.body
+    expose(web, "--credential-header", "none")
+    wait_for(lambda: send("before").status == 200, "the header to count no more")
+    assert send("during", Branch="east").body == during.body
+    assert [send("during", **other).status for other in ({}, {"Branch": "west"})] == [422, 422]
+    assert web.runs() == {"before": 1, "during": 1}
+
+
+def test_a_key_belongs_to_a_certificates_holder_through_a_renewal(web, tmp_path):
+    def holder(subject, other_name, authority="root"):
+        chain = certify(tmp_path, "holder", "-CA", f"{authority}.pem", "-CAkey", f"{authority}.key",
+                        "-subj", subject, "-addext", f"subjectAltName=DNS:{other_name}")
+        tls = trusting(web.cluster)
+        tls.load_cert_chain(chain, chain.with_suffix(".key"))
+        return tls
+
+    def statuses(name, *holders):
+        return [web.ask(f"/?tag={name}", None, key(name), tls=holder(*each)).status for each in holders]
+
+    (tmp_path / "both.pem").write_text("".join(certify(tmp_path, n).read_text() for n in ("root", "other")))
+    expose(web, "--client-ca", tmp_path / "both.pem")
+    wait_for(lambda: web.ask("/runs").status == 403, "the host to ask for certificates")
+    assert statuses("named", ("/CN=alice", "a"), ("/CN=alice", "b"), ("/CN=alice", "a", "other")) == [
+        200, 200, 422]
+    assert statuses("unnamed", ("/O=all", "a"), ("/O=all", "a"), ("/O=all", "b")) == [200, 200, 422]
+    assert web.runs(tls=holder("/CN=bob", "b")) == {"named": 1, "unnamed": 1}
+
+
+def test_exposing_again_changes_only_what_it_names(web, tmp_path):
+    settings = expose(web, "--client-ca", certify(tmp_path, "root"), "--credential-header", "Branch",
+                      "--no-effect", 401)
+    settings["key_lifetime_s"] = 500
+    assert expose(web, "--key-lifetime", 500) == settings
+    web.cluster.keel("vm", "unexpose", web.name, web.hostname)
+    by_api = web.cluster.call("POST", f"/v1/vms/{web.name}/expose?hostname={web.hostname}")
+    assert by_api.json()["settings"] == settings
+    assert refusal(web.ask()) == (403, "forbidden", False)
+    assert expose(web, "--no-client-ca") == settings | {"client_ca": ""}
