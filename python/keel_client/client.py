@@ -73,7 +73,7 @@ class Client:
         path, _, query = target.partition("?")
         if re.fullmatch("/v1/vms/[^/]*/restart/?", unquote(path)):
             repeat = repeat and "request" in parse_qs(query)
-        is_copy = method != "GET" and re.fullmatch("/v1/vms/[^/]*/(file|tar)/?", unquote(path))
+        is_copy = method != "GET" and re.fullmatch("/v1/vms/[^/]*/(file|archive)/?", unquote(path))
         if is_copy and "request" not in parse_qs(query):  # Each host would draw another.
             target = f"{path}?{query}{'&' if query else ''}request={secrets.token_hex(8)}"
         content, deadline = as_bytes(body), time.monotonic() + timeout
