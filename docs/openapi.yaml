@@ -228,6 +228,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
@@ -252,7 +253,9 @@ paths:
       description: >-
         With `id`, only the VM with that id. Even if it finds none, no create of the name that is under way lands
         afterwards.
-      parameters: [{name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}]
+      parameters:
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: labels, in: query, description: Only if this JSON object has exactly the VM's labels, schema: {type: string}}
       responses: &recorded
         "200": {$ref: "#/components/responses/Recorded"}
         default: {$ref: "#/components/responses/Error"}
@@ -280,7 +283,7 @@ paths:
       description: >-
         It answers when the new program is up and committed, or with 409 and a reason if that failed. Settings that are
         not given stay as they are. For a VM with files, the body is a new root or empty, and `program` is needed. If
-        `request`, the program, the arguments, the variables and the port are those of one of the VM's last 64 restarts,
+        `request`, the program, the arguments, the variables and the port are those of an earlier restart of the VM,
         nothing is done, and the answer is that restart's. `back` does nothing if the VM runs that release, and gets 409
         if it is not kept.
       parameters:
@@ -288,7 +291,7 @@ paths:
         - $ref: "#/components/parameters/argv"
         - $ref: "#/components/parameters/env"
         - $ref: "#/components/parameters/secrets"
-        - {name: once, in: query, description: Do not run a finished job again if it is the current or the withdrawn release, schema: {type: boolean, default: false}}
+        - {name: once, in: query, description: "Run no job that the VM has run. The current or the withdrawn one is only loaded, and any other gets 409", schema: {type: boolean, default: false}}
         - {name: kill, in: query, description: End an unfinished job or a stopped program that cannot end by itself, schema: {type: boolean, default: false}}
         - {name: probe, in: query, description: Only rehearse the release that `back` names and send it a request, schema: {type: boolean, default: false}}
         - {name: rollout, in: query, description: The revision of the rollout that sends it, schema: {type: integer, minimum: 0}}
@@ -300,6 +303,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/own_grace_ms"
         - $ref: "#/components/parameters/program"
         - $ref: "#/components/parameters/up_after_ms"
         - $ref: "#/components/parameters/start_within_ms"
@@ -320,6 +324,7 @@ paths:
         - $ref: "#/components/parameters/kind"
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/reconciles"
+        - $ref: "#/components/parameters/own_grace_ms"
       responses: *recorded
   /v1/vms/{vm}/calls:
     parameters: *vm
@@ -413,12 +418,24 @@ paths:
     parameters: *vm
     get:
       operationId: showWithdrawn
-      summary: Show the finished job that a failed rollout has taken back
+      summary: Show the job from which the VM has gone back
       parameters: [{name: salt, in: query, schema: {type: string}}]
       responses:
         "200":
           description: It has the fields of a VM's program, or is null if there is no such job
           content: {application/json: {schema: {type: object, properties: {program: {type: [object, "null"]}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vms/{vm}/precedent:
+    parameters: *vm
+    post:
+      operationId: findPrecedent
+      summary: Say which release has done a job's work before
+      description: It changes nothing. Only `keel apply` makes `task` and the body, which stand for the job.
+      parameters: [{name: task, in: query, schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: The release, if any
+          content: {application/json: {schema: {type: object, properties: {precedent: {enum: [none, current, withdrawn, earlier]}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/vms/{vm}/files:
     parameters: *vm
@@ -831,7 +848,8 @@ paths:
                         digest: {type: string}
                         failure: {type: string}
                         revision: {type: integer}
-                        driver: {type: string}
+                        driver: {type: string, description: A change with this in its Keel-Rollout header is made only to the record's VMs}
+                        others: {type: array, items: {type: string}, description: VMs that its command may change without a restart}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: replaceRollouts
@@ -1279,6 +1297,7 @@ components:
     restart: {name: restart, in: query, schema: {enum: [never, on-failure, always]}}
     kind: {name: kind, in: query, description: Of a program without a port, schema: {enum: [job, worker, ""]}}
     run: {name: run, in: query, description: The name of a job's run, schema: {$ref: "#/components/schemas/Name"}}
+    own_grace_ms: {name: own_grace_ms, in: query, description: "The grace that this release gets from a later restart without `grace_ms`, or empty for the default", schema: {type: string}}
     reconciles: {name: reconciles, in: query, description: The program sees to earlier programs' swaps itself, schema: {type: boolean}}
     program: {name: program, in: query, description: "A name for the program, or in a VM with a root its path", schema: {type: string, maxLength: 255}}
     start_within_ms: {name: start_within_ms, in: query, description: A restart fails unless a program with a port listens by then, schema: {type: integer, minimum: 0, maximum: 3600000, default: 60000}}
@@ -1355,6 +1374,7 @@ components:
             run: {type: [string, "null"], description: A name that Keel made begins with _}
             not_run: {type: boolean, description: That run had started before this release was loaded}
             reconciles: {type: boolean}
+            own_grace_ms: {type: integer}
             root: {type: [string, "null"], description: The id of the root that it was last given}
         restart_failure: {type: [string, "null"], description: Why the latest restart failed}
         in_doubt: {type: boolean, description: "Its program was not run again, and needs a kind"}

@@ -357,18 +357,6 @@ def test_a_declaration_changes_with_no_restart_and_has_its_default_when_left_out
     assert c.send("teller", "count") == "settled 1 refused 0"
 
 
-def test_a_job_runs_again_unless_a_failed_rollout_took_it_back(c, declare):
-    def pay(payee, swaps):
-        file = declare(name="job", program="starter", args=[f"swap={payee}", "exit=0"])
-        assert "do not run" not in str(c.keel("apply", file, yes=True, watch=0))
-        assert c.wait_for_vm("job", lambda vm: vm["state"] == "exited")["swaps_issued"] == swaps
-
-    for swaps, payee in enumerate(["alice", "bob", "alice", "bob"], 1):
-        pay(payee, swaps)
-    c.keel("vm", "restart", "job", back=True)
-    pay("bob", 5)
-
-
 def test_a_vm_that_a_rollout_only_marked_is_not_blamed_for_an_old_crash(c, declare):
     c.keel("apply", file := declare(program="starter", restart="always"), watch=0)
     c.call("PUT", "/v1/vms/teller/inbox/a/1", b"do abort")

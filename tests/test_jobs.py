@@ -53,15 +53,16 @@ def test_a_name_that_failed_does_not_start_again(c):
     assert payments(c, "fails") == 2
 
 
-def test_a_rollout_runs_what_differs_from_the_work_that_the_vm_has_or_has_taken_back(c):
-    def roll_out(work, file="job"):
+def test_a_rollout_runs_only_work_that_the_vm_has_never_done(c):
+    def roll_out(work, file="job", status=200):
         query = f"once=true&program={file}&argv=swap%3D{work}%00exit%3D0%00"
         answer = c.call("POST", f"/v1/vms/unnamed/restart?{query}", STARTER.read_bytes(), patience=30)
-        assert answer.status == 200
+        assert answer.status == status
         return payments(c, "unnamed")
 
     create(c, "unnamed", "--kind", "job", "--", "swap=a", "exit=0")
-    assert [roll_out(work) for work in "abab"] == [1, 2, 3, 4]
+    assert [roll_out(work) for work in "axyb"] == [1, 2, 3, 4]
+    assert [roll_out(work, status=409) for work in "axy"] == [4, 4, 4]
     assert roll_out("b", file="renamed") == 4
     assert roll_out("c") == 5
     back = f"once=true&back={c.vm('unnamed')['program']['previous']}"

@@ -7,7 +7,6 @@ import subprocess
 import pytest
 
 from harness import wait_for
-from open_bugs import open_bug
 from test_apply import REFUSED, UNKNOWN, refusal
 from test_rollouts import (VMS, abort, await_flaw, c, declare, is_in_the_way,  # noqa: F401
                            kill_apply_at_its_first_vm, program, running_apply, settings)
@@ -128,8 +127,7 @@ def test_the_way_back_and_the_fence_outlive_a_failover_and_the_lease_store(clust
     assert after["rollout_fence"] > before["rollout_fence"]
 
 
-@pytest.mark.parametrize("by_etcd", [True, pytest.param(False, marks=open_bug(
-    "a restore of etcd's files shows only if a host has written its own record since", race=True))])
+@pytest.mark.parametrize("by_etcd", [True, False])
 def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(
         cluster, declare, by_etcd):  # noqa: F811
     cluster.keel("apply", declare(count=1), watch=0)
@@ -140,3 +138,14 @@ def test_a_restored_lease_store_brings_back_no_rollout_that_has_ended(
     cluster.dev("restart", "lease-store")
     rebuild(cluster)
     cluster.keel("apply", declare("warms up", count=1), yes=True, watch=0)
+
+
+def test_a_record_that_its_vms_have_outlived_is_void(c, declare):  # noqa: F811
+    c.keel("apply", declare(count=1), watch=0)
+    kill_apply_at_its_first_vm(c, file := declare("harmless", count=1))
+    old = json.dumps(rollouts(c)).encode()
+    c.keel("apply", file, yes=True, watch=0)
+    assert c.call("PUT", f"/v1/rollouts?as_of={rollouts(c)['as_of']}", old).status == 200
+    assert c.keel("apply", abort=True) == {"aborted": False, "returned": []}
+    c.keel("apply", declare("warms up", count=1), yes=True, watch=0)
+    assert rollouts(c)["rollouts"] == []

@@ -15,8 +15,10 @@ keel_program(keel
     apply/going_back.cc
     apply/hostnames.cc
     apply/idle.cc
+    apply/jobs.cc
     apply/mark.cc
     apply/plan.cc
+    apply/prune.cc
     apply/record.cc
     apply/rollout.cc
     apply/errors.cc

@@ -62,7 +62,8 @@ Result<RootCheck> check_root(ApiClient& api, const std::string& vm, const files:
   size_t traffic = 0;
   Result<Compared> compared = compare(api, vm, tree, options, traffic);
   if (!compared) return pass_on(compared);
-  return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts)};
+  return RootCheck{compared->comparison.changes, std::move(compared->comparison.conflicts),
+                   encode(compared->parcel)};
 }
 
 Result<Json> restart_with_root(ApiClient& api, VmSpec spec, const RestartOptions& restart,

@@ -12,6 +12,7 @@ using files::RootOptions;
 struct RootCheck {
   size_t changes = 0;                  // Paths that the root would add, replace or remove.
   std::vector<std::string> conflicts;  // Those of them that the guest has written.
+  std::string outline;                 // The root's parcel, without the bytes of any file.
 };
 
 // Changes nothing.

@@ -253,9 +253,11 @@ Result<Json> go_forward(ApiClient& api, const Json& vm, const CLI::App& command,
 }
 
 Result<> restart(const Cli& cli, ApiClient& api, const CLI::App& command, Options& options) {
-  if (command.count("--timeout") == 0) options.wait.timeout_s = kRestartTimeoutS;
   const Result<Json> vm = get_with_program(api, options.spec.name);
   if (!vm) return pass_on(vm);
+  if (command.count("--timeout") == 0)
+    options.wait.timeout_s =
+        kRestartTimeoutS + std::chrono::duration<double>(own_grace(*vm).value_or(Duration{})).count();
   const RestartOptions manner{.finish_within = options.finish_within,
                               .timeout = options.wait.timeout_s > 0 ? seconds(options.wait.timeout_s) : 24h,
                               .grace = options.grace,

@@ -13,28 +13,37 @@ struct Options {
 };
 
 Result<> set(const Cli& cli, ApiClient& api, const Options& options, bool sets_concurrency) {
-  const auto& [kind, run, reconciles] = options.declarations;
+  const auto& [kind, run, reconciles, grace] = options.declarations;
   const bool declares = kind || run || reconciles;
   if (!declares && !sets_concurrency && !options.prefer_site)
     return fail(Errc::invalid, "give --concurrency, --prefer-site, --kind or --reconciles");
   Result<Json> answer;
-  std::string text;
+  std::string text;  // What has been done.
   if (declares) {
     answer = api.declare_vm(options.vm, options.declarations);
-    text = fmt::format("{} has its new declarations\n", options.vm);
+    if (answer) text = fmt::format("{} has its new declarations\n", options.vm);
   }
   if (answer && sets_concurrency) {
     answer = api.set_concurrency(options.vm, options.concurrency);
-    text += options.concurrency == 0
-                ? fmt::format("{} has the default concurrency\n", options.vm)
-                : fmt::format("{} has a concurrency of {}\n", options.vm, options.concurrency);
+    if (answer)
+      text += options.concurrency == 0
+                  ? fmt::format("{} has the default concurrency\n", options.vm)
+                  : fmt::format("{} has a concurrency of {}\n", options.vm, options.concurrency);
   }
   if (const std::optional<std::string>& site = options.prefer_site; answer && site) {
     answer = api.prefer_site(options.vm, *site);
-    text += site->empty()
-                ? fmt::format("{} prefers no site\n", options.vm)
-                : fmt::format("{} prefers {}, and runs there once the cluster has been calm for a minute\n",
-                              options.vm, *site);
+    if (answer)
+      text += site->empty()
+                  ? fmt::format("{} prefers no site\n", options.vm)
+                  : fmt::format("{} prefers {}, and runs there once the cluster has been calm for a minute\n",
+                                options.vm, *site);
+  }
+  // The exit codes of a refusal say that nothing was done.
+  if (!answer && !text.empty()) {
+    const Errc code = answer.error().code;
+    const bool may_pass = code == Errc::unknown || code == Errc::unavailable || code == Errc::busy;
+    return fail(may_pass ? Errc::unknown : Errc::io, "{}The next change failed: {}", text,
+                answer.error().message);
   }
   return answer.map([&](const Json& last) { cli.print(last, text); });
 }

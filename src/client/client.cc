@@ -76,6 +76,8 @@ std::string declaration_parameters(const Declarations& declarations) {
   if (declarations.kind) query += "&kind=" + url_escape(*declarations.kind);
   if (declarations.run) query += "&run=" + url_escape(*declarations.run);
   if (declarations.reconciles) query += fmt::format("&reconciles={}", *declarations.reconciles);
+  if (const auto& grace = declarations.grace)
+    query += "&own_grace_ms=" + (*grace ? std::to_string(**grace / 1ms) : "");
   return query;
 }
 
@@ -160,6 +162,7 @@ class ApiClient::Session {
   }
 
   bool was_in_doubt() const { return was_in_doubt_; }
+  void act_for_rollout(std::string driver) { driver_ = std::move(driver); }
 
  private:
   Result<HttpResponse> ask_in_turn(const HttpCall& call, Kind kind, std::string_view large_body,
@@ -253,6 +256,7 @@ class ApiClient::Session {
     const Address host = order_.front();
     HttpCall whole = call;
     whole.body += large_body;
+    if (!driver_.empty()) whole.headers.emplace(kRolloutHeader, driver_);
     const Pending pending(*this, host, std::move(whole));
     std::optional<Pending> second;
     const Time second_due = steady_now() + kSecondOpinion;
@@ -275,6 +279,7 @@ class ApiClient::Session {
   std::vector<Address> order_;
   bool chosen_ = false;  // The front of `order_` answered lately.
   bool was_in_doubt_ = false;
+  std::string driver_;
   boost::asio::io_context context_{1};
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy_{context_.get_executor()};
   HttpClient http_;
@@ -299,6 +304,8 @@ Result<HttpResponse> ApiClient::call(const HttpCall& call) {
 Result<HttpResponse> ApiClient::call_once(const HttpCall& call) {
   return session_->ask_any(call, Kind::once).and_then(check_response);
 }
+
+void ApiClient::act_for_rollout(std::string driver) { session_->act_for_rollout(std::move(driver)); }
 
 bool ApiClient::was_in_doubt() const { return session_->was_in_doubt(); }
 

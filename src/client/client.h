@@ -14,6 +14,7 @@ struct Declarations {
   std::optional<std::string> kind;  // "job" or "worker", or empty for neither.
   std::optional<std::string> run;
   std::optional<bool> reconciles;
+  std::optional<std::optional<Duration>> grace;  // The release's own, or that it has none. It needs level 8.
 };
 
 struct VmSpec {
@@ -87,6 +88,9 @@ class ApiClient {
   // /v1/hosts/HOST, such as "/report", and `call.target` is ignored.
   Result<HttpResponse> call_host(const HostId& host, std::string_view route, HttpCall call = {});
 
+  // Later changes carry it in kRolloutHeader, unless it is empty.
+  void act_for_rollout(std::string driver);
+
   // Leaves the host that has been answering, as when it lacks the lease store.
   void change_host();
   // The next calls go to a host of the newest release, if the profile lists one that is up.
@@ -135,6 +139,8 @@ std::string argv_parameter(const std::vector<std::string>& arguments);
 // The reverse, once the escapes are undone.
 Result<std::vector<std::string>> split_arguments(std::string_view argv);
 
+// On a change: it is made only while a rollout's record has this driver, and the VM.
+inline constexpr const char* kRolloutHeader = "keel-rollout";
 // On each reply from an inbox: the host that runs the VM, and its API address.
 inline constexpr const char* kPrimaryHeader = "keel-primary";
 inline constexpr const char* kPrimaryAddressHeader = "keel-primary-address";

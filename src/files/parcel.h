@@ -34,15 +34,15 @@ struct NewItem {
   std::string same_as;  // An earlier path of which this is a hard link.
 };
 
-// The last two are for copying.h. Their errands have a path and a copy's id in place of a parcel.
-enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy };
+// `copy_out` and `has_copy` are for copying.h. Their errands have a path and a copy's id in place of a
+// parcel. `contents` gives a FileContents.
+enum class Ask : uint8_t { inventory, compare, lay, copy_out, has_copy, contents };
 
 // What becomes of the last release's files that the root does not name.
 enum class Rest : uint8_t {
   stays,    // Except for Parcel::removed.
   goes,     // The parcel has every item.
-  returns,  // If the release before had this very root and no more, its files come back. Otherwise as
-            // `stays`.
+  returns,  // As `stays`. Only `keel apply` before 0.6.0 sends it.
   shrinks,  // The last release has this very root already, so only Parcel::removed can change anything.
 };
 
@@ -55,7 +55,7 @@ inline constexpr std::string_view kWhateverTheContent = "whatever the content";
 
 struct Parcel {
   uint32_t format = kParcelFormat;
-  std::string root;                 // The id of the whole root.
+  std::string root;                 // The `contents_of` the whole root.
   std::optional<std::string> base;  // The release from which it holds the differences.
   Rest rest = Rest::stays;
   std::vector<uint64_t> removed;       // Fingerprints.

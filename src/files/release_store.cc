@@ -102,6 +102,14 @@ std::string id_of(const Listing& listing) {
   return hex(hash.high64, 16) + hex(hash.low64, 16);
 }
 
+std::string contents_of(Listing listing) {
+  std::erase_if(listing, [](const auto& entry) {
+    return entry.second.is_folder() || parent_of(entry.first).ends_with("/__pycache__");
+  });
+  for (auto& [path, item] : listing) item.mode = 0;
+  return id_of(listing);
+}
+
 std::optional<std::string> database_of(const std::string& path) {
   for (const std::string_view ending : kJournalEndings) {
     if (path.ends_with(ending)) return path.substr(0, path.size() - ending.size());

@@ -27,6 +27,9 @@ bool is_cache(Volume& volume, std::string_view path, Inode file);
 // In hexadecimal. Times, owners and hard links are accidents of how a folder was copied, and are left out.
 std::string id_of(const Listing& listing);
 
+// Likewise, of what the files hold. Modes, folders and Python's caches are such accidents too.
+std::string contents_of(Listing listing);
+
 // Stands for the item's path and content.
 uint64_t key_of(const Item& item);
 // Likewise, for a root's file that the guest had changed when another took its place.

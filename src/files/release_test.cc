@@ -254,12 +254,13 @@ TEST(Release, AWholeRootReplacesALinkWithAFolder) {
   EXPECT_EQ(vm.files(), before);
 }
 
-TEST(Release, TheRootOfTheReleaseBeforeCanBringThatBack) {
+TEST(Release, TheRootOfTheReleaseBeforeRemovesNothing) {
   Vm vm{{"x", "1"}};
-  const Files before = vm.files();
-  vm.give({{"x", "2"}, {"added", ""}});
-  vm.give({{"x", "1"}}, {.whole_if_known = true});
-  EXPECT_EQ(vm.files(), before);
+  Files expected = vm.files();
+  expected["/added"] = "unpaid";
+  vm.give({{"x", "2"}, {"added", "unpaid"}});
+  vm.give({{"x", "1"}});
+  EXPECT_EQ(vm.files(), expected);
   EXPECT_TRUE(vm.comparison.wanted.empty());
 }
 
@@ -444,8 +445,7 @@ TEST(Release, AnyHistoryOfAPathFollowsTheManual) {
         history += " back";
       } else {
         const std::string content = std::to_string(random() % 4);
-        RootOptions options{
-            .whole = random() % 2 == 0, .whole_if_known = true, .overwrites_only_changes = true};
+        RootOptions options{.whole = random() % 2 == 0, .overwrites_only_changes = true};
         if (random() % 3 != 0) options.overwrite = {"/batch"};
         history += (options.overwrite.empty() ? " ship " : " overwrite ") + content;
         can_go_back = vm.give({{"batch", content}, {"code", std::to_string(random() % 2)}}, options).empty();
@@ -577,7 +577,7 @@ TEST(Release, APartialRootOfTheReleaseBeforeUndoesNothing) {
   vm.give({{"fee", "7"}});
   vm.give({{"limit", "500"}, {"blocked", "13"}});
   const Files before = vm.files();
-  vm.give({{"fee", "7"}}, {.whole_if_known = true});
+  vm.give({{"fee", "7"}});
   EXPECT_EQ(vm.files(), before);
 }
 

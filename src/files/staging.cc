@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "protocol/program/file_contents.h"
 
 namespace keel::files {
 namespace {
@@ -24,6 +25,7 @@ class Staging {
     observe();
     write_base();
     list_next();
+    if (errand.ask == Ask::contents) return;  // The guest's data is no part of those.
     claim_what_gives_way();
     store_.write_shipped(errand.current, shipped_);
     write_base();
@@ -33,6 +35,12 @@ class Staging {
     Inventory inventory{errand_.current};
     for (const auto& [path, item] : base_) inventory.fingerprints.push_back(item.fingerprint());
     return inventory;
+  }
+
+  FileContents contents() {
+    std::optional<Listing> before = errand_.previous ? store_.listing(*errand_.previous) : std::nullopt;
+    if (before) store_.restore_shipped(*errand_.previous, *before);
+    return {contents_of(base_), before ? contents_of(*before) : "", contents_of(next_), parcel_.root};
   }
 
   Comparison compare() {
@@ -144,15 +152,7 @@ class Staging {
   }
 
   void list_next() {
-    const bool returns = parcel_.rest == Rest::returns && errand_.previous &&
-                         root_of(*errand_.previous) == parcel_.root &&
-                         root_of(errand_.current) != parcel_.root;
     if (parcel_.rest != Rest::goes) next_ = base_;
-    std::optional<Listing> before = returns ? store_.listing(*errand_.previous) : std::nullopt;
-    if (before) store_.restore_shipped(*errand_.previous, *before);
-    // After a partial root, it would undo whatever other roots have brought since.
-    if (before && (*errand_.previous == parcel_.root || id_of(*before) == parcel_.root))
-      next_ = std::move(*before);
     const std::set<uint64_t> removed(parcel_.removed.begin(), parcel_.removed.end());
     std::erase_if(next_, [&](const auto& entry) { return removed.contains(entry.second.fingerprint()); });
     std::map<std::string, std::string> folders;  // Where each of the root's is on the disk.
@@ -434,6 +434,7 @@ std::string run_errand(Volume& volume, const Errand& errand, const std::string& 
   Staging staging(volume, errand, parcel, switching);
   if (errand.ask == Ask::inventory) return encode(staging.inventory());
   if (errand.ask == Ask::compare) return encode(staging.compare());
+  if (errand.ask == Ask::contents) return encode(staging.contents());
   staging.lay(name, kept);
   return "";
 } catch (const Refusal& refusal) {

@@ -56,6 +56,7 @@ Result<std::shared_ptr<const Tree>> Tree::from_tar(Bytes tar, size_t most_bytes)
       tree->same_as_[path] = first->second;
   }
   tree->id_ = id_of(listing);
+  tree->contents_ = contents_of(listing);
   tree->listing_ = std::move(listing);
   return tree;
 }
@@ -66,8 +67,7 @@ Result<Parcel> Tree::differences(const Inventory& inventory, const RootOptions& 
     if (!listing_.contains(path) || listing_.at(path).is_folder())
       return fail(Errc::invalid, "the root has no file {} to overwrite the guest's with", path);
   }
-  Parcel parcel{.root = id_, .base = inventory.release};
-  if (options.whole_if_known && !options.whole) parcel.rest = Rest::returns;
+  Parcel parcel{.root = contents_, .base = inventory.release};
   if (options.is_current) parcel.rest = Rest::shrinks;
   std::set<uint64_t> unmatched(inventory.fingerprints.begin(), inventory.fingerprints.end());
   for (const auto& [path, item] : listing_) {

@@ -10,7 +10,6 @@ namespace keel::files {
 
 struct RootOptions {
   bool whole = false;                    // The last release's files that the root lacks are removed.
-  bool whole_if_known = false;           // See Rest::returns.
   std::vector<std::string> overwrite;    // See Parcel.
   bool overwrites_only_changes = false;  // Not where the root has the same as the last release.
   bool is_current = false;               // See Rest::shrinks.
@@ -39,6 +38,7 @@ class Tree {
   Listing listing_;
   std::map<std::string, std::string> same_as_;
   std::string id_;
+  std::string contents_;
 };
 
 // Lists the files that `unpack_root` has put on a VM's disk, as its first release. Returns their id.

@@ -19,6 +19,9 @@ struct ConsoleEnd;
 struct ConsoleQuery;
 struct ConsoleText;
 struct CopyVerdict;
+namespace work {
+enum class Precedent : uint8_t;
+}
 
 struct NewVm {
   std::string name;
@@ -138,6 +141,7 @@ class Node {
   // Replaces the guest's memory with a new program's, once that is up. The disk, stream and inbox stay.
   // Safe to repeat.
   Result<Releases> releases(VmId vm) const;
+  Result<work::Precedent> precedent_of(VmId vm, uint64_t task, const FileContents& contents) const;
   void snapshot_disk(VmId vm, Callback<std::shared_ptr<const DiskSnapshot>> done);
   void restart(VmId vm, RestartRequest request, Callback<> done);
   // These three are as in Primary.

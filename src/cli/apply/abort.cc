@@ -47,14 +47,15 @@ Result<std::optional<Unfinished>> find_unfinished(Crew& crew, const Names& vms) 
 
 Result<Claim> claim_to_abort(Crew& crew, Unfinished rollout) {
   rollout.record.state = aborting;
+  rollout.record.others.clear();
   Claim claim(crew, std::move(rollout.record));
-  return claim.take(rollout.fence).map([&](bool) { return claim; });
+  return claim.take(rollout.fence).map([&] { return claim; });
 }
 
 Result<> close_committed(Crew& crew, const Names& vms) {
   return read_rollouts(crew).and_then([&](const std::vector<RolloutRecord>& records) -> Result<> {
     for (const RolloutRecord& record : records) {
-      if (record.state != committed || (!vms.empty() && !record.overlaps(vms))) continue;
+      if (record.state != committed || (!vms.empty() && !record.concerns(vms))) continue;
       if (Result<> closed = Claim(crew, record).close(); !closed) return closed;
     }
     return {};

@@ -7,6 +7,7 @@
 #include "cli/apply/abort.h"
 #include "cli/apply/hostnames.h"
 #include "cli/apply/idle.h"
+#include "cli/apply/prune.h"
 #include "cli/apply/rollout.h"
 #include "cli/apply/serving.h"
 #include "cli/apply/vm_json.h"
@@ -14,6 +15,7 @@
 #include "cli/text.h"
 #include "cli/wait.h"
 #include "protocol/wire/reasons.h"
+#include "protocol/wire/version.h"
 
 namespace keel::cli {
 namespace {
@@ -46,7 +48,8 @@ Result<> check_way_back(const Plan& plan) {
 // The VM would refuse too, but only when its turn has come.
 Result<> check_jobs_have_ended(const Plan& plan) {
   const auto unfinished = plan.those([](const Step& step) {
-    return !step.replaces.empty() && is_job(step.now) && step.now.at("exit").is_null();
+    if (step.deletes()) return is_unfinished_job(step.now);
+    return !step.replaces.empty() && (is_job(step.now) || step.declares) && step.now.at("exit").is_null();
   });
   if (unfinished.empty()) return {};
   return fail(Errc::conflict, reason::kJobUnfinished,
@@ -140,7 +143,7 @@ Result<> create(Crew& crew, const std::vector<const Step*>& steps, Watch& watch)
     spec.name = steps[index]->name;
     if (declared.root) spec.program = declared.root->tar().view();
     return api.create_vm(spec).map([](const Json&) {}).map_error([&](const Error& error) {
-      return Error{error.code, spec.name + ": " + error.message};
+      return Error{error.code, spec.name + ": " + error.message, error.reason};
     });
   };
   for (const Step* step : steps) watch.add_new(*step, {});
@@ -186,46 +189,12 @@ Json tell_of_untried(const Watch& watch) {
   return told;
 }
 
-// It asks this of every service, since an earlier command may have started one and left no trace of that.
-Result<> may_prune(Crew& crew, const Plan& plan, const Watch& watch) {
+// Removing a large rollout's marks takes a while, and so does deleting.
+Result<> prune_while_all_serve(Crew& crew, const Plan& plan, const Pruning& how, Watch& watch) {
   if (plan.those(&Step::deletes).empty()) return {};
-  if (const Step* stopped = watch.stopped_service()) {
-    return fail(
-        Errc::unknown,
-        "nothing was deleted, because {} is stopped, and so has not shown that it serves. Start it, or "
-        "add --watch 0 to delete regardless",
-        stopped->name);
-  }
-  std::set<const Declaration*> groups;
-  auto quiet = watch.unproven();
-  std::erase_if(quiet, [&](const Step* step) { return !groups.insert(step->declared).second; });
-  return crew.run("probing", quiet.size(), [&](ApiClient& api, size_t index) {
-    const Step& step = *quiet[index];
-    Result<> probed = probe_release(api, step.name, watch.judged_release(step).value_or(0));
-    if (probed || probed.error().code == Errc::unavailable) return probed;
-    return Result<>(
-        fail(Errc::unknown,
-             "nothing was deleted, because nothing has shown that the program of {} serves ({}). Send it a "
-             "request, give it a health path, or add --watch 0 to delete regardless",
-             step.name, printable(probed.error().message)));
+  return all_serve(watch).and_then([&] { return prune(crew, plan, how); }).and_then([&] {
+    return all_serve(watch);
   });
-}
-
-Result<> prune(Crew& crew, const Plan& plan, Watch& watch) {
-  const auto steps = plan.those(&Step::deletes);
-  if (steps.empty()) return {};
-  const auto delete_one = [&](ApiClient& api, size_t index) -> Result<> {
-    const std::string target = vm_target(steps[index]->name);
-    const Result<Json> deleted =
-        api.get(target).and_then([&](const Json& vm) { return check_swaps_are_made(api, vm); }).and_then([&] {
-          return api.json("DELETE", target + "?id=" + steps[index]->id());
-        });
-    return deleted || deleted.error().code == Errc::not_found ? Result<>() : pass_on(deleted);
-  };
-  // Removing a large rollout's marks takes a while, and so does this.
-  return all_serve(watch)
-      .and_then([&] { return crew.run("deleting", steps.size(), delete_one); })
-      .and_then([&] { return all_serve(watch); });
 }
 
 Names names_in(const std::vector<Declaration>& declarations) {
@@ -235,17 +204,22 @@ Names names_in(const std::vector<Declaration>& declarations) {
 }
 
 // The plan would compare the file with releases that may yet go back, and could give another reason first.
+// Nor may an earlier command go on changing what the plan has seen.
 Result<> make_way(Crew& crew, const std::vector<Declaration>& declarations, bool only_plan) {
   const Names names = names_in(declarations);
   const std::string digest = digest_of_releases(declarations);
   return read_rollouts(crew).and_then([&](const std::vector<RolloutRecord>& all) -> Result<> {
     for (const RolloutRecord& other : all) {
-      if (!other.overlaps(names)) continue;
-      if (other.state != RolloutRecord::State::committed) {
-        if (other.digest != digest) return in_other_rollout(other.vms);
-      } else if (Result<> closed = only_plan ? Result<>() : Claim(crew, other).close(); !closed) {
-        return closed;
-      }
+      if (other.overlaps(names) && other.state != RolloutRecord::State::committed && other.digest != digest)
+        return in_other_rollout(other.vms);
+    }
+    for (const RolloutRecord& other : all) {
+      if (only_plan || !other.concerns(names)) continue;
+      // One that is not committed and has these VMs is the file's own, which this command goes on from.
+      Result<> made = other.state == RolloutRecord::State::committed ? Claim(crew, other).close()
+                      : other.overlaps(names)                        ? Result<>()
+                                                                     : take_from_others(crew, names);
+      if (!made) return made;
     }
     return {};
   });
@@ -309,8 +283,25 @@ Result<> go_on_aborting(const Cli& cli, Crew& crew, const Plan& plan, const Opti
       });
 }
 
+// Even a command that restarts nothing has a record, by which a later one can fence it. Such a record is
+// committed from the start, so it is in nobody's way.
+RolloutRecord with_others(std::optional<RolloutRecord> rollout, const Plan& plan) {
+  RolloutRecord record = std::move(rollout).value_or(RolloutRecord{.state = RolloutRecord::State::committed});
+  for (const Step& step : plan.steps) {
+    if (!record.vms.contains(step.name)) record.others.insert(step.name);
+  }
+  return record;
+}
+
+uint64_t highest_fence(const Plan& plan) {
+  uint64_t fence = 0;
+  for (const Step* step : plan.those(std::not_fn(&Step::creates)))
+    fence = std::max(fence, fence_of(step->now));
+  return fence;
+}
+
 // Gives what the result has besides the plan.
-Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options) {
+Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Options& options, uint32_t level) {
   const Result<std::optional<RolloutRecord>> found = find_record(crew, plan);
   if (!found) return pass_on(found);
   const std::optional<RolloutRecord>& record = *found;
@@ -325,24 +316,33 @@ Result<Json> carry_out(const Cli& cli, Crew& crew, const Plan& plan, const Optio
       return may_prune(crew, plan, watch);
     });
   };
-  return relabel(crew, plan)
-      .and_then([&] { return set_concurrency(crew, plan); })
-      .and_then([&] { return set_sites(crew, plan); })
-      .and_then([&] { return grow_and_declare(crew, plan); })
-      .and_then([&] {
-        if (!record) return create_and_check();
-        Claim claim(crew, *record);
-        return roll_out(crew, claim, plan, options.rollout, watch, create_and_check);
-      })
-      .and_then([&] { return check_all_have_run(crew, plan); })
-      .and_then([&] { return change_hostnames(crew.api(), plan, options.accept_repeats); })
-      .and_then([&] { return prune(crew, plan, watch); })
-      .map([&] { return tell_of_untried(watch); });
+  Claim claim(crew, with_others(record, plan));
+  const bool claims = record || (level >= kSeventhLevel && !plan.json().at("changes").empty());
+  if (const Result<> taken = claims ? claim.take(highest_fence(plan)) : Result<>(); !taken)
+    return pass_on(taken);
+  Result<> done =
+      relabel(crew, plan)
+          .and_then([&] { return set_concurrency(crew, plan); })
+          .and_then([&] { return set_sites(crew, plan); })
+          .and_then([&] { return grow_and_declare(crew, plan); })
+          .and_then([&] {
+            if (!record) return create_and_check();
+            return roll_out(crew, claim, plan, options.rollout, watch, create_and_check);
+          })
+          .and_then([&] { return check_all_have_run(crew, plan); })
+          .and_then([&] { return change_hostnames(crew.api(), plan, options.accept_repeats); })
+          .and_then([&] {
+            return prune_while_all_serve(crew, plan, {options.prune, options.rollout.kill, level}, watch);
+          });
+  if (claims && !claim.may_have_marks()) {
+    if (Result<> erased = claim.erase(); done) done = std::move(erased);
+  }
+  return done.map([&] { return tell_of_untried(watch); });
 }
 
 // Whatever the last call did, earlier ones may have changed something.
 Error midway(Error error) {
-  if (error.code == Errc::unavailable) error.code = Errc::unknown;
+  if (error.code == Errc::unavailable || error.is(reason::kOvertaken)) error.code = Errc::unknown;
   if (error.code != Errc::conflict && error.code != Errc::io && !error.is(reason::kOvertaken))
     error.message += "\nThe same command goes on from here";
   return error;
@@ -350,15 +350,20 @@ Error midway(Error error) {
 
 Result<> apply(const Cli& cli, ApiClient& api, const Options& options) {
   if (options.file.empty()) return fail(Errc::invalid, "give a file, or --abort");
-  const Result<std::vector<Declaration>> declarations = read_declarations(options.file);
+  Result<std::vector<Declaration>> declarations = read_declarations(options.file);
   if (!declarations) return pass_on(declarations);
   Crew crew(cli, api);
+  const Result<uint32_t> level = read_level(crew);
+  if (!level) return pass_on(level);
+  if (*level >= kEighthLevel) {
+    for (Declaration& declared : *declarations) declared.spec.declarations.grace.emplace(declared.grace);
+  }
   const Result<Plan> plan = make_way(crew, *declarations, options.only_plan).and_then([&] {
     return make_plan(crew, *declarations, options.prune);
   });
   if (!plan) return pass_on(plan);
   if (!cli.json()) cli.print({}, plan->text());
-  return carry_out(cli, crew, *plan, options).map_error(midway).map([&](Json result) {
+  return carry_out(cli, crew, *plan, options, *level).map_error(midway).map([&](Json result) {
     result.update(plan->json());
     cli.print(result, options.only_plan || result.at("changes").empty() ? "" : "Done\n");
   });
@@ -395,11 +400,12 @@ Result<> abort(const Cli& cli, ApiClient& api, const Options& options) {
     cli.print({{"aborted", false}, {"returned", Json::array()}}, "No rollout is unfinished\n");
     return {};
   }
-  return abort_rollout(cli, crew, **found, options.rollout.way_back(*declarations), options.yes)
-      .map([&](const Names& returned) {
-        cli.print({{"aborted", true}, {"returned", returned}},
-                  fmt::format("The rollout has ended, and {} VMs have gone back\n", returned.size()));
-      });
+  WayBack way = options.rollout.way_back(*declarations);
+  way.kills_jobs = true;
+  return abort_rollout(cli, crew, **found, way, options.yes).map([&](const Names& returned) {
+    cli.print({{"aborted", true}, {"returned", returned}},
+              fmt::format("The rollout has ended, and {} VMs have gone back\n", returned.size()));
+  });
 }
 
 }  // namespace

@@ -15,12 +15,15 @@ constexpr Duration kPause = 250ms;
 
 }  // namespace
 
+void Crew::act_for_rollout(const std::string& driver) { api_.act_for_rollout(driver_ = driver); }
+
 Result<> Crew::run(std::string_view doing, size_t count,
                    const std::function<Result<>(ApiClient&, size_t)>& job) {
   const size_t threads = std::min(count, kThreads);
   const Result<Profile> profile = load_profile(cli_.profile_option());
   if (!profile) return pass_on(profile);
   while (clients_.size() < threads) clients_.emplace_back(*profile, api_.tls());
+  for (ApiClient& client : clients_) client.act_for_rollout(driver_);
 
   std::atomic<size_t> next = 0;
   std::atomic<size_t> done = 0;

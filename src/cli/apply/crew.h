@@ -10,6 +10,8 @@ class Crew {
   explicit Crew(const Cli& cli, ApiClient& api) : cli_(cli), api_(api) {}
 
   ApiClient& api() { return api_; }  // The calling thread's.
+  // From now on, hosts make its changes only while a record has this driver. Empty ends that.
+  void act_for_rollout(const std::string& driver);
   // Runs `job` for each number below `count`, on several threads, and shows progress. A job that did nothing
   // for want of a quorum is tried again for a while. Ctrl-C or a failure lets no more jobs begin, and gives
   // an error once the others have ended.
@@ -18,6 +20,7 @@ class Crew {
  private:
   const Cli& cli_;
   ApiClient& api_;
+  std::string driver_;
   std::vector<ApiClient> clients_;  // One for each thread. Each chooses its own host.
 };
 

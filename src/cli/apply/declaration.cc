@@ -67,7 +67,6 @@ void read_executable(const TomlTable& in, Declaration& declared) {
 
 files::RootOptions read_root_options(const TomlTable& in, bool whole) {
   return {.whole = whole,
-          .whole_if_known = true,
           .overwrite = in.get<std::vector<std::string>>("overwrite", {}),
           .overwrites_only_changes = true};
 }
@@ -183,10 +182,12 @@ Declaration read_declaration(const TomlTable& in, const fs::path& file) {
 
 bool Declaration::is_job() const { return spec.declarations.kind == declared::kJob; }
 
-bool Declaration::is_worker() const { return spec.declarations.kind == declared::kWorker; }
+bool Declaration::runs_again() const {
+  return spec.declarations.kind == declared::kWorker || spec.restart == restart_policy::kAlways;
+}
 
 Declarations in_full(Declarations given) {
-  return {given.kind.value_or(""), std::move(given.run), given.reconciles.value_or(false)};
+  return {given.kind.value_or(""), std::move(given.run), given.reconciles.value_or(false), given.grace};
 }
 
 Result<std::vector<Declaration>> read_declarations(const fs::path& file) {

@@ -20,7 +20,7 @@ struct Declaration {
   WantedHostnames exposed;
 
   bool is_job() const;
-  bool is_worker() const;
+  bool runs_again() const;  // As a worker, or by its policy.
 };
 
 // With the defaults spelt out, since a VM keeps a declaration that it is not given.

@@ -15,12 +15,14 @@ bool needs_restart(const Json& vm, const Mark& mark, bool restarted) {
 }
 
 // It spares no request: a program that is being withdrawn may never answer what it has taken.
-Result<> start_base(ApiClient& api, const std::string& vm, const Mark& mark, const WayBack& way,
+Result<> start_base(ApiClient& api, const Json& now, const Mark& mark, const WayBack& way,
                     uint64_t revision) {
+  const std::string vm = now.at("name");
   if (mark.release == 0) return fail(Errc::conflict, "the cluster did not keep its old release");
   RestartOptions manner = way.manner;
   manner.rollout = revision;
-  if (way.graces.contains(vm)) manner.grace = way.graces.at(vm);
+  manner.grace = grace_for(now, way.graces.contains(vm) ? std::optional(way.graces.at(vm)) : std::nullopt);
+  if (is_unfinished_job(now) && !way.kills_jobs) manner.kill = false;
   return api.restart_back(vm, mark.release, manner).map([](const Json&) {});
 }
 
@@ -38,7 +40,7 @@ Result<Names> go_back(Claim& claim, const WayBack& way) {
     if (!now) return pass_on(now);
     const std::optional<Mark> mark = Mark::on(*now);
     if (!mark || !needs_restart(*now, *mark, way.restarted.contains(vm))) return {};
-    Result<> back = start_base(api, vm, *mark, way, claim.record().revision);
+    Result<> back = start_base(api, *now, *mark, way, claim.record().revision);
     if (!back && may_pass(back.error())) return back;
     // One VM that cannot go back must not keep the others from it.
     const std::lock_guard lock(mutex);

@@ -1,5 +1,6 @@
 #include "cli/apply/idle.h"
 
+#include "cli/apply/jobs.h"
 #include "cli/apply/vm_json.h"
 #include "cli/text.h"
 
@@ -55,7 +56,7 @@ Result<> check_none_is_left_down(Crew& crew, const Names& vms) {
 Result<> check_all_have_run(Crew& crew, const Plan& plan) {
   const auto steps = plan.those([](const Step& step) {
     if (step.deletes() || step.declared->spec.http_port != 0) return false;
-    return step.declared->is_job() || !step.replaces.empty() ||
+    return step.declared->is_job() || !step.replaces.empty() || step.has_run ||
            (!step.creates() && may_be_unfinished(step.now));
   });
   Names names;
@@ -68,11 +69,12 @@ Result<> check_all_have_run(Crew& crew, const Plan& plan) {
       const Json& vm = vms.at(step->name);
       if (step->declared->is_job() && !has_started_its_run(vm, step->declared->spec.declarations))
         not_started.insert(step->name);
-      if (!step->replaces.empty() && (step->has_run || vm.at("program").value("not_run", false)))
+      if (step->has_run || (!step->replaces.empty() && vm.at("program").value("not_run", false)))
         not_run.insert(step->name);
     }
     if (!not_run.empty())
-      fmt::print(stderr, "keel: not run again, because the job has run before: {}\n", some_of(not_run));
+      fmt::print(stderr, "keel: not run again, because the job has run before: {}. {}\n", some_of(not_run),
+                 kToRunAgain);
     if (not_started.empty()) return {};
     return fail(Errc::io, "These VMs have their jobs, but are stopped: {}. `keel vm start` runs each",
                 some_of(not_started));

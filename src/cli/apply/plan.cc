@@ -4,13 +4,13 @@
 #include <set>
 
 #include "cli/apply/hostnames.h"
+#include "cli/apply/jobs.h"
 #include "cli/apply/vm_json.h"
 #include "cli/root_sender.h"
 #include "cli/selector.h"
 #include "cli/text.h"
 #include "client/sha256.h"
 #include "host/api/environment.h"
-#include "protocol/program/restart_policy.h"
 
 namespace keel::cli {
 namespace {
@@ -62,16 +62,12 @@ std::string obstacle_to(const Json& now, const VmSpec& spec) {
   return "";
 }
 
-Result<bool> has_other_files(ApiClient& api, Step& step) {
+Result<RootCheck> compare_files(ApiClient& api, const Step& step) {
   const Declaration& declared = *step.declared;
-  const Json& program = step.now.at("program");
-  if (!declared.root) return digest_of(program) != declared.digest;
+  if (!declared.root)
+    return RootCheck{.changes = digest_of(step.now.at("program")) != declared.digest ? 1U : 0U};
   const std::optional<RootOptions> options = step.root_options();
-  if (!options) return false;
-  const Result<RootCheck> check = check_root(api, step.name, *declared.root, *options);
-  if (!check) return pass_on(check);
-  if (!check->conflicts.empty()) step.obstacle = conflict_message(check->conflicts);
-  return check->changes > 0;
+  return options ? check_root(api, step.name, *declared.root, *options) : RootCheck{};
 }
 
 std::vector<std::string> other_settings(const Json& program, const Json& wanted) {
@@ -84,58 +80,45 @@ std::vector<std::string> other_settings(const Json& program, const Json& wanted)
   return names;
 }
 
-bool runs_again(const Declaration& declared) {
-  return declared.is_worker() || declared.spec.restart == restart_policy::kAlways;
-}
-
-bool has_other_declarations(const Json& program, const Declaration& declared) {
+bool has_other_declarations(const Json& vm, const Declaration& declared) {
+  const Json& program = vm.at("program");
   const Declarations wanted = in_full(declared.spec.declarations);
   const Json kind = program.value("kind", Json());
   return (kind.is_null() ? Json("") : kind) != *wanted.kind ||
-         program.value("reconciles", false) != wanted.reconciles;
+         program.value("reconciles", false) != wanted.reconciles ||
+         (wanted.grace && *wanted.grace != own_grace(vm));
 }
 
-// Foresees what the host will make of a restart with `once`, for a run that has no name.
-Result<> compare_with_withdrawn(ApiClient& api, Step& step, const Json& wanted, const std::string& salt) {
+void find_reasons_to_restart(Step& step, const Json& wanted, bool other_files) {
   const Json& program = step.now.at("program");
-  const bool went_back =
-      !program.is_null() && program.value("previous", Json()) > program.value("release", Json());
-  if (step.replaces.empty() || !went_back || step.declared->spec.declarations.run ||
-      runs_again(*step.declared))
-    return {};
-  const Result<Json> answer = api.get(vm_target(step.name) + "/withdrawn?salt=" + salt);
-  if (!answer) return pass_on(answer);
-  const Json& job = answer->at("program");
-  step.has_run = !job.is_null() && digest_of(job) == step.declared->digest &&
-                 (!step.declared->root || job.at("name") == wanted.at("name")) &&
-                 other_settings(job, wanted).empty();
-  return {};
+  // A file's name is only shown, but a path in a root says what runs.
+  if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
+    step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
+  std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
+  // A program that is declared a job only now takes the name for the run that it has had.
+  if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
+    if (program.at("run") != *run) step.replaces.push_back("the run " + *run);
+    step.has_run = program.at("run") == *run && !step.replaces.empty();
+  }
+  // More room is no reason to do a job again.
+  const bool is_done = step.declared->is_job() || (is_finished_job(step.now) && !step.declared->runs_again());
+  if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
+  if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
+  if (step.replaces.empty() && restarts_at_start(step.now))
+    step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
 }
 
 Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
-  const Json& program = step.now.at("program");
-  if (program.is_null()) {
+  if (step.now.at("program").is_null()) {
     step.replaces = {"a program that is not known -> " + program_text(wanted)};
     return {};
   }
-  return has_other_files(api, step).map([&](bool other_files) {
-    // A file's name is only shown, but a path in a root says what runs.
-    if (other_files || (step.declared->root && program.at("name") != wanted.at("name")))
-      step.replaces.push_back(program_text(program) + " -> " + program_text(wanted));
-    std::ranges::move(other_settings(program, wanted), std::back_inserter(step.replaces));
-    // A program that is declared a job only now takes the name for the run that it has had.
-    if (const auto& run = step.declared->spec.declarations.run; run && is_job(step.now)) {
-      if (program.at("run") != *run) step.replaces.push_back("the run " + *run);
-      step.has_run = program.at("run") == *run && !step.replaces.empty();
-    }
-    // More room is no reason to do a job again.
-    const bool is_done =
-        step.declared->is_job() || (is_finished_job(step.now) && !runs_again(*step.declared));
-    if (step.replaces.empty() && is_done && !restarts_at_start(step.now)) return;
-    if (step.grows || program.at("outgrown")) step.replaces.emplace_back("new sizes");
-    if (step.replaces.empty() && restarts_at_start(step.now))
-      step.replaces.emplace_back("its present release, in place of a restart that waits for its start");
-  });
+  Result<RootCheck> files = compare_files(api, step);
+  if (!files) return pass_on(files);
+  find_reasons_to_restart(step, wanted, files->changes > 0);
+  if (files->conflicts.empty()) return compare_with_past_jobs(api, step, std::move(files->outline));
+  step.obstacle = conflict_message(files->conflicts);
+  return {};
 }
 
 // A stopped VM is given its program and not started. That is right for a worker, but a job would be left
@@ -143,7 +126,7 @@ Result<> compare_programs(ApiClient& api, Step& step, const Json& wanted) {
 bool may_be_left_undone(const Step& step) {
   const Declaration& declared = *step.declared;
   return !step.replaces.empty() && !step.has_run && !is_to_run(step.now) && is_finished_job(step.now) &&
-         declared.spec.http_port == 0 && !declared.is_job() && !runs_again(declared);
+         declared.spec.http_port == 0 && !declared.is_job() && !declared.runs_again();
 }
 
 }  // namespace
@@ -168,18 +151,15 @@ Result<> compare(ApiClient& api, Step& step) {
   step.has_run = step.declares = false;
   if (!step.obstacle.empty()) return {};
   const Json wanted = program_of(*step.declared, salt);
-  return compare_programs(api, step, wanted)
-      .and_then([&] { return compare_with_withdrawn(api, step, wanted, salt); })
-      .map([&] {
-        step.declares =
-            step.replaces.empty() && has_other_declarations(step.now.at("program"), *step.declared);
-        if (may_be_left_undone(step)) {
-          step.obstacle =
-              "it was stopped after its program had exited, so a job that it is given would not run. Declare "
-              "its "
-              "`kind`";
-        }
-      });
+  return compare_programs(api, step, wanted).map([&] {
+    if (step.replaces.empty()) step.declares = has_other_declarations(step.now, *step.declared);
+    if (may_be_left_undone(step)) {
+      step.obstacle =
+          "it was stopped after its program had exited, so a job that it is given would not run. Declare "
+          "its "
+          "`kind`";
+    }
+  });
 }
 
 Result<> declare(ApiClient& api, const Step& step) {
@@ -242,10 +222,10 @@ std::vector<std::string> Step::changes() const {
   }
   if (grows) all.push_back("grow to " + sizes);
   if (!replaces.empty()) all.push_back(fmt::format("restart for {}", fmt::join(replaces, ", ")));
-  if (has_run) {
+  if (has_run && !replaces.empty()) {
     all.push_back("do not run the job again: " + (spec.declarations.run
                                                       ? std::string("its run has started before")
-                                                      : "it ran in a rollout that went back"));
+                                                      : fmt::format("the VM has run it. {}", kToRunAgain)));
   }
   if (replaces.empty() && mark())
     all.emplace_back("finish an interrupted rollout, or go back if it does not serve");

@@ -4,6 +4,7 @@
 
 #include "cli/apply/vm_json.h"
 #include "cli/poll.h"
+#include "cli/selector.h"
 #include "cli/text.h"
 #include "protocol/limits.h"
 #include "protocol/records/record.h"
@@ -16,7 +17,8 @@ using enum RolloutRecord::State;
 
 NLOHMANN_JSON_SERIALIZE_ENUM(RolloutRecord::State,
                              {{rolling, "rolling"}, {committed, "committed"}, {aborting, "aborting"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RolloutRecord, state, digest, vms, failure, revision, driver)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RolloutRecord, state, digest, vms, failure, revision, driver,
+                                                others)
 
 namespace {
 
@@ -26,24 +28,56 @@ constexpr size_t kLongestFailure = 2 * KiB;
 struct Rollouts {
   std::vector<RolloutRecord> all;
   uint64_t last_revision = 0;
+  std::string as_of;
 
   RolloutRecord* driven_by(const std::string& driver) {
     const auto found = std::ranges::find(all, driver, &RolloutRecord::driver);
     return found == all.end() ? nullptr : &*found;
   }
+
+  void take_from_others(const Names& vms) {
+    for (RolloutRecord& record : all)
+      std::erase_if(record.others, [&](const std::string& vm) { return vms.contains(vm); });
+    std::erase_if(all,
+                  [](const RolloutRecord& record) { return record.vms.empty() && record.others.empty(); });
+  }
 };
+
+Result<Rollouts> read_stored(ApiClient& api) {
+  return api.get(kTarget).map([](const Json& stored) {
+    return Rollouts{stored.at("rollouts"), stored.at("last_revision"), word(stored.at("as_of"))};
+  });
+}
+
+// A VM hears of a revision only after the record has it. So if one has heard of a later one, the lease
+// store's files have been put back, and the record is void. The VMs' marks show whether its rollout had
+// ended.
+Result<Rollouts> read_valid(ApiClient& api) {
+  Result<Rollouts> rollouts = read_stored(api);
+  if (!rollouts || std::ranges::all_of(rollouts->all, &Names::empty, &RolloutRecord::vms)) return rollouts;
+  const Result<Json> listing = select_vms(api, "name=*");
+  if (!listing) return pass_on(listing);
+  return read_stored(api).map([&](Rollouts later) {
+    for (const Json& vm : listing->at("vms")) {
+      std::erase_if(later.all, [&](const RolloutRecord& record) {
+        return fence_of(vm) > record.revision && record.vms.contains(vm.at("name"));
+      });
+    }
+    return later;
+  });
+}
 
 // `change` runs again after a conflict or a lost answer, and may then find its own work.
 Result<> change_rollouts(Crew& crew, const std::function<Result<>(Rollouts&)>& change) {
   const auto attempt = [&](ApiClient& api) -> Result<> {
-    const Result<Json> stored = api.get(kTarget);
+    Result<Rollouts> stored = read_valid(api);
     if (!stored) return pass_on(stored);
-    Rollouts rollouts{stored->at("rollouts"), stored->at("last_revision")};
+    Rollouts& rollouts = *stored;
     if (Result<> changed = change(rollouts); !changed) return changed;
     std::string body = to_text({{"last_revision", rollouts.last_revision}, {"rollouts", rollouts.all}});
     if (body.size() > limits::kRollouts)
       return fail(Errc::conflict, "too many VMs would be in rollouts at once. Split the file");
-    const std::string target = fmt::format("{}?as_of={}", kTarget, word(stored->at("as_of")));
+    const std::string target = fmt::format("{}?as_of={}", kTarget, rollouts.as_of);
     return api.call({.method = "PUT", .target = target, .body = std::move(body)})
         .map([](const HttpResponse&) {});
   };
@@ -56,17 +90,34 @@ Result<> change_rollouts(Crew& crew, const std::function<Result<>(Rollouts&)>& c
   });
 }
 
+Result<Json> read_versions(Crew& crew) {
+  Json versions;
+  const auto read = [&](ApiClient& api, size_t) {
+    return api.get("/v1/status").and_then([&](const Json& status) -> Result<> {
+      versions = status.at("versions");
+      if (versions.at("level").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
+      return {};
+    });
+  };
+  return crew.run("asking the hosts' versions", 1, read).map([&] { return std::move(versions); });
+}
+
 }  // namespace
 
 bool RolloutRecord::overlaps(const Names& names) const {
   return std::ranges::any_of(vms, [&](const std::string& vm) { return names.contains(vm); });
 }
 
+bool RolloutRecord::concerns(const Names& names) const {
+  return overlaps(names) ||
+         std::ranges::any_of(others, [&](const std::string& vm) { return names.contains(vm); });
+}
+
 Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew) {
   std::vector<RolloutRecord> all;
   const auto read = [&](ApiClient& api, size_t) -> Result<> {
-    const Result<Json> stored = api.get(kTarget);
-    if (stored) stored->at("rollouts").get_to(all);
+    Result<Rollouts> stored = read_valid(api);
+    if (stored) all = std::move(stored->all);
     // A host of 0.4.0 has no such route, and no rollout begins beside one.
     if (stored || stored.error().code == Errc::not_found) return {};
     return pass_on(stored);
@@ -74,18 +125,24 @@ Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew) {
   return crew.run("reading the rollouts", 1, read).map([&] { return std::move(all); });
 }
 
+Result<> take_from_others(Crew& crew, const Names& vms) {
+  return change_rollouts(crew, [&](Rollouts& rollouts) {
+    rollouts.take_from_others(vms);
+    return Result<>();
+  });
+}
+
+Result<uint32_t> read_level(Crew& crew) {
+  return read_versions(crew).map([](const Json& versions) { return versions.at("level").get<uint32_t>(); });
+}
+
 Result<> check_hosts_can_roll_out(Crew& crew) {
-  return crew.run("asking the hosts' versions", 1, [](ApiClient& api, size_t) {
-    return api.get("/v1/status").and_then([](const Json& status) -> Result<> {
-      const Json& versions = status.at("versions");
-      if (versions.at("level").is_null()) return fail(Errc::unavailable, "the lease store does not answer");
-      const auto is_old = [](const Json& version) { return version < kSeventhLevel; };
-      if (!is_old(versions.at("level")) || std::ranges::none_of(versions.at("hosts"), is_old)) return {};
-      return fail(
-          Errc::conflict,
-          "nothing was changed, because a rollout needs every host to be of 0.5.0. Until they are, use "
-          "the `keel` of 0.4.0");
-    });
+  return read_versions(crew).and_then([](const Json& versions) -> Result<> {
+    const auto is_old = [](const Json& version) { return version < kSeventhLevel; };
+    if (!is_old(versions.at("level")) || std::ranges::none_of(versions.at("hosts"), is_old)) return {};
+    return fail(Errc::conflict,
+                "nothing was changed, because a rollout needs every host to be of 0.5.0. Until they are, use "
+                "the `keel` of 0.4.0");
   });
 }
 
@@ -101,30 +158,34 @@ tl::unexpected<Error> in_other_rollout(const Names& vms) {
       some_of(vms));
 }
 
-Result<bool> Claim::take(uint64_t fence) {
+Result<> Claim::take(uint64_t fence) {
   std::random_device random;
   record_.driver = fmt::format("{:08x}{:08x}", random(), random());
-  bool took_over = false;
   bool wrote = false;
   const auto change = [&](Rollouts& rollouts) -> Result<> {
     if (rollouts.driven_by(record_.driver) != nullptr) return {};
     // A lost write may have landed, and a whole other rollout have followed it.
-    took_over = took_over || wrote;
+    took_over_ = took_over_ || wrote;
     const Names wanted = record_.vms;
     for (const RolloutRecord& other : rollouts.all) {
       if (!other.overlaps(wanted)) continue;
       if (other.digest != record_.digest) return in_other_rollout(other.vms);
       if (other.state != rolling && other.state != record_.state) return overtaken();
       record_.vms.insert(other.vms.begin(), other.vms.end());
-      took_over = true;
+      took_over_ = true;
     }
     std::erase_if(rollouts.all, [&](const RolloutRecord& other) { return other.overlaps(wanted); });
+    rollouts.take_from_others(record_.vms);
+    rollouts.take_from_others(record_.others);
     record_.revision = rollouts.last_revision = std::max(rollouts.last_revision, fence) + 1;
     rollouts.all.push_back(record_);
     wrote = true;
     return {};
   };
-  return change_rollouts(crew_, change).map([&] { return took_over; });
+  return change_rollouts(crew_, change).map([&] {
+    may_have_marks_ = took_over_ && !record_.vms.empty();
+    crew_.act_for_rollout(record_.driver);
+  });
 }
 
 Result<> Claim::enter(RolloutRecord::State state, const std::string& failure) {
@@ -142,21 +203,22 @@ Result<> Claim::enter(RolloutRecord::State state, const std::string& failure) {
   });
 }
 
-Result<> Claim::close() {
+Result<> Claim::unmark() {
   KEEL_ASSERT(record_.state != rolling);
   // The label of 0.4.0 goes first, since the VM's own mark hides it.
-  const auto unmark = [this](ApiClient& api, const std::string& vm) {
+  const auto unmark_one = [this](ApiClient& api, const std::string& vm) {
     Result<> done =
         change_labels(api, vm, {{kRolloutLabel, nullptr}}).and_then([&] { return tell(api, vm, "&base="); });
     // Another command has closed it as well, and the next rollout has begun.
     return !done && done.error().is(reason::kOvertaken) && record_.state == committed ? Result<>() : done;
   };
-  return for_each_vm("finishing", unmark).and_then([this] {
-    return change_rollouts(crew_, [this](Rollouts& rollouts) {
-      std::erase_if(rollouts.all,
-                    [this](const RolloutRecord& each) { return each.driver == record_.driver; });
-      return Result<>();
-    });
+  return for_each_vm("finishing", unmark_one).map([this] { may_have_marks_ = false; });
+}
+
+Result<> Claim::erase() {
+  return change_rollouts(crew_, [this](Rollouts& rollouts) {
+    std::erase_if(rollouts.all, [this](const RolloutRecord& each) { return each.driver == record_.driver; });
+    return Result<>();
   });
 }
 

@@ -1,6 +1,7 @@
 // A rollout is one record in the lease store. It says which VMs the rollout owns, which way it is going, and
 // which command drives it. Each change gives it a higher revision, and a VM refuses a lower one than it has
 // seen, so a command that was frozen or overtaken restarts nothing later.
+// Its other changes name the record's driver, and hosts refuse them once no record has that.
 // journal/decisions/releases/a-rollout-is-one-record.md has the reasons.
 #pragma once
 
@@ -16,7 +17,7 @@ using Names = std::set<std::string>;
 struct RolloutRecord {
   enum class State : uint8_t {
     rolling,    // Only the same file goes on with it.
-    committed,  // It has succeeded. Any command may remove the VMs' marks, and then the record.
+    committed,  // It has no restart left to do. Any command may remove the VMs' marks, and then the record.
     aborting,   // Its VMs go back. It can only end.
   };
 
@@ -26,11 +27,17 @@ struct RolloutRecord {
   std::string failure;  // Why it is aborting. Empty if an operator asked.
   uint64_t revision = 0;
   std::string driver;  // Drawn by the command, which finds its own write by it when an answer is lost.
+  // The other VMs that the command may create, change or prune. A later command can take any of them away.
+  Names others;
 
   bool overlaps(const Names& names) const;
+  bool concerns(const Names& names) const;  // Likewise, with `others`.
 };
 
 Result<std::vector<RolloutRecord>> read_rollouts(Crew& crew);
+// Takes these VMs from the `others` of every record.
+Result<> take_from_others(Crew& crew, const Names& vms);
+Result<uint32_t> read_level(Crew& crew);
 // A host of 0.4.0 neither keeps a record nor fences a VM.
 Result<> check_hosts_can_roll_out(Crew& crew);
 tl::unexpected<Error> overtaken();
@@ -42,11 +49,20 @@ class Claim {
   Claim(Crew& crew, RolloutRecord record) : crew_(crew), record_(std::move(record)) {}
 
   // Writes the record, in place of any of the same file. Its revision is above `fence`, the highest that its
-  // VMs have, since those outlive a rebuild of the lease store. True if it has taken another's place.
-  Result<bool> take(uint64_t fence);
+  // VMs have, since those outlive a rebuild of the lease store.
+  Result<> take(uint64_t fence);
+  bool took_over() const { return took_over_; }  // It has taken the place of another.
   Result<> enter(RolloutRecord::State state, const std::string& failure = "");
-  // Removes the marks, and then the record. A committed one need not be taken for this.
-  Result<> close();
+  // A committed one need not be taken for these.
+  Result<> unmark();
+  Result<> erase();  // Once its VMs have no marks.
+  Result<> close() {
+    return unmark().and_then([this] { return erase(); });
+  }
+
+  // If not, nothing is left to finish or to take back, and the record can go.
+  bool may_have_marks() const { return may_have_marks_; }
+  void begin_marking() { may_have_marks_ = true; }
 
   const RolloutRecord& record() const { return record_; }
   // Runs a job for each of its VMs that still exists.
@@ -61,6 +77,8 @@ class Claim {
 
   Crew& crew_;
   RolloutRecord record_;
+  bool took_over_ = false;
+  bool may_have_marks_ = false;
 };
 
 // Such a failure says nothing of a release. Each job of a rollout looks at its VM first, so it can be

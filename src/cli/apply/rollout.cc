@@ -46,18 +46,15 @@ class Rollout {
     // A VM outside the rollout that does not serve says nothing against it.
     if (!result && result.error().code != Errc::conflict) return result;
     watch_.fence_at(std::nullopt);
-    return claim_.enter(committed).and_then([&] { return claim_.close(); }).and_then([&] { return result; });
+    return claim_.enter(committed).and_then([&] { return claim_.unmark(); }).and_then([&] { return result; });
   }
 
  private:
   Result<> begin() {
-    uint64_t fence = 0;
-    for (const Step* step : plan_.those(&Step::is_rolled_out)) fence = std::max(fence, fence_of(step->now));
     const auto reached = plan_.those([](const Step& step) { return step.mark().has_value(); });
-    const Result<bool> took_over = claim_.take(fence);
-    if (!took_over) return pass_on(took_over);
+    claim_.begin_marking();
     watch_.fence_at(claim_.record().revision);
-    resumes_ = *took_over || !reached.empty();
+    resumes_ = claim_.took_over() || !reached.empty();
     if (!resumes_) return {};
     return claim_.for_each_vm("taking over", std::bind_front(&Claim::fence, &claim_))
         .and_then([&] { return for_each("taking over", reached, &Rollout::mark); })
@@ -138,10 +135,10 @@ class Rollout {
     spec.name = step.name;
     remove_the_rest(spec, step.now.at("program"));
     RestartOptions manner = options_.manner();
-    manner.grace = declared.grace;
+    manner.grace = grace_for(step.now, declared.grace);
     manner.spare_requests = !options_.finish_within_s;
     manner.rollout = claim_.record().revision;
-    return grow(api, step).and_then([&] {
+    return grow(api, step).and_then([&] { return declare(api, step); }).and_then([&] {
       const std::optional<RootOptions> root = step.root_options();
       return root ? restart_with_root(api, spec, manner, *declared.root, *root)
                   : api.restart_vm(spec, manner);

@@ -16,8 +16,8 @@ struct RolloutOptions {
   WayBack way_back(const std::vector<Declaration>& declarations) const;
 };
 
-// `claim` has yet to be taken. The VMs stay in `watch` while `then` runs, and go back if one of them fails
-// even then.
+// `claim` has been taken, and is left committed or closed unless the rollout is unfinished. The VMs stay in
+// `watch` while `then` runs, and go back if one of them fails even then.
 Result<> roll_out(Crew& crew, Claim& claim, const Plan& plan, const RolloutOptions& options, Watch& watch,
                   const std::function<Result<>()>& then);
 // Ends a rollout that has failed, and gives the command's error. The claim is aborting.

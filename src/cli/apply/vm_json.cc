@@ -24,6 +24,8 @@ bool is_job(const Json& vm) {
   return !program.is_null() && program.value("kind", Json()) == declared::kJob;
 }
 
+bool is_unfinished_job(const Json& vm) { return is_job(vm) && vm.at("exit").is_null(); }
+
 bool is_finished_job(const Json& vm) {
   const Json& program = vm.at("program");
   return !vm.at("exit").is_null() && !has_exited_badly(vm) &&
@@ -56,6 +58,16 @@ uint64_t release_of(const Json& vm) {
 }
 
 uint64_t fence_of(const Json& vm) { return vm.value("rollout_fence", uint64_t{0}); }
+
+std::optional<Duration> own_grace(const Json& vm) {
+  const Json& program = vm.at("program");
+  if (!program.contains("own_grace_ms")) return std::nullopt;
+  return std::chrono::milliseconds(program.at("own_grace_ms").get<int64_t>());
+}
+
+std::optional<Duration> grace_for(const Json& vm, std::optional<Duration> in_file) {
+  return std::max(own_grace(vm), in_file);
+}
 
 LatestReplies latest_replies(const Json& vm) {
   if (!vm.at("usage").contains("latest_replies")) return {};

@@ -8,6 +8,7 @@ namespace keel::cli {
 
 bool has_exited_badly(const Json& vm);
 bool is_job(const Json& vm);  // By declaration.
+bool is_unfinished_job(const Json& vm);
 // Its program has no port and is not declared a worker, and has ended with code 0.
 bool is_finished_job(const Json& vm);
 // It counts as such a job, but may be a worker that a restart stopped.
@@ -21,8 +22,11 @@ bool is_held(const Json& vm);
 bool is_up(const Json& vm);
 // Its program is known, and no takeover or restart is under way.
 bool is_settled(const Json& vm);
-uint64_t release_of(const Json& vm);  // 0 if the cluster does not keep it.
-uint64_t fence_of(const Json& vm);    // The lowest revision of a rollout that may restart it.
+uint64_t release_of(const Json& vm);                // 0 if the cluster does not keep it.
+uint64_t fence_of(const Json& vm);                  // The lowest revision of a rollout that may restart it.
+std::optional<Duration> own_grace(const Json& vm);  // That its release has declared.
+// For ending its program. A file may lengthen that program's own, but what it shortens is the next one's.
+std::optional<Duration> grace_for(const Json& vm, std::optional<Duration> in_file);
 LatestReplies latest_replies(const Json& vm);
 
 // The VM, once any restart has ended. Errc::unavailable if it is still not settled then.

@@ -15,6 +15,8 @@
 namespace keel::host {
 namespace {
 
+constexpr std::chrono::milliseconds kLongestWait = 1h;
+
 using Variables = std::map<std::string, std::string>;
 
 // The loader uses GLIBC_TUNABLES to keep the program to instructions that every host has.
@@ -111,6 +113,8 @@ Result<> change_policy(Variables& variables, const std::string& policy) {
 Result<> change_declarations(Variables& variables, const Declarations& given) {
   if (given.reconciles) variables.erase(declared::kReconcilesVariable);
   if (given.reconciles == true) variables[declared::kReconcilesVariable] = "1";
+  if (given.grace) variables.erase(declared::kGraceVariable);
+  if (given.grace && *given.grace) variables[declared::kGraceVariable] = std::to_string(**given.grace / 1ms);
   const bool has_port = variables.contains(http_guest::kPortVariable);
   const auto kept = variables.extract(declared::kKindVariable);
   const std::string kind = given.kind.value_or(kept && !has_port ? kept.mapped() : "");
@@ -148,13 +152,29 @@ Environment note_http_outlets(const OutletNames& known, const Environment& envir
 }
 
 Result<Declarations> read_declarations(const Exchange& exchange) {
-  return exchange.flag("reconciles").map([&](bool reconciles) {
-    return Declarations{exchange.parameter("kind"), exchange.parameter("run"),
-                        exchange.parameter("reconciles") ? std::optional(reconciles) : std::nullopt};
-  });
+  Declarations given{exchange.parameter("kind"), exchange.parameter("run")};
+  const Result<bool> reconciles = exchange.flag("reconciles");
+  if (!reconciles) return pass_on(reconciles);
+  if (exchange.parameter("reconciles")) given.reconciles = *reconciles;
+  if (const auto text = exchange.parameter("own_grace_ms"); text && text->empty()) {
+    given.grace.emplace();
+  } else if (text) {
+    const Result<Duration> grace = read_wait(exchange, "own_grace_ms", {});
+    if (!grace) return pass_on(grace);
+    given.grace = *grace;
+  }
+  return given;
 }
 
 }  // namespace
+
+Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback) {
+  const Result<uint64_t> ms = exchange.number(name, fallback / 1ms);
+  if (!ms) return pass_on(ms);
+  if (std::cmp_greater(*ms, kLongestWait.count()))
+    return fail(Errc::too_large, "{} must be at most {}", name, kLongestWait.count());
+  return std::chrono::milliseconds(*ms);
+}
 
 Result<Environment> redeclare(const Exchange& exchange, const Environment& old) {
   Variables variables = by_name(old);

@@ -39,4 +39,7 @@ Json environment_json(const Environment& environment);
 // Lets whoever has the secrets tell whether they are the same.
 std::string secrets_digest(const Environment& environment, const std::string& salt);
 
+// One of a program's times, in ms.
+Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback);
+
 }  // namespace keel::host

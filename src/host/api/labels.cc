@@ -1,6 +1,7 @@
 #include "host/api/labels.h"
 
 #include "protocol/limits.h"
+#include "protocol/wire/reasons.h"
 
 namespace keel::host {
 
@@ -15,6 +16,16 @@ Result<Labels> read_labels(const Exchange& exchange, Labels old) {
     old[key] = value.is_string() ? value.get<std::string>() : "";
   }
   return check_labels(old).map([&] { return std::move(old); });
+}
+
+Result<> check_labels_are_as_seen(const Exchange& exchange, const VmRecord& record) {
+  if (!exchange.parameter("labels")) return {};
+  Labels now = record.goal.labels;
+  now.erase(kRolloutLabel);
+  return read_labels(exchange).and_then([&](const Labels& seen) -> Result<> {
+    if (seen == now) return {};
+    return fail(Errc::conflict, reason::kOtherLabels, "the labels of {} have changed meanwhile", record.name);
+  });
 }
 
 }  // namespace keel::host

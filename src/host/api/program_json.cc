@@ -7,6 +7,7 @@
 #include "client/sha256.h"
 #include "host/api/root_program.h"
 #include "host/api/shares.h"
+#include "protocol/program/declarations.h"
 #include "protocol/program/image_variables.h"
 #include "vm/loader.h"
 
@@ -14,7 +15,6 @@ namespace keel::host {
 namespace {
 
 constexpr size_t kMaxFileName = 255;
-constexpr std::chrono::milliseconds kLongestWait = 1h;
 
 Result<Arguments> from_json(const std::string& text) {
   const Json arguments = parse_json(text).value_or(Json());
@@ -75,14 +75,6 @@ Result<std::optional<Arguments>> read_arguments(const Exchange& exchange) {
   return json ? from_json(*json) : split_arguments(*bytes);
 }
 
-Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback) {
-  const Result<uint64_t> ms = exchange.number(name, fallback / 1ms);
-  if (!ms) return pass_on(ms);
-  if (std::cmp_greater(*ms, kLongestWait.count()))
-    return fail(Errc::too_large, "{} must be at most {}", name, kLongestWait.count());
-  return std::chrono::milliseconds(*ms);
-}
-
 // A small archive can unpack to the largest root.
 Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,
                                 Arguments arguments, uint32_t memory_pages,
@@ -114,6 +106,7 @@ Json program_json(const ProgramStatus& status) {
   if (status.arguments) {
     out.update({{"args", *status.arguments}, {"argv", argv_parameter(*status.arguments)}});
     out.update(environment_json(status.environment));
+    if (const auto grace = declared::grace(status.environment)) out["own_grace_ms"] = grace->count();
     out["root"] = status.knows_root ? root_json(status.environment) : Json();
   }
   return out;

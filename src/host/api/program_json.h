@@ -11,7 +11,6 @@ using Arguments = std::vector<std::string>;
 
 // From `args` or `argv`. Nothing if the request has neither.
 Result<std::optional<Arguments>> read_arguments(const Exchange& exchange);
-Result<Duration> read_wait(const Exchange& exchange, std::string_view name, Duration fallback);
 // Loads the body, which for a VM with files is a root. Only a new VM has a new disk. `previous` is the
 // environment of the release before the old one, whose files must stay. For the worker.
 Result<NewProgram> read_program(const Exchange& exchange, const OutletNames& http_outlets,

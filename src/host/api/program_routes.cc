@@ -226,10 +226,10 @@ void create(const Services& services, const Exchange& exchange) {
 
 void add_program_routes(Router& router, const Services& services) {
   const decltype(ApiRoute::parameters) parameters{
-      "memory_mib", "disk_mib",    "key_room_mib", "args",    "argv",        "env",         "http",
-      "outlets",    "restart",     "program",      "secrets", "labels",      "up_after_ms", "start_within_ms",
-      "hosts",      "prefer_site", "request",      "health",  "concurrency", "kind",        "run",
-      "reconciles"};
+      "memory_mib",  "disk_mib",        "key_room_mib", "args",    "argv",        "env",
+      "http",        "outlets",         "restart",      "program", "secrets",     "labels",
+      "up_after_ms", "start_within_ms", "own_grace_ms", "hosts",   "prefer_site", "request",
+      "health",      "concurrency",     "kind",         "run",     "reconciles"};
   router.add({.method = "PUT",
               .pattern = "/v1/vms/{vm}",
               .handler = on_core(services, create<Source::program>),

@@ -1,4 +1,5 @@
 // Replacing a VM's program.
+#include <boost/describe/enum_to_string.hpp>
 #include <numeric>
 #include <random>
 #include <set>
@@ -8,10 +9,12 @@
 #include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/program_json.h"
+#include "host/api/question.h"
 #include "host/api/root_program.h"
 #include "host/api/routes.h"
 #include "host/api/views.h"
 #include "host/https_services.h"
+#include "protocol/devices/work.h"
 #include "protocol/limits.h"
 #include "protocol/program/declarations.h"
 #include "vm/loaded_arguments.h"
@@ -116,10 +119,30 @@ Duration longest_time(const RestartRequest& request) {
 }
 
 void send(const Services& services, const Exchange& exchange, const VmRecord& record,
-          const RestartRequest& request) {
+          RestartRequest request) {
+  if (const auto old = services.node.program(record.id); old && *old && !exchange.parameter("grace_ms")) {
+    if (const auto grace = declared::grace((*old)->environment)) request.grace = *grace;
+  }
   if (const Result<> wanted = exchange.still_wanted(); !wanted) return exchange.refuse(wanted.error());
   const auto reply = exchange.then([exchange, record] { exchange.reply(record_json(record)); });
   services.node.restart(record.id, request, while_holding<void>(services, reply, longest_time(request)));
+}
+
+// A repeat needs no answer to this question, so the primary decides what a failure means.
+void send_with_contents(const Services& services, const Exchange& exchange, const VmRecord& record,
+                        RestartRequest request) {
+  const Result<Releases> kept = services.node.releases(record.id);
+  if (!kept) return exchange.refuse(kept.error());
+  const auto may_be_job = [](const std::optional<Release>& old) {
+    return old && work::may_be_job(old->program);
+  };
+  if (!work::may_be_job(request.with.program) && !may_be_job(kept->current) && !may_be_job(kept->previous))
+    return send(services, exchange, record, std::move(request));
+  ask_about_contents(services, exchange, record, request.with.outline,
+                     [=, &services](Result<FileContents> contents) mutable {
+                       request.contents = std::move(contents);
+                       send(services, exchange, record, std::move(request));
+                     });
 }
 
 void go_back(const Services& services, const Exchange& exchange, const VmRecord& record,
@@ -143,21 +166,22 @@ void restart_here(const Services& services, const Exchange& exchange, const VmRe
   request.old_environment = old->value_or(Program{}).environment;
   const Release previous = services.node.releases(record.id).value().previous.value_or(Release{});
   const bool brings_root = has_files(request.old_environment) && !exchange.request().body.empty();
-  run_soon(brings_root ? services.roots : services.worker, [&services, exchange, record, request, previous,
-                                                            arguments = std::move(arguments)]() mutable {
-    Result<NewProgram> with =
-        read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
-                     request.old_environment, {}, previous.program.environment);
-    if (!with) return exchange.refuse(with.error());
-    if (const Result<> known =
-            check_outlets(with->program.environment, services.config, services.https.names());
-        !known)
-      return exchange.refuse(known.error());
-    request.id = id_of(exchange, with->program);
-    if (is_same_program(previous.program, with->program)) request.same_as = previous.number;
-    request.with = std::move(*with);
-    services.on_core([&services, exchange, record, request] { send(services, exchange, record, request); });
-  });
+  run_soon(brings_root ? services.roots : services.worker,
+           [&services, exchange, record, request, previous, arguments = std::move(arguments)]() mutable {
+             Result<NewProgram> with =
+                 read_program(exchange, services.https.names(), arguments, record.sizes.memory_pages,
+                              request.old_environment, {}, previous.program.environment);
+             if (!with) return exchange.refuse(with.error());
+             if (const Result<> known =
+                     check_outlets(with->program.environment, services.config, services.https.names());
+                 !known)
+               return exchange.refuse(known.error());
+             request.id = id_of(exchange, with->program);
+             request.with = std::move(*with);
+             services.on_core([&services, exchange, record, request] {
+               send_with_contents(services, exchange, record, request);
+             });
+           });
 }
 
 void restart(const Services& services, const Exchange& original) {
@@ -229,11 +253,36 @@ void show_withdrawn(const Services& services, const Exchange& original) {
   on_holder(services, original, serve, Duration{});
 }
 
+void find_precedent(const Services& services, const Exchange& original) {
+  const Result<uint64_t> task = original.number("task", 0);
+  if (!task) return original.refuse(task.error());
+  const auto ask = [&services, task = *task](const Exchange& exchange, const VmRecord& record) {
+    const auto reply = exchange.then([=, &services](const FileContents& contents) {
+      const Result<work::Precedent> found = services.node.precedent_of(record.id, task, contents);
+      if (!found) return exchange.refuse(found.error());
+      exchange.reply({{"precedent", boost::describe::enum_to_string(*found, "")}});
+    });
+    ask_about_contents(services, exchange, record, {nullptr, exchange.request().body}, reply);
+  };
+  const auto serve = [&services, ask](const Exchange& exchange) {
+    find_record(services, exchange.names().vm, exchange.then(std::bind_front(ask, exchange)));
+  };
+  on_holder(services, original, serve, kQuestionPatience);
+}
+
 }  // namespace
 
 void add_restart_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms/{vm}/withdrawn", on_core(services, show_withdrawn), {"salt"}});
-  router.add({"POST", "/v1/vms/{vm}/declare", on_core(services, declare), {"kind", "run", "reconciles"}});
+  router.add({"POST",
+              "/v1/vms/{vm}/declare",
+              on_core(services, declare),
+              {"kind", "run", "reconciles", "own_grace_ms"}});
+  router.add({.method = "POST",
+              .pattern = "/v1/vms/{vm}/precedent",
+              .handler = on_core(services, find_precedent),
+              .parameters = {"task"},
+              .max_body = limits::kProgram});
   router.add({.method = "POST",
               .pattern = "/v1/vms/{vm}/restart",
               .handler = on_core(services, restart),
@@ -245,7 +294,7 @@ void add_restart_routes(Router& router, const Services& services) {
                              "health",   "root",        "whole_root",
                              "once",     "probe",       "kill",
                              "kind",     "run",         "reconciles",
-                             "rollout"},
+                             "rollout",  "own_grace_ms"},
               .max_body = limits::kRootChanges});
 }
 

@@ -1,4 +1,5 @@
 // The records of unfinished rollouts, and each VM's mark. `keel apply` gives them their meaning.
+#include "client/client.h"
 #include "host/api/forward.h"
 #include "host/api/routes.h"
 #include "protocol/limits.h"
@@ -30,15 +31,24 @@ Result<Json> shown(const Entry& entry, uint64_t era) {
   return out;
 }
 
-void show(const Services& services, const Exchange& exchange) {
-  with_era(services, exchange, [&services, exchange](uint64_t era) {
-    services.leases.get(kRolloutsKey, exchange.then([&services, exchange, era](Entry entry) {
-      services.on_worker([exchange, era, entry = std::move(entry)] {
-        const Result<Json> out = shown(entry, era);
-        out ? exchange.reply(*out) : exchange.refuse(out.error());
-      });
+// `next` runs on the worker.
+void with_rollouts(const Services& services, const Exchange& exchange,
+                   const std::function<void(const Json&)>& next) {
+  with_era(services, exchange, [=, &services](uint64_t era) {
+    services.leases.get(kRolloutsKey, exchange.then([=, &services](Entry entry) {
+      services.on_worker([=, entry = std::move(entry)] { exchange.then(next)(shown(entry, era)); });
     }));
   });
+}
+
+void show(const Services& services, const Exchange& exchange) {
+  with_rollouts(services, exchange, [exchange](const Json& all) { exchange.reply(all); });
+}
+
+bool lets_change(const Json& record, const std::string& driver, const std::string& vm) {
+  const auto is_among = [&](const Json& vms) { return std::count(vms.begin(), vms.end(), vm) > 0; };
+  return record.at("driver") == driver &&
+         (is_among(record.at("vms")) || is_among(record.value("others", Json::array())));
 }
 
 bool is_record(Json record) {
@@ -97,6 +107,25 @@ void mark(const Services& services, const Exchange& original) {
 }
 
 }  // namespace
+
+void fence_rollouts(Router& router, const Services& services) {
+  router.set_condition([&services](const Exchange& exchange, const auto& handle) {
+    const HttpFields& headers = exchange.request().headers;
+    const auto given = headers.find(kRolloutHeader);
+    // A restart and a mark have a revision, which the VM itself checks.
+    if (given == headers.end() || exchange.names().vm.empty() || exchange.parameter("rollout") ||
+        exchange.parameter("revision"))
+      return handle(exchange);
+    const auto decide = [exchange, handle, driver = given->second](const Json& all) {
+      for (const Json& record : all.at("rollouts")) {
+        if (lets_change(record, driver, exchange.names().vm)) return handle(exchange);
+      }
+      exchange.refuse(fail(Errc::conflict, reason::kOvertaken, "another `keel apply` has taken over {}",
+                           exchange.names().vm));
+    };
+    services.on_core([=, &services] { with_rollouts(services, exchange, decide); });
+  });
+}
 
 void add_rollout_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/rollouts", on_core(services, show)});

@@ -6,7 +6,6 @@
 #include "base/hash.h"
 #include "files/tree.h"
 #include "protocol/limits.h"
-#include "protocol/program/declarations.h"
 #include "protocol/program/environment.h"
 #include "vm/loader.h"
 #include "vm/services.h"
@@ -66,6 +65,14 @@ Result<GivenRoot> read_root(const Exchange& exchange) {
   });
 }
 
+// Empty for a damaged parcel, which the kernel refuses when it comes to lay it.
+Bytes outline_of(const Bytes& whole) {
+  Result<files::Parcel> parcel = decode<files::Parcel>(whole);
+  if (!parcel) return {};
+  parcel->contents.clear();
+  return Bytes(encode(*parcel));
+}
+
 }  // namespace
 
 Result<NewProgram> load_first_root(Program program, std::string_view tar, const ImageSizes& sizes) {
@@ -102,6 +109,7 @@ Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const P
 Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
                                    const Environment& previous) {
   std::optional<ErrandImage> staging;
+  Bytes outline;
   if (!exchange.request().body.empty()) {
     const Result<GivenRoot> root = read_root(exchange);
     if (!root) return pass_on(root);
@@ -113,19 +121,12 @@ Result<NewProgram> load_later_root(const Exchange& exchange, Program program, ui
         load_errand(files::Ask::lay, parcel, program, memory_pages, current, previous);
     if (!loaded) return pass_on(loaded);
     staging = std::move(*loaded);
+    outline = outline_of(root->parcel);
   }
   return load(program, memory_pages).map([&](Bytes image) {
-    return NewProgram{.program = std::move(program), .image = std::move(image), .files = staging};
+    return NewProgram{
+        .program = std::move(program), .image = std::move(image), .files = staging, .outline = outline};
   });
-}
-
-bool is_same_program(Program one, Program other) {
-  for (Program* program : {&one, &other}) {
-    (program->has_root() ? program->sha256 : program->name).clear();
-    declared::remove_all(program->environment);
-    name_release(*program, files::root_of(release_in(program->environment)));
-  }
-  return one == other;
 }
 
 Json root_json(const Environment& environment) {

@@ -25,9 +25,6 @@ Result<ErrandImage> load_errand(files::Ask ask, std::string_view parcel, const P
 Result<NewProgram> load_later_root(const Exchange& exchange, Program program, uint32_t memory_pages,
                                    const Environment& previous);
 
-// Whether two programs differ only in their file's name, or in what their root was laid over.
-bool is_same_program(Program one, Program other);
-
 // The id of the root that the VM was last given, or null.
 Json root_json(const Environment& environment);
 

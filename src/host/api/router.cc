@@ -44,7 +44,9 @@ Result<PathNames> read_names(const std::vector<std::string>& segments, const std
   return names;
 }
 
-bool only_reads(const ApiRoute& route) { return route.method == "GET" || route.pattern.ends_with("/files"); }
+bool only_reads(const ApiRoute& route) {
+  return route.method == "GET" || route.pattern.ends_with("/files") || route.pattern.ends_with("/precedent");
+}
 
 // Only a read can be refused once its answer is known, and only reads have large answers.
 HttpRespond within_share(const HttpRequest& request, HttpRespond respond) {
@@ -76,6 +78,11 @@ void Router::add(ApiRoute route) {
   std::vector<std::string> segments;
   std::istringstream pattern(route.pattern.substr(1));
   for (std::string segment; std::getline(pattern, segment, '/');) segments.push_back(segment);
+  if (condition_ && !only_reads(route) && route.access == Access::operators) {
+    route.handler = [condition = condition_, handler = std::move(route.handler)](const Exchange& exchange) {
+      condition(exchange, handler);
+    };
+  }
   entries_.push_back({std::move(route), std::move(segments)});
 }
 

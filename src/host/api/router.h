@@ -35,6 +35,9 @@ class Router {
   // The host name "-" in a path stands for `self`.
   Router(HostId self, size_t connections) : self_(std::move(self)), shares_(connections) {}
 
+  // It gets each change by an operator, on the routes that are added later, and refuses it or calls `handle`.
+  using Condition = std::function<void(const Exchange&, const std::function<void(const Exchange&)>& handle)>;
+  void set_condition(Condition condition) { condition_ = std::move(condition); }
   void add(ApiRoute route);
   // It gets each request that is allowed, and is to call the route's handler.
   using Gate = std::function<void(const ApiRoute&, const Exchange&)>;
@@ -69,6 +72,7 @@ class Router {
   Shares shares_;
   std::vector<Entry> entries_;
   Gate gate_;
+  Condition condition_;
   std::atomic<size_t> open_ = 0;
   std::atomic<bool> closed_ = false;
 };

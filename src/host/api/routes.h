@@ -18,6 +18,8 @@ void add_program_routes(Router& router, const Services& services);
 void add_restart_routes(Router& router, const Services& services);
 void add_swap_routes(Router& router, const Services& services);
 void add_call_routes(Router& router, const Services& services);
+// Refuses the changes of a `keel apply` from which another command has taken over.
+void fence_rollouts(Router& router, const Services& services);
 void add_rollout_routes(Router& router, const Services& services);
 void add_console_routes(Router& router, const Services& services);
 void add_file_routes(Router& router, const Services& services);
@@ -36,6 +38,7 @@ void add_page_routes(Router& router, const Services& services);
 bool is_for_a_guest(const HttpRequest& request);
 
 inline void add_routes(Router& router, const Services& services) {
+  fence_rollouts(router, services);
   add_inbox_routes(router, services);  // First, since routes are tried in order.
   add_program_routes(router, services);
   add_restart_routes(router, services);

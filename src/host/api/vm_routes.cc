@@ -83,11 +83,12 @@ void label(const Services& services, const Exchange& exchange) {
 }
 
 void remove(const Services& services, const Exchange& exchange) {
-  const auto change = [id = exchange.parameter("id")](const VmRecord& record) -> Result<Goal> {
+  const auto change = [exchange, id = exchange.parameter("id")](const VmRecord& record) -> Result<Goal> {
     if (id && *id != to_hex(record.id.value)) {
       return fail(Errc::conflict, reason::kOtherVm, "{} is now another VM, with id {}", record.name,
                   to_hex(record.id.value));
     }
+    if (const Result<> same = check_labels_are_as_seen(exchange, record); !same) return pass_on(same);
     Goal goal = record.goal;
     goal.deleted = true;
     return goal;
@@ -120,7 +121,7 @@ void prefer_site(const Services& services, const Exchange& exchange) {
 void add_vm_routes(Router& router, const Services& services) {
   router.add({"GET", "/v1/vms", on_core(services, list), {"brief"}, Access::viewers});
   router.add({"GET", "/v1/vms/{vm}", on_core(services, show), {"salt"}});
-  router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id"}});
+  router.add({"DELETE", "/v1/vms/{vm}", on_core(services, remove), {"id", "labels"}});
   router.add({"POST", "/v1/vms/{vm}/stop", on_core(services, set_running<false>)});
   router.add({"POST", "/v1/vms/{vm}/start", on_core(services, set_running<true>)});
   router.add({"POST", "/v1/vms/{vm}/labels", on_core(services, label), {"labels"}});

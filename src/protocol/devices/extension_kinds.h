@@ -18,9 +18,11 @@ enum Kind : uint32_t {
   kAbsentCaller = 159,
   kDebt = 200,  // One for each, by id.
   kDebtAccount = 201,
-  kDebtRepeat = 420,   // One for each, by id.
-  kReadOutcome = 421,  // Likewise.
-  kRun = 202,          // One for each, by name.
+  kDebtRepeat = 420,    // One for each, by id.
+  kReadOutcome = 421,   // Likewise.
+  kRun = 202,           // One for each, by name.
+  kWork = 440,          // One for each, by its hash.
+  kPastRestarts = 441,  // Each has many.
 
   // Admission.
   kMeasure = 5,  // Only hosts of 0.3.0 and 0.4.0 read or write it.

@@ -1,6 +1,7 @@
 #include "protocol/devices/releases.h"
 
 #include "protocol/devices/runs.h"
+#include "protocol/devices/work.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
 #include "protocol/program/restart_policy.h"
@@ -12,7 +13,8 @@ namespace keel {
 KEEL_FIELDS(shelf::Place, (1, slot), (2, bytes));
 KEEL_FIELDS(Program, (1, name), (2, sha256), (3, arguments), (4, environment));
 KEEL_FIELDS(Release, (1, number), (2, program), (3, up_after), (4, start_within), (5, executable),
-            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt), (200, run), (201, not_run));
+            (6, knows_root), (50, finished), (112, withdrawn), (158, in_doubt), (200, run), (201, not_run),
+            (440, contents), (441, root_contents));
 KEEL_FIELDS(Releases, (1, current), (2, previous), (3, last_number), (4, in_use));
 KEEL_VALUES(RestartPhase, std::nullopt, (0, rehearsing), (1, storing), (2, finishing), (3, stopping),
             (4, staging), (5, starting), (6, failed), (7, reverting));
@@ -76,7 +78,7 @@ bool may_stay_ended(const Program& program) {
 }
 
 bool repeats_work(const Release& next, const Release& old) {
-  return may_stay_ended(next.program) && essence_of(next.program) == essence_of(old.program);
+  return may_stay_ended(next.program) && work::is_same(next, old);
 }
 
 bool is_same_release(const Release& old, const Release& next) {

@@ -19,13 +19,15 @@ struct Release {
   bool knows_root = false;
   // It had no port and had exited with 0 when it was replaced, so going back must not run it.
   bool finished = false;
-  bool withdrawn =
-      false;  // Such a program, or a job, that a failed rollout took back. A retry must not run it.
+  bool withdrawn = false;  // Such a program, or a job, from which the VM went back.
   // Its kind is not declared, and it exited with 0 after a restart's SIGTERM: as a job that had finished, or
   // as a worker that stopped. Of the current release: it has not run since.
   bool in_doubt = false;
   std::string run;       // Of a declared job, and of nothing else (runs.h).
   bool not_run = false;  // Of the current release: its run had started before it was loaded.
+  std::string
+      contents;  // Of its files, and of the last root that came (work.h). Empty until a job needs them.
+  std::string root_contents;
 
   // False for a program without a root that was loaded below level 5.
   bool kept() const { return executable || program.has_root(); }
@@ -84,7 +86,7 @@ struct RestartProgress {
 bool has_finished(const Release& release, const std::optional<GuestExit>& exit);
 // False for a worker, and for a job whose run has a given name: that alone decides whether it starts.
 bool may_stay_ended(const Program& program);
-// Whether `next` may stay ended, and would do what `old` did. A file's name makes no difference to that.
+// Whether `next` may stay ended, and would do the work that `old` did (work.h).
 bool repeats_work(const Release& next, const Release& old);
 bool is_same_release(const Release& old, const Release& next);
 // For a release that is about to be loaded: how it ended, if it must not run again.

@@ -21,6 +21,9 @@ struct ConsoleCursor;
 struct ConsoleEnd;
 struct ConsoleQuery;
 struct ConsoleText;
+namespace work {
+enum class Precedent : uint8_t;
+}
 
 class Primary {
  public:
@@ -76,6 +79,7 @@ class Primary {
   Generation generation() const { return group_.generation(); }
   const std::optional<Program>& program() const { return journal_.state().program; }
   Releases releases() const { return releases_in(journal_.state()); }
+  work::Precedent precedent_of(uint64_t task, const FileContents& contents) const;
   // It has all that the log has now.
   void snapshot_disk(Callback<std::shared_ptr<const DiskSnapshot>> done);
   ImageSizes guest_sizes() const;
@@ -156,7 +160,7 @@ class Primary {
 
   // primary_restart.cc
   bool in_phase(RestartPhase phase) const { return restart_ && restart_->phase() == phase; }
-  Result<Release> choose_release(const RestartRequest& request) const;
+  Result<Release> choose_release(const RestartRequest& request);
   Result<> may_name_run(const std::string& name) const;
   void resume_restart();
   void drive_restart(bool handing_over);

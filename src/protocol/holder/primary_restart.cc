@@ -1,7 +1,9 @@
 // What a primary makes of a request to restart, or of a declaration. restart.h has the restart itself.
 #include "base/growth.h"
 #include "protocol/devices/extension_kinds.h"
+#include "protocol/devices/past_restarts.h"
 #include "protocol/devices/runs.h"
+#include "protocol/devices/work.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/restart_policy.h"
@@ -26,6 +28,13 @@ tl::unexpected<Error> already_restarting() {
   return fail(Errc::conflict, reason::kAlreadyRestarting, "{}", kAlreadyRestarting);
 }
 
+// Releases before 0.5.0 had no kinds, and an upgrade asks for a restart of all that they started.
+bool may_be_unfinished_batch(const Program& old, const Program& next) {
+  return work::may_be_job(old) && declared::kind(old.environment).empty() &&
+         restart_policy::of(old.environment) == restart_policy::kNever && work::may_be_job(next) &&
+         work::task_of(old) == work::task_of(next);
+}
+
 }  // namespace
 
 void Primary::restart(RestartRequest request, Callback<> done) {
@@ -33,8 +42,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   const DeviceState& state = journal_.state();
   // One whose program has begun can have a record before it has ended.
   const bool under_way = restart_ && restart_->id() == request.id && state.halted.empty();
-  if (const auto past = std::ranges::find(state.restarts, request.id, &device::Restarted::id);
-      past != state.restarts.end() && !under_way) {
+  if (const auto past = past_restarts::find(state, request.id); past && !under_way) {
     return after_commit([done = std::move(done), result = result_of(*past)] { done(result); });
   }
   if (const Result<> current = RolloutMark::in(state).admit(request.rollout); !current) return done(current);
@@ -55,6 +63,7 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   if (!holds(local_.meta().sizes, *request.sizes))
     return done(fail(Errc::unavailable, "the VM is still growing"));
   if (!replicated()) return done(fail(Errc::unavailable, "the VM is still making its three replicas"));
+  if (const Result<> room = past_restarts::make_room(journal_); !room) return done(room);
   const std::optional<Release> current = releases().current;
   const bool is_job = current && !current->run.empty();
   if (!request.probes && current && request.back == current->number &&
@@ -79,8 +88,14 @@ void Primary::restart(RestartRequest request, Callback<> done) {
   wake();
 }
 
-Result<Release> Primary::choose_release(const RestartRequest& request) const {
-  const Releases all = releases();
+work::Precedent Primary::precedent_of(uint64_t task, const FileContents& contents) const {
+  Releases all = releases();
+  return work::precedent_of(work::learn(all, task, contents), all, journal_.state());
+}
+
+Result<Release> Primary::choose_release(const RestartRequest& request) {
+  const DeviceState& state = journal_.state();
+  Releases all = releases();
   if (request.back) {
     if (const Release* found = all.find(*request.back)) return *found;
     return fail(Errc::conflict, "the VM does not keep release {}", *request.back);
@@ -94,21 +109,51 @@ Result<Release> Primary::choose_release(const RestartRequest& request) const {
     return fail(Errc::unavailable, "another restart has just changed the VM's arguments");
   if (old && old->environment != request.old_environment)
     return fail(Errc::unavailable, "another restart has just changed the VM's environment");
+  const bool pays_unasked =
+      debts_.has_made_swaps() && !state.has_paged_clients() && state.replies.clients().size() == 0;
+  if (old && old_kernel_ == true && pays_unasked && !state.exit && !request.kills && !in_phase(stopping) &&
+      may_be_unfinished_batch(*old, with.program)) {
+    return fail(
+        Errc::conflict, reason::kJobUnfinished,
+        "an earlier release of Keel started the VM's program, which has no port and has not ended. If "
+        "it is a batch, a restart would do its work again. Declare it with `keel vm set --kind`");
+  }
+  if (!request.contents) return pass_on(request.contents);
+
+  const work::Work wanted = work::learn(all, work::task_of(with.program), *request.contents);
+  if (!request.contents->current.empty()) journal_.record(as_event(all));
+  // The restart may drop either.
+  if (all.previous && (all.previous->finished || !all.previous->run.empty()))
+    work::remember(journal_, *all.previous);
+  if (all.current && (has_finished(*all.current, state.exit) || !all.current->run.empty()))
+    work::remember(journal_, *all.current);
+  if (work::may_be_job(with.program) && !work::has_room(state))
+    return fail(Errc::too_large, "the VM has run as many different jobs as it can remember. Use another VM");
 
   Release next{.number = all.last_number + 1,
                .program = with.program,
                .up_after = with.up_after,
                .start_within = with.start_within,
-               .knows_root = with.files || (all.current && all.current->knows_root)};
-  // A rollout repeats no work that the VM has now, or that a failed rollout has taken back.
+               .knows_root = with.files || (all.current && all.current->knows_root),
+               .contents = wanted.contents,
+               .root_contents = wanted.root_contents};
   const Release* same = nullptr;
-  if (request.once && all.current && repeats_work(next, *all.current)) {
-    same = &*all.current;
-    next.finished = has_finished(*same, journal_.state().exit);
-  } else if (request.once && all.previous && all.previous->withdrawn &&
-             request.same_as == all.previous->number && may_stay_ended(with.program)) {
-    same = &*all.previous;
-    next.finished = same->finished;
+  switch (request.once && work::may_be_job(with.program) && may_stay_ended(with.program)
+              ? work::precedent_of(wanted, all, state)
+              : work::Precedent::none) {
+    case work::Precedent::none:
+      break;
+    case work::Precedent::current:
+      same = &*all.current;
+      next.finished = has_finished(*same, state.exit);
+      break;
+    case work::Precedent::withdrawn:
+      same = &*all.previous;
+      next.finished = same->finished;
+      break;
+    case work::Precedent::earlier:
+      return fail(Errc::conflict, reason::kJobHasRun,
+                  "the VM has run this job before. To run it again, give its run a new name");
   }
   next.in_doubt = next.finished && same->in_doubt;
   if (declared::is_job(with.program.environment)) {

@@ -2,6 +2,7 @@
 #include "protocol/devices/console.h"
 #include "protocol/devices/guest_sizes.h"
 #include "protocol/devices/runs.h"
+#include "protocol/devices/work.h"
 #include "protocol/holder/primary.h"
 #include "protocol/program/declarations.h"
 #include "protocol/program/http_guest.h"
@@ -47,7 +48,7 @@ void Restart::install_next(const Result<Bytes>& image) {
   if (all.current && all.current->number != next.number) {
     Release& old = all.previous.emplace(std::move(*all.current));
     old.finished = has_finished(old, progress_.old_exit);
-    old.withdrawn = (old.finished || !old.run.empty()) && progress_.once && next.number < old.number;
+    old.withdrawn = (old.finished || !old.run.empty()) && next.number < old.number;
   }
   all.current = next;
   all.current->in_doubt = next.finished && next.in_doubt && next.run.empty();
@@ -55,7 +56,10 @@ void Restart::install_next(const Result<Bytes>& image) {
   all.current->finished = all.current->withdrawn = false;
   all.last_number = std::max(all.last_number, next.number);
   journal.record(as_event(all));
-  if (!next.run.empty()) journal.record(runs::as_event(next.run, ended));
+  if (!next.run.empty()) {
+    journal.record(runs::as_event(next.run, ended));
+    work::remember(journal, next);  // If it fails before it is up, its release is not kept.
+  }
   Bytes changes =
       primary_.install(next.program, next.up_after, *image, fmt::format("{} requests abandoned", abandoned_));
   if (ended) journal.record(device::Ended{ended});

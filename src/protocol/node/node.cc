@@ -346,6 +346,12 @@ void Node::set_concurrency(const std::string& name, uint32_t concurrency, Callba
 
 Version Node::level() const { return parts_->context.level(); }
 
+Result<work::Precedent> Node::precedent_of(VmId vm, uint64_t task, const FileContents& contents) const {
+  const Primary* primary = parts_->primary(vm);
+  if (primary == nullptr) return not_yet();
+  return primary->precedent_of(task, contents);
+}
+
 Result<Releases> Node::releases(VmId vm) const {
   const Primary* primary = parts_->primary(vm);
   if (primary == nullptr) return not_yet();

@@ -48,6 +48,9 @@ inline constexpr Reason kRequestsOpen{"requests_open"};
 inline constexpr Reason kOldKernel{"old_kernel"};  // It cannot say what its program is owed.
 inline constexpr Reason kNeedsStart{"needs_start"};
 inline constexpr Reason kJobUnfinished{"job_unfinished"};
+inline constexpr Reason kJobHasRun{"job_has_run"};
+inline constexpr Reason kOtherLabels{"other_labels"};
+inline constexpr Reason kOtherCopy{"other_copy"};
 inline constexpr Reason kCalleeRestarting{"callee_restarting"};
 
 // Deleting a VM.

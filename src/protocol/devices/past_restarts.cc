@@ -1,0 +1,61 @@
+#include "protocol/devices/past_restarts.h"
+
+#include "base/codec.h"
+#include "protocol/devices/extension_kinds.h"
+
+namespace keel::past_restarts {
+namespace {
+
+// An id is a hash, so its first byte spreads the entries evenly over the extensions. Each entry is the id and
+// one of these.
+constexpr char kSucceeded = '+';
+constexpr char kFailed = '-';
+constexpr size_t kEntryBytes = sizeof(uint64_t) + 1;
+
+std::string key_for(uint64_t id) { return encode(id).substr(0, 1); }
+
+std::string_view entries_beside(const DeviceState& state, uint64_t id) {
+  const auto found = state.extensions.find({extension::kPastRestarts, key_for(id)});
+  return found != state.extensions.end() ? std::string_view(found->second) : "";
+}
+
+std::optional<device::Restarted> find_packed(const DeviceState& state, uint64_t id) {
+  const std::string wanted = encode(id);
+  for (auto rest = entries_beside(state, id); rest.size() >= kEntryBytes; rest.remove_prefix(kEntryBytes)) {
+    if (!rest.starts_with(wanted)) continue;
+    return device::Restarted{id, rest[sizeof id] == kSucceeded
+                                     ? ""
+                                     : "this restart has failed, too long ago for the VM to know why"};
+  }
+  return std::nullopt;
+}
+
+size_t count(const DeviceState& state) {
+  size_t bytes = 0;
+  for (auto next = state.extensions.lower_bound({extension::kPastRestarts, ""});
+       next != state.extensions.end() && next->first.first == extension::kPastRestarts; ++next)
+    bytes += next->second.size();
+  return bytes / kEntryBytes;
+}
+
+}  // namespace
+
+std::optional<device::Restarted> find(const DeviceState& state, uint64_t id) {
+  const auto recent = std::ranges::find(state.restarts, id, &device::Restarted::id);
+  return recent != state.restarts.end() ? *recent : find_packed(state, id);
+}
+
+Result<> make_room(Journal& journal) {
+  const DeviceState& state = journal.state();
+  if (count(state) >= kMost)
+    return fail(Errc::too_large, "a VM remembers at most {} restarts, and this one has had them all", kMost);
+  for (const device::Restarted& past : state.restarts) {
+    if (find_packed(state, past.id)) continue;
+    std::string entries(entries_beside(state, past.id));
+    entries += encode(past.id) + (past.failure.empty() ? kSucceeded : kFailed);
+    journal.record(device::Extension{extension::kPastRestarts, key_for(past.id), std::move(entries)});
+  }
+  return {};
+}
+
+}  // namespace keel::past_restarts

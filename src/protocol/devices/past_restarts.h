@@ -1,0 +1,15 @@
+// A VM's state has the results of its latest restarts in full. Here are the ids of all that it has ever had,
+// packed, so that no repeat comes too late to be recognised.
+#pragma once
+
+#include "protocol/devices/journal.h"
+
+namespace keel::past_restarts {
+
+inline constexpr size_t kMost = 262'144;
+
+std::optional<device::Restarted> find(const DeviceState& state, uint64_t id);
+// Before each new restart, whose result may push out an older one. It fails once the VM has had too many.
+Result<> make_room(Journal& journal);
+
+}  // namespace keel::past_restarts

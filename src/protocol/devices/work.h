@@ -1,0 +1,40 @@
+// The work that a VM's jobs have done, so that no rollout does any a second time.
+//
+// Work is a program, its arguments, its plain variables and the contents of its files. Modes, times, secrets
+// and Keel's own settings are no part of it. With a root, two releases do the same work if they show the same
+// files, and also if they were given the same root: one that comes again lands on what others have left.
+#pragma once
+
+#include "protocol/devices/journal.h"
+#include "protocol/devices/releases.h"
+
+namespace keel::work {
+
+// Which release has done some work before.
+enum class Precedent : uint8_t {
+  none,
+  current,    // Or is doing it, or has failed at it.
+  withdrawn,  // The one from which the VM has gone back.
+  earlier,    // Any other.
+};
+BOOST_DESCRIBE_ENUM(Precedent, none, current, withdrawn, earlier)
+
+struct Work {
+  uint64_t task = 0;     // All but the files.
+  std::string contents;  // These two are as in Release.
+  std::string root_contents;
+};
+
+uint64_t task_of(const Program& program);
+bool may_be_job(const Program& program);
+bool is_same(const Release& one, const Release& other);
+
+// Tells the kept releases what their files hold, and gives the work of one that would follow them.
+Work learn(Releases& kept, uint64_t task, const FileContents& contents);
+Precedent precedent_of(const Work& work, const Releases& kept, const DeviceState& state);
+
+// A VM forgets none of its work, so it takes no further job once this is false.
+bool has_room(const DeviceState& state);
+void remember(Journal& journal, const Release& job);
+
+}  // namespace keel::work

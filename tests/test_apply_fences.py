@@ -1,0 +1,80 @@
+"""What a `keel apply` that was held up may still change, and the grace that goes with a release."""
+
+import json
+import os
+import signal
+from contextlib import closing, contextmanager
+
+import pytest
+
+from harness import wait_for
+from test_apply import UNKNOWN, c, declare  # noqa: F401
+from test_calls import connect
+from test_rollout_records import rollouts
+from test_rollouts import running_apply
+
+
+def names(cluster):
+    return [vm["name"] for vm in cluster.keel("vm", "list")["vms"]]
+
+
+@contextmanager
+def frozen_apply(cluster, file, *options, at):
+    """It is stopped while it watches the new VM `at`, and runs to its end after the block."""
+    own = file.rename(file.with_name("frozen.toml"))
+    with running_apply(cluster, own, "--watch", "6", *options) as command:
+        wait_for(lambda: at in names(cluster), "its first VM")
+        command.send_signal(signal.SIGSTOP)
+        os.waitpid(command.pid, os.WUNTRACED)
+        yield command
+        command.send_signal(signal.SIGCONT)
+        command.wait(60)
+
+
+def test_a_vm_that_no_longer_matches_is_not_pruned(c, declare):  # noqa: F811
+    c.keel("apply", declare(name="old", count=2, labels={"team": "a"}), watch=0)
+    with frozen_apply(c, declare(), "--prune", "team=a", at="teller") as command:
+        c.keel("vm", "label", "old-1", "team=b")
+    assert (command.returncode, names(c)) == (0, ["old-1", "teller"])
+    late = c.call("DELETE", "/v1/vms/old-1?labels=%7B%22team%22:%22a%22%7D")
+    assert (late.status, json.loads(late.body)["reason"]) == (409, "other_labels")
+
+
+def test_a_vm_that_a_later_file_declares_is_not_pruned(c, declare):  # noqa: F811
+    c.keel("apply", declare(name="old"), watch=0)
+    with frozen_apply(c, declare(), "--prune", "name=old", at="teller") as command:
+        c.keel("apply", declare(name="old"), watch=0)
+    assert (command.returncode, names(c), rollouts(c)["rollouts"]) == (UNKNOWN, ["old", "teller"], [])
+
+
+@pytest.mark.parametrize("aborts", [False, True])
+def test_a_command_that_was_overtaken_or_aborted_creates_nothing(c, declare, aborts):  # noqa: F811
+    with frozen_apply(c, declare(count=2), at="teller-1") as command:
+        [record] = rollouts(c)["rollouts"]
+        c.wait_until_protected("teller-1")
+        c.keel("apply", abort=True) if aborts else c.keel("apply", declare(count=1), watch=0)
+    assert (command.returncode, names(c)) == (UNKNOWN, ["teller-1"])
+    for change in "grow?memory_mib=32", "labels?labels=%7B%7D", "concurrency?concurrency=1", "declare":
+        with closing(connect(c, "h1")) as link:
+            link.request("POST", f"/v1/vms/teller-1/{change}", headers={"Keel-Rollout": record["driver"]})
+            assert json.load(link.getresponse())["reason"] == "overtaken"
+
+
+@pytest.mark.parametrize("way", ["back", "abort", "forward"])
+def test_a_program_gets_the_grace_that_was_declared_with_it(c, declare, way):  # noqa: F811
+    def file(release, **keys):
+        return declare(program="starter", kind="worker", args=["ignore-term", f"say={release}"], **keys)
+
+    c.keel("apply", file(1, grace_s=0.25), watch=0)
+    if way == "abort":
+        with running_apply(c, file(2, grace_s=1.5), "--watch", "600"):
+            c.wait_for_vm("teller", lambda vm: vm["program"]["release"] == 2)
+        c.keel("apply", abort=True, yes=True)
+    else:
+        c.keel("apply", file(2), yes=True, watch=0)
+        c.keel("apply", file(2, grace_s=1.5), watch=0)  # With no restart.
+        if way == "back":
+            c.keel("vm", "restart", "teller", back=True)
+        else:
+            c.keel("apply", file(3, grace_s=0.5), yes=True, watch=0)
+    assert "did not end within 1.5 s" in str(c.keel("vm", "logs", "teller"))

@@ -1,0 +1,110 @@
+"""`keel apply` starts a job only for work that its VM has never done, and never skips one in silence."""
+
+import shutil
+
+import pytest
+
+from harness import BUILD
+from test_apply import REFUSED, c, declare, refusal  # noqa: F401
+from test_restart import keel
+
+ROOT = {"root": "root", "program": "/app", "disk": 32, "memory": 64}
+KINDS = pytest.mark.parametrize("kind", [{"kind": "job"}, {}], ids=["declared", "undeclared"])
+
+
+@pytest.fixture
+def root(tmp_path):
+    (tmp_path / "root").mkdir()
+    shutil.copy(BUILD / "guests/starter", tmp_path / "root/app")
+    return tmp_path / "root"
+
+
+@pytest.fixture
+def job(declare):  # noqa: F811
+    def write(payee="alice", **keys):
+        return declare(**{"name": "job", "program": "starter", "args": [f"swap={payee}", "exit=0"]} | keys)
+    return write
+
+
+def payments(cluster):
+    return cluster.wait_for_vm("job", lambda vm: vm["state"] == "exited")["swaps_issued"]
+
+
+def apply(cluster, file):
+    """Gives the payments so far, and whether the command said that it had not run the job."""
+    done = keel(cluster, "apply", file, "--yes", "--watch", 0)
+    assert done.returncode == 0, done.stderr
+    return payments(cluster), "not run again" in done.stderr
+
+
+@KINDS
+def test_modes_folders_and_caches_run_no_job_again(c, job, root, kind):  # noqa: F811
+    (root / "rates").write_text("1")
+    file = job(**ROOT | kind)
+    assert apply(c, file) == (1, False)
+    (root / "rates").chmod(0o666)
+    assert apply(c, file) == (1, True)
+    (root / "__pycache__").mkdir()
+    (root / "__pycache__/rates.pyc").write_text("has a time")
+    assert apply(c, file) == (1, True)
+    assert c.keel("apply", file, plan=True)["changes"] == []
+    (root / "rates").write_text("2")
+    assert apply(c, file) == (2, False)
+
+
+@KINDS
+def test_a_new_secret_runs_no_job_again(c, job, tmp_path, kind):  # noqa: F811
+    for count, token in enumerate(["first-token", "second-token"]):
+        (tmp_path / "token").write_text(token)
+        assert apply(c, job(secrets={"TOKEN": "token"}, **kind)) == (1, count > 0)
+    assert apply(c, job(env={"MONTH": "feb"}, **kind)) == (2, False)
+
+
+@KINDS
+@pytest.mark.parametrize("where", [{}, ROOT], ids=["executable", "root"])
+def test_an_earlier_job_runs_again_only_under_a_new_name(c, job, root, kind, where):  # noqa: F811
+    def file(month, **keys):
+        for batch in root.glob("*.csv"):
+            batch.unlink()
+        (root / f"{month}.csv").write_text(month)
+        return job(month, **where | kind | keys)
+
+    assert [apply(c, file(month)) for month in ("jan", "feb", "mar")] == [(1, False), (2, False), (3, False)]
+    c.keel("vm", "move", "job")
+    for month in "jan", "feb":
+        code, message = refusal(c, "apply", file(month), yes=True, watch=0)
+        assert code == REFUSED and "a new `run`" in message
+    c.keel("vm", "restart", "job", back=True)
+    assert apply(c, file("mar")) == (3, True)
+    assert apply(c, file("jan", kind="job", run="again")) == (4, False)
+
+
+def test_a_job_that_paid_and_failed_as_it_started_is_remembered(c, job):  # noqa: F811
+    apply(c, job(kind="job"))
+    failing = job(kind="job", up_after_s=0, args=["swap=bob", "sleep=300", "exit=7"])
+    assert keel(c, "apply", failing, "--yes", "--watch", 10).returncode != 0
+    assert apply(c, job("carol", kind="job")) == (3, False)
+    failing = job(kind="job", up_after_s=0, args=["swap=bob", "sleep=300", "exit=7"])
+    assert "a new `run`" in refusal(c, "apply", failing, yes=True, watch=0)[1] and payments(c) == 3
+
+
+def test_an_unfinished_job_is_pruned_only_with_kill(c, declare, job):  # noqa: F811
+    c.keel("apply", job(kind="job", args=[]), watch=0)
+    code, message = refusal(c, "apply", declare(), yes=True, watch=0, prune="name=*")
+    assert (code, c.vm("job")["state"]) == (REFUSED, "running") and "--kill" in message
+    c.keel("apply", declare(), yes=True, watch=0, prune="name=*", kill=True)
+    assert [vm["name"] for vm in c.keel("vm", "list")["vms"]] == ["teller"]
+
+
+def test_going_back_does_not_kill_the_job_that_the_rollout_started(c, declare, job):  # noqa: F811
+    def file(payee, other):
+        first = job(kind="job", args=[f"swap={payee}"]).read_text()
+        path = declare(name="other", program="starter", args=[other])
+        path.write_text(first + path.read_text())
+        return path
+
+    c.keel("apply", file("alice", "say=1"), watch=0)
+    code, message = refusal(c, "apply", file("bob", "abort"), yes=True, watch=0, kill=True)
+    vm = c.vm("job")
+    assert (code, vm["state"], vm["program"]["args"]) == (1, "running", ["swap=bob"]) and "job" in message
+    assert c.keel("apply", abort=True, yes=True, kill=True)["returned"] == ["job"]
