@@ -209,6 +209,19 @@ std::string describe_review(const Json& report) {
   details += describe_taken(report);
   const std::string accept = fmt::format("keel vm accept {}{}{}{}", vm, swaps.empty() ? "" : ' ' + swaps,
                                          open ? " --resend-open" : "", calls ? " --calls" : "");
+  if (const auto hosts = report.value("given_up_hosts", std::vector<std::string>()); !hosts.empty()) {
+    return details +
+           fmt::format(
+               "{} may be cut off, and still run it and make its calls. It will not run until you choose.\n"
+               "  Bring them back, or switch them off and run `keel host lost` for them. Then: {}\n"
+               "  To let it run all the same: {} --beside-original\n",
+               some_of(hosts), accept, accept);
+  }
+  if (const Json other = report.value("other_copy", Json()); !other.is_null()) {
+    details += fmt::format("Another VM may make the same calls: {}.\n", word(other));
+    if (!may_live)
+      return details + fmt::format("Unless that VM has ended, both may pay: {} --beside-original\n", accept);
+  }
   if (!may_live) return details + fmt::format("It will not run until you accept that: {}\n", accept);
   details += "It will not run until you choose.\n";
   if (known && !calls)
@@ -239,7 +252,7 @@ void add_vm_accept_command(Cli& cli, CLI::App& vm) {
                        "Fence the original for good, wherever it runs, so that it pays no more");
   command
       .add_flag("--beside-original", options->beside_original,
-                "Let it run although the original may run too, and both may then pay")
+                "Let it run although the original or another copy may run too, and both may then pay")
       ->excludes(replace);
   add_withdrawn_flag(command, options->withdrawn)->needs(replace);
   command

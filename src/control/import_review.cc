@@ -1,5 +1,7 @@
 #include "control/import_review.h"
 
+#include "control/copy_marks.h"
+#include "control/original.h"
 #include "protocol/calls/call_book.h"
 #include "protocol/devices/inbox.h"
 #include "protocol/devices/inquiry.h"
@@ -12,16 +14,7 @@ namespace {
 
 constexpr Duration kSurveyWait = 1s;
 constexpr Generation kAnyGeneration{UINT64_MAX};
-constexpr uint64_t kLessThanARebuild = 10'000;  // Generations: a rebuild of the lease store leaps further.
-
-// The original has had no forced recovery after this generation.
-Generation last_recovery(const VmRecord& record, const device::Origin& origin) {
-  // A later VM of its name began above all of its generations.
-  if (record.id != origin.id) return {record.generation.value - 1};
-  // A rebuilt record may have forgotten one.
-  return record.generation.value < origin.generation.value + kLessThanARebuild ? record.forced
-                                                                               : record.generation;
-}
+constexpr const char* kLeaseStore = "the lease store";
 
 void hide_secrets(Reviewed& review, const Secrets& secrets) {
   const auto hide = [&](std::string& text) { text = secrets.hide(text); };
@@ -51,6 +44,8 @@ class Review : public std::enable_shared_from_this<Review> {
       only_heir_ = lineage::is_only_heir(state);
       has_calls_ = call_hold::in(state);
       is_held_ = HeldCopy::is_held(state);
+      for (const auto& [ticket, taken] : state.open)
+        taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
       if (is_held_) read_copy(state);
       return std::vector<DeviceEvent>();
     };
@@ -59,22 +54,17 @@ class Review : public std::enable_shared_from_this<Review> {
       if (is_drill_)
         return done_(fail(Errc::conflict, reason::kDrill, "{} is a drill, and can never pay", name()));
       if (!is_held_)
-        return has_calls_ && halted_.empty() && !replacing() ? review_calls() : done_(not_held());
-      if (replacing() && has_calls_ && !request_.withdrawn) {
-        return done_(fail(Errc::conflict, reason::kCannotFence,
-                          "nothing can fence the original of {} at an HTTP outlet: delete it, or withdraw "
-                          "its credentials and add --withdrawn, or use --beside-original",
-                          name()));
-      }
+        return has_calls_ && halted_.empty() && !replacing() ? review_recovery() : done_(not_held());
       if (replacing() && !origin_.id)
         return done_(fail(Errc::conflict, reason::kNoOriginal,
                           "the import of {} did not name an original to replace", name()));
-      if (!origin_.id || origin_.end) return ask_services();
-      find_original();
+      origin_.id ? look_for_other_copy() : ask_services();
     });
   }
 
  private:
+  using Fate = Original::Fate;
+
   struct Case {
     HeldCopy copy;
     std::shared_ptr<Findings> findings = std::make_shared<Findings>();
@@ -84,8 +74,10 @@ class Review : public std::enable_shared_from_this<Review> {
   void read_copy(const DeviceState& state) {
     origin_ = *state.origin;
     secrets_ = Secrets(state);
-    for (const auto& [ticket, taken] : state.open)
-      taken_requests_.push_back({Inbox::name_and_owner(taken.key.client).first, taken.key.number});
+    ancestors_ = lineage::of_original(state);
+    if (state.program) call_outlets_ = http_outlets_in(state.program->environment);
+    // The original may have made or taken its first call after the export.
+    has_calls_ = has_calls_ || !ports_.outlets.names_for_calls().empty();
     OutletNames outlets = state.outlets_in_use();
     in_use_ = outlets.size();
     add_missing(outlets, ports_.outlets.names());
@@ -107,11 +99,19 @@ class Review : public std::enable_shared_from_this<Review> {
                 name());
   }
 
-  void review_calls() {
-    const Reviewed result{.held = !request_.calls, .may_repeat_calls = true};
-    if (result.held) return done_(result);
-    amend([](const DeviceState&) { return std::vector<DeviceEvent>{call_hold::as_event(false)}; },
-          [this, result] { done_(result); });
+  void review_recovery() {
+    const auto found = [this, self = shared_from_this()](const Result<std::vector<HostId>>& hosts) {
+      if (!hosts) return done_(unanswered(hosts.error()));
+      const Reviewed result{.held = !accepts_calls(hosts->empty()),
+                            .may_repeat_calls = true,
+                            .original_may_run = !hosts->empty(),
+                            .given_up = *hosts,
+                            .taken_requests = taken_requests_};
+      if (result.held) return done_(result);
+      amend([](const DeviceState&) { return std::vector<DeviceEvent>{call_hold::as_event(false)}; },
+            [this, result] { done_(result); });
+    };
+    find_given_up(node_, ports_, request_.copy, found);
   }
 
   void amend(const Amendment& amendment, const std::function<void()>& next) {
@@ -121,34 +121,70 @@ class Review : public std::enable_shared_from_this<Review> {
                        });
   }
 
-  // A missing record is no evidence: the original may be in another cluster, or the store may have lost it.
-  void find_original() {
-    ports_.leases.get(vm_key(origin_.name), [this, self = shared_from_this()](const Result<Entry>& entry) {
-      const Result<VmRecord> record = entry.and_then(decode_record);
-      if (!record) return ask_services();
-      const Generation forced = last_recovery(*record, origin_);
-      if (record->shows_deleted(origin_.id)) origin_.end = {forced};
-      if (record->id != origin_.id || origin_.end) return ask_services();
-      forced_ = forced;
-      ask_its_holder(*record);
-    });
+  void look_for_other_copy() {
+    const auto looked = [this, self = shared_from_this()](const Result<bool>& found) {
+      if (!found) return done_(unanswered(found.error()));
+      if (*found) {
+        note_other_copy();
+      } else if (ancestors_.shared) {
+        other_copy_ = origin_.name + " was itself a copy, and another VM of its line may run";
+      } else if (cases_.empty() && rebuilt_between(origin_.generation, request_.copy.generation)) {
+        other_copy_ = "the lease store was rebuilt, and may have forgotten another copy of " + origin_.name;
+      }
+      origin_.end ? ask_services() : look_for_original();
+    };
+    copy_marks::find_other(ports_.leases, origin_.id, request_.copy.id, ancestors_.sole, looked);
   }
 
-  void ask_its_holder(const VmRecord& record) {
-    const auto answered = [this, self = shared_from_this(),
-                           record](const std::map<HostId, HostReport>& reports) {
-      for (const auto& [host, report] : reports) {
-        for (const VmStatus& vm : report.vms) {
-          if (vm.id != record.id || vm.generation != record.generation) continue;
-          if (vm.state == VmState::halted && vm.committed == vm.last) origin_.end = {record.forced};
-          for (const StreamStatus& stream : vm.streams) {
-            if (stream.checked) senders_[stream.outlet] = vm.generation;
-          }
-        }
-      }
+  void note_other_copy() {
+    other_copy_ = fmt::format("another copy of {}, or of a VM that it came from, has been allowed to run",
+                              origin_.name);
+  }
+
+  tl::unexpected<Error> unanswered(const Error& error) const {
+    return fail(Errc::unavailable, "{} is held: no answer from {}: {}", name(), kLeaseStore, error.message);
+  }
+
+  void look_for_original() {
+    const auto found = [this, self = shared_from_this()](const Result<Original>& original) {
+      if (!original) return done_(unanswered(original.error()));
+      original_ = *original;
+      // Hosts that have missed the deletion meet the fence with their swaps, but nothing stops their calls.
+      if (original_.fate == Fate::ended || (original_.fate == Fate::deleted && !has_calls_))
+        origin_.end = {*original_.forced};
+      if (const std::string why = why_no_fence(); !why.empty())
+        return done_(fail(Errc::conflict, reason::kCannotFence, "{}, or use --beside-original", why));
       ask_services();
     };
-    node_.survey({record.holder}, record.name, kSurveyWait, answered);
+    find_original(node_, ports_.leases, origin_, found);
+  }
+
+  // Empty unless the original is to be replaced, and could still pay once its streams are fenced.
+  std::string why_no_fence() const {
+    if (!replacing() || origin_.end) return "";
+    // Unless its holder says otherwise, it may have been given any outlet since the export.
+    OutletNames outlets = original_.call_outlets.value_or(call_outlets_);
+    if (!original_.call_outlets) add_missing(outlets, ports_.outlets.names_for_calls());
+    const auto is_to_vm = [&](const std::string& outlet) {
+      return !ports_.outlets.callee_of(outlet).empty();
+    };
+    const auto can_call = [&](const std::string& outlet) {
+      return fmt::format("the original of {} {} the outlet {}", name(),
+                         original_.call_outlets ? "has" : "may have", outlet);
+    };
+    if (const auto to_vm = std::ranges::find_if(outlets, is_to_vm);
+        to_vm != outlets.end() && original_.fate == Fate::present)
+      return can_call(*to_vm) + ", and nothing can fence its calls to another VM: delete it";
+    const auto to_service = std::ranges::find_if_not(outlets, is_to_vm);
+    if (to_service == outlets.end() || request_.withdrawn) return "";
+    const std::string remedy =
+        original_.fate == Fate::present ? "delete it, or "
+        : original_.fate == Fate::deleted
+            ? fmt::format("wait until {} have heard of its deletion, or ", original_.hosts)
+            : "";
+    return fmt::format(
+        "{}, and nothing can fence it at an HTTP outlet: {}withdraw its credentials and add --withdrawn",
+        can_call(*to_service), remedy);
   }
 
   // The original may have been given other outlets since the export, and have done there what the copy would
@@ -157,20 +193,21 @@ class Review : public std::enable_shared_from_this<Review> {
     if (!origin_.end && !replacing()) cases_.resize(in_use_);
     for (Case& each : cases_) {
       each.copy.origin = origin_;
-      each.findings->forced = origin_.end ? origin_.end->forced : forced_;
+      each.findings->forced = origin_.end ? origin_.end->forced : original_.forced;
     }
-    if (!origin_.id || cases_.empty()) return decide();
+    if (!origin_.id || cases_.empty()) return services_answered();
     unanswered_ = cases_.size();
     for (const Case& each : cases_) {
       const std::string& outlet = each.copy.outlet;
-      inquire(ports_.outlets.named(outlet), each.copy, senders_[outlet], each.findings,
+      inquire(ports_.outlets.named(outlet), each.copy, original_.senders[outlet], each.findings,
               [this, self = shared_from_this(), outlet](const Result<>& asked) {
-                if (!asked) trouble_ = {outlet, asked.error().message};
-                if (--unanswered_ > 0) return;
-                replacing() && !origin_.end && !trouble_ ? replace_original() : decide();
+                if (!asked) trouble_ = {service_of(outlet), asked.error().message};
+                if (--unanswered_ == 0) services_answered();
               });
     }
   }
+
+  void services_answered() { replacing() && !origin_.end && !trouble_ ? replace_original() : decide(); }
 
   // A fence cannot be undone, so it comes last: every service has answered, and the copy must be whole on
   // three disks.
@@ -203,28 +240,56 @@ class Review : public std::enable_shared_from_this<Review> {
       for (const Decision& decision : request_.decisions[each.copy.outlet]) each.findings->learn(decision);
       each.risk = assess(each.copy, *each.findings);
       if (refused_ == nullptr && !accepted(each.risk)) refused_ = &each.risk;
+      if (origin_.id && !trouble_ && (each.findings->other_copy || each.findings->other_kin))
+        note_other_copy();
     }
-    const bool calls_accepted =
-        request_.calls && (origin_.end || request_.live_original == LiveOriginal::beside);
-    if (refused_ != nullptr || (has_calls_ && !calls_accepted)) return conclude(false);
+    // No consent covers trouble: it may hide a fence that was not made.
+    if (trouble_ || refused_ != nullptr || (has_calls_ && !accepts_calls(runs_alone())))
+      return conclude(false);
+    KEEL_ASSERT(!origin_.end ||
+                std::ranges::all_of(cases_, [](const Case& it) { return it.findings->fenced; }));
     origin_.id ? mark_from(marked_) : conclude(true);
   }
 
+  bool runs_alone() const { return origin_.end && other_copy_.empty(); }
+
+  bool accepts_calls(bool alone) const {
+    return request_.calls && (alone || request_.live_original == LiveOriginal::beside);
+  }
+
+  // A copy that uses no bank marks them all, since only they can tell a copy in another cluster.
   void mark_from(size_t index) {
     marked_ = index;
-    if (index == cases_.size()) return conclude(true);
-    const Case& next = cases_[index];
-    const auto marked = [this, self = shared_from_this(), index, &next](const Result<>& result) {
+    const OutletNames all = ports_.outlets.names();
+    if (index == (cases_.empty() ? all.size() : cases_.size())) return mark_in_lease_store();
+    const Case* next = cases_.empty() ? nullptr : &cases_[index];
+    const std::string name = next != nullptr ? next->copy.outlet : all[index];
+    const auto marked = [this, self = shared_from_this(), index, next, name](const Result<>& result) {
       if (result) return mark_from(index + 1);
-      if (result.error().code == Errc::fenced && !std::exchange(next.findings->other_copy, true))
+      if (result.error().code == Errc::fenced && next != nullptr &&
+          !std::exchange(next->findings->other_copy, true))
         return decide();
-      trouble_ = {next.copy.outlet, result.error().message};
+      trouble_ = {service_of(name), result.error().message};
       conclude(false);
     };
-    Outlet& outlet = ports_.outlets.named(next.copy.outlet);
-    const std::string original = stream_name(origin_.id, next.copy.outlet);
-    next.risk.endless() ? mark_copied(outlet, original, marked)
-                        : mark_first_copy(outlet, original, request_.copy.id, marked);
+    Outlet& outlet = ports_.outlets.named(name);
+    const std::string original = stream_name(origin_.id, name);
+    next == nullptr || next->risk.endless() ? mark_copied(outlet, original, marked)
+                                            : mark_first_copy(outlet, original, request_.copy.id, marked);
+  }
+
+  void mark_in_lease_store() {
+    const auto marked = [this, self = shared_from_this()](const Result<>& result) {
+      if (result) return conclude(true);
+      if (result.error().code == Errc::fenced && runs_alone()) {
+        note_other_copy();
+        return decide();
+      }
+      trouble_ = {kLeaseStore, result.error().message};
+      conclude(false);
+    };
+    runs_alone() ? copy_marks::mark_first(ports_.leases, origin_.id, request_.copy.id, marked)
+                 : copy_marks::mark_shared(ports_.leases, origin_.id, marked);
   }
 
   std::string reason_to_hold() const {
@@ -234,8 +299,7 @@ class Review : public std::enable_shared_from_this<Review> {
           name());
     if (!trouble_) return refused_->reason_to_hold(name());
     return fmt::format("{} has not said what its original did ({}); try `keel vm accept {}{}`",
-                       service_of(trouble_->first), trouble_->second, name(),
-                       replacing() ? " --replace" : "");
+                       trouble_->first, trouble_->second, name(), replacing() ? " --replace" : "");
   }
 
   void conclude(bool may_run) {
@@ -243,13 +307,14 @@ class Review : public std::enable_shared_from_this<Review> {
     Reviewed result{.held = !may_run,
                     .may_repeat_calls = has_calls_,
                     .original_may_run = !origin_.end,
+                    .other_copy = has_calls_ ? other_copy_ : "",
                     .taken_requests = taken_requests_};
     for (const Case& each : cases_) {
       result.risks.push_back(each.risk);
       result.findings.push_back(*each.findings);
     }
     const auto store = [&](const DeviceState& state) {
-      std::vector<DeviceEvent> events = hold_events(state, result.risks, reason);
+      std::vector<DeviceEvent> events = hold_events(state, origin_, result.risks, runs_alone(), reason);
       if (may_run && has_calls_ && state.origin) events.emplace_back(call_hold::as_event(false));
       return events;
     };
@@ -285,14 +350,16 @@ class Review : public std::enable_shared_from_this<Review> {
   device::Origin origin_;
   Secrets secrets_;
   std::vector<RequestKey> taken_requests_;
-  std::optional<Generation> forced_;
-  std::map<std::string, std::optional<Generation>> senders_;  // By outlet.
+  lineage::Ancestors ancestors_;
+  OutletNames call_outlets_;  // The export's.
+  Original original_;
+  std::string other_copy_;  // As in Reviewed.
   std::vector<Case> cases_;
   size_t in_use_ = 0;  // The first cases are of outlets that the copy uses.
   size_t unanswered_ = 0;
   size_t marked_ = 0;
   const Risk* refused_ = nullptr;
-  std::optional<std::pair<std::string, std::string>> trouble_;  // An outlet, and what went wrong there.
+  std::optional<std::pair<std::string, std::string>> trouble_;  // A service, and what went wrong there.
 };
 
 }  // namespace

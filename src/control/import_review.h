@@ -11,7 +11,7 @@ namespace keel {
 enum class LiveOriginal : uint8_t {
   unsaid,   // The copy stays held.
   replace,  // Fence its streams for good.
-  beside,   // Leave it, and run the copy too.
+  beside,   // Leave it, and run the copy too. Likewise for another copy that may make calls.
 };
 
 struct ReviewRequest {
@@ -32,6 +32,8 @@ struct Reviewed {
   std::vector<Findings> findings;
   bool may_repeat_calls = false;  // As may a VM that has been recovered by force.
   bool original_may_run = false;
+  std::string other_copy;        // Why another VM of its line may make the same calls, if one may.
+  std::vector<HostId> given_up;  // May be running what a forced recovery gave up.
   // Its guest has taken these and not answered. It goes on with them by itself, whatever their clients do.
   std::vector<RequestKey> taken_requests;
 };

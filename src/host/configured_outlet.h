@@ -26,6 +26,7 @@ class ConfiguredOutlets final : public Outlets {
 
   OutletNames names() const override { return names_; }
   Outlet& named(const std::string& name) override;
+  OutletNames names_for_calls() const override { return services_.names(); }
   CallOutlet* for_calls(const std::string& name) override;
   std::string callee_of(const std::string& name) const override { return services_.callee_of(name); }
 

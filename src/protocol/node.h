@@ -93,6 +93,8 @@ class Node {
   // The same, of hosts that this one may not reach. Each is asked through the host that it maps to.
   void survey_through(const std::map<HostId, HostId>& relays, Duration wait,
                       std::function<void(std::map<HostId, HostReport>)> done);
+  // Succeeds once the deleted VM can commit and send nothing more (node/burials.h).
+  void await_burial(const VmRecord& tombstone, Callback<> done);
   // The newest record that this host has seen, if any. For when the lease store is down.
   const VmRecord* known_record(const std::string& name) const;
   // The lease store, less the VMs' records of one that has gone back (guarded_store.h).

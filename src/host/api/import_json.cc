@@ -50,11 +50,15 @@ Json review_json(const std::string& vm, const Reviewed& review) {
   Json taken = Json::array();
   for (const RequestKey& key : review.taken_requests)
     taken.push_back({{"client", key.client}, {"number", key.number}});
+  Json given_up = Json::array();
+  for (const HostId& host : review.given_up) given_up.push_back(host.value);
   return {{"name", vm},
           {"held", review.held},
           {"risks", std::move(risks)},
           {"taken_requests", std::move(taken)},
           {"calls", review.may_repeat_calls},
+          {"other_copy", review.other_copy.empty() ? Json() : Json(review.other_copy)},
+          {"given_up_hosts", std::move(given_up)},
           {"original_may_run", review.original_may_run}};
 }
 

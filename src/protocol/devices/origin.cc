@@ -88,14 +88,13 @@ Risk assess(HeldCopy copy, const Findings& findings) {
           "the service decided them, and the export does not account for them"};
 }
 
-std::vector<DeviceEvent> hold_events(const DeviceState& state, const std::vector<Risk>& risks,
+std::vector<DeviceEvent> hold_events(const DeviceState& state, const device::Origin& origin,
+                                     const std::vector<Risk>& risks, bool runs_alone,
                                      const std::string& reason) {
   if (!state.origin) return {};
-  // A VM with only HTTP outlets has no risks.
-  const device::Origin& origin = risks.empty() ? *state.origin : risks.front().copy.origin;
   std::vector<DeviceEvent> events{device::Halted{reason},
                                   reason.empty() ? device::Held{} : device::Held{origin}};
-  if (reason.empty() && !risks.empty() && std::ranges::none_of(risks, &Risk::endless)) {
+  if (reason.empty() && runs_alone && std::ranges::none_of(risks, &Risk::endless)) {
     std::map<std::string, uint64_t> accepted_until;
     for (const Risk& risk : risks) {
       if (risk.swaps) accepted_until[risk.copy.outlet] = risk.swaps->last + risk.copy.exported.offset;

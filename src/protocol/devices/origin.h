@@ -77,7 +77,9 @@ struct Risk {
 Risk assess(HeldCopy copy, const Findings& findings);
 
 // Events that store what the copy has learned, and let it run if `reason` is empty. None if it runs already.
-std::vector<DeviceEvent> hold_events(const DeviceState& state, const std::vector<Risk>& risks,
+// `runs_alone` says that the original has ended, and that no other copy of it is known.
+std::vector<DeviceEvent> hold_events(const DeviceState& state, const device::Origin& origin,
+                                     const std::vector<Risk>& risks, bool runs_alone,
                                      const std::string& reason);
 
 }  // namespace keel

@@ -74,6 +74,16 @@ void Stream::pump(Time lease_deadline) {
   while (stage_ == Stage::open && sent_ < released_ && in_flight_ < window) send_batch();
 }
 
+void Stream::fence_earlier() {
+  if (!fence_at_ || context_.now() < *fence_at_) return;
+  fence_at_.reset();
+  // It is the token of the first real open, so it changes nothing if it lands after that.
+  context_.ports.outlets.named(outlet_).open(name_, {token_.generation, 1},
+                                             attempt_.guard([this](const Result<Opened>& opened) {
+                                               if (!opened) fence_at_ = context_.now() + kOverdue;
+                                             }));
+}
+
 bool Stream::held_up() const {
   const bool calling = stage_ == Stage::opening || in_flight_ > 0;
   return !trouble_.empty() || (calling && context_.now() - quiet_since_ > kOverdue);

@@ -31,6 +31,8 @@ class Stream {
   void release(uint64_t sendable, uint64_t learned);
   // Opens and sends, but only while the holder has its lease.
   void pump(Time lease_deadline);
+  // For a holder that may not send yet: only has the service refuse all earlier ones.
+  void fence_earlier();
 
   bool verified() const { return verified_; }
   bool fenced() const { return fenced_; }  // The latest call was refused for its token.
@@ -71,8 +73,9 @@ class Stream {
   bool fenced_ = false;
   Time lease_deadline_ = kLongAgo;
   Time reopen_at_ = kLongAgo;
-  std::optional<Time> failing_since_;  // The first failure since the service last gave what was due.
-  Time quiet_since_ = kLongAgo;        // The latest answer, or the call that followed a rest.
+  std::optional<Time> fence_at_ = kLongAgo;  // Nothing once that fence is on its way.
+  std::optional<Time> failing_since_;        // The first failure since the service last gave what was due.
+  Time quiet_since_ = kLongAgo;              // The latest answer, or the call that followed a rest.
   std::string trouble_;
   Time trouble_noted_at_ = kLongAgo;
 

@@ -138,6 +138,10 @@ void Streams::pump(Time lease_deadline) {
   for (const std::string& outlet : in_use_) streams_.at(outlet).pump(lease_deadline);
 }
 
+void Streams::fence_earlier() {
+  for (const std::string& outlet : in_use_) streams_.at(outlet).fence_earlier();
+}
+
 OutletNames Streams::fenced() const {
   OutletNames names;
   std::ranges::copy_if(in_use_, std::back_inserter(names),

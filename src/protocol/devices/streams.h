@@ -38,6 +38,7 @@ class Streams {
   // What to do once all that is recorded by now has been committed.
   std::function<void()> release();
   void pump(Time lease_deadline);
+  void fence_earlier();
 
   const OutletNames& in_use() const { return in_use_; }
   OutletNames fenced() const;

@@ -88,6 +88,8 @@ Primary::Primary(Context& context, Replica& local, Group& group, Journal journal
   if (last < std::max(group.record().forced, group.record().doubted)) {
     streams_.salvaged(last < group.record().doubted);
     calls_->resume_after_loss(false);
+    // Its first call, made or taken, may be among what is lost.
+    if (!context.ports.outlets.names_for_calls().empty()) journal_.record(call_hold::as_event(true));
     console_->begin_series(group.generation());
     cut({});
   } else {
@@ -156,7 +158,11 @@ void Primary::release_committed() {
     });
     context_.ports.observer.committed(log.at(number).size(), took);
   });
-  if (!replicated()) return;
+  if (!replicated()) {
+    // Hosts that a forced recovery gave up may be paying, and new replicas may be long in coming.
+    if (group_.record().forced) streams_.fence_earlier();
+    return;
+  }
   while (!held_.empty() && held_.front().number <= group_.committed()) {
     const Held held = std::move(held_.front());
     held_.pop_front();

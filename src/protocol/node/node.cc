@@ -153,6 +153,10 @@ void Node::survey_through(const std::map<HostId, HostId>& relays, Duration wait,
   parts_->surveys.start_through(relays, wait, std::move(done));
 }
 
+void Node::await_burial(const VmRecord& tombstone, Callback<> done) {
+  parts_->burials.await(tombstone, std::move(done));
+}
+
 const VmRecord* Node::known_record(const std::string& name) const {
   return parts_->context.directory.find(name);
 }

@@ -1,0 +1,99 @@
+#include "control/original.h"
+
+#include "protocol/records/life_record.h"
+
+namespace keel {
+namespace {
+
+constexpr Duration kSurveyWait = 1s;
+constexpr uint64_t kLessThanARebuild = 10'000;  // Generations: a rebuild of the lease store leaps further.
+
+// The original has had no forced recovery after this generation.
+Generation last_recovery(const VmRecord& record, const device::Origin& origin) {
+  // A later VM of its name began above all of its generations.
+  if (record.id != origin.id) return {record.generation.value - 1};
+  // A rebuilt record may have forgotten one.
+  return rebuilt_between(origin.generation, record.generation) ? record.generation : record.forced;
+}
+
+void take_status(const VmStatus& vm, Original& original) {
+  if (vm.state == VmState::halted && vm.committed == vm.last) original.fate = Original::Fate::ended;
+  for (const StreamStatus& stream : vm.streams) {
+    if (stream.checked) original.senders[stream.outlet] = vm.generation;
+  }
+  if (!vm.program || !vm.restarting.empty()) return;
+  // Calls can outlast the program that had their outlet.
+  const OutletNames outlets = http_outlets_in(vm.program->environment);
+  if (!outlets.empty() || vm.open_calls == 0) original.call_outlets = outlets;
+}
+
+void ask_holder(Node& node, const VmRecord& record, Callback<Original> done) {
+  const auto answered = [record, done = std::move(done)](const std::map<HostId, HostReport>& reports) {
+    Original original{.fate = Original::Fate::present};
+    for (const auto& [host, report] : reports) {
+      for (const VmStatus& vm : report.vms) {
+        if (vm.id == record.id && vm.generation == record.generation) take_status(vm, original);
+      }
+    }
+    done(std::move(original));
+  };
+  node.survey({record.holder}, record.name, kSurveyWait, answered);
+}
+
+void ask_hosts(Node& node, const VmRecord& record, VmId id, const Callback<Original>& done) {
+  // The name was given to another VM only after the burial.
+  if (record.id != id)
+    return done(Original{.fate = record.shows_deleted(id) ? Original::Fate::ended : Original::Fate::unknown});
+  if (!record.goal.deleted) return ask_holder(node, record, done);
+  node.await_burial(record, [hosts = host_list(record.members), done](const Result<>& buried) {
+    done(buried ? Original{.fate = Original::Fate::ended}
+                : Original{.fate = Original::Fate::deleted, .hosts = hosts});
+  });
+}
+
+}  // namespace
+
+bool rebuilt_between(Generation earlier, Generation later) {
+  return later.value >= earlier.value + kLessThanARebuild;
+}
+
+void find_original(Node& node, LeaseStore& leases, const device::Origin& origin, Callback<Original> done) {
+  leases.get(vm_key(origin.name), [&node, origin, done = std::move(done)](const Result<Entry>& entry) {
+    if (!entry) return done(pass_on(entry));
+    const Result<VmRecord> record = decode_record(*entry);
+    if (!record) return done(Original{});
+    ask_hosts(node, *record, origin.id,
+              [forced = last_recovery(*record, origin), done](Result<Original> original) {
+                original->forced = forced;
+                done(std::move(original));
+              });
+  });
+}
+
+// No record says who the members were, so any host may have been one until it has answered.
+void find_given_up(Node& node, Ports ports, const VmRecord& recovered, Callback<std::vector<HostId>> done) {
+  const auto listed = [&node, known = ports.network.hosts(), recovered,
+                       done = std::move(done)](const Result<std::vector<Entry>>& lives) {
+    if (!lives) return done(pass_on(lives));
+    std::vector<HostId> hosts = known;
+    std::erase_if(hosts, [&](const HostId& host) {
+      const auto life = std::ranges::find(*lives, life_key(host), &Entry::key);
+      return recovered.member_on(host) != nullptr ||
+             (life != lives->end() && decode_life(*life).value_or(LifeRecord{}).lost);
+    });
+    if (hosts.empty()) return done(hosts);
+    node.survey(hosts, recovered.name, kSurveyWait, [hosts, recovered, done](const auto& reports) mutable {
+      const auto is_given_up = [&](const ReplicaStatus& replica) {
+        return replica.vm == recovered.id && replica.promised < recovered.forced;
+      };
+      std::erase_if(hosts, [&](const HostId& host) {
+        return reports.contains(host) && std::ranges::none_of(reports.at(host).replicas, is_given_up);
+      });
+      if (hosts.size() <= kReplicas / 2) hosts.clear();
+      done(hosts);
+    });
+  };
+  ports.leases.list(std::string(kLifeKeyPrefix), listed);
+}
+
+}  // namespace keel

@@ -1,0 +1,36 @@
+// What this cluster can confirm about the VM that a copy was exported from.
+#pragma once
+
+#include "protocol/devices/origin.h"
+#include "protocol/node.h"
+
+namespace keel {
+
+struct Original {
+  enum class Fate : uint8_t {
+    unknown,  // It may be in another cluster, or the lease store may have lost it.
+    present,
+    deleted,  // But its hosts have not said so, and may be running it.
+    ended,    // It is halted for good, or its hosts have let go of it.
+  };
+
+  Fate fate = Fate::unknown;
+  std::optional<Generation> forced;  // It has had no forced recovery after this one.
+  std::string hosts;                 // Those that may be running it, if it is only deleted.
+
+  // The rest is known only if its holder has answered.
+  std::map<std::string, std::optional<Generation>> senders;  // That opened each outlet's stream.
+  std::optional<OutletNames> call_outlets;                   // All at which it has calls, or can make any.
+};
+
+// Whether the lease store has been rebuilt between these two generations of one line of VMs.
+bool rebuilt_between(Generation earlier, Generation later);
+
+// Fails if the lease store does not answer.
+void find_original(Node& node, LeaseStore& leases, const device::Origin& origin, Callback<Original> done);
+
+// A VM that was recovered by force is a copy too: of the history that was given up. This gives the hosts that
+// may be running that, which are none unless they could make a quorum.
+void find_given_up(Node& node, Ports ports, const VmRecord& recovered, Callback<std::vector<HostId>> done);
+
+}  // namespace keel
