@@ -56,6 +56,23 @@ def test_a_fence_that_failed_keeps_the_copy_held(c, copy_of):  # noqa: F811
         assert bank.streams[stream].token[0] == FENCE
 
 
+def test_a_copy_knows_its_own_mark_after_a_lost_answer(c, copy_of):  # noqa: F811
+    with plain_bank(c) as bank:
+        c.create_vm("original")
+        copy_of("original", "copy", "second")
+        assert c.send("original", "settle k1 paid") == "settled 1"
+        answer = bank.answer
+
+        def lose_the_marks_answer(name, verb, body):
+            given = answer(name, verb, body)
+            return (503, {}, {}) if name.endswith(".copied") and body["generation"] == 2 else given
+        bank.answer = lose_the_marks_answer
+        assert keel(c, "vm", "accept", "copy", "1-1", "--replace", "--timeout", 3).returncode != 0
+        bank.answer = answer
+        assert not review(c, "copy", "1-1", "--replace")["held"]
+        assert "another copy" in review(c, "second", "1-1", "--replace")["risks"][0]["why"]
+
+
 def test_a_copy_from_before_the_first_outlet_for_calls_is_held(c, receiver, program, copy_of):  # noqa: F811
     teller = Relay(c, program, "--outlet", "default", receiver=receiver)
     copy_of(teller.name, "copy")

@@ -199,8 +199,8 @@ class Review : public std::enable_shared_from_this<Review> {
     unanswered_ = cases_.size();
     for (const Case& each : cases_) {
       const std::string& outlet = each.copy.outlet;
-      inquire(ports_.outlets.named(outlet), each.copy, original_.senders[outlet], each.findings,
-              [this, self = shared_from_this(), outlet](const Result<>& asked) {
+      inquire(ports_.outlets.named(outlet), request_.copy.id, each.copy, original_.senders[outlet],
+              each.findings, [this, self = shared_from_this(), outlet](const Result<>& asked) {
                 if (!asked) trouble_ = {service_of(outlet), asked.error().message};
                 if (--unanswered_ == 0) services_answered();
               });
@@ -274,8 +274,9 @@ class Review : public std::enable_shared_from_this<Review> {
     };
     Outlet& outlet = ports_.outlets.named(name);
     const std::string original = stream_name(origin_.id, name);
-    next == nullptr || next->risk.endless() ? mark_copied(outlet, original, marked)
-                                            : mark_first_copy(outlet, original, request_.copy.id, marked);
+    next == nullptr || next->risk.endless()
+        ? mark_copied(outlet, original, marked)
+        : mark_first_copy(outlet, original, request_.copy.id, stream_name(request_.copy.id, name), marked);
   }
 
   void mark_in_lease_store() {

@@ -376,12 +376,14 @@ TEST_F(Calling, AForcedRecoveryHoldsTheVmAndDoubtsEvenItsUnsentCalls) {
   C.node().force(vm().record(), [](const auto&) {});
   EXPECT_EQ(told(order, 20s), 0);
   EXPECT_TRUE(status().held_for_calls);
-  const auto review = [&](bool calls) {
+  const auto review = [&](bool calls, LiveOriginal silent_hosts = LiveOriginal::beside) {
     return ask<Reviewed>([&](auto done) {
-      holder().control().review_import({.copy = vm().record(), .calls = calls}, std::move(done));
+      holder().control().review_import({.copy = vm().record(), .live_original = silent_hosts, .calls = calls},
+                                       std::move(done));
     });
   };
   EXPECT_TRUE(review(false).value().held);
+  EXPECT_TRUE(review(true, LiveOriginal::unsaid).value().held);
   EXPECT_FALSE(review(true).value().held);
   EXPECT_EQ(told(order), kInDoubt);
   EXPECT_EQ(told(call({.payment = 1})), kPaid);

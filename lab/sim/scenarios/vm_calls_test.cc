@@ -83,7 +83,8 @@ class CallingVm : public Calling {
     const auto review = [&](auto done) {
       world.host(vm(name).record().holder)
           .control()
-          .review_import({.copy = vm(name).record(), .calls = true}, std::move(done));
+          .review_import({.copy = vm(name).record(), .live_original = LiveOriginal::beside, .calls = true},
+                         std::move(done));
     };
     EXPECT_FALSE(ask<Reviewed>(review).value().held);
   }

@@ -24,6 +24,14 @@ std::string mark_stream(const std::string& original) { return original + ".copie
 std::string shared_stream(const std::string& original) { return original + ".shared"; }
 // Marks that the stream is fenced for good, which a refusal alone does not tell from a later generation.
 std::string ended_stream(const std::string& original) { return original + ".ended"; }
+// Marks that this copy found its original unmarked, so that it knows its own mark after a lost answer.
+std::string first_stream(const std::string& own) { return own + ".first"; }
+
+void is_marked(Outlet& outlet, const std::string& stream, Callback<bool> done) {
+  outlet.open(stream, kUnmarked, [done = std::move(done)](const Result<Opened>& opened) {
+    opened || opened.error().code == Errc::fenced ? done(!opened) : done(pass_on(opened));
+  });
+}
 
 void open_in_turn(Outlet& outlet, std::deque<Opening> openings, Callback<> done) {
   if (openings.empty()) return done({});
@@ -38,9 +46,10 @@ void open_in_turn(Outlet& outlet, std::deque<Opening> openings, Callback<> done)
 
 class Inquiry : public std::enable_shared_from_this<Inquiry> {
  public:
-  Inquiry(Outlet& outlet, const HeldCopy& copy, std::shared_ptr<Findings> findings, Callback<> done)
+  Inquiry(Outlet& outlet, VmId id, const HeldCopy& copy, std::shared_ptr<Findings> findings, Callback<> done)
       : outlet_(outlet),
         stream_(stream_name(copy.origin.id, copy.outlet)),
+        own_(stream_name(id, copy.outlet)),
         ended_(copy.origin.end.has_value()),
         findings_(std::move(findings)),
         done_(std::move(done)) {
@@ -98,15 +107,29 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
   }
 
   void look_for_other_copy() {
-    outlet_.open(mark_stream(stream_), kUnmarked,
-                 [this, self = shared_from_this()](const Result<Opened>& opened) {
-                   findings_->other_copy = !opened;
-                   done_(opened || opened.error().code == Errc::fenced ? Result<>() : pass_on(opened));
-                 });
+    if_marked(mark_stream(stream_), false, [this] {
+      if_marked(first_stream(own_), true,
+                [this] { if_marked(shared_stream(stream_), false, [this] { finish(true); }); });
+    });
+  }
+
+  void if_marked(const std::string& stream, bool other_copy_if_not, std::function<void()> next) {
+    is_marked(outlet_, stream,
+              [this, self = shared_from_this(), other_copy_if_not,
+               next = std::move(next)](const Result<bool>& marked) {
+                if (!marked) return done_(pass_on(marked));
+                *marked ? next() : finish(other_copy_if_not);
+              });
+  }
+
+  void finish(bool other_copy) {
+    findings_->other_copy = other_copy;
+    done_({});
   }
 
   Outlet& outlet_;
   const std::string stream_;
+  const std::string own_;
   const bool ended_;
   const std::shared_ptr<Findings> findings_;
   const Callback<> done_;
@@ -115,16 +138,15 @@ class Inquiry : public std::enable_shared_from_this<Inquiry> {
 
 }  // namespace
 
-void inquire(Outlet& outlet, const HeldCopy& copy, std::optional<Generation> sender,
+void inquire(Outlet& outlet, VmId id, const HeldCopy& copy, std::optional<Generation> sender,
              const std::shared_ptr<Findings>& findings, Callback<> done) {
-  std::make_shared<Inquiry>(outlet, copy, findings, std::move(done))
+  std::make_shared<Inquiry>(outlet, id, copy, findings, std::move(done))
       ->read(copy.next(), copy.open.size() + kShownAhead, sender);
 }
 
 void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<void(bool)> done) {
-  outlet.open(ended_stream(original), kUnmarked, [done = std::move(done)](const Result<Opened>& opened) {
-    done(!opened && opened.error().code == Errc::fenced);
-  });
+  is_marked(outlet, ended_stream(original),
+            [done = std::move(done)](const Result<bool>& marked) { done(marked.value_or(false)); });
 }
 
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done) {
@@ -134,10 +156,17 @@ void mark_copied(Outlet& outlet, const std::string& original, Callback<> done) {
 
 // Testing the mark and setting it are two steps, so each copy signs before and after with a token of its own.
 // If two both find no mark, the higher has signed before the lower signs again, and the lower is refused.
-void mark_first_copy(Outlet& outlet, const std::string& original, VmId copy, Callback<> done) {
+void mark_first_copy(Outlet& outlet, const std::string& original, VmId copy, const std::string& own,
+                     Callback<> done) {
   const Opening sign{original + ".copier", {{1}, 1 + copy.value % INT32_MAX}};
   const std::string mark = mark_stream(original);
-  open_in_turn(outlet, {sign, {mark, kUnmarked}, {mark, kMarked}, sign}, std::move(done));
+  const std::string first = first_stream(own);
+  is_marked(outlet, first, [&outlet, sign, mark, first, done = std::move(done)](const Result<bool>& tested) {
+    if (!tested) return done(pass_on(tested));
+    std::deque<Opening> steps{{mark, kMarked}, sign};
+    if (!*tested) steps.insert(steps.begin(), {sign, {mark, kUnmarked}, {first, kMarked}});
+    open_in_turn(outlet, std::move(steps), done);
+  });
 }
 
 }  // namespace keel

@@ -8,8 +8,8 @@ namespace keel {
 
 // Adds what the service says to `findings`, which may be partial after an error. It fences the original's
 // stream if and only if the original has ended. `sender` is a generation that is known to have opened that
-// stream.
-void inquire(Outlet& outlet, const HeldCopy& copy, std::optional<Generation> sender,
+// stream, and `id` is the copy's.
+void inquire(Outlet& outlet, VmId id, const HeldCopy& copy, std::optional<Generation> sender,
              const std::shared_ptr<Findings>& findings, Callback<> done);
 
 // Gives true if the service says that an inquiry has fenced this stream.
@@ -19,6 +19,8 @@ void ask_if_replaced(Outlet& outlet, const std::string& original, std::function<
 // the stream that it has there.
 void mark_copied(Outlet& outlet, const std::string& original, Callback<> done);
 // Gives Errc::fenced unless `copy` is the first to do so. Of two that ask at once, both may be refused.
-void mark_first_copy(Outlet& outlet, const std::string& original, VmId copy, Callback<> done);
+// `own` names the copy's stream.
+void mark_first_copy(Outlet& outlet, const std::string& original, VmId copy, const std::string& own,
+                     Callback<> done);
 
 }  // namespace keel

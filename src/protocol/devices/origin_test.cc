@@ -103,23 +103,25 @@ class Tokens : public Outlet {
 };
 
 TEST(FirstCopy, IsAtMostOneInEveryOrderOfTheirCalls) {
-  for (unsigned order = 0; order < 256; ++order) {
-    if (std::popcount(order) != 4) continue;
+  constexpr int kCalls = 6;
+  constexpr unsigned kInTurn = (1U << kCalls) - 1;
+  for (unsigned order = 0; order < 1U << 2 * kCalls; ++order) {
+    if (std::popcount(order) != kCalls) continue;
     Tokens service;
     std::array<std::function<void()>, 2> next;
     int firsts = 0;
     for (const uint64_t copy : {0, 1}) {
-      mark_first_copy(service, "original", {copy + 1},
+      mark_first_copy(service, "original", {copy + 1}, std::to_string(copy),
                       [&](const Result<>& first) { firsts += first ? 1 : 0; });
       next.at(copy) = std::exchange(service.asked, {});
     }
-    for (int step = 0; step < 8; ++step) {
+    for (int step = 0; step < 2 * kCalls; ++step) {
       auto& call = next.at(order >> step & 1);
       if (call) call();
       call = std::exchange(service.asked, {});
     }
     EXPECT_LE(firsts, 1) << order;
-    EXPECT_TRUE(firsts == 1 || (order != 0x0f && order != 0xf0)) << order;
+    EXPECT_TRUE(firsts == 1 || (order != kInTurn && order != kInTurn << kCalls)) << order;
   }
 }
 
