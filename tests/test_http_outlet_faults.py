@@ -109,3 +109,13 @@ def test_a_cluster_with_only_http_outlets_survives_a_power_cut(cluster, program,
             config.write_text(text)
         cluster.dev("reboot", *cluster.hosts)
         assert relay.call(relay.place()).status == 201
+
+
+def test_a_power_cut_waits_for_no_bank_that_the_vm_never_had(cluster, program, tmp_path):  # noqa: F811
+    with Receiver(cluster, tmp_path) as receiver:
+        relay = Relay(cluster, program, receiver=receiver.add_outlets())
+        cluster.wait_until_protected(relay.name)
+        cluster.dev("kill", "bank")
+        cluster.dev("reboot", *cluster.hosts)
+        cluster.wait_until_protected(relay.name, timeout=30)
+        assert relay.call(relay.place()).status == 201

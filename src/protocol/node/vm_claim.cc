@@ -152,8 +152,10 @@ void Vm::ask_services(const VmRecord& record) {
     std::erase_if(former, [&](const std::string& outlet) {
       return std::ranges::count(known, outlet) == 0 || std::ranges::count(used, outlet) > 0;
     });
-    ask_former_outlets(record, former);
-    ask_in_turn(record, used.empty() ? known : used);
+    // For a VM that only makes calls, any bank is at most one that a later generation was given.
+    const bool makes_no_swaps = readable && used.empty() && journal->state().outlets_in_use().empty();
+    ask_former_outlets(record, makes_no_swaps ? known : former);
+    ask_in_turn(record, used.empty() && !makes_no_swaps ? known : used);
   }));
 }
 
