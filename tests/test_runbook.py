@@ -400,6 +400,15 @@ def test_moving_a_store_and_replacing_a_disk(site):
     assert undisturbed(cluster, teller)
 
 
+def test_moving_a_store_a_second_time(site):
+    for volume in ("fast", "bigger"):
+        (site.folder / "lib" / volume).mkdir()
+        site.shell(SECTIONS["Moving a store"][0].replace("/fast/", f"/{volume}/"))
+    store = site.folder / "lib/bigger/h1"
+    assert (site.folder / "lib/h1/data").resolve() == store and list(store.glob("key-*"))
+    site.cluster.wait_until_protected("teller")
+
+
 RESTART_HOSTS = ("for h in {0}; do systemctl stop keel@$h & done; wait\n"
                  "for h in {0}; do systemctl start keel@$h; done")
 

@@ -42,7 +42,7 @@ Result<> pass_for_block_copy(const fs::path& copy, const fs::path& original) {
   if (!file) return {};
   KEEL_TRY(storage::mark_of(copy).map([&](storage::FolderMark mark) { file->folder = mark; }));
   return storage::open_posix_file_system(copy).and_then(
-      [&](const auto& files) { return storage::keep_place(*files, *file); });
+      [&](const auto& files) { return storage::keep_place(*files, copy, *file); });
 }
 
 }  // namespace keel::cluster

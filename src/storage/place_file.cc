@@ -20,9 +20,11 @@ struct Sealed {
   uint64_t sum = 0;
 };
 
-std::string encode_block(const PlaceFile& file) {
-  const std::string body = encode(file);
-  std::string block = encode(Sealed{body, hash64(body)});
+std::string seal(const std::string& body) { return encode(Sealed{body, hash64(body)}); }
+
+// Releases before 0.6.0 neither write nor read the file's own mark.
+std::string encode_block(const PlaceFile& file, FolderMark own) {
+  std::string block = seal(encode(file)) + seal(encode(own));
   KEEL_ASSERT(block.size() <= kBlockSize);
   block.resize(kBlockSize);
   return block;
@@ -59,9 +61,29 @@ Result<std::optional<PlaceFile>> read_place(FileSystem& files) {
   return file;
 }
 
-Result<> keep_place(FileSystem& files, const PlaceFile& file) {
+Result<bool> is_copied_place(FileSystem& files, const std::filesystem::path& folder) {
+  bool unreadable = false;
+  const auto bytes = read_whole(files, kPlaceName, &unreadable);
+  KEEL_TRY(bytes);
+  const auto own = mark_of(folder / kPlaceName);
+  KEEL_TRY(own);
+  for (size_t at = 0; at < std::min(bytes->size(), kCopies * kBlockSize); at += kBlockSize) {
+    Decoder block{bytes->slice(at, kBlockSize)};
+    block.next<Sealed>();
+    if (const auto [body, sum] = block.next<Sealed>(); sum == hash64(body)) return body != encode(*own);
+  }
+  return false;
+}
+
+Result<> keep_place(FileSystem& files, const std::filesystem::path& folder, const PlaceFile& file) {
+  auto own = mark_of(folder / kPlaceName);
+  if (!own)
+    own = files.open(kPlaceName, Access::write).and_then([&](const auto&) {
+      return mark_of(folder / kPlaceName);
+    });
+  KEEL_TRY(own);
   std::string bytes;
-  for (size_t copy = 0; copy < kCopies; ++copy) bytes += encode_block(file);
+  for (size_t copy = 0; copy < kCopies; ++copy) bytes += encode_block(file, *own);
   if (const auto present = read_whole(files, kPlaceName); present && present->view() == bytes) return {};
   const auto opened = files.open(kPlaceName, Access::write);
   KEEL_TRY(opened);

@@ -32,7 +32,10 @@ struct PlaceFile {
 std::optional<PlaceFile> decode_place(std::string_view bytes);
 // Nothing if the file is missing, or damaged beyond use.
 Result<std::optional<PlaceFile>> read_place(FileSystem& files);
+// Whether the file was written in another folder, and copied to this one. The folder's mark alone cannot
+// tell: the roots of two ext4 volumes that were made in the same second have the same.
+Result<bool> is_copied_place(FileSystem& files, const std::filesystem::path& folder);
 // Durably. It writes nothing if the file already has these very bytes.
-Result<> keep_place(FileSystem& files, const PlaceFile& file);
+Result<> keep_place(FileSystem& files, const std::filesystem::path& folder, const PlaceFile& file);
 
 }  // namespace keel::storage

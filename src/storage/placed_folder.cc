@@ -49,7 +49,9 @@ Result<PlacedFolder> PlacedFolder::open(const fs::path& path, const HostId& host
   if (!found->file) {
     if (!found->formatted) return fail(Errc::not_found, kNoStore, path.native());
     const PlaceFile file{{new_place_id(), Place::Origin::upgraded}, found->mark, host.value};
-    return keep_place(*found->files, file).map([&] { return PlacedFolder(found->files, file); });
+    return keep_place(*found->files, found->files->held_path(), file).map([&] {
+      return PlacedFolder(found->files, file);
+    });
   }
   if (found->file->host != host.value) {
     return fail(Errc::not_found, "{} holds the store of {}. Mount the volume of {}", path.native(),
@@ -61,7 +63,8 @@ Result<PlacedFolder> PlacedFolder::open(const fs::path& path, const HostId& host
                 "`keeld adopt-disk --config FILE`",
                 path.native());
   }
-  std::ignore = keep_place(*found->files, *found->file);  // It mends a bad block, and one good one will do.
+  std::ignore = keep_place(*found->files, found->files->held_path(),
+                           *found->file);  // It mends a bad block, and one good one will do.
   return PlacedFolder(found->files, *found->file);
 }
 
@@ -69,7 +72,7 @@ Result<std::string> PlacedFolder::mend() {
   auto done = files_->mend();
   KEEL_TRY(done);
   KEEL_TRY(mark_of(files_->held_path()).map([this](FolderMark mark) { file_.folder = mark; }));
-  KEEL_TRY(keep_place(*files_, file_));
+  KEEL_TRY(keep_place(*files_, files_->held_path(), file_));
   return done;
 }
 
@@ -82,7 +85,8 @@ Result<> init_place(const fs::path& path, const HostId& host) {
                 "{} already holds a store. Use that with `keeld adopt-disk`, or move its files away first",
                 path.native());
   }
-  return keep_place(*found->files, {{new_place_id(), Place::Origin::made}, found->mark, host.value});
+  return keep_place(*found->files, found->files->held_path(),
+                    {{new_place_id(), Place::Origin::made}, found->mark, host.value});
 }
 
 Result<> adopt_place(const fs::path& path, const HostId& host) {
@@ -94,13 +98,15 @@ Result<> adopt_place(const fs::path& path, const HostId& host) {
                 host);
   const auto disk = identity_in(*found->files);
   KEEL_TRY(disk);
+  const auto copied = found->file ? is_copied_place(*found->files, found->files->held_path()) : true;
+  KEEL_TRY(copied);
   // To adopt a copy twice must not make it pass for an original.
   const bool original =
-      found->file && found->file->folder == found->mark &&
+      !*copied && found->file->folder == found->mark &&
       found->file->place != Place{found->file->place.id, Place::Origin::copied, disk->boots};
   const Place place = original ? Place{found->file->place.id, Place::Origin::returned, disk->boots}
                                : Place{new_place_id(), Place::Origin::copied, disk->boots};
-  return keep_place(*found->files, {place, found->mark, host.value});
+  return keep_place(*found->files, found->files->held_path(), {place, found->mark, host.value});
 }
 
 }  // namespace keel::storage

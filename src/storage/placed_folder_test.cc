@@ -122,6 +122,14 @@ TEST_F(Placed, AFolderThatIsDeletedWhileItIsHeldKeepsItsPlace) {
   }
 }
 
+TEST_F(Placed, ACopyInAFolderWithTheSameMarkIsAdoptedAsANewPlace) {
+  const Place first = make_store();
+  ASSERT_EQ(shell("mkdir old && mv data/* old && cp -a old/. data"), 0);
+  ASSERT_TRUE(adopt_place(data, host));
+  EXPECT_NE(place().id, first.id);
+  EXPECT_EQ(place().origin, Place::Origin::copied);
+}
+
 TEST(PlaceFile, ItsFormIsFixed) {
   const auto file = decode_place(
       boost::algorithm::unhex(std::string("270000000100000000000000020300000000000000040000000000000005"
