@@ -115,7 +115,7 @@ def test_a_power_cut_waits_for_no_bank_that_the_vm_never_had(cluster, program, t
     with Receiver(cluster, tmp_path) as receiver:
         relay = Relay(cluster, program, receiver=receiver.add_outlets())
         cluster.wait_until_protected(relay.name)
-        cluster.dev("kill", "bank")
+        cluster.dev("kill", "bank", only_daemon=True)
         cluster.dev("reboot", *cluster.hosts)
         cluster.wait_until_protected(relay.name, timeout=30)
         assert relay.call(relay.place()).status == 201
